@@ -1,0 +1,1 @@
+//! Raft groups whose replicas may come back with an old or empty disk.

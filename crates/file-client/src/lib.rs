@@ -1,0 +1,1 @@
+//! The rack's files as a FUSE file system.

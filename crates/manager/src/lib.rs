@@ -1,0 +1,1 @@
+//! The global manager: members, epochs, the queue and virtual nodes.

@@ -1,0 +1,1 @@
+//! A node's link to the manager: joining, heartbeats and the current view of the rack.

@@ -1,0 +1,1 @@
+//! The memory monitor: owns address spaces, their page tables and their frames.

@@ -1,0 +1,1 @@
+//! The compute node's write-back cache of job memory.

@@ -1,0 +1,56 @@
+//! The rack's one configuration file, `rack.toml`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeName, Role};
+use crate::size::{ByteSize, MIB};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RackConfig {
+    /// Links are always authenticated. On a trusted network, pages and files then travel in the clear.
+    pub trusted_network: bool,
+    /// A node that is silent for this long is suspected.
+    pub silence_ms: u64,
+    /// How long a job waits for copies that are out of reach but may be alive.
+    pub grace_seconds: u64,
+    /// The most file data that a compute node caches, the kernel's copy included.
+    pub file_cache: ByteSize,
+    /// Rack folders that jobs also see at other paths: `"/data" = "datasets"`.
+    pub mounts: BTreeMap<PathBuf, PathBuf>,
+    pub nodes: BTreeMap<NodeName, NodeConfig>,
+}
+
+impl Default for RackConfig {
+    fn default() -> Self {
+        Self {
+            trusted_network: false,
+            silence_ms: 1000,
+            grace_seconds: 30,
+            file_cache: ByteSize(256 * MIB),
+            mounts: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+        }
+    }
+}
+
+impl RackConfig {
+    pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = (NodeName, &NodeConfig)> {
+        self.nodes.iter().filter(move |(name, _)| name.role == role).map(|(name, node)| (*name, node))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// `host:port`. A node has one port for all its traffic.
+    pub address: String,
+    pub data_dir: PathBuf,
+    /// A memory node's frames, a compute node's page cache or a storage node's disk.
+    pub capacity: Option<ByteSize>,
+    /// The CPUs that the node may use, such as `0-3,8`.
+    pub cpus: Option<String>,
+}

@@ -1,0 +1,148 @@
+//! Typed names for nodes, jobs and the points in their histories.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// What a node contributes to the rack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Manager,
+    Compute,
+    Memory,
+    Storage,
+}
+
+impl Role {
+    pub const ALL: [Role; 4] = [Role::Manager, Role::Compute, Role::Memory, Role::Storage];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Role::Manager => "manager",
+            Role::Compute => "compute",
+            Role::Memory => "memory",
+            Role::Storage => "storage",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("`{0}` names no node or role; nodes are called manager-0, compute-1, memory-2, storage-3 and so on")]
+pub struct BadName(String);
+
+impl FromStr for Role {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        Role::ALL.into_iter().find(|role| role.as_str() == text).ok_or_else(|| BadName(text.into()))
+    }
+}
+
+/// A node's lasting name, such as `memory-2`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct NodeName {
+    pub role: Role,
+    pub index: u16,
+}
+
+impl NodeName {
+    pub const fn new(role: Role, index: u16) -> Self {
+        Self { role, index }
+    }
+}
+
+impl fmt::Display for NodeName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{}-{}", self.role, self.index))
+    }
+}
+
+impl fmt::Debug for NodeName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for NodeName {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let parse = || {
+            let (role, index) = text.split_once('-')?;
+            Some(Self { role: role.parse().ok()?, index: index.parse().ok()? })
+        };
+        parse().ok_or_else(|| BadName(text.into()))
+    }
+}
+
+impl From<NodeName> for String {
+    fn from(name: NodeName) -> String {
+        name.to_string()
+    }
+}
+
+impl TryFrom<String> for NodeName {
+    type Error = BadName;
+
+    fn try_from(text: String) -> Result<Self, BadName> {
+        text.parse()
+    }
+}
+
+/// Declares a number that must not be mixed up with other numbers.
+#[macro_export]
+macro_rules! typed_number {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(::serde::Serialize, ::serde::Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl ::std::fmt::Display for $name {
+            fn fmt(&self, f: &mut ::std::fmt::Formatter<'_>) -> ::std::fmt::Result {
+                ::std::fmt::Display::fmt(&self.0, f)
+            }
+        }
+    };
+}
+
+typed_number! {
+    /// One life of a node. The manager gives a higher one each time the node joins.
+    ///
+    /// A fence names an incarnation, so a node that wakes up cannot act on what it held before.
+    Incarnation(u64)
+}
+
+typed_number! {
+    /// Counts the manager's views of the rack. A later view always has a higher epoch.
+    Epoch(u64)
+}
+
+typed_number! {
+    /// The number by which users know a job. It is never used twice.
+    JobId(u64)
+}
+
+/// One life of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    pub name: NodeName,
+    pub incarnation: Incarnation,
+}
+
+/// One run of a job. A requeued job keeps its number, but shares nothing with its earlier attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub job: JobId,
+    /// Counts from 0.
+    pub attempt: u32,
+}

@@ -1,0 +1,13 @@
+//! What the monitors say to each other, and the names they use for things.
+
+pub mod config;
+pub mod ids;
+pub mod job;
+pub mod page;
+pub mod size;
+pub mod view;
+
+/// The wire protocol's version. Peers with another are refused when they connect.
+///
+/// 1: the first.
+pub const VERSION: u32 = 1;

@@ -1,0 +1,1 @@
+//! The storage monitor: owns names, inodes and chunks.

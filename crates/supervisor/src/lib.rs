@@ -1,0 +1,1 @@
+//! Follows a job's processes, and tells the pager whenever an address space changes.

@@ -1,0 +1,3 @@
+//! The one floor of `unsafe`: kernel interfaces as owned, safe types.
+
+#![allow(unsafe_code)]

@@ -1,0 +1,1 @@
+//! Starts real racks for tests and benchmarks.
