@@ -1,0 +1,57 @@
+//! Sets of CPUs, written as `taskset` writes them.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fmt;
+use std::process::Command;
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Cpus(BTreeSet<usize>);
+
+impl Cpus {
+    /// The CPUs that this process may use.
+    pub fn allowed() -> Result<Self> {
+        let set = sched_getaffinity(None)?;
+        Ok(Self((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect()))
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The first `count`, leaving at least one for everything else.
+    pub fn first(&self, count: usize) -> Result<Self> {
+        ensure!(self.count() > count, "this needs more than {count} CPUs, but may only use {self}");
+        Ok(Self(self.0.iter().copied().take(count).collect()))
+    }
+
+    /// A command that runs `program` on these CPUs.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new("taskset");
+        command.arg("-c").arg(self.to_string()).arg(program);
+        command
+    }
+}
+
+impl FromStr for Cpus {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut cpus = BTreeSet::new();
+        for part in text.split(',') {
+            let (low, high) = part.split_once('-').unwrap_or((part, part));
+            cpus.extend(low.parse::<usize>()?..=high.parse()?);
+        }
+        Ok(Self(cpus))
+    }
+}
+
+impl fmt::Display for Cpus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0.iter().map(usize::to_string).collect::<Vec<_>>().join(","))
+    }
+}
