@@ -1,12 +1,27 @@
 //! Jobs: what is asked for, what is granted, and how it went.
 
 use std::ffi::OsString;
+use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{AttemptId, NodeId, NodeName};
+use crate::ids::{AttemptId, JobId, NodeId, NodeName};
 use crate::size::ByteSize;
+use crate::typed_number;
+
+typed_number! {
+    /// Milliseconds since 1970, by the clock of the manager that led at the time.
+    Timestamp(u64)
+}
+
+impl Timestamp {
+    pub fn now() -> Self {
+        Self(SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
@@ -31,6 +46,152 @@ pub struct Program {
     pub environment: Vec<(OsString, OsString)>,
     pub directory: PathBuf,
     pub umask: u32,
+}
+
+/// Everything that a submission asks for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub name: String,
+    /// Believed only from nodes and administrators. A user's own credential overrides it.
+    pub user: User,
+    pub resources: Resources,
+    pub time_limit_seconds: Option<u64>,
+    /// The job starts once all of these have completed. An array's id stands for all its tasks.
+    pub after_ok: Vec<JobId>,
+    /// The job from inside which this one was started. It lends its CPUs, since it is likely to wait.
+    pub parent: Option<JobId>,
+    /// An attached job has none: its `run` command gives the program to the compute node itself.
+    pub batch: Option<Batch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub program: Program,
+    /// Patterns for the files that take the standard streams. The compute node expands them.
+    pub output: Option<PathBuf>,
+    pub error: Option<PathBuf>,
+    /// Run again, a limited number of times, if a node fails.
+    pub requeue: bool,
+    pub array: Option<Array>,
+}
+
+/// Many jobs from one submission. They get consecutive ids, and the first is also the array's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Array {
+    pub indexes: Vec<u32>,
+    pub running_max: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrayTask {
+    pub array: JobId,
+    pub index: u32,
+}
+
+/// Slurm's states, under Slurm's names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+pub enum JobState {
+    Pending,
+    Running,
+    /// Told to stop, and not yet gone.
+    Completing,
+    Completed,
+    Failed,
+    Cancelled,
+    Timeout,
+    NodeFail,
+    OutOfMemory,
+}
+
+impl JobState {
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Pending | Self::Running | Self::Completing)
+    }
+}
+
+impl fmt::Display for JobState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Pending => "PENDING",
+            Self::Running => "RUNNING",
+            Self::Completing => "COMPLETING",
+            Self::Completed => "COMPLETED",
+            Self::Failed => "FAILED",
+            Self::Cancelled => "CANCELLED",
+            Self::Timeout => "TIMEOUT",
+            Self::NodeFail => "NODE_FAIL",
+            Self::OutOfMemory => "OUT_OF_MEMORY",
+        })
+    }
+}
+
+/// How a job's first process ended, as `waitpid` tells it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exit {
+    Code(i32),
+    Signal(i32),
+}
+
+impl Exit {
+    pub const KILLED: Exit = Exit::Signal(9);
+}
+
+/// How one attempt ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// One of the states that [`JobState::has_ended`]. Lost memory counts as `NodeFail`, and so requeues.
+    pub state: JobState,
+    pub exit: Exit,
+    /// In plain words, if it was the rack that ended the job.
+    pub reason: Option<String>,
+    pub report: Option<JobReport>,
+}
+
+impl Outcome {
+    pub fn killed(state: JobState, reason: impl Into<String>) -> Self {
+        Self { state, exit: Exit::KILLED, reason: Some(reason.into()), report: None }
+    }
+}
+
+/// What the manager tells of one job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobInfo {
+    /// The job's id, and its latest attempt.
+    pub attempt: AttemptId,
+    pub name: String,
+    pub uid: u32,
+    pub resources: Resources,
+    pub array_task: Option<ArrayTask>,
+    /// Where a batch job's output goes. The program itself is not told.
+    pub output: Option<OutputFiles>,
+    pub state: JobState,
+    /// Why it waits, or why the rack ended it.
+    pub reason: Option<String>,
+    /// Where it runs or ran, and that node's address.
+    pub compute: Option<(NodeId, String)>,
+    pub exit: Option<Exit>,
+    pub report: Option<JobReport>,
+    pub submitted: Timestamp,
+    pub started: Option<Timestamp>,
+    pub ended: Option<Timestamp>,
+}
+
+/// A [`Batch`]'s patterns, and the directory that they are relative to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutputFiles {
+    pub directory: PathBuf,
+    pub output: Option<PathBuf>,
+    pub error: Option<PathBuf>,
+}
+
+/// What the manager tells a compute node to do. Each incarnation gets each of its orders once, in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// The node must answer every start with an [`Outcome`], also if no `run` command ever attaches.
+    Start { virtual_node: VirtualNode, spec: Arc<JobSpec>, array_task: Option<ArrayTask> },
+    /// The job was cancelled or ran out of time. The attempt may have ended already.
+    Stop { attempt: AttemptId, state: JobState, reason: String },
 }
 
 /// The slice of the rack that the manager assembled for one attempt.

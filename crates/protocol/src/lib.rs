@@ -3,6 +3,7 @@
 pub mod config;
 pub mod ids;
 pub mod job;
+pub mod manager;
 pub mod page;
 pub mod size;
 pub mod view;
