@@ -6,6 +6,7 @@ pub mod job;
 pub mod manager;
 pub mod page;
 pub mod size;
+pub mod storage;
 pub mod view;
 
 /// The wire protocol's version. Peers with another are refused when they connect.

@@ -1,0 +1,63 @@
+//! Why an operation on a file failed.
+
+use serde::{Deserialize, Serialize};
+
+/// The loss of one node is never an error: calls wait until the rack serves again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum FileError {
+    #[error("no such file or directory")]
+    NotFound,
+    #[error("the file no longer exists")]
+    InodeGone,
+    #[error("the file exists")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("the file would be too large")]
+    TooLarge,
+    #[error("invalid argument")]
+    Invalid,
+    #[error("the operation is not permitted")]
+    NotPermitted,
+    #[error("someone else holds the lock")]
+    Locked,
+    #[error("the storage nodes are full; delete files or add a storage node")]
+    NoSpace,
+    #[error("this client was fenced or silent for too long, and its session has ended; mount again")]
+    SessionEnded,
+    /// The chunk was overwritten, deleted or rewritten since its extent was read: fetch the layout again.
+    #[error("the data has moved")]
+    ChunkGone,
+    /// A node that stored a new chunk has restarted since. The storage client deals with this by itself.
+    #[error("the data is not known to be on two disks")]
+    NotDurable,
+    #[error("every copy of the data is damaged or lost")]
+    Unreadable,
+}
+
+impl FileError {
+    /// Linux's number for it, as in `errno(3)`.
+    pub fn errno(self) -> i32 {
+        match self {
+            Self::NotPermitted => 1,
+            Self::NotFound => 2,
+            Self::SessionEnded | Self::ChunkGone | Self::NotDurable | Self::Unreadable => 5,
+            Self::Locked => 11,
+            Self::Exists => 17,
+            Self::NotDirectory => 20,
+            Self::IsDirectory => 21,
+            Self::Invalid => 22,
+            Self::TooLarge => 27,
+            Self::NoSpace => 28,
+            Self::NameTooLong => 36,
+            Self::NotEmpty => 39,
+            Self::InodeGone => 116,
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Files: what clients and storage monitors say to each other.
+//!
+//! A file is a list of [`Extent`]s, each a byte range of an immutable chunk. Chunks are spread over all
+//! storage nodes and travel by the [`Chunks`] service. Everything else (names, inodes, extents, sessions,
+//! locks, and which nodes hold each chunk) is the state of one consensus group, behind the [`Names`] service.
+//!
+//! A writer first stores a chunk on the disks of at least two nodes, then commits extents that name it. A
+//! commit replaces exactly the bytes that it names, so writers never undo each other, and an old disk can
+//! only lack data, never contradict it.
+//!
+//! Only nodes and the rack's administrator are served. They check their own users' permissions.
+
+mod chunks;
+mod error;
+mod files;
+mod locks;
+mod names;
+mod nodes;
+
+pub use chunks::*;
+pub use error::*;
+pub use files::*;
+pub use locks::*;
+pub use names::*;
+pub use nodes::*;

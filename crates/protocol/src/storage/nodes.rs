@@ -1,0 +1,82 @@
+//! The storage nodes, as the names group knows them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeName, Role};
+use crate::typed_number;
+
+/// Every chunk should have this many copies, if there are as many storage nodes.
+pub const COPIES: usize = 3;
+/// A commit needs this many copies on disk, if there are as many storage nodes.
+pub const DURABLE_COPIES: usize = 2;
+
+/// A storage node, in the two bytes that each copy of each chunk can afford.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Disk(pub u16);
+
+impl Disk {
+    pub fn name(self) -> NodeName {
+        NodeName::new(Role::Storage, self.0)
+    }
+}
+
+impl fmt::Debug for Disk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.name().fmt(f)
+    }
+}
+
+typed_number! {
+    /// Counts a storage node's starts. It may start with an old disk, so its earlier promises lapse.
+    Life(u64)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskState {
+    Up,
+    /// Its copies are read, but no longer count, so repair makes others.
+    Draining,
+    /// Away for a while. Its copies do not count, but are remembered in case it returns.
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskInfo {
+    pub address: String,
+    pub capacity_bytes: u64,
+    pub life: Life,
+    pub state: DiskState,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskMap {
+    pub version: u64,
+    pub disks: BTreeMap<Disk, DiskInfo>,
+}
+
+impl DiskMap {
+    pub fn copies(&self) -> usize {
+        self.disks.len().clamp(1, COPIES)
+    }
+
+    pub fn durable_copies(&self) -> usize {
+        self.disks.len().clamp(1, DURABLE_COPIES)
+    }
+
+    /// The disks that may take a chunk, best first, by rendezvous hashing weighted by capacity.
+    pub fn ranked(&self, chunk: super::ChunkId) -> Vec<Disk> {
+        let score = |disk: Disk, info: &DiskInfo| {
+            let uniform = ((chunk.hash(u64::from(disk.0), &[]) >> 11) + 1) as f64 / (1u64 << 53) as f64;
+            -uniform.ln() / info.capacity_bytes.max(1) as f64
+        };
+        let mut scored: Vec<_> = (self.disks.iter())
+            .filter(|(_, info)| info.state == DiskState::Up)
+            .map(|(&disk, info)| (score(disk, info), disk))
+            .collect();
+        scored.sort_by(|a, b| a.0.total_cmp(&b.0));
+        scored.into_iter().map(|(_, disk)| disk).collect()
+    }
+}
