@@ -1,3 +1,5 @@
 //! The one floor of `unsafe`: kernel interfaces as owned, safe types.
 
 #![allow(unsafe_code)]
+
+pub mod lifeline;

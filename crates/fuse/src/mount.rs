@@ -1,0 +1,84 @@
+//! Mounting and unmounting.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use fuser::{BackgroundSession, Config, Filesystem, MountOption, Notifier, Session, SessionACL};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::mount::UnmountFlags;
+
+use crate::watchdog::Watchdog;
+
+#[derive(Clone, Debug)]
+pub struct MountSettings {
+    /// The source that the mount table shows.
+    pub name: &'static str,
+    pub threads: usize,
+    /// The kernel's read-ahead window. It keeps up to two in flight for each sequential reader.
+    pub read_ahead_bytes: u64,
+    /// The most that may be dirty in the kernel's cache before writers have to wait.
+    pub dirty_bytes: u64,
+}
+
+/// A mounted file system. Dropping it fails whatever still uses the mount, and unmounts it.
+pub struct Mount {
+    directory: PathBuf,
+    // Fields drop in order: the watchdog ends the connection, so the session has nobody to wait for.
+    _watchdog: Option<Watchdog>,
+    session: BackgroundSession,
+}
+
+impl Mount {
+    /// Mounts for all users, with the kernel checking permissions. A dead mount at `directory` is replaced.
+    pub fn new(filesystem: impl Filesystem, directory: &Path, settings: &MountSettings) -> io::Result<Self> {
+        detach_dead_mounts(directory);
+        std::fs::create_dir_all(directory)?;
+        let directory = directory.canonicalize()?;
+
+        let mut config = Config::default();
+        config.acl = SessionACL::All;
+        config.n_threads = Some(settings.threads);
+        config.mount_options = vec![
+            MountOption::FSName(settings.name.into()),
+            MountOption::DefaultPermissions,
+            MountOption::NoSuid,
+            MountOption::NoDev,
+            MountOption::NoAtime,
+        ];
+        let session = Session::new(filesystem, &directory, &config)?.spawn()?;
+
+        // With no fields wanted and no sync, this sends the file system no request.
+        let connection = rustix::fs::statx(CWD, &directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        let connection = connection.stx_dev_minor;
+        tune(connection, "read_ahead_kb", settings.read_ahead_bytes / 1024);
+        tune(connection, "max_bytes", settings.dirty_bytes);
+        let watchdog = Watchdog::start(connection)
+            .inspect_err(|error| {
+                tracing::warn!(%error, "no watchdog: if this process is killed, run `umount -f` on its mount");
+            })
+            .ok();
+        Ok(Self { directory, _watchdog: watchdog, session })
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn notifier(&self) -> Notifier {
+        self.session.notifier()
+    }
+}
+
+fn detach_dead_mounts(directory: &Path) {
+    while rustix::fs::statfs(directory).err() == Some(rustix::io::Errno::NOTCONN)
+        && rustix::mount::unmount(directory, UnmountFlags::DETACH).is_ok()
+    {}
+}
+
+/// Sets a property of this one mount's backing device. FUSE's own handshake can only lower them.
+fn tune(connection: u32, property: &str, value: u64) {
+    let path = format!("/sys/class/bdi/0:{connection}/{property}");
+    if let Err(error) = std::fs::write(&path, value.to_string()) {
+        tracing::warn!(%error, "cannot set {path}; the kernel's default stays");
+    }
+}

@@ -1,0 +1,40 @@
+//! A pipe that closes as soon as this process is killed, even if one of its threads cannot exit.
+
+use std::io::{self, PipeReader};
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::mpsc;
+
+/// Holds a pipe's only write end, in a thread with a descriptor table of its own.
+///
+/// The table that the other threads share stays open until the last of them is gone.
+pub struct Lifeline {
+    _release: mpsc::Sender<()>,
+}
+
+impl Lifeline {
+    /// The reader sees the end of the file when the lifeline is dropped or the process is killed.
+    pub fn new() -> io::Result<(Self, PipeReader)> {
+        let (reader, writer) = io::pipe()?;
+        let descriptor = writer.as_raw_fd();
+        let (release, released) = mpsc::channel();
+        let (report, outcome) = mpsc::channel();
+        std::thread::Builder::new().name("lifeline".into()).spawn(move || {
+            let _ = report.send(keep_only(descriptor));
+            let _ = released.recv();
+        })?;
+        outcome.recv().map_err(io::Error::other)??;
+        Ok((Self { _release: release }, reader))
+    }
+}
+
+fn keep_only(descriptor: RawFd) -> io::Result<()> {
+    let kept = descriptor.cast_unsigned();
+    // SAFETY: descriptors are closed only in the calling thread's new private table, and that thread uses no
+    // descriptor from here on. The kernel closes the kept one when the thread exits.
+    let failed = unsafe {
+        libc::unshare(libc::CLONE_FILES) != 0
+            || (kept > 0 && libc::syscall(libc::SYS_close_range, 0, kept - 1, 0) != 0)
+            || libc::syscall(libc::SYS_close_range, kept + 1, u32::MAX, 0) != 0
+    };
+    if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
