@@ -5,6 +5,7 @@ pub mod ids;
 pub mod job;
 pub mod manager;
 pub mod page;
+pub mod placement;
 pub mod size;
 pub mod storage;
 pub mod view;

@@ -47,6 +47,8 @@ pub struct NodeStatus {
     pub note: Option<String>,
     /// Figures for people, such as `repair_bytes_left`.
     pub details: BTreeMap<String, u64>,
+    /// The groups that a memory node has finished copying.
+    pub filled: Vec<crate::placement::Filled>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

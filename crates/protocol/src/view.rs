@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Incarnation, NodeId, NodeName};
+use crate::placement::PlacementMap;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RackView {
     pub epoch: Epoch,
     pub members: BTreeMap<NodeName, Member>,
+    pub placement: PlacementMap,
 }
 
 impl RackView {
