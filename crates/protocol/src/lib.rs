@@ -6,6 +6,7 @@ pub mod job;
 pub mod manager;
 pub mod page;
 pub mod placement;
+pub mod rpc;
 pub mod size;
 pub mod storage;
 pub mod view;

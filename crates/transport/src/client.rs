@@ -1,0 +1,193 @@
+//! The calling side of an [`Rpc`].
+
+use std::collections::HashMap;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sk_protocol::ids::NodeName;
+use sk_protocol::rpc::{Rpc, Service};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::frame::Frame;
+use crate::{CallError, Endpoint};
+
+const QUEUED_REQUESTS: usize = 64;
+/// A call that times out on a connection silent for this long makes later calls use a new one.
+/// After a cut has healed, TCP's own backoff could leave the old one dead for minutes.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+
+/// Calls one service of one node. Clones share a connection, which is made again when it breaks.
+///
+/// Calls run concurrently, in no particular order, and are never repeated by the client.
+pub struct Client<R> {
+    target: Arc<Target>,
+    rpc: PhantomData<fn(R)>,
+}
+
+struct Target {
+    endpoint: Endpoint,
+    name: NodeName,
+    address: String,
+    next_call: AtomicU64,
+    connection: Mutex<Option<Connection>>,
+}
+
+/// The connection's task ends when the last of these is dropped.
+#[derive(Clone)]
+struct Connection {
+    requests: mpsc::Sender<Frame>,
+    calls: Arc<Mutex<Calls>>,
+}
+
+#[derive(Default)]
+struct Calls {
+    waiting: HashMap<u64, oneshot::Sender<Frame>>,
+    /// When the first request since the last response was sent.
+    silent_since: Option<Instant>,
+    given_up: bool,
+    failure: Option<CallError>,
+}
+
+impl<R> Clone for Client<R> {
+    fn clone(&self) -> Self {
+        Self { target: self.target.clone(), rpc: PhantomData }
+    }
+}
+
+impl<R: Rpc> Client<R> {
+    pub(crate) fn new(endpoint: Endpoint, name: NodeName, address: String) -> Self {
+        let target =
+            Target { endpoint, name, address, next_call: AtomicU64::new(0), connection: Mutex::default() };
+        Self { target: Arc::new(target), rpc: PhantomData }
+    }
+
+    pub fn name(&self) -> NodeName {
+        self.target.name
+    }
+
+    pub fn address(&self) -> &str {
+        &self.target.address
+    }
+
+    /// Safe to cancel. Connecting goes on in the background even if this call times out.
+    pub async fn call(&self, request: R::Request, timeout: Duration) -> Result<R::Response, CallError> {
+        let frame = Frame::encode(self.target.next_call.fetch_add(1, Ordering::Relaxed), &request)?;
+        drop(request);
+        let connection = self.connection();
+        match tokio::time::timeout(timeout, connection.exchange(frame)).await {
+            Ok(response) => Ok(response?.decode()?),
+            Err(_) => {
+                let mut calls = connection.calls.lock();
+                calls.given_up |= calls.silent_since.is_some_and(|since| since.elapsed() >= GIVE_UP_AFTER);
+                Err(CallError::TimedOut)
+            }
+        }
+    }
+
+    fn connection(&self) -> Connection {
+        let mut current = self.target.connection.lock();
+        if let Some(connection) = current.as_ref().filter(|connection| connection.is_usable()) {
+            return connection.clone();
+        }
+        let (requests, queue) = mpsc::channel(QUEUED_REQUESTS);
+        let calls = Arc::<Mutex<Calls>>::default();
+        let Target { endpoint, name, address, .. } = &*self.target;
+        let driver = Driver { calls: calls.clone(), queue };
+        tokio::spawn(driver.run(endpoint.clone(), *name, address.clone(), Service::of::<R>()));
+        current.insert(Connection { requests, calls }).clone()
+    }
+}
+
+impl Connection {
+    fn is_usable(&self) -> bool {
+        let calls = self.calls.lock();
+        calls.failure.is_none() && !calls.given_up
+    }
+
+    async fn exchange(&self, request: Frame) -> Result<Frame, CallError> {
+        let (respond, response) = oneshot::channel();
+        let _waiting = Waiting { calls: &self.calls, call: request.call() };
+        {
+            let mut calls = self.calls.lock();
+            if let Some(failure) = &calls.failure {
+                return Err(failure.clone());
+            }
+            calls.waiting.insert(request.call(), respond);
+        }
+        // If the queue has closed, the driver is gone and has dropped `respond`.
+        let _ = self.requests.send(request).await;
+        response.await.map_err(|_| self.calls.lock().failure.clone().unwrap_or(CallError::Reset))
+    }
+}
+
+/// Forgets a call however it ends.
+struct Waiting<'a> {
+    calls: &'a Mutex<Calls>,
+    call: u64,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.calls.lock().waiting.remove(&self.call);
+    }
+}
+
+/// The task that owns a connection's socket.
+struct Driver {
+    calls: Arc<Mutex<Calls>>,
+    queue: mpsc::Receiver<Frame>,
+}
+
+impl Driver {
+    async fn run(mut self, endpoint: Endpoint, name: NodeName, address: String, service: Service) {
+        let link = endpoint.connect(name, &address, service).await;
+        let failure = self.pump(link).await.err();
+        self.calls.lock().failure = failure;
+    }
+
+    async fn pump(&mut self, link: Result<crate::Link, CallError>) -> Result<(), CallError> {
+        let (mut reader, mut writer) = link?.into_async()?.split();
+        let Self { calls, queue } = self;
+        let receive = async {
+            while let Some(response) = reader.receive_frame().await? {
+                let mut calls = calls.lock();
+                calls.silent_since = None;
+                if let Some(respond) = calls.waiting.remove(&response.call()) {
+                    let _ = respond.send(response);
+                }
+            }
+            Err(CallError::Reset)
+        };
+        let send = async {
+            let mut batch = Vec::new();
+            while queue.recv_many(&mut batch, QUEUED_REQUESTS).await > 0 {
+                {
+                    let mut calls = calls.lock();
+                    batch.retain(|request| calls.waiting.contains_key(&request.call()));
+                    if !batch.is_empty() {
+                        calls.silent_since.get_or_insert_with(Instant::now);
+                    }
+                }
+                Frame::write_all(&batch, &mut writer).await?;
+                batch.clear();
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = receive => result,
+            result = send => result,
+        }
+    }
+}
+
+/// Also runs when the task's runtime shuts down, so no call is left waiting.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let mut calls = self.calls.lock();
+        calls.failure.get_or_insert(CallError::Reset);
+        calls.waiting.clear();
+    }
+}

@@ -1,0 +1,32 @@
+//! What every monitor is started with.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use sk_protocol::config::{NodeConfig, RackConfig};
+use sk_protocol::ids::NodeName;
+
+use crate::{Endpoint, Listener, Metrics};
+
+#[derive(Clone)]
+pub struct NodeContext {
+    /// Always one of `config.nodes`.
+    pub name: NodeName,
+    pub config: Arc<RackConfig>,
+    /// Holds the rack's file and credentials. Jobs must not see it.
+    pub rack_dir: PathBuf,
+    pub endpoint: Endpoint,
+    pub listener: Listener,
+    pub metrics: Metrics,
+}
+
+impl NodeContext {
+    pub fn node(&self) -> &NodeConfig {
+        &self.config.nodes[&self.name]
+    }
+
+    /// It exists, and this process holds its lock.
+    pub fn data_dir(&self) -> &Path {
+        &self.node().data_dir
+    }
+}

@@ -1,0 +1,58 @@
+//! Why a peer could not be reached, in the terms that failure detection needs.
+
+use std::io;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The machine is there and the node is not. The request was never sent.
+    #[error("nothing listens at its address")]
+    Refused,
+    /// The request may or may not have been carried out.
+    #[error("it closed the connection")]
+    Reset,
+    /// Frozen, cut off or only slow. The request may still be carried out.
+    #[error("it did not answer in time")]
+    TimedOut,
+    /// There is no route or no such host, or this machine is out of sockets.
+    #[error("it cannot be reached: {0}")]
+    Unreachable(String),
+    /// One side would not talk to the other: credentials, version or service.
+    #[error("{0}")]
+    Rejected(String),
+    #[error("a message was malformed: {0}")]
+    Malformed(String),
+}
+
+impl CallError {
+    /// Whether the peer's own kernel said that the process is gone, as opposed to silence.
+    pub fn is_refused_or_reset(&self) -> bool {
+        matches!(self, Self::Refused | Self::Reset)
+    }
+}
+
+impl From<io::Error> for CallError {
+    fn from(error: io::Error) -> Self {
+        use io::ErrorKind::*;
+        match error.kind() {
+            ConnectionRefused => Self::Refused,
+            ConnectionReset | ConnectionAborted | BrokenPipe | UnexpectedEof | NotConnected => Self::Reset,
+            TimedOut | WouldBlock => Self::TimedOut,
+            InvalidData => Self::Malformed(error.to_string()),
+            _ => Self::Unreachable(error.to_string()),
+        }
+    }
+}
+
+impl From<CallError> for io::Error {
+    fn from(error: CallError) -> Self {
+        let kind = match error {
+            CallError::Refused => io::ErrorKind::ConnectionRefused,
+            CallError::Reset => io::ErrorKind::ConnectionReset,
+            CallError::TimedOut => io::ErrorKind::TimedOut,
+            CallError::Unreachable(_) => io::ErrorKind::HostUnreachable,
+            CallError::Rejected(_) => io::ErrorKind::PermissionDenied,
+            CallError::Malformed(_) => io::ErrorKind::InvalidData,
+        };
+        Self::new(kind, error)
+    }
+}

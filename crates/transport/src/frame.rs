@@ -1,0 +1,137 @@
+//! Messages on a link: a header, the postcard encoding, then the message's payloads.
+
+use std::io::{self, ErrorKind, IoSlice};
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sk_protocol::rpc::Payload;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+/// The largest message, payloads included.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+/// Small frames are read ahead in one system call; larger ones go straight to their own buffer.
+const READ_AHEAD_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Header {
+    /// Pairs a response with its request.
+    call: U64,
+    message_bytes: U32,
+    payload_bytes: U32,
+}
+
+impl Header {
+    fn body_bytes(&self) -> usize {
+        self.message_bytes.get() as usize + self.payload_bytes.get() as usize
+    }
+}
+
+pub(crate) struct Frame {
+    header: Header,
+    message: Bytes,
+    /// A received frame has all its payloads in one piece.
+    payloads: Vec<Bytes>,
+}
+
+fn check_size(bytes: usize) -> io::Result<()> {
+    if bytes > MAX_FRAME_BYTES {
+        return Err(invalid(format!("a message of {bytes} bytes is over the limit of {MAX_FRAME_BYTES}")));
+    }
+    Ok(())
+}
+
+fn invalid(cause: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause.to_string())
+}
+
+impl Frame {
+    pub fn encode<T: Serialize>(call: u64, message: &T) -> io::Result<Self> {
+        let (message, payloads) = Payload::detach(|| postcard::to_stdvec(message));
+        let message = Bytes::from(message.map_err(invalid)?);
+        let payload_bytes: usize = payloads.iter().map(Bytes::len).sum();
+        check_size(message.len() + payload_bytes)?;
+        let header = Header {
+            call: call.into(),
+            message_bytes: (message.len() as u32).into(),
+            payload_bytes: (payload_bytes as u32).into(),
+        };
+        Ok(Self { header, message, payloads })
+    }
+
+    pub fn decode<T: DeserializeOwned>(mut self) -> io::Result<T> {
+        let payloads = self.payloads.pop().unwrap_or_default();
+        Payload::attach(payloads, || postcard::from_bytes(&self.message)).map_err(invalid)
+    }
+
+    pub fn call(&self) -> u64 {
+        self.header.call.get()
+    }
+
+    pub fn size(&self) -> usize {
+        self.header.body_bytes()
+    }
+
+    pub async fn write_all(frames: &[Frame], writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let mut slices = Vec::with_capacity(3 * frames.len());
+        for frame in frames {
+            slices.extend([IoSlice::new(frame.header.as_bytes()), IoSlice::new(&frame.message)]);
+            slices.extend(frame.payloads.iter().map(|payload| IoSlice::new(payload)));
+        }
+        let mut unsent = &mut slices[..];
+        while !unsent.is_empty() {
+            let sent = writer.write_vectored(unsent).await?;
+            IoSlice::advance_slices(&mut unsent, sent);
+        }
+        writer.flush().await
+    }
+}
+
+/// Keeps a partly read frame between calls, so that reading can be cancelled.
+#[derive(Default)]
+pub(crate) struct FrameReader {
+    ahead: Vec<u8>,
+    partial: Option<PartialFrame>,
+}
+
+struct PartialFrame {
+    header: Header,
+    body: Vec<u8>,
+    filled: usize,
+}
+
+impl FrameReader {
+    pub async fn next(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Frame>> {
+        loop {
+            if let Some(done) = self.partial.take_if(|partial| partial.filled == partial.body.len()) {
+                let mut payloads = Bytes::from(done.body);
+                let message = payloads.split_to(done.header.message_bytes.get() as usize);
+                return Ok(Some(Frame { header: done.header, message, payloads: vec![payloads] }));
+            } else if let Some(partial) = &mut self.partial {
+                match reader.read(&mut partial.body[partial.filled..]).await? {
+                    0 => return Err(ErrorKind::UnexpectedEof.into()),
+                    length => partial.filled += length,
+                }
+            } else if let Ok((header, rest)) = Header::read_from_prefix(&self.ahead) {
+                check_size(header.body_bytes())?;
+                let mut body = vec![0; header.body_bytes()];
+                let filled = rest.len().min(body.len());
+                body[..filled].copy_from_slice(&rest[..filled]);
+                self.ahead.drain(..size_of::<Header>() + filled);
+                self.partial = Some(PartialFrame { header, body, filled });
+            } else {
+                self.ahead.reserve_exact(READ_AHEAD_BYTES - self.ahead.len());
+                if reader.read_buf(&mut self.ahead).await? == 0 {
+                    return if self.ahead.is_empty() {
+                        Ok(None)
+                    } else {
+                        Err(ErrorKind::UnexpectedEof.into())
+                    };
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! A node's one port: authenticates whoever connects, and hands the link to the service it names.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use sk_protocol::rpc::{Rpc, Service};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::task::AbortHandle;
+
+use crate::endpoint::CONNECT_TIMEOUT;
+use crate::handshake::Caller;
+use crate::{CallError, Endpoint, Link, Peer, server};
+
+const BACKLOG: u32 = 4096;
+/// Beyond this the oldest is dropped, so strangers who connect and say nothing cannot shut peers out.
+const MAX_HANDSHAKES: usize = 1024;
+const QUEUED_LINKS: usize = 64;
+/// A node binds its port before all its services have started. Early callers wait this long.
+const SERVICE_START_WAIT: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+type Services = HashMap<&'static str, (Service, mpsc::Sender<(Peer, Link)>)>;
+
+/// The port stays open until [`Listener::close`], or the end of the runtime that bound it.
+#[derive(Clone)]
+pub struct Listener {
+    address: SocketAddr,
+    services: watch::Sender<Services>,
+    acceptor: AbortHandle,
+}
+
+impl Listener {
+    /// Must be called inside a tokio runtime.
+    pub fn bind(endpoint: &Endpoint, address: &str) -> io::Result<Self> {
+        let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let port = socket.listen(BACKLOG)?;
+        let address = port.local_addr()?;
+        let (services, offered) = watch::channel(Services::new());
+        let acceptor = tokio::spawn(accept_forever(port, endpoint.clone(), offered)).abort_handle();
+        Ok(Self { address, services, acceptor })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Offers a service of raw links, replacing any earlier one of that name.
+    pub fn accept(&self, service: Service) -> mpsc::Receiver<(Peer, Link)> {
+        let (links, receiver) = mpsc::channel(QUEUED_LINKS);
+        self.services.send_modify(|services| drop(services.insert(service.name, (service, links))));
+        receiver
+    }
+
+    /// Answers calls on the current runtime, each in a task that runs to its end even if the caller
+    /// leaves. Serving `R` again replaces the handler and closes the old one's connections.
+    pub fn serve<R: Rpc, F>(&self, handler: impl Fn(Peer, R::Request) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let mut links = self.accept(Service::of::<R>());
+        let handler = Arc::new(handler);
+        tokio::spawn(async move {
+            let mut connections = tokio::task::JoinSet::new();
+            while let Some((peer, link)) = links.recv().await {
+                while connections.try_join_next().is_some() {}
+                let calls = server::answer_calls::<R, _, _>(peer.clone(), link, handler.clone());
+                connections.spawn(async move {
+                    if let Err(CallError::Malformed(cause)) = calls.await.map_err(CallError::from) {
+                        tracing::warn!(%peer, service = R::SERVICE, cause, "closed a connection");
+                    }
+                });
+            }
+        });
+    }
+
+    /// Closes the port and every connection that `serve` holds.
+    pub fn close(&self) {
+        self.acceptor.abort();
+        self.services.send_modify(Services::clear);
+    }
+}
+
+async fn accept_forever(port: TcpListener, endpoint: Endpoint, services: watch::Receiver<Services>) {
+    let mut handshakes = VecDeque::<AbortHandle>::new();
+    loop {
+        let accepted = port.accept().await;
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if (accepted.is_err() || handshakes.len() >= MAX_HANDSHAKES)
+            && let Some(oldest) = handshakes.pop_front()
+        {
+            oldest.abort();
+        }
+        let Ok((socket, from)) = accepted else {
+            tokio::time::sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        let admission =
+            tokio::time::timeout(CONNECT_TIMEOUT, admit(socket, endpoint.clone(), services.clone()));
+        let task = tokio::spawn(async move {
+            if let Ok(Err(CallError::Rejected(cause))) = admission.await {
+                tracing::warn!(%from, cause, "refused a connection");
+            }
+        });
+        handshakes.push_back(task.abort_handle());
+    }
+}
+
+async fn admit(
+    socket: TcpStream,
+    endpoint: Endpoint,
+    mut services: watch::Receiver<Services>,
+) -> Result<(), CallError> {
+    let caller = Caller::authenticate(&endpoint, socket.into_std()?).await?;
+    let name = caller.hello.service.clone();
+    let offered = services.wait_for(|services| services.contains_key(name.as_str()));
+    drop(tokio::time::timeout(SERVICE_START_WAIT, offered).await);
+    let offer = services.borrow().get(name.as_str()).cloned().filter(|(_, links)| !links.is_closed());
+    let Some((service, links)) = offer else {
+        return Ok(caller.reject(format!("does not offer the service `{name}` now"))?);
+    };
+    if matches!(caller.peer, Peer::User(_)) && !service.open_to_users {
+        return Ok(caller.reject(format!("offers the service `{name}` only to nodes and the administrator"))?);
+    }
+    let in_clear = caller.hello.in_clear && service.bulk && endpoint.trusted_network;
+    let _ = links.send(caller.welcome(in_clear).await?).await;
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! The answering side of an [`Rpc`], for one connection.
+
+use std::io;
+use std::sync::Arc;
+
+use sk_protocol::rpc::Rpc;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::frame::{Frame, MAX_FRAME_BYTES};
+use crate::{Link, Peer};
+
+/// Each call takes its request's size out of the connection's budget, and at least this much.
+/// That allows 4,096 small calls at once, which long polls need.
+const SMALLEST_CHARGE_BYTES: usize = MAX_FRAME_BYTES / 4096;
+const QUEUED_RESPONSES: usize = 32;
+
+pub(crate) async fn answer_calls<R, H, F>(peer: Peer, link: Link, handler: Arc<H>) -> io::Result<()>
+where
+    R: Rpc,
+    H: Fn(Peer, R::Request) -> F + Send + Sync + 'static,
+    F: Future<Output = R::Response> + Send + 'static,
+{
+    let (mut reader, mut writer) = link.into_async()?.split();
+    let (responses, mut queue) = mpsc::channel(QUEUED_RESPONSES);
+    let budget = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
+    let receive = async {
+        while let Some(frame) = reader.receive_frame().await? {
+            // A client that does not read its responses gets no more work done.
+            drop(responses.reserve().await);
+            let charge = frame.size().max(SMALLEST_CHARGE_BYTES) as u32;
+            let charge = budget.clone().acquire_many_owned(charge).await;
+            let call = frame.call();
+            let response = handler(peer.clone(), frame.decode()?);
+            let responses = responses.clone();
+            tokio::spawn(async move {
+                let frame = Frame::encode(call, &response.await);
+                let _ = responses.send(frame).await;
+                drop(charge);
+            });
+        }
+        Ok(())
+    };
+    let send = async {
+        let mut batch = Vec::new();
+        while queue.recv_many(&mut batch, QUEUED_RESPONSES).await > 0 {
+            let frames = batch.drain(..).collect::<io::Result<Vec<_>>>()?;
+            Frame::write_all(&frames, &mut writer).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = receive => result,
+        result = send => result,
+    }
+}
