@@ -1,1 +1,1 @@
-//! Follows a job's processes, and tells the pager whenever an address space changes.
+//! Watches the calls that change a job's address spaces, and keeps the pager in step with them.

@@ -2,4 +2,6 @@
 
 #![allow(unsafe_code)]
 
+pub mod agent;
 pub mod lifeline;
+pub mod seccomp;

@@ -1,0 +1,233 @@
+//! The machine code that a program's thread runs to create its agent, and that the agent then runs.
+//!
+//! It has no stack and calls nothing, so it works in any program, in any state.
+
+use std::ops::Range;
+
+const PAGE: u64 = 4096;
+const HUGE_PAGE: u64 = 2 << 20;
+
+pub(super) const MAX_DATA: usize = 32 << 10;
+pub(super) const MAX_CALLS: usize = 512;
+/// A call is its number, six arguments, and the result it must give, or [`ANY_RESULT`].
+pub(super) const CALL_BYTES: usize = 64;
+pub(super) const ANY_RESULT: i64 = i32::MIN as i64;
+/// A request is the number of calls, the padded length of the data, the data, and the calls.
+pub(super) const HEADER_BYTES: usize = 16;
+
+const REQUEST: u64 = PAGE;
+const REQUEST_BYTES: u64 = 68 << 10;
+const RESULTS: u64 = REQUEST + REQUEST_BYTES;
+const SCRATCH: u64 = RESULTS + PAGE;
+const STAGING: u64 = HUGE_PAGE;
+
+const _: () = assert!(HEADER_BYTES + MAX_DATA + MAX_CALLS * CALL_BYTES <= REQUEST_BYTES as usize);
+
+/// The part of a program's address space that belongs to its agent.
+///
+/// The first page is code, and is the only one that a forked child inherits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Area(u64);
+
+impl Area {
+    pub const BYTES: u64 = STAGING + (64 << 20);
+
+    /// Where an area may be, in order of preference.
+    ///
+    /// These are far from where the kernel places mappings, so an area never fills a hole that the
+    /// program has just made for itself. The seccomp filter knows the agent by them.
+    pub const CANDIDATES: [Area; 3] =
+        [Area(0x7e80_4000_0000), Area(0x5680_4000_0000), Area(0x0070_4000_0000)];
+
+    pub fn range(self) -> Range<u64> {
+        self.0..self.0 + Self::BYTES
+    }
+
+    /// Where [`code`] goes, and where a thread starts running it.
+    pub fn entry(self) -> u64 {
+        self.0
+    }
+
+    /// A page for the arguments of calls that the supervisor has a program's thread make.
+    pub fn scratch(self) -> u64 {
+        self.0 + SCRATCH
+    }
+
+    pub(super) fn data(self) -> u64 {
+        self.0 + REQUEST + HEADER_BYTES as u64
+    }
+
+    pub(super) fn staging(self) -> Range<u64> {
+        self.0 + STAGING..self.0 + Self::BYTES
+    }
+}
+
+/// The call that ends a thread's run of [`code`]. The filter must always stop at it.
+///
+/// Its first argument is the agent's pid in the program's namespace, or a negated errno.
+pub const FINAL_CALL: i64 = libc::SYS_sysinfo;
+
+/// The bytes to put at [`Area::entry`].
+pub fn code() -> &'static [u8] {
+    unsafe extern "C" {
+        static sk_agent_code_start: u8;
+        static sk_agent_code_end: u8;
+    }
+    let (start, end) = (&raw const sk_agent_code_start, &raw const sk_agent_code_end);
+    // SAFETY: the two symbols enclose one run of read-only bytes, defined below.
+    unsafe { std::slice::from_raw_parts(start, end as usize - start as usize) }
+}
+
+// The thread clones a go-between, which clones the agent and exits. That makes the agent a child of
+// the job's pid 1, so the program never finds it with `waitpid`.
+std::arch::global_asm!(
+    r#"
+    .pushsection .rodata.sk_agent_code, "a"
+    .globl sk_agent_code_start, sk_agent_code_end
+    .hidden sk_agent_code_start, sk_agent_code_end
+sk_agent_code_start:
+.Lsk_entry:
+    lea rbx, [rip + .Lsk_entry]
+    mov eax, {SYS_mmap}
+    lea rdi, [rbx + {REQUEST}]
+    mov esi, {WRITABLE_BYTES}
+    mov edx, {READ_WRITE}
+    mov r10d, {MAP_FLAGS}
+    mov r8, -1
+    xor r9d, r9d
+    syscall
+    test rax, rax
+    js .Lsk_report
+    mov eax, {SYS_madvise}
+    mov edx, {MADV_DONTFORK}
+    syscall
+    mov eax, {SYS_clone}
+    mov edi, {CLONE_FLAGS}
+    xor esi, esi
+    syscall
+    test rax, rax
+    js .Lsk_report
+    jz .Lsk_go_between
+    mov rdi, rax
+    mov eax, {SYS_wait4}
+    mov edx, {WAIT_ALL}
+    xor r10d, r10d
+    syscall
+    mov rax, [rbx + {SCRATCH}]
+.Lsk_report:
+    mov rdi, rax
+    mov eax, {FINAL_CALL}
+    syscall
+    ud2
+
+.Lsk_go_between:
+    mov eax, {SYS_setpgid}
+    xor edi, edi
+    syscall
+    mov eax, {SYS_close_range}
+    xor edi, edi
+    mov esi, -1
+    mov edx, {CLOSE_RANGE_UNSHARE}
+    syscall
+    test rax, rax
+    js .Lsk_leave_result
+    mov eax, {SYS_socketpair}
+    mov edi, {AF_UNIX}
+    mov esi, {SOCK_SEQPACKET}
+    xor edx, edx
+    lea r10, [rbx + {SCRATCH}]
+    syscall
+    test rax, rax
+    js .Lsk_leave_result
+    mov eax, {SYS_prctl}
+    mov edi, {PR_SET_NAME}
+    lea rsi, [rip + .Lsk_name]
+    syscall
+    mov eax, {SYS_clone}
+    mov edi, {CLONE_FLAGS} | {SIGCHLD}
+    xor esi, esi
+    syscall
+    test rax, rax
+    jz .Lsk_serve
+.Lsk_leave_result:
+    mov [rbx + {SCRATCH}], rax
+.Lsk_exit:
+    mov eax, {SYS_exit}
+    xor edi, edi
+    syscall
+
+.Lsk_serve:
+    mov eax, {SYS_read}
+    xor edi, edi
+    lea rsi, [rbx + {REQUEST}]
+    mov edx, {REQUEST_BYTES}
+    syscall
+    test rax, rax
+    jle .Lsk_exit
+    mov r12, [rbx + {REQUEST}]
+    mov r13, [rbx + {REQUEST} + 8]
+    lea r13, [rbx + r13 + {REQUEST} + {HEADER_BYTES}]
+    xor r14d, r14d
+.Lsk_next_call:
+    mov rax, [r13]
+    mov rdi, [r13 + 8]
+    mov rsi, [r13 + 16]
+    mov rdx, [r13 + 24]
+    mov r10, [r13 + 32]
+    mov r8, [r13 + 40]
+    mov r9, [r13 + 48]
+    syscall
+    mov [rbx + r14 * 8 + {RESULTS}], rax
+    inc r14
+    cmp qword ptr [r13 + 56], {ANY_RESULT}
+    je .Lsk_go_on
+    cmp [r13 + 56], rax
+    jne .Lsk_reply
+.Lsk_go_on:
+    add r13, {CALL_BYTES}
+    cmp r14, r12
+    jb .Lsk_next_call
+.Lsk_reply:
+    mov eax, {SYS_write}
+    xor edi, edi
+    lea rsi, [rbx + {RESULTS}]
+    lea rdx, [r14 * 8]
+    syscall
+    jmp .Lsk_serve
+
+.Lsk_name:
+    .asciz "sk-agent"
+sk_agent_code_end:
+    .popsection
+    "#,
+    REQUEST = const REQUEST,
+    REQUEST_BYTES = const REQUEST_BYTES,
+    RESULTS = const RESULTS,
+    SCRATCH = const SCRATCH,
+    HEADER_BYTES = const HEADER_BYTES,
+    ANY_RESULT = const ANY_RESULT,
+    CALL_BYTES = const CALL_BYTES,
+    WRITABLE_BYTES = const Area::BYTES - REQUEST,
+    FINAL_CALL = const FINAL_CALL,
+    READ_WRITE = const libc::PROT_READ | libc::PROT_WRITE,
+    MAP_FLAGS = const libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED | libc::MAP_NORESERVE,
+    MADV_DONTFORK = const libc::MADV_DONTFORK,
+    CLONE_FLAGS = const libc::CLONE_VM | libc::CLONE_FILES | libc::CLONE_UNTRACED,
+    SIGCHLD = const libc::SIGCHLD,
+    WAIT_ALL = const libc::__WALL,
+    CLOSE_RANGE_UNSHARE = const libc::CLOSE_RANGE_UNSHARE,
+    AF_UNIX = const libc::AF_UNIX,
+    SOCK_SEQPACKET = const libc::SOCK_SEQPACKET,
+    PR_SET_NAME = const libc::PR_SET_NAME,
+    SYS_mmap = const libc::SYS_mmap,
+    SYS_madvise = const libc::SYS_madvise,
+    SYS_clone = const libc::SYS_clone,
+    SYS_wait4 = const libc::SYS_wait4,
+    SYS_setpgid = const libc::SYS_setpgid,
+    SYS_close_range = const libc::SYS_close_range,
+    SYS_socketpair = const libc::SYS_socketpair,
+    SYS_prctl = const libc::SYS_prctl,
+    SYS_exit = const libc::SYS_exit,
+    SYS_read = const libc::SYS_read,
+    SYS_write = const libc::SYS_write,
+);

@@ -1,0 +1,157 @@
+//! The agent: a task that shares a program's address space and makes calls there for the pager.
+//!
+//! `UFFDIO_MOVE` and `MADV_DONTNEED` work only from inside an address space. The agent is not one of
+//! the program's threads, has a descriptor table of its own, and has no privilege that the program lacks.
+
+mod code;
+mod setup;
+
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use rustix::io::retry_on_intr;
+use rustix::process::{Signal, pidfd_send_signal};
+
+use self::code::{ANY_RESULT, CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
+pub use self::code::{Area, FINAL_CALL, code};
+
+/// The agent's descriptors.
+const SOCKET: u64 = 0;
+const USERFAULTFD: u64 = 1;
+const OWN_PIDFD: u64 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Syscall {
+    pub number: i64,
+    pub arguments: [u64; 6],
+    /// If the call gives any other result, the calls after it are not made.
+    pub expect: Option<i64>,
+}
+
+impl Syscall {
+    /// A call whose remaining arguments are zero.
+    pub fn new(number: i64, given: &[u64]) -> Self {
+        let mut arguments = [0; 6];
+        arguments[..given.len()].copy_from_slice(given);
+        Self { number, arguments, expect: None }
+    }
+
+    pub fn expecting(self, result: i64) -> Self {
+        Self { expect: Some(result), ..self }
+    }
+}
+
+/// Turns the raw result of a call into its value or its error.
+pub fn checked(result: i64) -> io::Result<u64> {
+    match result {
+        -4095..0 => Err(io::Error::from_raw_os_error(-result as i32)),
+        _ => Ok(result as u64),
+    }
+}
+
+/// A handle to an agent. Dropping the last clone kills the task.
+#[derive(Clone)]
+pub struct Agent(Arc<Task>);
+
+struct Task {
+    pid: i32,
+    pidfd: OwnedFd,
+    area: Area,
+    channel: Mutex<Channel>,
+}
+
+struct Channel {
+    socket: UnixStream,
+    buffer: Vec<u8>,
+}
+
+impl Agent {
+    /// The host pid. It names the address space even after the program's threads are gone.
+    pub fn pid(&self) -> i32 {
+        self.0.pid
+    }
+
+    /// Becomes readable when the agent has died.
+    pub fn pidfd(&self) -> BorrowedFd<'_> {
+        self.0.pidfd.as_fd()
+    }
+
+    /// The userfaultfd in the agent's descriptor table.
+    pub fn uffd_number(&self) -> i32 {
+        USERFAULTFD as i32
+    }
+
+    /// A pidfd for the agent itself in its descriptor table, for `process_madvise`.
+    pub fn pidfd_number(&self) -> i32 {
+        OWN_PIDFD as i32
+    }
+
+    pub fn area(&self) -> Area {
+        self.0.area
+    }
+
+    /// Where [`Agent::run`] puts its data. It is 16-byte aligned.
+    pub fn data_address(&self) -> u64 {
+        self.0.area.data()
+    }
+
+    /// 64 MiB of untouched private memory, 2 MiB-aligned, that forked children do not inherit.
+    pub fn staging(&self) -> Range<u64> {
+        self.0.area.staging()
+    }
+
+    /// Copies up to 32 KiB of `data` to [`Agent::data_address`], then makes up to 512 calls in order.
+    ///
+    /// Returns the raw result of each call made: only an unmet [`Syscall::expect`] ends the list early.
+    /// An error means that the agent is dead.
+    pub fn run(&self, calls: &[Syscall], data: &[u8]) -> io::Result<Vec<i64>> {
+        if calls.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut channel = self.channel();
+        channel.send(calls, data)?;
+        channel.receive(calls.len())
+    }
+
+    fn channel(&self) -> MutexGuard<'_, Channel> {
+        self.0.channel.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Channel {
+    fn send(&mut self, calls: &[Syscall], data: &[u8]) -> io::Result<()> {
+        assert!(calls.len() <= MAX_CALLS && data.len() <= MAX_DATA, "the request is too large for an agent");
+        let padded = data.len().next_multiple_of(8);
+        self.buffer.clear();
+        self.buffer.reserve(HEADER_BYTES + padded + calls.len() * CALL_BYTES);
+        self.buffer.extend((calls.len() as u64).to_ne_bytes());
+        self.buffer.extend((padded as u64).to_ne_bytes());
+        self.buffer.extend(data);
+        self.buffer.resize(HEADER_BYTES + padded, 0);
+        for call in calls {
+            self.buffer.extend(call.number.to_ne_bytes());
+            self.buffer.extend(call.arguments.iter().flat_map(|argument| argument.to_ne_bytes()));
+            self.buffer.extend(call.expect.unwrap_or(ANY_RESULT).to_ne_bytes());
+        }
+        self.socket.write_all(&self.buffer)
+    }
+
+    fn receive(&mut self, count: usize) -> io::Result<Vec<i64>> {
+        self.buffer.resize(count * 8, 0);
+        let length = retry_on_intr(|| rustix::io::read(&self.socket, &mut self.buffer[..]))?;
+        if length < 8 {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the agent is dead"));
+        }
+        Ok(self.buffer[..length].as_chunks().0.iter().map(|bytes| i64::from_ne_bytes(*bytes)).collect())
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        // It fails only if the agent is dead already.
+        let _ = pidfd_send_signal(&self.pidfd, Signal::KILL);
+    }
+}
