@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::{Disk, Life, SessionId};
+use crate::rpc::{Payload, Rpc};
 
 pub const CHUNK_BYTES_MAX: usize = 4 << 20;
 /// Each block of a chunk has its own checksum, so that a small read is checked without fetching the rest.
@@ -31,13 +32,13 @@ impl ChunkId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blocks {
     pub checksums: Vec<u64>,
-    pub data: Bytes,
+    pub data: Payload,
 }
 
 impl Blocks {
     /// Checksums a whole chunk.
     pub fn seal(chunk: ChunkId, data: Bytes) -> Self {
-        Self { checksums: checksums(chunk, 0, &data).collect(), data }
+        Self { checksums: checksums(chunk, 0, &data).collect(), data: data.into() }
     }
 
     pub fn are_intact(&self, chunk: ChunkId, first_block: u32) -> bool {
@@ -74,14 +75,21 @@ pub struct Receipt {
 /// The service that every storage node offers for its own disk.
 pub struct Chunks;
 
+impl Rpc for Chunks {
+    const SERVICE: &'static str = "chunks";
+    const BULK: bool = true;
+    type Request = ChunkRequest;
+    type Response = Result<ChunkReply, ChunkError>;
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChunkRequest {
     /// Answered with `Stored` once the whole chunk is on disk.
     Put { chunk: ChunkId, blocks: Blocks },
     /// Answered with `Blocks`, which the reader must check.
     Get { chunk: ChunkId, blocks: Range<u32> },
-    /// Like `Put`, but the node fetches the chunk from one of the holders, unless it has it already.
-    Copy(ChunkLocation),
+    /// The node fetches these from their holders, unless it has them already. Answered with `Copied`.
+    Copy(Vec<ChunkLocation>),
     /// A reader got a bad checksum. The node checks its copy, and has it replaced if that is the cause.
     Check(ChunkId),
     /// From the names group's leader: no file uses these chunks, and none ever will.
@@ -93,6 +101,8 @@ pub enum ChunkRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChunkReply {
     Stored(Receipt),
+    /// The chunks that are now on disk.
+    Copied(Receipt, Vec<ChunkId>),
     Blocks(Blocks),
     Done,
 }
@@ -109,6 +119,6 @@ pub enum ChunkError {
     DiskFailed,
     #[error("the node has not caught up yet")]
     NotReady,
-    #[error("only the rack's nodes and its administrator may do that")]
+    #[error("the caller's role may not do that")]
     Unauthorised,
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::*;
 use crate::ids::{AttemptId, NodeId};
+use crate::rpc::Rpc;
 use crate::typed_number;
 
 /// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
@@ -227,6 +228,12 @@ pub enum NamesReply {
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.
 pub struct Names;
+
+impl Rpc for Names {
+    const SERVICE: &'static str = "names";
+    type Request = NamesCall;
+    type Response = NamesResponse;
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NamesCall {

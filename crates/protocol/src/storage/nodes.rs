@@ -66,6 +66,11 @@ impl DiskMap {
         self.disks.len().clamp(1, DURABLE_COPIES)
     }
 
+    /// Whether the node has not restarted since it gave this receipt.
+    pub fn honours(&self, receipt: super::Receipt) -> bool {
+        self.disks.get(&receipt.disk).is_some_and(|info| info.life == receipt.life)
+    }
+
     /// The disks that may take a chunk, best first, by rendezvous hashing weighted by capacity.
     pub fn ranked(&self, chunk: super::ChunkId) -> Vec<Disk> {
         let score = |disk: Disk, info: &DiskInfo| {

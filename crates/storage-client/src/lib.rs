@@ -1,0 +1,18 @@
+//! Speaks to the storage monitors, and hides their failures.
+//!
+//! [`StorageClient`] finds the names group's leader and moves chunks. A [`Session`] on top of it reads and
+//! changes files. Nothing is cached here, and no call fails because a node did: calls wait, and are safe to
+//! cancel. The FUSE client, the manager's fence and the storage monitors' own repair all use this crate.
+
+mod client;
+mod fetch;
+mod heartbeat;
+mod leader;
+mod session;
+mod store;
+
+pub use client::StorageClient;
+pub use fetch::FetchError;
+pub use heartbeat::Hold;
+pub use session::Session;
+pub use store::StoredChunk;

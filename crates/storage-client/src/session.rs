@@ -1,0 +1,260 @@
+//! One client's operations on files.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use sk_protocol::storage::{
+    Attributes, BLOCK_BYTES, Blocks, CHUNK_BYTES_MAX, Change, ChunkLocation, Commit, CommitMode, Extent,
+    FileError, InodeId, Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query,
+    SessionHolder, SessionId, Space, blocks_of,
+};
+use tokio::sync::watch;
+
+use crate::heartbeat::Ledger;
+use crate::{FetchError, Hold, StorageClient, StoredChunk};
+
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// Deleted files keep their space until we answer the news of them, so answer it early.
+const HEARTBEAT_PERIOD_AFTER_NEWS: Duration = Duration::from_millis(200);
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// Unwraps the one kind of reply that a request can have.
+macro_rules! expect_reply {
+    ($reply:expr, $pattern:pat => $value:expr) => {
+        match $reply {
+            $pattern => Ok($value),
+            other => panic!("the names group gave the wrong kind of reply: {other:?}"),
+        }
+    };
+}
+
+/// Each change is made exactly once, however often the leader changes on the way.
+#[derive(Clone)]
+pub struct Session(Arc<Shared>);
+
+struct Shared {
+    id: SessionId,
+    client: StorageClient,
+    ledger: Ledger,
+    ended: watch::Sender<bool>,
+}
+
+impl Session {
+    /// Fails only if the holder is fenced, or is not allowed a session.
+    pub async fn open(client: &StorageClient, holder: SessionHolder) -> Result<Self, FileError> {
+        let reply = client.ask(NamesRequest::OpenSession { holder, token: rand::random() }).await?;
+        let (id, map) = expect_reply!(reply, NamesReply::Session(id, map) => (id, map))?;
+        client.learn_map(map);
+        let shared =
+            Shared { id, client: client.clone(), ledger: Ledger::new(id), ended: watch::Sender::new(false) };
+        let session = Self(Arc::new(shared));
+        tokio::spawn(Self::keep_alive(Arc::downgrade(&session.0)));
+        Ok(session)
+    }
+
+    pub fn id(&self) -> SessionId {
+        self.0.id
+    }
+
+    /// Makes every call, present and future, fail with `SessionEnded`. Tells nobody.
+    pub fn abort(&self) {
+        self.0.ended.send_replace(true);
+    }
+
+    pub async fn ended(&self) {
+        _ = self.0.ended.subscribe().wait_for(|&ended| ended).await;
+    }
+
+    /// Gives up all locks, scratch folders and unlinked files at once.
+    pub async fn close(&self) {
+        self.abort();
+        _ = self.0.client.ask(NamesRequest::CloseSession(self.0.id)).await;
+    }
+
+    /// Costs no message. It is certain to work if the inode is then found to have a link, or is held already.
+    pub fn hold(&self, inode: InodeId) -> Hold {
+        self.0.ledger.hold(inode)
+    }
+
+    pub async fn change(&self, change: Change) -> Result<Attributes, FileError> {
+        let under_way = self.0.ledger.begin_change();
+        let reply = self.ask(NamesRequest::Change(under_way.id, change)).await?;
+        expect_reply!(reply, NamesReply::Attributes(attributes) => attributes)
+    }
+
+    pub async fn create(
+        &self,
+        parent: InodeId,
+        name: Name,
+        inode: NewInode,
+    ) -> Result<(Attributes, Hold), FileError> {
+        let under_way = self.0.ledger.begin_change();
+        let reply =
+            self.ask(NamesRequest::Change(under_way.id, Change::Create { parent, name, inode })).await?;
+        expect_reply!(reply, NamesReply::Attributes(attributes) => (attributes, self.hold(attributes.inode)))
+    }
+
+    pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes, FileError> {
+        let reply = self.query(Query::Lookup { parent, name: name.into() }).await?;
+        expect_reply!(reply, NamesReply::Attributes(attributes) => attributes)
+    }
+
+    pub async fn attributes(&self, inode: InodeId) -> Result<Attributes, FileError> {
+        expect_reply!(self.query(Query::Attributes(inode)).await?, NamesReply::Attributes(found) => found)
+    }
+
+    pub async fn layout(&self, inode: InodeId, offset: u64, limit: u32) -> Result<Layout, FileError> {
+        expect_reply!(self.query(Query::Layout { inode, offset, limit }).await?, NamesReply::Layout(found) => found)
+    }
+
+    pub async fn list(&self, directory: InodeId, after: Name, limit: u32) -> Result<Listing, FileError> {
+        let reply = self.query(Query::List { directory, after, limit }).await?;
+        expect_reply!(reply, NamesReply::Listing(listing) => listing)
+    }
+
+    pub async fn read_link(&self, inode: InodeId) -> Result<Vec<u8>, FileError> {
+        expect_reply!(self.query(Query::ReadLink(inode)).await?, NamesReply::Target(target) => target)
+    }
+
+    pub async fn space(&self) -> Result<Space, FileError> {
+        expect_reply!(self.query(Query::Space).await?, NamesReply::Space(space) => space)
+    }
+
+    /// Finds a lock that is in the way of this one.
+    pub async fn test_lock(&self, inode: InodeId, lock: Lock) -> Result<Option<Lock>, FileError> {
+        expect_reply!(self.query(Query::TestLock { inode, lock }).await?, NamesReply::Conflict(found) => found)
+    }
+
+    /// Returns when the lock is worth trying again, or after a second. It never takes the lock.
+    pub async fn await_lock(&self, inode: InodeId, lock: Lock) -> Result<(), FileError> {
+        self.ask(NamesRequest::AwaitLock { session: self.0.id, inode, lock }).await.map(drop)
+    }
+
+    /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
+    pub async fn store(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        assert!((1..=CHUNK_BYTES_MAX).contains(&data.len()));
+        let uncommitted = self.0.ledger.new_chunk();
+        let blocks = Blocks::seal(uncommitted.id, data);
+        self.unless_ended(self.0.client.store(uncommitted, blocks)).await
+    }
+
+    /// When this returns, the bytes are in the file for good.
+    pub async fn commit(
+        &self,
+        inode: InodeId,
+        mode: CommitMode,
+        extents: Vec<Extent>,
+        chunks: &[StoredChunk],
+    ) -> Result<Attributes, FileError> {
+        loop {
+            let described = chunks.iter().map(StoredChunk::describe).collect();
+            let commit = Commit { inode, mode, extents: extents.clone(), chunks: described };
+            match self.change(Change::Commit(commit)).await {
+                Err(FileError::NotDurable) => self.store_again(chunks).await?,
+                Err(error) => return Err(error),
+                Ok(attributes) => {
+                    chunks.iter().for_each(|chunk| chunk.uncommitted.mark_committed());
+                    return Ok(attributes);
+                }
+            }
+        }
+    }
+
+    /// Reads these bytes of a chunk, checked against the writer's checksums.
+    ///
+    /// `ChunkGone` means that the layout has changed since it was read.
+    pub async fn read(&self, chunk: &ChunkLocation, bytes: Range<u32>) -> Result<Bytes, FileError> {
+        assert!(bytes.start < bytes.end && bytes.end <= chunk.length);
+        let blocks = blocks_of(bytes.clone());
+        let skipped = bytes.start as usize - blocks.start as usize * BLOCK_BYTES;
+        let got = self.unless_ended(self.read_blocks(chunk, blocks)).await?;
+        Ok(got.data.slice(skipped..skipped + bytes.len()))
+    }
+
+    async fn read_blocks(&self, chunk: &ChunkLocation, blocks: Range<u32>) -> Result<Blocks, FileError> {
+        let client = &self.0.client;
+        if let Ok(got) = client.fetch(chunk, blocks.clone()).await {
+            return Ok(got);
+        }
+        let mut deadline = None;
+        loop {
+            let current = self.locate(chunk).await?;
+            let failure = match client.fetch(&current, blocks.clone()).await {
+                Ok(got) => return Ok(got),
+                Err(failure) => failure,
+            };
+            if let Ok(got) = client.fetch_from_anyone(chunk, blocks.clone()).await {
+                return Ok(got);
+            }
+            let deadline = *deadline.get_or_insert(Instant::now() + client.0.grace);
+            // The chunk may have been deleted or moved while we looked.
+            if (failure == FetchError::Lost || Instant::now() > deadline)
+                && self.locate(chunk).await? == current
+            {
+                return Err(FileError::Unreadable);
+            }
+            tokio::time::sleep(READ_AGAIN_AFTER).await;
+        }
+    }
+
+    async fn locate(&self, chunk: &ChunkLocation) -> Result<ChunkLocation, FileError> {
+        let reply = self.query(Query::Locate(chunk.id)).await?;
+        let (found, map) = expect_reply!(reply, NamesReply::Location(found, map) => (found, map))?;
+        self.0.client.learn_map(map);
+        Ok(if found.holders.is_empty() { chunk.clone() } else { found })
+    }
+
+    /// Renews the receipts that lapsed because a node restarted between `store` and `commit`.
+    async fn store_again(&self, chunks: &[StoredChunk]) -> Result<(), FileError> {
+        for chunk in chunks {
+            self.locate(&chunk.location()).await?;
+            let map = self.0.client.map();
+            if chunk.describe().receipts.iter().filter(|&&receipt| map.honours(receipt)).count()
+                < map.durable_copies()
+            {
+                self.unless_ended(self.0.client.store_again(chunk)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
+        self.ask(NamesRequest::Query(self.0.id, query)).await
+    }
+
+    async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {
+        let answer = self.unless_ended(self.0.client.ask(request)).await;
+        if matches!(answer, Err(FileError::SessionEnded)) {
+            self.abort();
+        }
+        answer
+    }
+
+    async fn unless_ended<T>(
+        &self,
+        work: impl Future<Output = Result<T, FileError>>,
+    ) -> Result<T, FileError> {
+        tokio::select! {
+            biased;
+            () = self.ended() => Err(FileError::SessionEnded),
+            outcome = work => outcome,
+        }
+    }
+
+    async fn keep_alive(shared: Weak<Shared>) {
+        while let Some(session) = shared.upgrade().map(Self) {
+            let heartbeat = session.0.ledger.heartbeat(session.0.client.map().version);
+            let Ok(NamesReply::Alive { orphans, map }) =
+                session.ask(NamesRequest::Heartbeat(heartbeat)).await
+            else {
+                return;
+            };
+            map.into_iter().for_each(|map| session.0.client.learn_map(map));
+            let news = session.0.ledger.hear_of_orphans(orphans);
+            drop(session);
+            tokio::time::sleep(if news { HEARTBEAT_PERIOD_AFTER_NEWS } else { HEARTBEAT_PERIOD }).await;
+        }
+    }
+}
