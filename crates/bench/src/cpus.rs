@@ -5,17 +5,19 @@ use std::ffi::OsStr;
 use std::fmt;
 use std::process::Command;
 use std::str::FromStr;
+use std::sync::OnceLock;
 
 use anyhow::{Result, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cpus(BTreeSet<usize>);
 
 impl Cpus {
-    /// The CPUs that this process may use.
+    /// The CPUs that this process was started with.
     pub fn allowed() -> Result<Self> {
-        let set = sched_getaffinity(None)?;
+        static AT_START: OnceLock<rustix::io::Result<CpuSet>> = OnceLock::new();
+        let set = (*AT_START.get_or_init(|| sched_getaffinity(None)))?;
         Ok(Self((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect()))
     }
 
@@ -27,6 +29,19 @@ impl Cpus {
     pub fn first(&self, count: usize) -> Result<Self> {
         ensure!(self.count() > count, "this needs more than {count} CPUs, but may only use {self}");
         Ok(Self(self.0.iter().copied().take(count).collect()))
+    }
+
+    pub fn without(&self, taken: &Self) -> Result<Self> {
+        let rest = Self(&self.0 - &taken.0);
+        ensure!(rest.count() > 0, "CPUs {taken} are all there are, and other nodes need some too");
+        Ok(rest)
+    }
+
+    /// Threads and programs that it starts later inherit this.
+    pub fn confine_this_thread(&self) -> Result<()> {
+        let mut set = CpuSet::new();
+        self.0.iter().for_each(|&cpu| set.set(cpu));
+        Ok(sched_setaffinity(None, &set)?)
     }
 
     /// A command that runs `program` on these CPUs.

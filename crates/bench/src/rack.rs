@@ -1,11 +1,16 @@
 //! A temporary rack, driven only through the command line so that any build of splitkernel can be measured.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use sk_protocol::ids::NodeName;
 use tempfile::TempDir;
 
+use crate::cleanup::Cleanup;
 use crate::cpus::Cpus;
 
 /// What every benchmark needs to know to start its rack. Confine the whole benchmark with `taskset`.
@@ -28,10 +33,29 @@ impl RackOptions {
     }
 }
 
+/// A row of `nodes --json`.
+#[derive(Deserialize)]
+pub struct Node {
+    pub name: NodeName,
+    pub pid: Option<u32>,
+}
+
+impl Node {
+    pub fn pid(&self) -> Result<u32> {
+        self.pid.with_context(|| format!("{} is not running on this host", self.name))
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        let pid = Pid::from_raw(self.pid()? as i32).context("0 is not a pid")?;
+        kill_process(pid, signal).with_context(|| format!("cannot signal {}", self.name))
+    }
+}
+
 /// Goes down, and takes its folder with it, when dropped.
 pub struct Rack {
     binary: PathBuf,
-    folder: TempDir,
+    folder: PathBuf,
+    _down: Cleanup,
 }
 
 impl Rack {
@@ -39,18 +63,29 @@ impl Rack {
     pub fn up(options: &RackOptions, arguments: &str) -> Result<Self> {
         let beside_us = std::env::current_exe()?.with_file_name("splitkernel");
         let binary = std::path::absolute(options.splitkernel.as_ref().unwrap_or(&beside_us))?;
-        let rack = Self { binary, folder: TempDir::with_prefix("sk-bench-rack-")? };
-        let mut up = rack.command("up");
-        up.args(arguments.split_whitespace());
+        let folder = TempDir::with_prefix("sk-bench-rack-")?.keep();
+        let mut up = Cpus::allowed()?.command(&binary);
+        up.arg("--rack").arg(&folder).arg("up").args(arguments.split_whitespace());
         if !options.encrypt {
             up.arg("--trusted-network");
         }
+        let (mut down, doomed) = (Command::new(&binary), folder.clone());
+        down.arg("--rack").arg(&folder).arg("down");
+        let _down = Cleanup::new(move || match output_of(&mut down) {
+            Ok(_) => fs::remove_dir_all(doomed).unwrap_or_default(),
+            Err(error) => eprintln!("the rack in {} may still be up: {error:#}", doomed.display()),
+        });
         output_of(&mut up)?;
-        Ok(rack)
+        Ok(Self { binary, folder, _down })
     }
 
     pub fn folder(&self) -> &Path {
-        self.folder.path()
+        &self.folder
+    }
+
+    /// What jobs see as `/rack`.
+    pub fn files(&self) -> PathBuf {
+        self.folder.join("files")
     }
 
     /// `splitkernel SUBCOMMAND` for this rack.
@@ -59,13 +94,32 @@ impl Rack {
         command.arg("--rack").arg(self.folder()).arg(subcommand).stdin(Stdio::null());
         command
     }
-}
 
-impl Drop for Rack {
-    fn drop(&mut self) {
-        if let Err(error) = output_of(&mut self.command("down")) {
-            eprintln!("the rack in {} may still be up: {error:#}", self.folder().display());
-            self.folder.disable_cleanup(true);
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        Ok(serde_json::from_str(&output_of(self.command("nodes").arg("--json"))?)?)
+    }
+
+    /// Copies the files of `folder` to `/rack/NAME`, and waits until storage nodes have them.
+    pub fn upload(&self, folder: &Path, name: &str) -> Result<()> {
+        let destination = self.files().join(name);
+        fs::create_dir_all(&destination)?;
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            let copy = destination.join(entry.file_name());
+            fs::copy(entry.path(), &copy).with_context(|| format!("cannot write {}", copy.display()))?;
+            fs::File::open(copy)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// The last warnings and errors of every node, since the logs go with the rack.
+    pub fn print_logs(&self) {
+        for log in fs::read_dir(self.folder.join("logs")).into_iter().flatten().flatten() {
+            let text = fs::read_to_string(log.path()).unwrap_or_default();
+            let lines: Vec<_> = text.lines().filter(|line| !line.contains("INFO")).collect();
+            for line in &lines[lines.len().saturating_sub(10)..] {
+                eprintln!("    {}: {line}", log.file_name().display());
+            }
         }
     }
 }

@@ -11,6 +11,11 @@ pub fn median(samples: &[f64]) -> f64 {
     (percentile(samples, 0.5) + upper) / 2.0
 }
 
+pub fn geometric_mean(samples: impl ExactSizeIterator<Item = f64>) -> f64 {
+    let count = samples.len() as f64;
+    (samples.map(f64::ln).sum::<f64>() / count).exp()
+}
+
 fn sorted(samples: &[f64]) -> Vec<f64> {
     let mut sorted = samples.to_vec();
     sorted.sort_by(f64::total_cmp);

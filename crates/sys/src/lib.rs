@@ -5,3 +5,4 @@
 pub mod agent;
 pub mod lifeline;
 pub mod seccomp;
+pub mod measuring;

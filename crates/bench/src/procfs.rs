@@ -1,0 +1,67 @@
+//! What the kernel says about other processes. One that has just exited counts as nothing.
+
+use std::fs;
+
+use sk_protocol::size::KIB;
+use sk_sys::measuring::same_address_space;
+
+pub fn descendants(pid: u32) -> Vec<u32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut found = Vec::new();
+    for thread in threads {
+        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        for child in children.split_whitespace().filter_map(|child| child.parse().ok()) {
+            found.push(child);
+            found.extend(descendants(child));
+        }
+    }
+    found
+}
+
+/// One process for each address space among `pids`.
+pub fn address_spaces(pids: &[u32]) -> Vec<u32> {
+    let mut spaces: Vec<u32> = Vec::new();
+    for &pid in pids {
+        if !spaces.iter().any(|&earlier| same_address_space(earlier, pid)) {
+            spaces.push(pid);
+        }
+    }
+    spaces
+}
+
+/// Resident private and shared memory, without file data. Cheap, but blind to sharing between processes.
+pub fn resident_bytes(pid: u32) -> u64 {
+    sum_of_fields(&format!("/proc/{pid}/status"), ["RssAnon:", "RssShmem:"])
+}
+
+/// The same, with each page divided among its sharers. This walks the page tables.
+pub fn proportional_bytes(pid: u32) -> u64 {
+    sum_of_fields(&format!("/proc/{pid}/smaps_rollup"), ["Pss_Anon:", "Pss_Shmem:"])
+}
+
+fn sum_of_fields(path: &str, names: [&str; 2]) -> u64 {
+    let text = fs::read_to_string(path).unwrap_or_default();
+    let values = text.lines().filter_map(|line| names.iter().find_map(|name| line.strip_prefix(name)));
+    values.filter_map(|value| value.trim_end_matches("kB").trim().parse::<u64>().ok()).sum::<u64>() * KIB
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct CpuSeconds {
+    pub own: f64,
+    /// Of the descendants that have been waited for.
+    pub children: f64,
+}
+
+pub fn cpu_seconds(pid: u32) -> CpuSeconds {
+    const TICKS_A_SECOND: f64 = 100.0;
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    // proc_pid_stat(5): utime, stime, cutime and cstime are the 12th to 15th fields after the name.
+    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(4);
+    match fields.filter_map(|ticks| ticks.parse::<f64>().ok()).collect::<Vec<_>>()[..] {
+        [user, system, child_user, child_system] => CpuSeconds {
+            own: (user + system) / TICKS_A_SECOND,
+            children: (child_user + child_system) / TICKS_A_SECOND,
+        },
+        _ => CpuSeconds::default(),
+    }
+}

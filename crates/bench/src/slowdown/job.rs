@@ -1,0 +1,141 @@
+//! One job of the mix: its data, and what it does on plain Linux.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use sk_protocol::size::GIB;
+use sk_sys::measuring::Ballast;
+use twox_hash::XxHash3_128;
+
+use super::footprint::TreeWatch;
+use super::results::{NativeTime, Verdict};
+use super::{Conditions, timed};
+use crate::rack::output_of;
+use crate::{procfs, warm, workloads};
+
+pub const MIX: [&str; 9] = ["sort", "polars", "matmul", "xz", "duckdb", "sqlite", "pagerank", "jvm", "pool"];
+/// The first this many of the mix mostly stream through their memory.
+pub const STREAMING: usize = 4;
+pub const COMMAND: [&str; 2] = ["sh", "run"];
+pub const OUTPUT: &str = "output";
+
+/// Fixed before any measured run.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Native {
+    pub seed: u64,
+    /// Private and shared memory of the whole process tree, each page counted once.
+    pub peak_bytes: u64,
+    pub mean_bytes: u64,
+    pub time: NativeTime,
+    output_digest: String,
+}
+
+pub struct Job {
+    pub name: String,
+    pub folder: PathBuf,
+    pub native: Native,
+    _warm_pages: Vec<Ballast>,
+}
+
+impl Job {
+    /// Makes the data under `parent` and finds the native peak, unless that has been done there before.
+    pub fn prepare(name: &str, seed: u64, parent: &Path, conditions: &Conditions) -> Result<Self> {
+        let scale = conditions.options.scale;
+        let folder = std::path::absolute(parent.join(format!("{name}-at-{scale}")))?;
+        let record = folder.with_added_extension("json");
+        let kept = fs::read(&record).ok().and_then(|json| serde_json::from_slice::<Native>(&json).ok());
+        let kept = kept.filter(|kept| conditions.options.seed.is_none_or(|seed| seed == kept.seed));
+        let _warm_pages = warm::small_pages((8.0 * scale * GIB as f64) as u64)?;
+        let mut job = Self { name: name.into(), folder, native: kept.unwrap_or_default(), _warm_pages };
+        if job.native.peak_bytes == 0 {
+            fs::remove_dir_all(&job.folder).ok();
+            let mut prepare = Command::new(workloads::path("mix/prepare"));
+            output_of(prepare.args([name, &seed.to_string(), &scale.to_string()]).arg(&job.folder))?;
+            job.native = job.observe(seed, conditions)?;
+            job.native.time = job.run_natively(conditions)?;
+            fs::write(record, serde_json::to_vec_pretty(&job.native)?)?;
+        }
+        Ok(job)
+    }
+
+    /// An untimed run, since watching closely disturbs it.
+    fn observe(&self, seed: u64, conditions: &Conditions) -> Result<Native> {
+        let mut watch = TreeWatch::default();
+        let mut command = self.native_command(conditions, &[]);
+        let (_, verdict) = timed::run(&mut command, conditions.time_limit, |pid, _| {
+            watch.look(&[vec![pid], procfs::descendants(pid)].concat(), Duration::ZERO);
+        })?;
+        ensure!(verdict == Verdict::Right, "{} failed natively: {verdict}", self.name);
+        Ok(Native {
+            seed,
+            peak_bytes: watch.peak_bytes(),
+            mean_bytes: watch.mean_bytes(),
+            time: NativeTime::default(),
+            output_digest: take_output(&self.folder)?,
+        })
+    }
+
+    pub fn run_natively(&self, conditions: &Conditions) -> Result<NativeTime> {
+        let (time, verdict) = self.run_here(conditions, &[])?;
+        ensure!(verdict == Verdict::Right, "{} failed natively: {verdict}", self.name);
+        Ok(time)
+    }
+
+    /// Runs on this machine's own kernel, started through the command `wrapper` if there is one.
+    pub fn run_here(&self, conditions: &Conditions, wrapper: &[&str]) -> Result<(NativeTime, Verdict)> {
+        let cpu_so_far = || procfs::cpu_seconds(std::process::id()).children;
+        let before = cpu_so_far();
+        let (seconds, verdict) =
+            self.time(&mut self.native_command(conditions, wrapper), conditions, |_, _| ())?;
+        Ok((NativeTime { seconds, cpu_seconds: cpu_so_far() - before }, self.judge(verdict, &self.folder)))
+    }
+
+    fn native_command(&self, conditions: &Conditions, wrapper: &[&str]) -> Command {
+        fs::remove_file(self.folder.join(OUTPUT)).ok();
+        let mut command = conditions.cpus.command("env");
+        command.args(wrapper).args(COMMAND).current_dir(&self.folder).env_clear().envs(environment());
+        command
+    }
+
+    /// Times a run of this job, with the same warm memory wherever it runs.
+    pub fn time(
+        &self,
+        command: &mut Command,
+        conditions: &Conditions,
+        look: impl FnMut(u32, Duration),
+    ) -> Result<(f64, Verdict)> {
+        let huge_pages = (4 * self.native.peak_bytes).min(6 * GIB);
+        warm::with_huge_pages(huge_pages, || timed::run(command, conditions.time_limit, look))?
+    }
+
+    /// A run that succeeded is only right if it left the native output in `folder`.
+    pub fn judge(&self, exit: Verdict, folder: &Path) -> Verdict {
+        if exit != Verdict::Right {
+            return exit;
+        }
+        match take_output(folder) {
+            Ok(digest) if digest == self.native.output_digest => Verdict::Right,
+            Ok(_) => Verdict::Failed("WRONG OUTPUT".into()),
+            Err(error) => Verdict::Failed(format!("no output: {error}")),
+        }
+    }
+}
+
+/// Digests the output and removes it, so that no later run can be credited with it.
+fn take_output(folder: &Path) -> Result<String> {
+    let output = fs::read(folder.join(OUTPUT))?;
+    fs::remove_file(folder.join(OUTPUT))?;
+    Ok(format!("{:032x}", XxHash3_128::oneshot(&output)))
+}
+
+/// The same for every run. Some processors need OpenBLAS told which kernels to use.
+pub fn environment() -> impl Iterator<Item = (OsString, OsString)> {
+    let fixed =
+        [("PATH", "/usr/bin:/bin"), ("HOME", "/tmp")].map(|(name, value)| (name.into(), value.into()));
+    std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("OPENBLAS_")).chain(fixed)
+}

@@ -1,0 +1,190 @@
+//! Every run's figures, as `--json` writes them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use sk_protocol::job::JobReport;
+use sk_protocol::size::ByteSize;
+
+use super::footprint::Footprint;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum System {
+    Rack,
+    /// The rack, with a memory node killed midway
+    RackLosingNode,
+    /// Linux swapping to compressed RAM
+    Zram,
+    /// Linux swapping to a file beside the data
+    Disk,
+}
+
+impl System {
+    pub fn supports(self, cache: Cache) -> bool {
+        cache != Cache::Auto || matches!(self, System::Rack | System::RackLosingNode)
+    }
+}
+
+impl fmt::Display for System {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            System::Rack => "rack",
+            System::RackLosingNode => "rack losing a memory node",
+            System::Zram => "swap to zram",
+            System::Disk => "swap to disk",
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Cache {
+    Auto,
+    /// Of the job's native peak.
+    Percent(u64),
+}
+
+impl Cache {
+    pub fn bytes(self, peak_bytes: u64) -> Option<u64> {
+        match self {
+            Cache::Auto => None,
+            Cache::Percent(percent) => Some(peak_bytes * percent / 100 / 4096 * 4096),
+        }
+    }
+}
+
+impl FromStr for Cache {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "auto" { Ok(Cache::Auto) } else { text.parse().map(Cache::Percent) }
+    }
+}
+
+impl fmt::Display for Cache {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Cache::Auto => f.pad("auto"),
+            Cache::Percent(percent) => f.pad(&format!("{percent}%")),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Verdict {
+    Right,
+    /// The right answer, but with more kept on the compute node than the rules allow.
+    OverBound(String),
+    TimedOut,
+    Failed(String),
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Verdict::Right => f.write_str("right"),
+            Verdict::OverBound(excess) => write!(f, "OVER THE BOUND: {excess}"),
+            Verdict::TimedOut => f.write_str("TIMED OUT"),
+            Verdict::Failed(reason) => write!(f, "FAILED: {reason}"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct NativeTime {
+    pub seconds: f64,
+    pub cpu_seconds: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Measured {
+    /// From submission to exit.
+    pub seconds: f64,
+    pub verdict: Verdict,
+    /// Of the job, and of the nodes of each role.
+    pub cpu_seconds: BTreeMap<String, f64>,
+    pub footprint: Option<Footprint>,
+    pub report: Option<JobReport>,
+}
+
+/// A native run and the measured run that followed it.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub job: String,
+    pub system: System,
+    pub cache: Cache,
+    pub native_peak_bytes: u64,
+    pub native_mean_bytes: u64,
+    pub native: NativeTime,
+    pub measured: Measured,
+}
+
+impl Run {
+    /// A run that never gave the right answer is infinitely slow, so no mean can hide it.
+    pub fn slowdown(&self) -> f64 {
+        match self.measured.verdict {
+            Verdict::Failed(_) => f64::INFINITY,
+            _ => self.measured.seconds / self.native.seconds,
+        }
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { job, system, cache, native, measured, .. } = self;
+        let (seconds, slowdown) = (measured.seconds, self.slowdown());
+        write!(
+            f,
+            "{job:8} {cache:>4} {system}: {slowdown:.2}x ({seconds:.2} s / {:.2} s), ",
+            native.seconds
+        )?;
+        write!(f, "{}\n    CPU s: native {:.1}", measured.verdict, native.cpu_seconds)?;
+        measured.cpu_seconds.iter().try_for_each(|(part, seconds)| write!(f, ", {part} {seconds:.1}"))?;
+        if let Some(held) = measured.footprint {
+            let [job, monitor, files] =
+                [held.peak_job_bytes, held.peak_monitor_bytes, held.peak_file_bytes].map(ByteSize);
+            write!(f, "; held: job {job}, monitor {monitor}, files {files}")?;
+        }
+        if let Some(report) = &measured.report {
+            let JobReport { faults, misses, fault_p50_us, fault_p99_us, stall_seconds, .. } = report;
+            let [fetched, written] = [report.fetched_bytes, report.written_back_bytes].map(ByteSize);
+            write!(f, "\n    {faults} faults, {misses} misses, fetched {fetched}, wrote {written}, ")?;
+            write!(f, "p50 {fault_p50_us} µs, p99 {fault_p99_us} µs, stalled {stall_seconds:.1} s")?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Results {
+    pub encrypted: bool,
+    pub interleaved: bool,
+    pub scale: f64,
+    pub runs: Vec<Run>,
+}
+
+impl Results {
+    pub fn save(&self, path: &Path) -> Result<()> {
+        Ok(std::fs::write(path, serde_json::to_vec(self)?)?)
+    }
+
+    pub fn select(&self, system: System, cache: Cache, job: &str) -> impl Iterator<Item = &Run> {
+        self.runs.iter().filter(move |run| run.system == system && run.cache == cache && run.job == job)
+    }
+
+    pub fn systems(&self) -> BTreeSet<System> {
+        self.runs.iter().map(|run| run.system).collect()
+    }
+
+    /// From the largest to the smallest, then `auto`.
+    pub fn caches(&self, system: System) -> Vec<Cache> {
+        let runs = self.runs.iter().filter(|run| run.system == system);
+        runs.map(|run| run.cache).collect::<BTreeSet<_>>().into_iter().rev().collect()
+    }
+}

@@ -1,0 +1,88 @@
+//! Results as Markdown tables.
+
+use super::job::{MIX, STREAMING};
+use super::results::{Cache, Results, Run, System, Verdict};
+use crate::stats::{geometric_mean, median, percentile};
+
+pub fn summary(results: &Results) -> String {
+    let links = if results.encrypted { "encrypted" } else { "authenticated but not encrypted" };
+    let mut text = format!("Median slowdown, and the worst in brackets. Links were {links}.\n");
+    text += "`>` marks a run stopped at the time limit, and `!` one that broke the cache's bound.\n";
+    if !results.interleaved || results.scale != 1.0 {
+        text += "These runs were scaled or not interleaved, so they are for tuning only.\n";
+    }
+    for system in results.systems() {
+        text += &format!("\n{}", slowdowns(results, system));
+    }
+    text + &kept_off(results)
+}
+
+pub fn slowdowns(results: &Results, system: System) -> String {
+    let caches = results.caches(system);
+    let row = |label: &str, jobs: &[&str]| {
+        let cells = caches.iter().map(|&cache| cell(results, system, cache, jobs));
+        std::iter::once(label.to_string()).chain(cells).collect()
+    };
+    let jobs = jobs(results);
+    let mut rows =
+        vec![std::iter::once(system.to_string()).chain(caches.iter().map(Cache::to_string)).collect()];
+    rows.extend(jobs.iter().map(|job| row(job, &[job])));
+    if jobs.starts_with(&MIX[..STREAMING]) {
+        rows.push(row("**streaming four**", &MIX[..STREAMING]));
+    }
+    rows.push(row(&format!("**geometric mean of {}**", jobs.len()), &jobs));
+    markdown(&rows)
+}
+
+/// Those that were run, in the mix's order.
+pub fn jobs(results: &Results) -> Vec<&'static str> {
+    MIX.into_iter().filter(|job| results.runs.iter().any(|run| run.job == *job)).collect()
+}
+
+/// Geometric means over `jobs` of each one's median and worst.
+fn cell(results: &Results, system: System, cache: Cache, jobs: &[&str]) -> String {
+    let runs = |job| results.select(system, cache, job);
+    let slowdowns: Vec<Vec<f64>> = jobs.iter().map(|job| runs(job).map(Run::slowdown).collect()).collect();
+    if slowdowns.iter().any(Vec::is_empty) {
+        return "not run".into();
+    }
+    let any =
+        |is: fn(&Verdict) -> bool| jobs.iter().flat_map(|job| runs(job)).any(|run| is(&run.measured.verdict));
+    let at_least = if any(|verdict| *verdict == Verdict::TimedOut) { ">" } else { "" };
+    let over = if any(|verdict| matches!(verdict, Verdict::OverBound(_))) { " !" } else { "" };
+    let mean_of = |pick: fn(&[f64]) -> f64| match geometric_mean(slowdowns.iter().map(|runs| pick(runs))) {
+        f64::INFINITY => "failed".to_string(),
+        mean => format!("{at_least}{mean:.2}"),
+    };
+    format!("{} ({}){over}", mean_of(median), mean_of(|runs| percentile(runs, 1.0)))
+}
+
+/// How much less the compute node held than plain Linux, when it chose each cache itself.
+fn kept_off(results: &Results) -> String {
+    let runs = results.runs.iter().filter(|run| run.system == System::Rack && run.cache == Cache::Auto);
+    let held: Vec<_> = runs.filter_map(|run| Some((run, run.measured.footprint?))).collect();
+    if held.is_empty() {
+        return String::new();
+    }
+    let percent_less = |pairs: Vec<(u64, u64)>| {
+        let (local, native) = pairs.into_iter().fold((0, 0), |sum, pair| (sum.0 + pair.0, sum.1 + pair.1));
+        100.0 * (1.0 - local as f64 / native as f64)
+    };
+    format!(
+        "\nWith no `--cache`, {:.0}% of the jobs' peak memory stayed off the compute node, and {:.0}% of their \
+         mean over time.\n",
+        percent_less(held.iter().map(|(run, held)| (held.peak_job_bytes, run.native_peak_bytes)).collect()),
+        percent_less(held.iter().map(|(run, held)| (held.mean_job_bytes, run.native_mean_bytes)).collect()),
+    )
+}
+
+/// The first row is the heading. Columns are padded, so that it reads well in a terminal too.
+pub fn markdown(rows: &[Vec<String>]) -> String {
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let widths: Vec<usize> = (0..rows[0].len()).map(width).collect();
+    let line = |row: &Vec<String>| {
+        row.iter().zip(&widths).map(|(cell, width)| format!("| {cell:width$} ")).collect::<String>() + "|\n"
+    };
+    let rule = widths.iter().map(|&width| "-".repeat(width)).collect();
+    [&rows[0], &rule].into_iter().chain(&rows[1..]).map(line).collect()
+}
