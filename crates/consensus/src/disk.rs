@@ -1,0 +1,51 @@
+//! The few things that a replica asks of its disk. Tests supply a disk that loses power.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+pub trait Disk: Send + Sync + 'static {
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
+    /// Atomic, and durable on return.
+    fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()>;
+    /// Durable on return. If power fails before then, any part of it may have been written.
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+}
+
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        // The folder's own name must be durable too.
+        for folder in path.canonicalize()?.ancestors().take(3) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(Self(path.into()))
+    }
+}
+
+impl Disk for Folder {
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match fs::read(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            other => other.map(Some),
+        }
+    }
+
+    fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        let temporary = self.0.join(format!("{name}.new"));
+        let mut file = File::create(&temporary)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(temporary, self.0.join(name))?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = File::options().write(true).open(self.0.join(name))?;
+        file.write_all_at(bytes, offset)?;
+        file.sync_data()
+    }
+}

@@ -1,0 +1,193 @@
+//! The Raft log and vote: all in memory, with every change recorded in one file.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use openraft::EntryPayload;
+use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Disk;
+use crate::log_file::{self, LOG_FILE, Write, Writer};
+use crate::{Entry, LogId, StoredMembership, Types, Vote};
+
+/// The most that one message to a follower carries, unless a single entry is larger.
+const MESSAGE_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Vote(Vote),
+    Entry(Entry),
+    TruncateAfter(Option<LogId>),
+    Purge(LogId),
+}
+
+#[derive(Default)]
+struct Contents {
+    vote: Option<Vote>,
+    purged: Option<LogId>,
+    entries: BTreeMap<u64, Entry>,
+}
+
+impl Contents {
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            Record::TruncateAfter(last) => {
+                drop(self.entries.split_off(&last.map_or(0, |last| last.index + 1)))
+            }
+            Record::Purge(last) => {
+                self.entries = self.entries.split_off(&(last.index + 1));
+                self.purged = Some(last);
+            }
+        }
+    }
+
+    fn to_file(&self) -> Vec<u8> {
+        let mut file = log_file::header();
+        let vote = self.vote.map(Record::Vote);
+        let entries = self.entries.values().cloned().map(Record::Entry);
+        for record in vote.into_iter().chain(self.purged.map(Record::Purge)).chain(entries) {
+            log_file::push_record(&mut file, &record);
+        }
+        file
+    }
+}
+
+#[derive(Clone)]
+pub struct Log {
+    contents: Arc<Mutex<Contents>>,
+    writer: Writer,
+}
+
+impl Log {
+    pub fn open(disk: Arc<dyn Disk>, snapshot_end: Option<LogId>) -> io::Result<Self> {
+        let mut contents = Contents::default();
+        for record in log_file::read_records(&*disk, LOG_FILE)? {
+            contents.apply(record);
+        }
+        if contents.purged > snapshot_end {
+            tracing::warn!(
+                "the log continues a snapshot that is missing or damaged; starting from what is left"
+            );
+            disk.replace("log.orphaned", &contents.to_file())?;
+            contents = Contents { vote: contents.vote, ..Contents::default() };
+        }
+        // Rewriting drops a torn tail, in which a later record might otherwise come back to life.
+        let writer = Writer::start(disk, &contents.to_file())?;
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), writer })
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.contents.lock().vote
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        let contents = self.contents.lock();
+        contents.entries.values().next_back().map(|entry| entry.log_id).or(contents.purged)
+    }
+
+    pub fn last_membership(&self) -> Option<StoredMembership> {
+        self.contents.lock().entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => {
+                Some(StoredMembership::new(Some(entry.log_id), members.clone()))
+            }
+            _ => None,
+        })
+    }
+
+    pub async fn append_durably(&self, entry: Entry) -> io::Result<()> {
+        self.write_durably(self.record([Record::Entry(entry)])).await
+    }
+
+    fn record(&self, records: impl IntoIterator<Item = Record>) -> Write {
+        let mut bytes = Vec::new();
+        let mut contents = self.contents.lock();
+        for record in records {
+            log_file::push_record(&mut bytes, &record);
+            contents.apply(record);
+        }
+        Write::Append(bytes)
+    }
+
+    async fn write_durably(&self, write: Write) -> io::Result<()> {
+        let (done, result) = Types::oneshot();
+        self.writer.queue(write, IOFlushed::signal(done)).await?;
+        result.await.map_err(io::Error::other)?
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let contents = self.contents.lock();
+        let from_start = contents.entries.range((range.start_bound().cloned(), Bound::Unbounded));
+        Ok(from_start
+            .take_while(|(index, _)| range.contains(index))
+            .map(|(_, entry)| entry.clone())
+            .collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        let mut bytes = 0;
+        entries.retain(|entry| {
+            let fits = bytes < MESSAGE_BYTES_MAX;
+            if let EntryPayload::Normal(command) = &entry.payload {
+                bytes += command.0.len();
+            }
+            fits
+        });
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.vote())
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let last_purged_log_id = self.contents.lock().purged;
+        Ok(LogState { last_purged_log_id, last_log_id: self.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write_durably(self.record([Record::Vote(*vote)])).await
+    }
+
+    async fn append<I>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let write = self.record(entries.into_iter().map(Record::Entry));
+        self.writer.queue(write, done).await
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write_durably(self.record([Record::TruncateAfter(last)])).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let file = {
+            let mut contents = self.contents.lock();
+            contents.apply(Record::Purge(last));
+            contents.to_file()
+        };
+        self.writer.queue(Write::Replace(file), IOFlushed::noop()).await
+    }
+}

@@ -1,0 +1,133 @@
+//! Checksummed records on disk, and the thread that makes many of them durable with one sync.
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::storage::IOFlushed;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
+use twox_hash::XxHash3_64;
+
+use crate::Types;
+use crate::disk::Disk;
+
+pub const LOG_FILE: &str = "log";
+/// 1: the first.
+const FORMAT: u32 = 1;
+const QUEUED_WRITES_MAX: usize = 1024;
+/// The file grows by this many zeros at a time, because a sync that changes no size skips the file system's journal.
+const GROWTH_BYTES: usize = 1 << 20;
+
+/// The start of every file. It is a record too, so damage is not mistaken for another format.
+pub fn header() -> Vec<u8> {
+    let mut bytes = Vec::new();
+    push_record(&mut bytes, &FORMAT);
+    bytes
+}
+
+pub fn push_record(file: &mut Vec<u8>, record: &impl Serialize) {
+    let body = postcard::to_stdvec(record).expect("records are plain data");
+    file.extend((body.len() as u64).to_le_bytes());
+    file.extend(XxHash3_64::oneshot(&body).to_le_bytes());
+    file.extend(body);
+}
+
+fn take_record<T: DeserializeOwned>(file: &mut &[u8]) -> Option<T> {
+    let (length, rest) = file.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
+    if XxHash3_64::oneshot(body) != u64::from_le_bytes(*checksum) {
+        return None;
+    }
+    *file = rest;
+    postcard::from_bytes(body).ok()
+}
+
+/// Reads up to the first torn or damaged record. What is left is an old disk, which a replica must expect anyway.
+pub fn read_records<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
+    let Some(contents) = disk.read(name)? else { return Ok(Vec::new()) };
+    let mut rest = &contents[..];
+    let records = match take_record::<u32>(&mut rest) {
+        Some(FORMAT) => std::iter::from_fn(|| take_record(&mut rest)).collect(),
+        Some(other) => {
+            return Err(io::Error::other(format!(
+                "its {name} file has disk format {other}, and this program reads format {FORMAT}; \
+                 run the version that wrote it, or empty the folder so that the other members refill it"
+            )));
+        }
+        None => Vec::new(),
+    };
+    if rest.iter().any(|&byte| byte != 0) {
+        tracing::warn!("the {name} file is torn or damaged; keeping it as {name}.damaged");
+        disk.replace(&format!("{name}.damaged"), &contents)?;
+    }
+    Ok(records)
+}
+
+pub enum Write {
+    Append(Vec<u8>),
+    Replace(Vec<u8>),
+}
+
+/// Writes reach the disk in the order in which they were queued.
+#[derive(Clone)]
+pub struct Writer(mpsc::Sender<(Write, IOFlushed<Types>)>);
+
+impl Writer {
+    pub fn start(disk: Arc<dyn Disk>, contents: &[u8]) -> io::Result<Self> {
+        disk.replace(LOG_FILE, contents)?;
+        let mut file = LogFile { disk, end: contents.len(), size: contents.len() };
+        let (sender, mut queue) = mpsc::channel::<(Write, IOFlushed<Types>)>(QUEUED_WRITES_MAX);
+        std::thread::Builder::new().name("raft-log".into()).spawn(move || {
+            let mut batch = Vec::new();
+            while queue.blocking_recv_many(&mut batch, QUEUED_WRITES_MAX) > 0 {
+                let (writes, waiters): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+                let result = file.write(writes).map_err(|error| error.to_string());
+                for waiter in waiters {
+                    waiter.io_completed(result.clone().map_err(io::Error::other));
+                }
+                if result.is_err() {
+                    return;
+                }
+            }
+        })?;
+        Ok(Self(sender))
+    }
+
+    pub async fn queue(&self, write: Write, done: IOFlushed<Types>) -> io::Result<()> {
+        self.0.send((write, done)).await.map_err(|_| io::Error::other("an earlier write to the log failed"))
+    }
+}
+
+struct LogFile {
+    disk: Arc<dyn Disk>,
+    end: usize,
+    size: usize,
+}
+
+impl LogFile {
+    fn write(&mut self, writes: Vec<Write>) -> io::Result<()> {
+        let mut tail = Vec::new();
+        for write in writes {
+            match write {
+                Write::Append(bytes) => tail.extend(bytes),
+                Write::Replace(contents) => {
+                    self.disk.replace(LOG_FILE, &contents)?;
+                    tail.clear();
+                    (self.end, self.size) = (contents.len(), contents.len());
+                }
+            }
+        }
+        if tail.is_empty() {
+            return Ok(());
+        }
+        let offset = self.end;
+        self.end += tail.len();
+        if self.end > self.size {
+            tail.resize(tail.len() + GROWTH_BYTES, 0);
+            self.size = offset + tail.len();
+        }
+        self.disk.write_at(LOG_FILE, offset as u64, &tail)
+    }
+}

@@ -1,0 +1,114 @@
+//! Carries openraft's calls over any [`Network`].
+
+use std::future::Future;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::v2::RaftNetworkV2;
+use openraft::network::{RPCOption, RaftNetworkFactory};
+use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::{AnyError, BasicNode};
+
+use crate::messages::{Request, Response, SnapshotPart};
+use crate::{MemberId, Snapshot, Types, Vote};
+
+/// Generous, because a slow disk is no reason to send the same entries again. Elections do not wait for it.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
+const SNAPSHOT_PART_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
+
+pub trait Network: Send + Sync + 'static {
+    fn connect(&self, member: MemberId, address: &str) -> Box<dyn Connection>;
+}
+
+pub trait Connection: Send + Sync {
+    fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, Option<Response>>;
+}
+
+pub struct Connector(pub Arc<dyn Network>);
+
+impl RaftNetworkFactory<Types> for Connector {
+    type Network = Peer;
+
+    async fn new_client(&mut self, member: MemberId, node: &BasicNode) -> Peer {
+        Peer(self.0.connect(member, &node.addr))
+    }
+}
+
+pub struct Peer(Box<dyn Connection>);
+
+fn no_answer() -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error("no answer"))
+}
+
+impl Peer {
+    async fn ask_for_vote(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.0.call(request, CALL_TIMEOUT).await {
+            Some(Response::Vote(response)) => Ok(response),
+            _ => Err(no_answer().into()),
+        }
+    }
+
+    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Option<SnapshotResponse<Types>> {
+        let Snapshot { meta, snapshot: mut rest } = snapshot;
+        let mut offset = 0;
+        loop {
+            let bytes = rest.split_to(rest.len().min(SNAPSHOT_PART_BYTES));
+            let part = SnapshotPart { vote, meta: meta.clone(), offset, bytes, is_last: rest.is_empty() };
+            offset += part.bytes.len() as u64;
+            let timeout = if part.is_last { INSTALL_TIMEOUT } else { CALL_TIMEOUT };
+            match self.0.call(Request::Snapshot(part), timeout).await? {
+                Response::Done if !rest.is_empty() => {}
+                Response::Snapshot(response) => return Some(response),
+                _ => return None,
+            }
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        match self.0.call(Request::Append(request), CALL_TIMEOUT).await {
+            Some(Response::Append(result)) => Ok(result.into()),
+            _ => Err(no_answer().into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_for_vote(Request::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_for_vote(Request::PreVote(request)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            response = self.send_snapshot(vote, snapshot) => response.ok_or_else(|| no_answer().into()),
+        }
+    }
+}
