@@ -1,1 +1,11 @@
-//! A node's link to the manager: joining, heartbeats and the current view of the rack.
+//! The manager as others see it: [`Membership`] for nodes, and [`ManagerClient`] for anyone.
+
+mod client;
+mod heartbeat;
+mod membership;
+mod route;
+
+pub use client::{ManagerClient, Orders};
+pub use heartbeat::{Heartbeats, spawn_urgent_thread};
+pub use membership::Membership;
+pub use route::ManagerError;

@@ -1,11 +1,13 @@
 //! What nodes and users say to the manager.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
 use crate::job::{JobInfo, JobSpec, JobState, Order, Outcome};
+use crate::rpc::{Payload, Rpc, Service};
 use crate::typed_number;
 use crate::view::RackView;
 
@@ -19,9 +21,28 @@ typed_number! {
     OrderNumber(u64)
 }
 
-/// The service of a heartbeat link. Every node keeps one to each replica of the manager: it sends
-/// [`Heartbeat`]s, and gets each newer [`RackView`].
-pub const HEARTBEAT_SERVICE: &str = "heartbeat";
+/// Every node keeps such a link to each replica of the manager. It sends [`Heartbeat`]s, and gets [`Echo`]es.
+pub const HEARTBEATS: Service = Service::new("heartbeats");
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// A node accepts these links and drops them, so that a peer can tell whether it gets through.
+pub const PINGS: Service = Service::new("pings");
+/// The longest that the manager holds a request that waits for news.
+pub const LONG_POLL: Duration = Duration::from_millis(1000);
+
+pub struct ManagerRpc;
+
+impl Rpc for ManagerRpc {
+    const SERVICE: &'static str = "manager";
+    const OPEN_TO_USERS: bool = true;
+    type Request = Request;
+    type Response = Response;
+}
+
+/// Shows that the link works, and may bring a newer [`RackView`], which is encoded once for all nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub view: Option<Payload>,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -29,7 +50,7 @@ pub struct Heartbeat {
     /// The newest view that the node has.
     pub epoch: Epoch,
     pub status: NodeStatus,
-    /// The peers that it has lately failed to reach.
+    /// The peers that it failed to reach, and has not reached since.
     pub unreachable: Vec<(NodeId, Unreachable)>,
 }
 
@@ -78,8 +99,10 @@ pub enum Request {
         attempt: AttemptId,
         outcome: Outcome,
     },
+    /// `age` is the time since the first try. The manager remembers tokens only as long as their jobs.
     Submit {
         token: Token,
+        age: Duration,
         spec: JobSpec,
     },
     /// Waits a moment for the job to differ from what was `seen`.
