@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{NodeName, Role};
 use crate::size::{ByteSize, MIB};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RackConfig {
     /// Links are always authenticated. On a trusted network, pages and files then travel in the clear.
@@ -43,7 +43,7 @@ impl RackConfig {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     /// `host:port`. A node has one port for all its traffic.

@@ -3,6 +3,8 @@
 #![allow(unsafe_code)]
 
 pub mod agent;
+pub mod descriptors;
+pub mod kcmp;
 pub mod lifeline;
-pub mod seccomp;
 pub mod measuring;
+pub mod seccomp;

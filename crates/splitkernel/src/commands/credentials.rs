@@ -1,0 +1,88 @@
+//! `splitkernel credentials`
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use sk_protocol::config::RackConfig;
+use sk_protocol::job::User;
+use sk_transport::{Authority, Credential, Peer};
+
+use crate::output;
+use crate::rack::Rack;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Also let this user in, with the groups that they have on this machine
+    #[arg(long, value_name = "NAME|UID[:GID]")]
+    user: Vec<String>,
+}
+
+pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let mut written = issue_missing(rack, &rack.config()?)?;
+    for user in &arguments.user {
+        written.push(issue_to_user(rack, look_up(user)?)?);
+    }
+    if written.is_empty() {
+        output::notice("every node has its credential already");
+    }
+    written.iter().try_for_each(|path| output::print(path.display()))
+}
+
+/// Makes the authority on first use, and credentials for the administrator and each node that has none.
+pub fn issue_missing(rack: &Rack, config: &RackConfig) -> Result<Vec<PathBuf>> {
+    let peers = config.nodes.keys().copied().map(Peer::Node).chain([Peer::Admin]);
+    let (present, missing): (Vec<_>, Vec<_>) =
+        peers.partition(|peer| Credential::path(rack.dir(), peer).exists());
+    if missing.is_empty() {
+        return Ok(Vec::new());
+    }
+    if present.is_empty() && !Authority::path(rack.dir()).exists() {
+        Authority::generate()?.save(&Authority::path(rack.dir()))?;
+    }
+    let authority = authority(rack)?;
+    missing.iter().map(|peer| issue(rack, &authority, peer)).collect()
+}
+
+fn issue_to_user(rack: &Rack, user: User) -> Result<PathBuf> {
+    let uid = user.uid;
+    let path = issue(rack, &authority(rack)?, &Peer::User(user))?;
+    std::os::unix::fs::chown(&path, Some(uid), None)
+        .with_context(|| format!("cannot give {} to its user; try as root", path.display()))?;
+    // Users can now reach their own files, and still read no other.
+    fs::set_permissions(path.parent().unwrap_or(rack.dir()), Permissions::from_mode(0o711))?;
+    Ok(path)
+}
+
+fn issue(rack: &Rack, authority: &Authority, peer: &Peer) -> Result<PathBuf> {
+    let path = Credential::path(rack.dir(), peer);
+    authority.issue(peer)?.save(&path)?;
+    Ok(path)
+}
+
+fn authority(rack: &Rack) -> Result<Authority> {
+    let path = Authority::path(rack.dir());
+    ensure!(
+        path.exists(),
+        "{} is not here; run this as root where the rack's authority is kept",
+        path.display()
+    );
+    Ok(Authority::load(&path)?)
+}
+
+/// Asks `id`, so that every source of accounts that the machine is set up for counts.
+fn look_up(user: &str) -> Result<User> {
+    if let Some((Ok(uid), Ok(gid))) = user.split_once(':').map(|(uid, gid)| (uid.parse(), gid.parse())) {
+        return Ok(User { uid, gid, groups: vec![gid] });
+    }
+    let ids = |option| -> Result<Vec<u32>> {
+        let output = Command::new("id").args([option, "--", user]).output().context("cannot run `id`")?;
+        let ids: Vec<_> =
+            String::from_utf8_lossy(&output.stdout).split_whitespace().flat_map(str::parse).collect();
+        ensure!(!ids.is_empty(), "this machine has no user `{user}`; add the account, or write UID:GID");
+        Ok(ids)
+    };
+    Ok(User { uid: ids("-u")?[0], gid: ids("-g")?[0], groups: ids("-G")? })
+}

@@ -1,0 +1,126 @@
+//! `splitkernel node`
+
+use std::net::UdpSocket;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use sk_protocol::config::{NodeConfig, RackConfig};
+use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::size::ByteSize;
+use sk_transport::{Credential, Endpoint, Listener, Metrics, MetricsRpc, NodeContext, Peer};
+
+use crate::host::{self, Cpus, Disk};
+use crate::rack::Rack;
+
+/// Options replace what the rack's file says about this node.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A node such as memory-2, or a role, meaning the node of that role whose address is this machine's
+    #[arg(value_name = "ROLE|NODE")]
+    node: String,
+    /// The address at which peers reach this node
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// The address to bind, if that differs
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// The node's disk
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// A memory node's frames, a compute node's page cache or a storage node's disk
+    #[arg(long, value_name = "SIZE")]
+    capacity: Option<ByteSize>,
+    /// The node's credential [default: credentials/NODE.pem in the rack's folder]
+    #[arg(long, value_name = "FILE")]
+    credential: Option<PathBuf>,
+}
+
+pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let mut config = rack.config()?;
+    let name = choose_node(&config, &arguments.node)?;
+    let node = describe_node(&config, name, &arguments)?;
+    config.nodes.insert(name, node.clone());
+
+    host::require_fitness_for(name.role)?;
+    if let Some(cpus) = &node.cpus {
+        cpus.parse::<Cpus>()?.confine_this_process()?;
+    }
+    let mut open_files = getrlimit(Resource::Nofile);
+    open_files.current = open_files.maximum;
+    setrlimit(Resource::Nofile, open_files)?;
+
+    let credential = arguments.credential.unwrap_or_else(|| Credential::path(rack.dir(), &Peer::Node(name)));
+    let endpoint = Endpoint::new(&Credential::load(&credential)?, config.trusted_network)?;
+    let holder = endpoint.identity();
+    ensure!(holder.node() == Some(name), "{} belongs to {holder}; give {name} its own", credential.display());
+    let _disk = Disk::claim(&node.data_dir, name)?;
+
+    crate::logging::start();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(workers(name.role))
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(async {
+        let address = arguments.listen.unwrap_or(node.address);
+        let listener = Listener::bind(&endpoint, &address)
+            .map_err(|error| host::cannot_listen(name, &address, &error))?;
+        let metrics = Metrics::for_node(name);
+        let served = metrics.clone();
+        listener.serve::<MetricsRpc, _>(move |_, ()| std::future::ready(served.encode()));
+        tracing::info!(node = %name, address, version = env!("CARGO_PKG_VERSION"), "starting");
+        let rack_dir = rack.dir().into();
+        run_monitor(NodeContext { name, config: Arc::new(config), rack_dir, endpoint, listener, metrics })
+            .await
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn run_monitor(context: NodeContext) -> Result<()> {
+    match context.name.role {
+        Role::Manager => std::future::pending().await, // sk_manager::run(context).await,
+
+        Role::Compute => std::future::pending().await, // sk_compute::run(context).await,
+
+        Role::Memory => std::future::pending().await, // sk_memory::run(context).await,
+
+        Role::Storage => std::future::pending().await, // sk_storage::run(context).await,
+    }
+}
+
+/// Pages have threads of their own, so only storage nodes move much data on the runtime.
+fn workers(role: Role) -> usize {
+    match role {
+        Role::Storage => std::thread::available_parallelism().map_or(2, |cpus| cpus.get().clamp(2, 4)),
+        Role::Manager | Role::Compute | Role::Memory => 2,
+    }
+}
+
+fn choose_node(config: &RackConfig, wanted: &str) -> Result<NodeName> {
+    let Ok(role) = wanted.parse::<Role>() else { return Ok(wanted.parse()?) };
+    let is_local = |address: &str| {
+        address.rsplit_once(':').is_some_and(|(host, _)| UdpSocket::bind(format!("{host}:0")).is_ok())
+    };
+    let local: Vec<_> = config.nodes_of(role).filter(|(_, node)| is_local(&node.address)).collect();
+    match local.as_slice() {
+        [(name, _)] => Ok(*name),
+        [] => bail!("no {role} node in the rack's file has an address of this machine; add one, or name it"),
+        [(first, _), ..] => bail!("this machine has several {role} nodes; name one, such as {first}"),
+    }
+}
+
+fn describe_node(config: &RackConfig, name: NodeName, arguments: &Arguments) -> Result<NodeConfig> {
+    let listed = config.nodes.get(&name);
+    let unlisted = || format!("{name} is not in the rack's file; add it, or give --address and --data-dir");
+    let address = arguments.address.as_ref().or(listed.map(|node| &node.address)).with_context(unlisted)?;
+    let data_dir =
+        arguments.data_dir.as_ref().or(listed.map(|node| &node.data_dir)).with_context(unlisted)?;
+    Ok(NodeConfig {
+        address: address.clone(),
+        data_dir: std::path::absolute(data_dir)?,
+        capacity: arguments.capacity.or(listed.and_then(|node| node.capacity)),
+        cpus: listed.and_then(|node| node.cpus.clone()),
+    })
+}

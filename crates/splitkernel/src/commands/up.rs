@@ -1,0 +1,94 @@
+//! `splitkernel up`
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::Role;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::credentials;
+use crate::host::{self, Host, Shape, Started};
+use crate::output;
+use crate::rack::Rack;
+
+const PATIENCE: Duration = Duration::from_secs(90);
+const POLL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    shape: Shape,
+}
+
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let config = bring_up(rack, &arguments.shape).await?;
+    let [managers, compute, memory, storage] = Role::ALL.map(|role| config.nodes_of(role).count());
+    output::print(format_args!(
+        "The rack is up: {compute} compute, {memory} memory and {storage} storage nodes, and {managers} managers.\n\
+         Its files are at {}, and jobs see them at /rack.",
+        rack.files_dir().display()
+    ))
+}
+
+/// If this fails, whatever it started is stopped again.
+pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
+    shape.check()?;
+    host::require_fitness_for(Role::Compute)?;
+    let (mut interrupted, mut terminated) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let host = Host::lock(rack)?;
+    let config = configure(rack, &host, shape)?;
+    credentials::issue_missing(rack, &config)?;
+
+    let mut started = Vec::new();
+    let outcome = tokio::select! {
+        outcome = start_and_wait(rack, &host, &config, &mut started) => outcome,
+        _ = interrupted.recv() => Err(anyhow::anyhow!("interrupted")),
+        _ = terminated.recv() => Err(anyhow::anyhow!("terminated")),
+    };
+    if outcome.is_err() {
+        host.stop(started)?;
+    }
+    outcome.map(|()| config)
+}
+
+/// Rewrites the rack's file only if the options change it, so that an operator's comments stay.
+fn configure(rack: &Rack, host: &Host, shape: &Shape) -> Result<RackConfig> {
+    let before = rack.config_path().exists().then(|| rack.config_as_written()).transpose()?;
+    let after = shape.apply(before.clone(), rack.dir())?;
+    if let Some(before) = &before {
+        let changed =
+            |name| before.trusted_network != after.trusted_network || before.nodes[name] != after.nodes[name];
+        if let Some(name) =
+            before.nodes.keys().find(|name| changed(name) && host.is_running(&name.to_string()))
+        {
+            bail!("{name} is running with other settings; run `splitkernel down` first");
+        }
+    }
+    if before.as_ref() != Some(&after) {
+        let draft = rack.config_path().with_extension("toml.new");
+        fs::write(&draft, toml::to_string(&after)?)?;
+        fs::rename(draft, rack.config_path())?;
+    }
+    rack.config()
+}
+
+async fn start_and_wait(
+    rack: &Rack,
+    host: &Host<'_>,
+    config: &RackConfig,
+    started: &mut Vec<Started>,
+) -> Result<()> {
+    let progress = output::spinner("starting the nodes");
+    for &node in config.nodes.keys().filter(|node| !host.is_running(&node.to_string())) {
+        started.push(host.start_node(config, node)?);
+    }
+    let deadline = Instant::now() + PATIENCE;
+    tokio::time::sleep(POLL).await;
+    started.iter().try_for_each(Started::check)?;
+    ensure!(Instant::now() < deadline, "see {}", rack.dir().display());
+    drop(progress);
+    Ok(())
+}

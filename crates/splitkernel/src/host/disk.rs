@@ -1,0 +1,55 @@
+//! A node's disk folder: whose it is, and which format it has.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use sk_protocol::ids::NodeName;
+
+/// The version of everything that any monitor keeps on disk.
+///
+/// 1: the first.
+const FORMAT: &str = "1";
+/// The label is an empty file named like `storage-2.format-1`, which no torn write can damage.
+const LABEL_SEPARATOR: &str = ".format-";
+/// How long the node's last incarnation may take to finish dying.
+const LOCK_WAIT: Duration = Duration::from_secs(3);
+
+/// Keeps other processes off the folder until dropped.
+pub struct Disk {
+    _lock: File,
+}
+
+impl Disk {
+    pub fn claim(dir: &Path, node: NodeName) -> Result<Self> {
+        let claim = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+            let folder = File::open(dir)?;
+            let deadline = Instant::now() + LOCK_WAIT;
+            while folder.try_lock().is_err() {
+                ensure!(Instant::now() < deadline, "another node is running on it; stop that one first");
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            check_label(dir, node)?;
+            Ok(Self { _lock: folder })
+        };
+        claim().with_context(|| format!("{node} cannot use the disk {}", dir.display()))
+    }
+}
+
+fn check_label(dir: &Path, node: NodeName) -> Result<()> {
+    for entry in fs::read_dir(dir)? {
+        if let Some((owner, format)) = entry?.file_name().to_string_lossy().split_once(LABEL_SEPARATOR) {
+            ensure!(
+                format == FORMAT,
+                "it has format {format} and this build reads format {FORMAT}; run the release that wrote it, \
+                 or empty the folder so that the node catches up from the others"
+            );
+            ensure!(owner == node.to_string(), "it belongs to {owner}; give each node a folder of its own");
+        }
+    }
+    File::create(dir.join(format!("{node}{LABEL_SEPARATOR}{FORMAT}")))?;
+    Ok(())
+}

@@ -1,0 +1,193 @@
+//! This machine, and a whole rack that runs on it.
+//!
+//! ```text
+//! rack.toml       the nodes and their ports
+//! credentials/    the authority, a file for each node, and the administrator's
+//! disks/NODE/     each node's own disk
+//! logs/NAME.log   each process's log
+//! run/NAME.pid    which process that is
+//! files/          the rack's files, mounted
+//! ```
+
+mod cpus;
+mod disk;
+mod fitness;
+mod mounts;
+mod ports;
+mod process;
+mod shape;
+
+use std::fs::{self, DirBuilder, File};
+use std::net::TcpListener;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+pub use cpus::Cpus;
+pub use disk::Disk;
+pub use fitness::{Finding, examine, require_fitness_for, total_memory};
+pub use ports::cannot_listen;
+pub use process::Process;
+use rustix::process::Signal;
+pub use shape::Shape;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{NodeName, Role};
+
+use crate::rack::Rack;
+
+/// The name of the process that serves `files/`. All others are called after their nodes.
+const MOUNT: &str = "mount";
+/// How long the mount gets to write back what it holds.
+const UNMOUNT_WAIT: Duration = Duration::from_secs(3);
+const KILL_WAIT: Duration = Duration::from_secs(30);
+/// A process that was sent `SIGKILL` a moment ago may still be handing back its memory.
+const DYING_WAIT: Duration = Duration::from_secs(10);
+
+/// The right to start and stop a rack's processes, which one command has at a time.
+pub struct Host<'a> {
+    rack: &'a Rack,
+    _lock: File,
+}
+
+/// A process that this command started.
+pub struct Started {
+    name: String,
+    process: Process,
+    log: PathBuf,
+}
+
+impl<'a> Host<'a> {
+    /// Whether `up` has ever run in this folder.
+    pub fn was_used(rack: &Rack) -> bool {
+        rack.dir().join("run").is_dir()
+    }
+
+    pub fn process_of(rack: &Rack, name: &str) -> Option<Process> {
+        Process::recall(&rack.dir().join(format!("run/{name}.pid")))
+    }
+
+    pub fn lock(rack: &'a Rack) -> Result<Self> {
+        let lock = || {
+            fs::create_dir_all(rack.dir().join("run"))?;
+            DirBuilder::new().recursive(true).mode(0o700).create(rack.dir().join("logs"))?;
+            // Unlike `run`, this folder is one that other users cannot open, and so cannot lock.
+            let folder = File::open(rack.dir().join("logs"))?;
+            folder.lock().map(|()| folder)
+        };
+        let lock = lock().with_context(|| {
+            format!("cannot write to {}; try as root, or choose another --rack", rack.dir().display())
+        })?;
+        Ok(Self { rack, _lock: lock })
+    }
+
+    pub fn is_running(&self, name: &str) -> bool {
+        Self::process_of(self.rack, name)
+            .is_some_and(|process| !(process.is_dying() && process.ends_by(Instant::now() + DYING_WAIT)))
+    }
+
+    pub fn start_node(&self, config: &RackConfig, node: NodeName) -> Result<Started> {
+        let address = &config.nodes[&node].address;
+        TcpListener::bind(address).map_err(|error| cannot_listen(node, address, &error))?;
+        let name = node.to_string();
+        self.start(&name, self.command().args(["node", &name]))
+    }
+
+    /// Does nothing if the files are mounted already.
+    pub fn start_mount(&self, config: &RackConfig) -> Result<Option<Started>> {
+        if self.is_running(MOUNT) && self.is_mounted()? {
+            return Ok(None);
+        }
+        self.stop_mount()?;
+        fs::create_dir_all(self.rack.files_dir())?;
+        // The mount is no part of a compute node, and stays off its CPUs as the other nodes do.
+        if let Some(cpus) = config.nodes_of(Role::Manager).find_map(|(_, node)| node.cpus.as_ref()) {
+            let ours = Cpus::allowed()?;
+            cpus.parse::<Cpus>()?.confine_this_process()?;
+            let started = self.start(MOUNT, self.command().arg("mount").arg(self.rack.files_dir()));
+            return ours.confine_this_process().and(started).map(Some);
+        }
+        self.start(MOUNT, self.command().arg("mount").arg(self.rack.files_dir())).map(Some)
+    }
+
+    pub fn is_mounted(&self) -> Result<bool> {
+        Ok(!mounts::fuse_mounts_under(&self.rack.dir().canonicalize()?.join("files"))?.is_empty())
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(std::env::current_exe().unwrap_or_else(|_| "/proc/self/exe".into()));
+        command.arg("--detach").arg("--rack").arg(self.rack.dir()).current_dir("/");
+        command
+    }
+
+    fn start(&self, name: &str, command: &mut Command) -> Result<Started> {
+        let log = self.rack.dir().join(format!("logs/{name}.log"));
+        let output = File::options().create(true).append(true).open(&log)?;
+        let child = command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).spawn();
+        let pid = child.with_context(|| format!("cannot start {name}"))?.id();
+        let process = Process::open(pid).context("this kernel has no pidfd; use Linux 6.8 or later")?;
+        process.record(&self.rack.dir().join(format!("run/{name}.pid")))?;
+        Ok(Started { name: name.into(), process, log })
+    }
+
+    /// Undoes a start that went wrong.
+    pub fn stop(&self, started: Vec<Started>) -> Result<()> {
+        if started.iter().any(|started| started.name == MOUNT) {
+            self.stop_mount()?;
+        }
+        kill_all(started.into_iter().map(|started| started.process).collect())
+    }
+
+    /// Needs no configuration, so it also works after that was damaged. Nodes are built to crash,
+    /// and have no other way to stop.
+    pub fn stop_all(&self) -> Result<()> {
+        self.stop_mount()?;
+        let records: Vec<_> =
+            fs::read_dir(self.rack.dir().join("run"))?.flatten().map(|entry| entry.path()).collect();
+        kill_all(records.iter().filter_map(|record| Process::recall(record)).collect())?;
+        for record in records {
+            fs::remove_file(record)?;
+        }
+        mounts::unmount_under(&self.rack.dir().canonicalize()?)
+    }
+
+    fn stop_mount(&self) -> Result<()> {
+        if let Some(mount) = Self::process_of(self.rack, MOUNT) {
+            mount.signal(Signal::TERM)?;
+            mount.signal(Signal::CONT)?;
+            mount.ends_by(Instant::now() + UNMOUNT_WAIT);
+            kill_all(vec![mount])?;
+        }
+        mounts::unmount_under(&self.rack.dir().canonicalize()?.join("files"))
+    }
+}
+
+/// A compute node's children are the first processes of its jobs, and end only after the rest have.
+fn kill_all(mut processes: Vec<Process>) -> Result<()> {
+    processes.extend(processes.iter().flat_map(Process::children).collect::<Vec<_>>());
+    processes.iter().try_for_each(|process| process.signal(Signal::KILL))?;
+    let deadline = Instant::now() + KILL_WAIT;
+    for process in processes {
+        let pid = process.pid;
+        ensure!(
+            process.ends_by(deadline),
+            "process {pid} does not die; /proc/{pid}/stack shows what it waits for"
+        );
+    }
+    Ok(())
+}
+
+impl Started {
+    /// Fails with the process's own last words if it has ended.
+    pub fn check(&self) -> Result<()> {
+        if !self.process.has_ended() {
+            return Ok(());
+        }
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        match log.lines().last().and_then(|line| line.strip_prefix("splitkernel: ")) {
+            Some(complaint) => bail!("{} could not start: {complaint}", self.name),
+            None => bail!("{} stopped unexpectedly; see {}", self.name, self.log.display()),
+        }
+    }
+}

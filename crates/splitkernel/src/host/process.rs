@@ -1,0 +1,78 @@
+//! Processes that outlive the command that started them.
+
+use std::fs;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::Result;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+/// Names one process for good, even after its number has been given to another.
+pub struct Process {
+    pub pid: u32,
+    handle: OwnedFd,
+}
+
+impl Process {
+    pub fn open(pid: u32) -> Option<Self> {
+        let handle = pidfd_open(Pid::from_raw(pid.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
+        Some(Self { pid, handle })
+    }
+
+    /// The process that [`Process::record`] wrote down, if it still runs.
+    pub fn recall(record: &Path) -> Option<Self> {
+        let text = fs::read_to_string(record).ok()?;
+        let (pid, birth) = text.trim().split_once(' ')?;
+        Self::open(pid.parse().ok()?)
+            .filter(|process| process.birth().as_deref() == Some(birth) && !process.has_ended())
+    }
+
+    pub fn record(&self, record: &Path) -> Result<()> {
+        Ok(fs::write(record, format!("{} {}\n", self.pid, self.birth().unwrap_or_default()))?)
+    }
+
+    /// The boot and the clock tick in which it started: field 22 in proc_pid_stat(5).
+    fn birth(&self) -> Option<String> {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        Some(format!("{} {}", stat.rsplit_once(") ")?.1.split(' ').nth(19)?, boot.trim()).trim().into())
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        match pidfd_send_signal(&self.handle, signal) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => Ok(()),
+            Err(error) => anyhow::bail!("cannot stop process {} ({error}); try as root", self.pid),
+        }
+    }
+
+    /// Whether it has been sent `SIGKILL` or is exiting already.
+    pub fn is_dying(&self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default();
+        let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+        let pending = field("ShdPnd:").and_then(|mask| u64::from_str_radix(mask, 16).ok()).unwrap_or(0);
+        pending & 1 << (libc::SIGKILL - 1) != 0 || field("VmSize:").is_none()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ends_by(Instant::now())
+    }
+
+    /// Ended means that every thread is gone, and so its port and its locks are free.
+    pub fn ends_by(&self, deadline: Instant) -> bool {
+        loop {
+            let left = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
+            if let Ok(ready) = poll(&mut [PollFd::new(&self.handle, PollFlags::IN)], left.as_ref()) {
+                return ready > 0;
+            }
+        }
+    }
+
+    pub fn children(&self) -> Vec<Self> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+        let lists: String =
+            threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
+        lists.split_whitespace().filter_map(|pid| Self::open(pid.parse().ok()?)).collect()
+    }
+}

@@ -1,0 +1,66 @@
+//! The one binary: every monitor, and every command that users and operators type.
+
+mod commands;
+mod host;
+mod logging;
+mod output;
+mod rack;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+use clap::error::ErrorKind;
+
+use crate::commands::Command;
+use crate::rack::Rack;
+
+/// As with `env`, so that a failure of `run` itself can be told from the job's.
+const COULD_NOT_RUN: u8 = 125;
+const FAILURE: u8 = 1;
+const BAD_USAGE: u8 = 2;
+
+/// Runs unchanged Linux programs on a rack of separate compute, memory and storage machines.
+#[derive(Parser)]
+#[command(name = "splitkernel", version, after_help = "To see it work: splitkernel demo")]
+struct Arguments {
+    /// The folder with the rack's configuration and credentials [default: /etc/splitkernel if it
+    /// describes a rack, else /var/lib/splitkernel/rack]
+    #[arg(long, global = true, env = "SPLITKERNEL_RACK", value_name = "DIR", hide_env_values = true)]
+    rack: Option<PathBuf>,
+    /// Leave the caller's session and descriptors behind.
+    #[arg(long, hide = true)]
+    detach: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return refuse_usage(&error),
+    };
+    if arguments.detach {
+        // This fails only in a monitor that has restarted itself, and so has a session already.
+        let _ = rustix::process::setsid();
+        sk_sys::descriptors::close_inherited();
+    }
+    let outcome = Rack::locate(arguments.rack).and_then(|rack| arguments.command.execute(&rack));
+    outcome.unwrap_or_else(|error| fail(&format!("{error:#}"), FAILURE))
+}
+
+fn refuse_usage(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let complaint: Vec<_> = text.lines().take_while(|line| !line.is_empty()).map(str::trim).collect();
+    fail(&format!("{} (see --help)", complaint.join(" ").trim_start_matches("error: ")), BAD_USAGE)
+}
+
+fn fail(message: &str, code: u8) -> ExitCode {
+    output::notice(message);
+    let lenient = <Arguments as clap::CommandFactory>::command().ignore_errors(true).try_get_matches();
+    let is_run = lenient.is_ok_and(|matches| matches.subcommand_name() == Some("run"));
+    ExitCode::from(if is_run { COULD_NOT_RUN } else { code })
+}

@@ -1,0 +1,105 @@
+//! A rack's folder, and how a command reaches the rack that it describes.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::Role;
+use sk_protocol::job::User;
+use sk_transport::{Credential, Endpoint, Peer};
+
+const INSTALLED_RACK: &str = "/etc/splitkernel";
+const HOST_RACK: &str = "/var/lib/splitkernel/rack";
+const CONFIG_FILE: &str = "rack.toml";
+
+/// The folder need not exist yet.
+#[derive(Clone)]
+pub struct Rack {
+    dir: PathBuf,
+}
+
+impl Rack {
+    pub fn locate(chosen: Option<PathBuf>) -> Result<Self> {
+        let installed = Path::new(INSTALLED_RACK).join(CONFIG_FILE).exists();
+        let dir = chosen.unwrap_or_else(|| if installed { INSTALLED_RACK } else { HOST_RACK }.into());
+        Ok(Self { dir: dir.canonicalize().or_else(|_| std::path::absolute(&dir))? })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn config_path(&self) -> PathBuf {
+        self.dir.join(CONFIG_FILE)
+    }
+
+    /// Where a rack on this host has its files mounted.
+    pub fn files_dir(&self) -> PathBuf {
+        self.dir.join("files")
+    }
+
+    /// Relative disk folders are taken from the rack's folder.
+    pub fn config(&self) -> Result<RackConfig> {
+        let mut config = self.config_as_written()?;
+        for node in config.nodes.values_mut() {
+            node.data_dir = self.dir.join(&node.data_dir);
+        }
+        Ok(config)
+    }
+
+    pub fn config_as_written(&self) -> Result<RackConfig> {
+        let path = self.config_path();
+        let text = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => bail!(
+                "there is no rack in {}; start one with `splitkernel up`, or name its folder with --rack",
+                self.dir.display()
+            ),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        parse_config(&text).with_context(|| format!("fix {}", path.display()))
+    }
+
+    /// What every command that is not itself a node needs to talk to the rack.
+    pub fn connect(&self) -> Result<(RackConfig, Endpoint)> {
+        let config = self.config()?;
+        let endpoint = Endpoint::new(&self.client_credential()?, config.trusted_network)?;
+        Ok((config, endpoint))
+    }
+
+    /// `SPLITKERNEL_CREDENTIAL`, else the administrator's if the caller can read it, else the caller's own.
+    fn client_credential(&self) -> Result<Credential> {
+        if let Some(path) = std::env::var_os("SPLITKERNEL_CREDENTIAL") {
+            return Ok(Credential::load(path.as_ref())?);
+        }
+        let uid = rustix::process::getuid().as_raw();
+        [Peer::Admin, Peer::User(User { uid, gid: 0, groups: Vec::new() })]
+            .iter()
+            .find_map(|peer| Credential::load(&Credential::path(&self.dir, peer)).ok())
+            .with_context(|| {
+                let dir = self.dir.display();
+                format!("you have no credential in {dir}; ask its operator to run `splitkernel credentials --user {uid}`")
+            })
+    }
+}
+
+fn parse_config(text: &str) -> Result<RackConfig> {
+    let config: RackConfig = toml::from_str(text).map_err(|error| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
+        anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
+    })?;
+    ensure!(config.nodes_of(Role::Manager).next().is_some(), "it names no manager; add [nodes.manager-0]");
+    ensure!(config.silence_ms > 0, "silence_ms must be above 0");
+    for (name, node) in &config.nodes {
+        let port = node.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+        ensure!(port.is_some_and(|port| port > 0), "the address of {name} must be written as host:port");
+        if let Some((other, _)) = config.nodes.range(..name).find(|(_, other)| other.address == node.address)
+        {
+            bail!("{other} and {name} both have the address {}; give each its own port", node.address);
+        }
+        if let Some(cpus) = &node.cpus {
+            cpus.parse::<crate::host::Cpus>().with_context(|| format!("the cpus of {name}"))?;
+        }
+    }
+    Ok(config)
+}

@@ -1,0 +1,3 @@
+//! Tests that drive the real binary on running racks. They need root.
+
+mod lifecycle;

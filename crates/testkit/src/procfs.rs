@@ -1,0 +1,80 @@
+//! What the kernel says about processes, as opposed to what they say about themselves.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Pid;
+pub use rustix::process::Signal;
+
+fn pids() -> impl Iterator<Item = u32> {
+    fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
+/// The fields of proc_pid_stat(5), from the state on.
+fn stat(pid: u32) -> Option<Vec<String>> {
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(text.rsplit_once(") ")?.1.split(' ').map(String::from).collect())
+}
+
+/// Sums the named lines of a file such as `status`.
+fn bytes_in(pid: u32, file: &str, names: &[&str]) -> u64 {
+    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+    let lines = text.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| names.contains(name));
+    lines.filter_map(|(_, size)| size.trim().strip_suffix(" kB")?.parse::<u64>().ok()).sum::<u64>() * 1024
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    let _ = rustix::process::kill_process(Pid::from_raw(pid.cast_signed()).expect("a pid"), signal);
+}
+
+/// False for a zombie whose threads have all gone.
+pub fn is_alive(pid: u32) -> bool {
+    stat(pid).is_some_and(|fields| fields[0] != "Z" || fields[17] != "1")
+}
+
+pub fn descendants(ancestor: u32) -> Vec<u32> {
+    let mut children = BTreeMap::<u32, Vec<u32>>::new();
+    for (pid, fields) in pids().filter_map(|pid| Some((pid, stat(pid)?))) {
+        children.entry(fields[1].parse().unwrap()).or_default().push(pid);
+    }
+    let mut found = children.remove(&ancestor).unwrap_or_default();
+    let mut next = 0;
+    while let Some(pid) = found.get(next) {
+        found.extend(children.remove(pid).unwrap_or_default());
+        next += 1;
+    }
+    found
+}
+
+/// Resident and swapped memory that is not a file's.
+pub fn private_bytes(pid: u32) -> u64 {
+    bytes_in(pid, "status", &["RssAnon", "RssShmem", "VmSwap"])
+}
+
+/// The same for several processes, with shared pages and shared address spaces counted once.
+pub fn private_bytes_together(pids: &[u32]) -> u64 {
+    let is_first_in_its_space = |&(index, &pid): &(usize, &u32)| {
+        !pids[..index].iter().any(|&other| sk_sys::kcmp::share_memory(other, pid))
+    };
+    let spaces = pids.iter().enumerate().filter(is_first_in_its_space);
+    spaces.map(|(_, &pid)| bytes_in(pid, "smaps_rollup", &["Pss_Anon", "Pss_Shmem", "SwapPss"])).sum()
+}
+
+/// User and system time of all threads.
+pub fn cpu_seconds(pid: u32) -> f64 {
+    const TICKS_A_SECOND: f64 = 100.0;
+    let ticks = |fields: Vec<String>| fields[11..13].iter().map(|ticks| ticks.parse::<f64>().unwrap()).sum();
+    stat(pid).map_or(0.0, ticks) / TICKS_A_SECOND
+}
+
+/// Processes with this path among their arguments, and mounts below it.
+pub fn traces_of(dir: &Path) -> Vec<String> {
+    let dir = dir.to_str().unwrap();
+    let commands = pids().filter_map(|pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).ok());
+    let mounts = fs::read_to_string("/proc/self/mounts").unwrap();
+    commands
+        .filter(|command| command.split('\0').skip(1).any(|argument| argument.starts_with(dir)))
+        .chain(mounts.lines().filter(|mount| mount.contains(dir)).map(String::from))
+        .collect()
+}
