@@ -7,4 +7,5 @@ pub mod descriptors;
 pub mod kcmp;
 pub mod lifeline;
 pub mod measuring;
+pub mod probe;
 pub mod seccomp;

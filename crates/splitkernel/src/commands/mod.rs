@@ -1,8 +1,15 @@
 //! One file a command. Each has its `Arguments` and an `execute`.
 
+mod completions;
 mod credentials;
+mod demo;
+mod doctor;
 mod down;
+mod drain;
 mod node;
+mod nodes;
+mod start;
+mod status;
 mod up;
 
 use std::process::ExitCode;
@@ -14,36 +21,57 @@ use crate::rack::Rack;
 #[derive(clap::Subcommand)]
 pub enum Command {
     // A rack on one host.
+    /// Run a real program on a temporary rack, and kill a memory node under it
+    Demo(demo::Arguments),
     /// Start a rack on this host, or restart the one in the rack's folder
     Up(up::Arguments),
+    /// Start one stopped node of the rack on this host again
+    Start(start::Arguments),
     /// Stop every process of the rack on this host; files are kept
     Down,
 
     // Jobs.
 
     // State.
+    /// List the nodes, their states and their load
+    Nodes(nodes::Arguments),
+    /// Show the leader, and whether everything has all its copies
+    Status(status::Arguments),
 
     // A real rack.
     /// Run one monitor in the foreground
     Node(node::Arguments),
     /// Make the credentials that the rack's file calls for, and those of users
     Credentials(credentials::Arguments),
+    /// Say whether this machine can be a node, and what to change if not
+    Doctor(doctor::Arguments),
+    /// Move a node's data away, or let its jobs finish, so that it can be switched off
+    Drain(drain::Arguments),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Command {
     pub fn execute(self, rack: &Rack) -> Result<ExitCode> {
         match self {
             // A rack on one host.
+            Self::Demo(arguments) => return block_on(demo::execute(arguments)),
             Self::Up(arguments) => block_on(up::execute(rack, arguments))?,
+            Self::Start(arguments) => block_on(start::execute(rack, arguments))?,
             Self::Down => down::execute(rack)?,
 
             // Jobs.
 
             // State.
+            Self::Nodes(arguments) => block_on(nodes::execute(rack, arguments))?,
+            Self::Status(arguments) => block_on(status::execute(rack, arguments))?,
 
             // A real rack.
             Self::Node(arguments) => node::execute(rack, arguments)?,
             Self::Credentials(arguments) => credentials::execute(rack, arguments)?,
+            Self::Doctor(arguments) => doctor::execute(rack, arguments)?,
+            Self::Drain(arguments) => block_on(drain::execute(rack, arguments))?,
+            Self::Completions { shell } => completions::execute(shell)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
+use sk_protocol::manager::{NodeState, RackStatus};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::credentials;
+use super::status::observer;
 use crate::host::{self, Host, Shape, Started};
 use crate::output;
 use crate::rack::Rack;
@@ -39,12 +41,13 @@ pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
     let (mut interrupted, mut terminated) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let host = Host::lock(rack)?;
+    let is_new = !rack.config_path().exists();
     let config = configure(rack, &host, shape)?;
     credentials::issue_missing(rack, &config)?;
 
     let mut started = Vec::new();
     let outcome = tokio::select! {
-        outcome = start_and_wait(rack, &host, &config, &mut started) => outcome,
+        outcome = start_and_wait(rack, &host, &config, is_new, &mut started) => outcome,
         _ = interrupted.recv() => Err(anyhow::anyhow!("interrupted")),
         _ = terminated.recv() => Err(anyhow::anyhow!("terminated")),
     };
@@ -79,16 +82,52 @@ async fn start_and_wait(
     rack: &Rack,
     host: &Host<'_>,
     config: &RackConfig,
+    is_new: bool,
     started: &mut Vec<Started>,
 ) -> Result<()> {
     let progress = output::spinner("starting the nodes");
     for &node in config.nodes.keys().filter(|node| !host.is_running(&node.to_string())) {
         started.push(host.start_node(config, node)?);
     }
+    if std::env::var_os("SPLITKERNEL_ONLY").is_none() {
+        started.extend(host.start_mount(config)?);
+    }
+
+    let manager = observer(config, &rack.connect()?.1);
     let deadline = Instant::now() + PATIENCE;
-    tokio::time::sleep(POLL).await;
-    started.iter().try_for_each(Started::check)?;
-    ensure!(Instant::now() < deadline, "see {}", rack.dir().display());
-    drop(progress);
-    Ok(())
+    loop {
+        tokio::time::sleep(POLL).await;
+        started.iter().try_for_each(Started::check)?;
+        let obstacle = match manager.status().await {
+            Ok(status) => obstacle(config, &status, is_new),
+            Err(error) => Some(error.to_string()),
+        };
+        let unmounted = std::env::var_os("SPLITKERNEL_ONLY").is_none() && !host.is_mounted()?;
+        let Some(obstacle) = obstacle.or(unmounted.then(|| "its files are not mounted".into())) else {
+            return Ok(());
+        };
+        ensure!(
+            Instant::now() < deadline,
+            "the rack did not come up: {obstacle}; see {}/logs",
+            rack.dir().display()
+        );
+        progress.set_message(obstacle);
+    }
+}
+
+/// Why jobs cannot run yet. An old rack may have repairs to do, which jobs need not wait for.
+fn obstacle(config: &RackConfig, status: &RackStatus, is_new: bool) -> Option<String> {
+    let only = std::env::var("SPLITKERNEL_ONLY").ok();
+    let mut nodes = status.nodes.iter().filter(|node| {
+        config.nodes.contains_key(&node.name)
+            && only.as_ref().is_none_or(|only| only.contains(node.name.role.as_str()))
+    });
+    if let Some(late) = nodes.find(|node| matches!(node.state, NodeState::Down | NodeState::Joining)) {
+        let note = late.note.as_ref().map(|note| format!(" ({note})")).unwrap_or_default();
+        return Some(format!("{} is {}{note}", late.name, late.state));
+    }
+    let runs_jobs = config.nodes_of(Role::Compute).next().is_some();
+    let is_ready =
+        status.leader.is_some() && (status.admitting || !runs_jobs) && (status.fully_replicated || !is_new);
+    (!is_ready && only.is_none()).then(|| status.problems.join("; "))
 }

@@ -1,29 +1,57 @@
 //! Whether this machine can be a node.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::path::Path;
 
 use anyhow::{Result, bail};
+use rustix::process::{Resource, getrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
 use sk_protocol::ids::Role;
 use sk_protocol::size::ByteSize;
 
+/// Enough for a few links to each node of a large rack.
+const OPEN_FILES_WANTED: u64 = 16_384;
+
+/// On failure, what is wrong and what to change.
+type Outcome = Result<(), String>;
+
 #[derive(serde::Serialize)]
 pub struct Finding {
     pub check: &'static str,
-    /// Otherwise a problem only costs speed or safety margin.
+    /// Otherwise a problem only costs speed or scale.
     pub required: bool,
-    /// What is wrong and what to change.
     pub problem: Option<String>,
+}
+
+impl Finding {
+    pub fn required(check: &'static str, outcome: Outcome) -> Self {
+        Self { check, required: true, problem: outcome.err() }
+    }
+
+    fn advised(check: &'static str, outcome: Outcome) -> Self {
+        Self { check, required: false, problem: outcome.err() }
+    }
 }
 
 /// Only compute nodes ask anything special of their machine.
 pub fn examine(role: Role) -> Vec<Finding> {
-    let required =
-        |check, outcome: Result<(), String>| Finding { check, required: true, problem: outcome.err() };
-    match role {
-        Role::Compute => vec![required("privileges", privileges()), required("FUSE", fuse())],
-        _ => vec![],
+    let mut findings = Vec::new();
+    if role == Role::Compute {
+        findings.extend([
+            Finding::required("privileges", privileges()),
+            Finding::required("userfaultfd", userfaultfd()),
+            Finding::required("FUSE", fuse()),
+            Finding::required("namespaces", namespaces()),
+            Finding::required("supervision", supervision()),
+            Finding::advised("page moves", page_moves()),
+        ]);
     }
+    if matches!(role, Role::Compute | Role::Memory) {
+        findings
+            .extend([Finding::advised("huge pages", huge_pages()), Finding::advised("no swap", no_swap())]);
+    }
+    findings.push(Finding::advised("open files", open_files()));
+    findings
 }
 
 pub fn require_fitness_for(role: Role) -> Result<()> {
@@ -38,7 +66,15 @@ pub fn total_memory() -> ByteSize {
     ByteSize(system.totalram * u64::from(system.mem_unit))
 }
 
-fn privileges() -> Result<(), String> {
+fn demand(holds: bool, otherwise: impl Into<String>) -> Outcome {
+    if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+fn setting(path: &str) -> String {
+    fs::read_to_string(path).unwrap_or_default().trim().into()
+}
+
+fn privileges() -> Outcome {
     let held = capabilities(None).map_or(CapabilitySet::empty(), |sets| sets.effective);
     let needed = CapabilitySet::SYS_ADMIN
         | CapabilitySet::SYS_PTRACE
@@ -47,17 +83,78 @@ fn privileges() -> Result<(), String> {
         | CapabilitySet::SETGID;
     let missing: Vec<_> =
         needed.difference(held).iter_names().map(|(name, _)| format!("CAP_{name}")).collect();
-    if missing.is_empty() {
-        return Ok(());
-    }
-    Err(format!(
-        "a compute node needs the privileges {}; run it as root (with sudo, or in a --privileged container)",
-        missing.join(", ")
-    ))
+    let missing = missing.join(", ");
+    demand(
+        missing.is_empty(),
+        format!(
+            "a compute node needs the privileges {missing}; run it as root (sudo, or a privileged container)"
+        ),
+    )
 }
 
-fn fuse() -> Result<(), String> {
-    File::options().read(true).write(true).open("/dev/fuse").map(drop).map_err(|error| {
-        format!("cannot open /dev/fuse ({error}); run `modprobe fuse`, or pass the device into the container")
+fn userfaultfd() -> Outcome {
+    let support = sk_sys::probe::userfaultfd().map_err(|error| {
+        format!("cannot use userfaultfd ({error}); run as root on a kernel with CONFIG_USERFAULTFD, and allow it in any seccomp profile")
+    })?;
+    demand(
+        support.write_protect && support.fork_events,
+        "this kernel's userfaultfd cannot write-protect or follow forks; use Linux 6.1 or later",
+    )
+}
+
+fn page_moves() -> Outcome {
+    let support = sk_sys::probe::userfaultfd();
+    demand(
+        support.is_ok_and(|support| support.moves),
+        "pages have to be copied; Linux 6.8 or later is faster",
+    )
+}
+
+fn fuse() -> Outcome {
+    use std::os::unix::fs::FileTypeExt;
+    let device = File::options().read(true).write(true).open("/dev/fuse").and_then(|file| file.metadata());
+    let is_usable = device.is_ok_and(|device| device.file_type().is_char_device());
+    demand(is_usable, "cannot use /dev/fuse; run `modprobe fuse`, or pass the device into the container")
+}
+
+fn namespaces() -> Outcome {
+    ["mnt", "pid", "ipc"].into_iter().try_for_each(|kind| {
+        let limit = format!("max_{kind}_namespaces");
+        let allowed = setting(&format!("/proc/sys/user/{limit}")) != "0";
+        demand(
+            allowed && Path::new("/proc/self/ns").join(kind).exists(),
+            format!("jobs need {kind} namespaces; use a kernel that has them, with user.{limit} above 0"),
+        )
     })
+}
+
+fn supervision() -> Outcome {
+    let has_filters = setting("/proc/self/status").contains("Seccomp_filters:");
+    demand(has_filters, "jobs need seccomp filters; use a kernel with CONFIG_SECCOMP_FILTER")?;
+    let forbidden = setting("/proc/sys/kernel/yama/ptrace_scope") == "3";
+    demand(!forbidden, "ptrace is switched off; boot with kernel.yama.ptrace_scope below 3")
+}
+
+fn huge_pages() -> Outcome {
+    let path = "/sys/kernel/mm/transparent_hugepage/enabled";
+    let mode = setting(path);
+    demand(
+        !mode.is_empty() && !mode.contains("[never]"),
+        format!("paging is faster with `madvise` in {path}"),
+    )
+}
+
+fn no_swap() -> Outcome {
+    demand(
+        setting("/proc/swaps").lines().count() <= 1,
+        "job memory could end up on a local disk; run `swapoff -a`",
+    )
+}
+
+fn open_files() -> Outcome {
+    let enough = getrlimit(Resource::Nofile).maximum.is_none_or(|limit| limit >= OPEN_FILES_WANTED);
+    demand(
+        enough,
+        format!("a large rack needs more; raise the hard limit (ulimit -Hn) to {OPEN_FILES_WANTED}"),
+    )
 }

@@ -1,0 +1,55 @@
+//! `splitkernel status`
+
+use std::time::Duration;
+
+use anyhow::Result;
+use sk_membership::ManagerClient;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::Role;
+use sk_protocol::manager::{NodeState, RackStatus};
+use sk_protocol::size::ByteSize;
+use sk_transport::Endpoint;
+
+use crate::output;
+use crate::rack::Rack;
+
+/// Any replica answers at once, so a longer silence means that none is there.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// A client for commands that only look, and would rather fail than wait.
+pub fn observer(config: &RackConfig, endpoint: &Endpoint) -> ManagerClient {
+    ManagerClient::new(endpoint, config).with_patience(PATIENCE).on_wait(|_| {})
+}
+
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let (config, endpoint) = rack.connect()?;
+    let status = observer(&config, &endpoint).status().await?;
+    if arguments.json { output::print_json(&status) } else { output::print(describe(&status)) }
+}
+
+fn describe(status: &RackStatus) -> String {
+    let nodes = Role::ALL.map(|role| {
+        let nodes = || status.nodes.iter().filter(|node| node.name.role == role);
+        format!("{}/{} {role}", nodes().filter(|node| node.state == NodeState::Up).count(), nodes().count())
+    });
+    let mut lines = vec![
+        format!("Leader    {}", status.leader.map_or("none".into(), |leader| leader.to_string())),
+        format!("Nodes up  {}", nodes.join(", ")),
+        format!("Copies    {}", if status.fully_replicated { "all present" } else { "some are missing" }),
+        format!("Jobs      {} running, {} waiting", status.running_jobs, status.pending_jobs),
+        format!(
+            "Memory    {} of {} reserved",
+            ByteSize(status.reserved_bytes),
+            ByteSize(status.reservable_bytes)
+        ),
+    ];
+    lines.extend(status.problems.iter().map(|problem| format!("Problem   {problem}")));
+    lines.join("\n")
+}
