@@ -3,9 +3,13 @@
 #![allow(unsafe_code)]
 
 pub mod agent;
+pub mod buffer;
 pub mod descriptors;
 pub mod kcmp;
 pub mod lifeline;
 pub mod measuring;
 pub mod probe;
+pub mod pagemap;
+pub mod process_memory;
 pub mod seccomp;
+pub mod userfaultfd;
