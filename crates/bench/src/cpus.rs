@@ -37,6 +37,12 @@ impl Cpus {
         Ok(rest)
     }
 
+    /// Equal shares. What does not divide is left out.
+    pub fn split(&self, parts: usize) -> Vec<Self> {
+        let each = self.count() / parts;
+        (0..parts).map(|part| Self(self.0.iter().copied().skip(part * each).take(each).collect())).collect()
+    }
+
     /// Threads and programs that it starts later inherit this.
     pub fn confine_this_thread(&self) -> Result<()> {
         let mut set = CpuSet::new();

@@ -2,11 +2,16 @@
 
 mod cleanup;
 mod cpus;
+mod fuzz;
+mod grow;
+mod large;
+mod pages;
 mod procfs;
 mod rack;
 mod slowdown;
 mod spawn;
 mod stats;
+mod storm;
 mod warm;
 mod workloads;
 
@@ -19,11 +24,26 @@ enum Benchmark {
     Slowdown(slowdown::Options),
     /// What a short process (fork, exec, exit) costs inside a job, against plain Linux
     Spawn(spawn::Options),
+    /// Random mapping, fork, load and store operations against a model, with a tiny cache
+    Fuzz(fuzz::Options),
+    /// One compute node missing at random as fast as it can
+    Storm(storm::Options),
+    /// Many compute nodes missing at once, with a memory node slowed and then killed
+    Storms(storm::many::Options),
+    /// One very large process: writing, forking, losing a memory node and reading back
+    Large(large::Options),
+    /// Adding memory and storage nodes under load
+    Grow(grow::Options),
 }
 
 fn main() -> anyhow::Result<()> {
     match Benchmark::parse() {
         Benchmark::Slowdown(options) => slowdown::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
+        Benchmark::Fuzz(options) => fuzz::run(options),
+        Benchmark::Storm(options) => storm::run(options),
+        Benchmark::Storms(options) => storm::many::run(options),
+        Benchmark::Large(options) => large::run(options),
+        Benchmark::Grow(options) => grow::run(options),
     }
 }

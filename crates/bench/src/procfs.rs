@@ -1,9 +1,12 @@
 //! What the kernel says about other processes. One that has just exited counts as nothing.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use sk_protocol::size::KIB;
 use sk_sys::measuring::same_address_space;
+
+use crate::rack::Node;
 
 pub fn descendants(pid: u32) -> Vec<u32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
@@ -64,4 +67,15 @@ pub fn cpu_seconds(pid: u32) -> CpuSeconds {
         },
         _ => CpuSeconds::default(),
     }
+}
+
+/// Of each role's nodes together, and as `job` of the jobs that have ended.
+pub fn cpu_seconds_by_part(nodes: &[Node]) -> BTreeMap<&'static str, f64> {
+    let mut parts = BTreeMap::new();
+    for node in nodes {
+        let seconds = node.pid.map(cpu_seconds).unwrap_or_default();
+        *parts.entry(node.name.role.as_str()).or_default() += seconds.own;
+        *parts.entry("job").or_default() += seconds.children;
+    }
+    parts
 }

@@ -3,11 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
-use sk_protocol::ids::NodeName;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{NodeName, Role};
 use tempfile::TempDir;
 
 use crate::cleanup::Cleanup;
@@ -37,7 +39,10 @@ impl RackOptions {
 #[derive(Deserialize)]
 pub struct Node {
     pub name: NodeName,
+    pub state: String,
     pub pid: Option<u32>,
+    pub address: String,
+    pub used_bytes: u64,
 }
 
 impl Node {
@@ -66,9 +71,7 @@ impl Rack {
         let folder = TempDir::with_prefix("sk-bench-rack-")?.keep();
         let mut up = Cpus::allowed()?.command(&binary);
         up.arg("--rack").arg(&folder).arg("up").args(arguments.split_whitespace());
-        if !options.encrypt {
-            up.arg("--trusted-network");
-        }
+        up.args(options.encrypt.then_some("--encrypt"));
         let (mut down, doomed) = (Command::new(&binary), folder.clone());
         down.arg("--rack").arg(&folder).arg("down");
         let _down = Cleanup::new(move || match output_of(&mut down) {
@@ -99,6 +102,37 @@ impl Rack {
         Ok(serde_json::from_str(&output_of(self.command("nodes").arg("--json"))?)?)
     }
 
+    pub fn node(&self, name: &str) -> Result<Node> {
+        let named = self.nodes()?.into_iter().find(|node| node.name.to_string() == name);
+        named.with_context(|| format!("the rack has no {name}"))
+    }
+
+    /// Restarts the rack with each compute node on CPUs of its own.
+    pub fn give_compute_nodes(&self, shares: &[Cpus]) -> Result<()> {
+        output_of(&mut self.command("down"))?;
+        let path = self.folder.join("rack.toml");
+        let mut config: RackConfig = toml::from_str(&fs::read_to_string(&path)?)?;
+        for (name, node) in config.nodes.iter_mut().filter(|(name, _)| name.role == Role::Compute) {
+            node.cpus = Some(shares[usize::from(name.index)].to_string());
+        }
+        fs::write(path, toml::to_string(&config)?)?;
+        output_of(&mut self.command("up")).map(drop)
+    }
+
+    /// Waits until the loss of a node is known, and everything has all its copies again.
+    pub fn wait_until_repaired(&self, lost: &str) -> Result<()> {
+        wait_until("the loss is noticed", || Ok(self.node(lost)?.state != "up"))?;
+        self.wait_until_replicated()
+    }
+
+    pub fn wait_until_replicated(&self) -> Result<()> {
+        wait_until("the rack is fully replicated", || {
+            let status: serde_json::Value =
+                serde_json::from_str(&output_of(self.command("status").arg("--json"))?)?;
+            Ok(status["fully_replicated"] == true)
+        })
+    }
+
     /// Copies the files of `folder` to `/rack/NAME`, and waits until storage nodes have them.
     pub fn upload(&self, folder: &Path, name: &str) -> Result<()> {
         let destination = self.files().join(name);
@@ -122,6 +156,16 @@ impl Rack {
             }
         }
     }
+}
+
+/// An error counts as "not yet", since a rack that is electing a leader may not answer.
+fn wait_until(what: &str, condition: impl Fn() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(300);
+    while !condition().unwrap_or(false) {
+        ensure!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    Ok(())
 }
 
 /// Runs a command that must succeed, and returns what it printed.

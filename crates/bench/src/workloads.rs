@@ -1,7 +1,25 @@
 //! Finds and builds the programs in the repository's `workloads` folder.
 
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use tempfile::TempDir;
+
+use crate::rack::{Rack, output_of};
 
 pub fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name)
+}
+
+/// Compiles the C files in the folder `name`, and gives the path by which the rack's jobs know the program.
+pub fn install(rack: &Rack, name: &str) -> Result<String> {
+    let built = TempDir::new()?;
+    let files = fs::read_dir(path(name))?.flatten().map(|entry| entry.path());
+    let sources = files.filter(|file| file.extension().is_some_and(|extension| extension == "c"));
+    let mut compile = Command::new("cc");
+    output_of(compile.args(["-O3", "-pthread", "-o"]).arg(built.path().join(name)).args(sources).arg("-lm"))?;
+    rack.upload(built.path(), "bin")?;
+    Ok(format!("/rack/bin/{name}"))
 }

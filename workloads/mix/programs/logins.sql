@@ -3,5 +3,5 @@
 PRAGMA threads = 4;
 PRAGMA temp_store = MEMORY;
 CREATE INDEX accounts_by_email ON accounts (email);
-SELECT logins.rowid / 10000, count(*), sum(balance), sum(length(address)), max(address)
+SELECT logins.rowid / 10000, count(*), sum(balance), sum(length(notes)), max(address)
 FROM logins CROSS JOIN accounts USING (email) GROUP BY 1;

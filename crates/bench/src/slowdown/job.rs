@@ -39,7 +39,7 @@ pub struct Job {
     pub name: String,
     pub folder: PathBuf,
     pub native: Native,
-    _warm_pages: Vec<Ballast>,
+    warm_pages: Vec<Ballast>,
 }
 
 impl Job {
@@ -50,13 +50,20 @@ impl Job {
         let record = folder.with_added_extension("json");
         let kept = fs::read(&record).ok().and_then(|json| serde_json::from_slice::<Native>(&json).ok());
         let kept = kept.filter(|kept| conditions.options.seed.is_none_or(|seed| seed == kept.seed));
-        let _warm_pages = warm::small_pages((8.0 * scale * GIB as f64) as u64)?;
-        let mut job = Self { name: name.into(), folder, native: kept.unwrap_or_default(), _warm_pages };
-        if job.native.peak_bytes == 0 {
+        let mut job =
+            Self { name: name.into(), folder, native: kept.unwrap_or_default(), warm_pages: Vec::new() };
+        let is_new = job.native.peak_bytes == 0;
+        if is_new {
             fs::remove_dir_all(&job.folder).ok();
             let mut prepare = Command::new(workloads::path("mix/prepare"));
             output_of(prepare.args([name, &seed.to_string(), &scale.to_string()]).arg(&job.folder))?;
             job.native = job.observe(seed, conditions)?;
+        }
+        if !conditions.options.no_warming {
+            // Enough for the job, two copies of it on memory nodes, and its files on storage nodes.
+            job.warm_pages = warm::small_pages((6 * job.native.peak_bytes).min(8 * GIB))?;
+        }
+        if is_new {
             job.native.time = job.run_natively(conditions)?;
             fs::write(record, serde_json::to_vec_pretty(&job.native)?)?;
         }
@@ -109,6 +116,9 @@ impl Job {
         conditions: &Conditions,
         look: impl FnMut(u32, Duration),
     ) -> Result<(f64, Verdict)> {
+        if conditions.options.no_warming {
+            return timed::run(command, conditions.time_limit, look);
+        }
         let huge_pages = (4 * self.native.peak_bytes).min(6 * GIB);
         warm::with_huge_pages(huge_pages, || timed::run(command, conditions.time_limit, look))?
     }

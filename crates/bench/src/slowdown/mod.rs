@@ -55,6 +55,9 @@ pub struct Options {
     /// For tuning: compares with the first native runs instead of interleaving new ones
     #[arg(long)]
     native_once: bool,
+    /// Skips touching memory before each run, which only a virtual machine needs
+    #[arg(long)]
+    no_warming: bool,
     /// Writes every run here, for `sk-bench render`
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,

@@ -1,13 +1,11 @@
 //! One run on a rack of its own, so that the compute node is cold and an earlier failure leaves no trace.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustix::process::Signal;
-use sk_protocol::ids::Role;
 use sk_protocol::size::GIB;
 
 use super::Conditions;
@@ -15,7 +13,7 @@ use super::footprint::NodeWatch;
 use super::job::{COMMAND, Job, environment};
 use super::results::{Measured, Verdict};
 use crate::procfs;
-use crate::rack::{Node, Rack};
+use crate::rack::Rack;
 
 pub fn measure(
     job: &Job,
@@ -33,8 +31,7 @@ pub fn measure(
     let rack = Rack::up(&options.rack, &shape)?;
     rack.upload(&job.folder, &job.name)?;
     let nodes = rack.nodes()?;
-    let first = |role| nodes.iter().find(|node| node.name.role == role).context("the rack lacks a node");
-    let (compute, victim) = (first(Role::Compute)?, first(Role::Memory)?);
+    let (compute, victim) = (rack.node("compute-0")?, rack.node("memory-0")?);
 
     let (folder, report) = (Path::new("/rack").join(&job.name), rack.folder().join("report.json"));
     let mut command = rack.command("run");
@@ -46,7 +43,7 @@ pub fn measure(
     let mut watch = NodeWatch::new(compute.pid()?, &folder);
     let mut kill_after = kill_memory_node_after;
     let mut killed = Ok(());
-    let before = cpu_seconds(&nodes);
+    let before = procfs::cpu_seconds_by_part(&nodes);
     let (seconds, exit) = job.time(&mut command, conditions, |_, age| {
         if kill_after.take_if(|after| age >= *after).is_some() {
             killed = victim.signal(Signal::KILL);
@@ -54,10 +51,8 @@ pub fn measure(
         watch.look();
     })?;
     killed?;
-    let mut cpu = BTreeMap::new();
-    for ((part, after), (_, before)) in cpu_seconds(&nodes).into_iter().zip(before) {
-        *cpu.entry(part.to_string()).or_default() += (after - before).max(0.0);
-    }
+    let after = procfs::cpu_seconds_by_part(&nodes).into_iter();
+    let cpu = after.map(|(part, seconds)| (part.to_string(), seconds - before[part])).collect();
 
     let footprint = watch.finish();
     let excess = cache_bytes.and_then(|cache| footprint.excess(cache, job.native.peak_bytes));
@@ -71,17 +66,4 @@ pub fn measure(
     }
     let report = fs::read(report).ok().and_then(|json| serde_json::from_slice(&json).ok());
     Ok(Measured { seconds, verdict, cpu_seconds: cpu, footprint: Some(footprint), report })
-}
-
-/// Of each node by its role, and of the compute node's children as `job`.
-fn cpu_seconds(nodes: &[Node]) -> Vec<(&'static str, f64)> {
-    let mut parts = Vec::new();
-    for node in nodes {
-        let seconds = node.pid.map(procfs::cpu_seconds).unwrap_or_default();
-        parts.push((node.name.role.as_str(), seconds.own));
-        if node.name.role == Role::Compute {
-            parts.push(("job", seconds.children));
-        }
-    }
-    parts
 }
