@@ -1,1 +1,82 @@
 //! The compute node's write-back cache of job memory.
+//!
+//! Each job has one lock over plain data ([`state`]), and every operation has the same three steps: *plan*
+//! under the lock and mark the pages busy, *do* the slow part without it, then *finish* under it. A fault that
+//! meets a busy page is never waited for. It is noted, and its thread is later woken to fault again.
+
+mod account;
+mod buffers;
+mod evict;
+mod fill;
+mod handler;
+mod job;
+mod kill;
+mod policy;
+mod process;
+mod sharing;
+mod sizing;
+mod space;
+mod state;
+mod statistics;
+mod table;
+mod worker;
+
+use std::sync::Arc;
+
+pub use account::{Account, Usage};
+pub use job::JobMemory;
+pub use kill::KillReason;
+use parking_lot::Mutex;
+use sk_memory_client::{MemoryClient, Reader, Urgency};
+use sk_protocol::job::VirtualNode;
+pub use space::{Change, Fork, Pin, Space};
+pub use table::{Inheritance, Origin};
+
+use crate::sizing::NodeCache;
+
+/// One compute node's pager.
+#[derive(Clone)]
+pub struct Pager(Arc<Node>);
+
+struct Node {
+    client: MemoryClient,
+    cache: Arc<NodeCache>,
+    /// Readers outlive jobs, so that a new job finds its links to the memory nodes already made.
+    idle_readers: Mutex<Vec<(Urgency, Reader)>>,
+}
+
+const MOST_IDLE_READERS: usize = 64;
+
+impl Pager {
+    pub fn start(client: MemoryClient, node_cache_bytes: u64) -> Self {
+        Self(Arc::new(Node {
+            client,
+            cache: NodeCache::start(node_cache_bytes),
+            idle_readers: Mutex::default(),
+        }))
+    }
+
+    /// Opens a job's memory. `kill` is called at most once, from any thread, and must not block.
+    pub fn admit(&self, node: &VirtualNode, kill: Box<dyn Fn(KillReason) + Send + Sync>) -> JobMemory {
+        JobMemory::open(self.0.clone(), node, kill)
+    }
+
+    /// What this node holds for all its jobs.
+    pub fn cached_bytes(&self) -> u64 {
+        self.0.cache.used_bytes()
+    }
+}
+
+impl Node {
+    fn with_reader(&self, urgency: Urgency, work: impl FnOnce(&mut Reader)) {
+        let mut idle = self.idle_readers.lock();
+        let found = idle.iter().rposition(|(kind, _)| *kind == urgency).map(|index| idle.remove(index).1);
+        drop(idle);
+        let mut reader = found.unwrap_or_else(|| self.client.reader(urgency));
+        work(&mut reader);
+        let mut idle = self.idle_readers.lock();
+        if idle.len() < MOST_IDLE_READERS {
+            idle.push((urgency, reader));
+        }
+    }
+}

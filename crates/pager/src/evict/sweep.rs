@@ -1,0 +1,145 @@
+//! Walks a job's regions in address order to collect batches of victims.
+
+use std::ops::Range;
+
+use sk_protocol::page::SpaceId;
+
+use super::Batch;
+use super::detach::Method;
+use crate::policy::replacement::{self, YOUNGEST_VICTIM};
+use crate::state::{JobState, SpaceState};
+use crate::table::{Entry, Page, REGION, overlap, region_pages};
+
+/// Stores wait while a batch's whole span is write-protected, so the span is kept to this many pages.
+const WIDEST_SPAN: u64 = 16 * REGION;
+
+#[derive(Default)]
+pub struct Sweep {
+    /// Where the next batch is looked for.
+    hand: (SpaceId, Page),
+    threshold: u64,
+    /// How many more pages may go before the threshold is estimated again.
+    threshold_lasts: u64,
+    /// Evictions in progress that would lose a store to a pinned page.
+    pub careless: u32,
+    pub census_under_way: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Aim {
+    /// Make room.
+    Stale,
+    /// Find out whether pages that were filled ahead are in use, before the job is killed for them.
+    Guessed,
+}
+
+pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
+    let now = state.ledger.now;
+    if aim == Aim::Guessed {
+        let is_doubted =
+            |entry: Entry| entry.has(Entry::GUESSED) && !entry.has(Entry::STORED | Entry::SHARED);
+        return revolve(state, &|entry| entry.is_settled() && is_doubted(entry));
+    }
+    for attempt in 0..3 {
+        if attempt == 2 {
+            // The stalest pages are all pinned or busy.
+            (state.sweep.threshold, state.sweep.threshold_lasts) = (0, 0);
+        } else if attempt == 1 || state.sweep.threshold_lasts == 0 {
+            let tables = state.spaces.values().map(|space| &space.table);
+            state.sweep.threshold = replacement::threshold(tables, state.ledger.cached(), now);
+            state.sweep.threshold_lasts = state.geometry.limit / 32;
+        }
+        let threshold = Some(state.sweep.threshold);
+        if let Some(batch) = revolve(state, &|entry| replacement::staleness(entry, now) >= threshold) {
+            state.sweep.threshold_lasts =
+                state.sweep.threshold_lasts.saturating_sub(batch.pages.len() as u64);
+            return Some(batch);
+        }
+    }
+    let is_still = |space: &SpaceState| {
+        space.operations.is_empty() && space.change.is_none() && space.takes_background_work()
+    };
+    if state.spaces.values().all(is_still) {
+        state.immovable = state.ledger.cached().saturating_sub(YOUNGEST_VICTIM);
+    }
+    None
+}
+
+/// Looks once round all spaces, from the hand on.
+fn revolve(state: &mut JobState, is_victim: &dyn Fn(Entry) -> bool) -> Option<Batch> {
+    let (hand_space, hand_page) = state.sweep.hand;
+    let later = state
+        .spaces
+        .range(hand_space..)
+        .map(|(&id, space)| (id, space, if id == hand_space { hand_page } else { 0 }));
+    let earlier = state.spaces.range(..=hand_space).map(|(&id, space)| (id, space, 0));
+    let (id, pages) = later.chain(earlier).filter(|(_, space, _)| space.takes_background_work()).find_map(
+        |(id, space, from)| Some((id, collect(space, from, state.geometry.batch, &space.pins, is_victim)?)),
+    )?;
+    state.sweep.hand = (id, pages[pages.len() - 1] + 1);
+    let method = if state.may_have_pinned_pages { Method::Move } else { Method::Protect { lift: true } };
+    Some(claim(state, id, pages, method))
+}
+
+pub(super) fn next_to_flush(state: &mut JobState, id: SpaceId, from: Page) -> Option<Batch> {
+    let pages = collect(&state.spaces[&id], from, state.geometry.batch, &[], &Entry::is_settled)?;
+    Some(claim(state, id, pages, Method::Copy))
+}
+
+/// Up to `most` ascending victims in one extent, starting with the first at or after `from`.
+fn collect(
+    space: &SpaceState,
+    from: Page,
+    most: u64,
+    pins: &[Range<Page>],
+    is_victim: &dyn Fn(Entry) -> bool,
+) -> Option<Vec<Page>> {
+    let mut victims: Vec<Page> = Vec::new();
+    let mut end = Page::MAX;
+    for (&index, region) in
+        space.table.regions.range(from / REGION..).filter(|(_, region)| region.cached() > 0)
+    {
+        let pages = overlap(&region_pages(index), &(from..end));
+        if pages.is_empty() {
+            break;
+        }
+        if !space.may_protect(&(victims.first().copied().unwrap_or(pages.start)..pages.end)) {
+            if victims.is_empty() { continue } else { break }
+        }
+        let pins: Vec<_> = pins.iter().filter(|pin| !overlap(pin, &pages).is_empty()).collect();
+        for page in
+            pages.filter(|&page| is_victim(region.entry(page)) && !pins.iter().any(|pin| pin.contains(&page)))
+        {
+            if victims.is_empty() {
+                end = space
+                    .table
+                    .layout
+                    .at(page)
+                    .expect("a cached page is mapped")
+                    .pages
+                    .end
+                    .min(page + WIDEST_SPAN);
+            }
+            if page >= end || victims.len() as u64 == most {
+                return Some(victims);
+            }
+            victims.push(page);
+        }
+    }
+    (!victims.is_empty()).then_some(victims)
+}
+
+fn claim(state: &mut JobState, id: SpaceId, pages: Vec<Page>, mut method: Method) -> Batch {
+    state.leaving += pages.len() as u64;
+    state.sweep.careless += u32::from(method.is_careless());
+    let (space, ledger) = state.space(id);
+    let span = pages[0]..pages[pages.len() - 1] + 1;
+    space.table.update(&pages, ledger, |entry| entry.with(Entry::BUSY));
+    if let Method::Protect { lift } = &mut method {
+        let has_bystanders = span.end - span.start > pages.len() as u64;
+        let mut regions = space.table.regions.range(crate::table::regions_of(&span));
+        *lift = has_bystanders && !regions.any(|(_, region)| region.has_shared_pages());
+    }
+    let extent = space.table.layout.at(span.start).expect("a cached page is mapped").part(span.clone());
+    Batch { process: space.process.clone(), operation: space.begin(span, true), extent, pages, method }
+}

@@ -1,0 +1,76 @@
+//! Gathers the contents of a fill.
+
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
+
+use sk_memory_client::Reader;
+use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_BYTES, SpaceId};
+use sk_sys::buffer::PageBuffer;
+
+use super::plan::Fill;
+use crate::KillReason;
+use crate::job::Job;
+use crate::table::{Origin, PAGE, Page};
+
+/// Never written, so it takes no memory.
+static ZEROS: LazyLock<PageBuffer> = LazyLock::new(|| PageBuffer::new(REGION_BYTES));
+
+/// Returns the fill's pages side by side, and how many came from the memory nodes.
+pub fn load<'a>(
+    job: &Job,
+    reader: &mut Reader,
+    space: SpaceId,
+    fill: &Fill,
+    buffer: &'a mut [u8],
+) -> Result<(&'a [u8], u64), KillReason> {
+    let length = fill.pages.len() * PAGE_BYTES;
+    if fill.is_blank() {
+        return Ok((&ZEROS[..length], 0));
+    }
+    let unsent = |version: &PageVersion| fill.outgoing.iter().find_map(|batch| batch.find(version));
+    let is_remote = |version: &PageVersion| unsent(version).is_none();
+    let wanted: Vec<PageVersion> = fill.versions.iter().flatten().copied().filter(is_remote).collect();
+    if !wanted.is_empty() {
+        reader.read(&job.pages, space, &wanted, &mut buffer[..wanted.len() * PAGE_BYTES])?;
+    }
+    // The fetched pages are packed at the front. Spread them out from the back, and fill the gaps.
+    let mut packed = wanted.len();
+    for (index, version) in fill.versions.iter().enumerate().rev() {
+        if packed == index + 1 {
+            break;
+        }
+        let slot = index * PAGE_BYTES..(index + 1) * PAGE_BYTES;
+        match version.as_ref().map(unsent) {
+            Some(Some(contents)) => buffer[slot].copy_from_slice(contents),
+            Some(None) => {
+                packed -= 1;
+                buffer.copy_within(packed * PAGE_BYTES..(packed + 1) * PAGE_BYTES, slot.start);
+            }
+            None => read_origin(fill, fill.pages[index], &mut buffer[slot])?,
+        }
+    }
+    Ok((&buffer[..length], wanted.len() as u64))
+}
+
+fn read_origin(fill: &Fill, page: Page, mut into: &mut [u8]) -> Result<(), KillReason> {
+    if let Origin::File { file, offset } = &fill.extent.origin {
+        let mut offset = offset + (page - fill.extent.pages.start) * PAGE;
+        while !into.is_empty() {
+            let failed =
+                |error| KillReason::Supervision(format!("a file that it maps could not be read: {error}"));
+            match file.read_at(into, offset).map_err(failed)? {
+                0 => break,
+                read => (into, offset) = (&mut into[read..], offset + read as u64),
+            }
+        }
+    }
+    into.fill(0);
+    Ok(())
+}
+
+impl Fill {
+    /// Whether every page is zeros.
+    pub fn is_blank(&self) -> bool {
+        matches!(self.extent.origin, Origin::Zero) && self.versions.iter().all(Option::is_none)
+    }
+}

@@ -1,0 +1,178 @@
+//! Decides what a fault needs, under the job's lock.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use sk_protocol::page::{PageVersion, SpaceId};
+use sk_sys::buffer::PageBuffer;
+
+use super::SMALL_FILL;
+use crate::evict::Outgoing;
+use crate::policy::readahead::{self, Miss, Stream};
+use crate::policy::replacement;
+use crate::state::{ForkState, JobState, Operation, Waiter};
+use crate::table::{Entry, Extent, Inheritance, Origin, Page, REGION, overlap, region_pages};
+
+/// Stale reports of one fault come a few at a time. This many in a row mean that the page is really gone.
+const MOST_STALE_FAULTS: u32 = 10_000;
+
+pub enum Plan {
+    Fill(Fill),
+    Unprotect(Operation),
+    /// An operation, a change or a fork is in the way.
+    Wait,
+    WaitForRoom,
+    /// The fault has been served already.
+    Wake,
+    /// The process is gone.
+    Ignore,
+    Vanished,
+}
+
+/// Busy pages of one region and one extent, and where their contents are.
+pub struct Fill {
+    pub operation: Operation,
+    pub extent: Extent,
+    pub pages: Vec<Page>,
+    /// For each page, its stored version. The others hold their origin.
+    pub versions: Vec<Option<PageVersion>>,
+    /// Write-backs that may have one of those versions before the memory nodes do.
+    pub outgoing: Vec<Arc<Outgoing>>,
+    pub buffer: Option<PageBuffer>,
+}
+
+pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: bool) -> Plan {
+    let (id, page) = (fault.process.id, fault.page);
+    let Some(space) = state.spaces.get_mut(&id).filter(|space| !space.closing) else { return Plan::Ignore };
+    let entry = space.table.entry(page);
+    let is_mapped = space.table.layout.at(page).is_some();
+    let forking = space.fork == ForkState::UnderWay;
+    if entry.has(Entry::BUSY)
+        || space.is_changing(&(page..page + 1))
+        || (!is_mapped && space.change.is_some())
+        || (forking && !alone)
+    {
+        return Plan::Wait;
+    }
+    // Neither can evict yet, and what they wait for is needed before they can.
+    let urgent = forking || space.process.inside().is_none();
+    match (protected, entry.has(Entry::CACHED)) {
+        (true, true) => unprotect(state, id, page, urgent),
+        (true, false) => Plan::Wake,
+        (false, true) => {
+            space.doubted = (page, if space.doubted.0 == page { space.doubted.1 + 1 } else { 0 });
+            if space.doubted.1 < MOST_STALE_FAULTS { Plan::Wake } else { Plan::Vanished }
+        }
+        (false, false) => {
+            space.doubted = (0, 0);
+            if !is_mapped {
+                // Stacks grow with no system call.
+                space.table.layout.add(page..page + 1, Origin::Zero, Inheritance::Copy);
+            }
+            missing(state, id, page, urgent)
+        }
+    }
+}
+
+fn missing(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan {
+    let (geometry, room, serial) = (state.geometry, state.room(), state.statistics.faults);
+    let has_buffer = state.fill_buffers.has_one(&geometry);
+    let (space, ledger) = state.space(id);
+    let region = space.table.region_mut(page, ledger);
+    let (first_touch, mut history) = (!region.entry(page).has(Entry::STORED), region.misses);
+    let dense = history.record(serial, &geometry);
+    let stream = Stream::at(&space.table, page, ledger.now, &geometry);
+    let extent = space.table.layout.at(page).expect("the page is mapped");
+    let mut window = readahead::window(&Miss { page, extent, first_touch, stream, dense }, &geometry);
+    if urgent || space.is_changing(&window) {
+        window = page..page + 1;
+    }
+    let mut pages = absent(state, id, &window);
+    if !has_buffer && needs_buffer(state, id, &pages) {
+        let nearby = page / SMALL_FILL * SMALL_FILL..(page / SMALL_FILL + 1) * SMALL_FILL;
+        pages.retain(|page| nearby.contains(page));
+    }
+    if room < pages.len() as i64 && !urgent {
+        return Plan::WaitForRoom;
+    }
+    state.statistics.faults += 1;
+    let (space, ledger) = state.space(id);
+    space.table.region_mut(page, ledger).misses = history;
+    Plan::Fill(claim(state, id, pages, |other| other == page || !dense))
+}
+
+fn absent(state: &JobState, id: SpaceId, window: &Range<Page>) -> Vec<Page> {
+    let region = state.spaces[&id].table.regions.get(&(window.start / REGION));
+    window
+        .clone()
+        .filter(|&page| region.is_none_or(|region| !region.entry(page).has(Entry::CACHED)))
+        .collect()
+}
+
+fn needs_buffer(state: &JobState, id: SpaceId, pages: &[Page]) -> bool {
+    let table = &state.spaces[&id].table;
+    pages.len() as u64 > SMALL_FILL && {
+        let region = table.regions.get(&(pages[0] / REGION));
+        region.is_some_and(|region| pages.iter().any(|&page| region.entry(page).has(Entry::STORED)))
+            || !matches!(table.layout.at(pages[0]).map(|extent| &extent.origin), Some(Origin::Zero))
+    }
+}
+
+/// Gives `pages` their place in the cache. `is_wanted` tells those that will be used from the long shots.
+fn claim(state: &mut JobState, id: SpaceId, pages: Vec<Page>, is_wanted: impl Fn(Page) -> bool) -> Fill {
+    let geometry = state.geometry;
+    let buffer =
+        needs_buffer(state, id, &pages).then(|| state.fill_buffers.lend(&geometry).expect("one is free"));
+    let (space, ledger) = state.space(id);
+    let span = pages[0]..pages[pages.len() - 1] + 1;
+    let extent = space.table.layout.at(span.start).expect("the pages are mapped").part(span.clone());
+    let region = space.table.region_mut(span.start, ledger);
+    ledger.now.0 += pages.len() as u64;
+    let flags = Entry::CACHED | Entry::BUSY | if pages.len() > 1 { Entry::GUESSED } else { 0 };
+    let mut versions = Vec::with_capacity(pages.len());
+    for &page in &pages {
+        versions.push(region.digest(page).map(|digest| PageVersion { number: extent.number(page), digest }));
+        let entry = replacement::refilled(region.entry(page), ledger.now, &geometry, is_wanted(page));
+        region.set(page, entry.with(flags), ledger);
+    }
+    let operation = space.begin(span, false);
+    let outgoing = state.outgoing.iter().filter(|batch| batch.may_have(&extent.numbers())).cloned().collect();
+    Fill { operation, extent, pages, versions, outgoing, buffer }
+}
+
+/// A store to a protected page. Either it is shared and about to be copied, or an eviction left it so.
+fn unprotect(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan {
+    let (geometry, room) = (state.geometry, state.room());
+    let (space, ledger) = state.space(id);
+    if !space.may_protect(&(page..page + 1)) {
+        return Plan::Wait;
+    }
+    let extent = space.table.layout.at(page).expect("a cached page is mapped");
+    let whole = overlap(&region_pages(page / REGION), &extent.pages);
+    let is_shared = |page| space.table.entry(page).has(Entry::SHARED);
+    let mut pages = if room > (geometry.limit / 16 + REGION) as i64 {
+        whole
+    } else if is_shared(page) {
+        overlap(&(page / SMALL_FILL * SMALL_FILL..(page / SMALL_FILL + 1) * SMALL_FILL), &whole)
+    } else {
+        let start =
+            (whole.start..page).rfind(|&page| is_shared(page)).map_or(whole.start, |shared| shared + 1);
+        start..(page..whole.end).find(|&page| is_shared(page)).unwrap_or(whole.end)
+    };
+    if urgent || !space.may_protect(&pages) {
+        pages = page..page + 1;
+    }
+    let shared = space.table.select(&pages, |entry| entry.has(Entry::SHARED));
+    if !shared.is_empty() && room < shared.len() as i64 && !urgent {
+        return Plan::WaitForRoom;
+    }
+    // The copies that follow are new pages of the cache, and must not look as old as what they copied.
+    ledger.now.0 += shared.len() as u64;
+    let now = ledger.now;
+    space
+        .table
+        .update(&shared, ledger, |entry| entry.without(Entry::SHARED).with(Entry::INHERITED).stamped(now));
+    let operation = space.begin(pages, true);
+    state.statistics.faults += 1;
+    Plan::Unprotect(operation)
+}

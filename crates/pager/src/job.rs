@@ -1,0 +1,265 @@
+//! One job's memory.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::event::{EventfdFlags, epoll, eventfd};
+use rustix::thread::{CpuSet, sched_setaffinity};
+use sk_memory_client::{JobPages, MemoryLost};
+use sk_protocol::job::{JobReport, VirtualNode};
+use sk_protocol::page::{Salt, SpaceId};
+use sk_sys::agent::Agent;
+use sk_sys::userfaultfd::Userfaultfd;
+
+use crate::policy::Geometry;
+use crate::process::Process;
+use crate::state::{JobState, Operation, SpaceState, Waiter};
+use crate::table::{PAGE, PageTable};
+use crate::{Account, KillReason, Node, Space, evict, handler, worker};
+
+/// A handle to a job's memory. The job has no threads in the pager until it has an adopted space.
+#[derive(Clone)]
+pub struct JobMemory(Arc<Job>);
+
+pub struct Job {
+    pub(crate) node: Arc<Node>,
+    pub pages: JobPages,
+    pub salt: Salt,
+    pub cpu_count: u32,
+    pub cpus: OnceLock<Vec<usize>>,
+    pub state: Mutex<JobState>,
+    /// There may be work for a worker.
+    pub work: Condvar,
+    /// An operation has ended, or a buffer has come back.
+    pub progress: Condvar,
+    inbox: Mutex<Option<Arc<Inbox>>>,
+    next_space: AtomicU64,
+    killed: AtomicBool,
+    on_kill: Box<dyn Fn(KillReason) + Send + Sync>,
+}
+
+/// Where a job's handlers wait: every space's userfaultfd, under the space's id, and `stop`.
+pub struct Inbox {
+    pub epoll: OwnedFd,
+    stop: OwnedFd,
+}
+
+impl Inbox {
+    pub const STOP: u64 = u64::MAX;
+}
+
+impl JobMemory {
+    pub(crate) fn open(
+        node: Arc<Node>,
+        granted: &VirtualNode,
+        kill: Box<dyn Fn(KillReason) + Send + Sync>,
+    ) -> Self {
+        let (salt, resources) = (Salt(rand::random()), &granted.resources);
+        let job = Arc::new(Job {
+            pages: node.client.open_job(granted.attempt, salt, resources.memory.0),
+            node: node.clone(),
+            salt,
+            cpu_count: resources.cpus,
+            cpus: OnceLock::new(),
+            state: Mutex::new(JobState::new(Geometry::new(0), resources.memory.0 / PAGE)),
+            work: Condvar::new(),
+            progress: Condvar::new(),
+            inbox: Mutex::new(None),
+            next_space: AtomicU64::new(0),
+            killed: AtomicBool::new(false),
+            on_kill: kill,
+        });
+        node.cache.add(job.clone(), resources.cache.map(|cache| cache.0 / PAGE));
+        Self(job)
+    }
+
+    /// Says which CPUs the job has, so that its paging uses the same. Call it before adopting a space.
+    pub fn run_on(&self, cpus: &[usize]) {
+        let _ = self.0.cpus.set(cpus.to_vec());
+    }
+
+    /// Starts paging an address space. It has no mappings until a [`crate::Change`] adds them.
+    pub fn adopt(&self, uffd: Userfaultfd, agent: Agent) -> io::Result<Space> {
+        let features = uffd.enable()?;
+        let process = Arc::new(Process::new(self.new_space_id(), uffd, features));
+        process.attach(agent)?;
+        self.0.state.lock().spaces.insert(process.id, SpaceState::new(process.clone(), PageTable::default()));
+        let space = Space::new(self.0.clone(), process.clone());
+        self.0.listen_to(&process)?;
+        Ok(space)
+    }
+
+    pub fn account(&self) -> Account {
+        Account::new(self.0.clone())
+    }
+
+    /// Switches for good to a slower eviction that leaves pages alone while the kernel does I/O to them.
+    pub fn pages_may_be_pinned(&self) {
+        let mut state = self.0.state.lock();
+        if !std::mem::replace(&mut state.may_have_pinned_pages, true) {
+            self.0.progress.wait_while(&mut state, |state| state.sweep.careless > 0);
+        }
+    }
+
+    pub fn may_have_pinned_pages(&self) -> bool {
+        self.0.state.lock().may_have_pinned_pages
+    }
+
+    /// Gives the memory nodes every layout and every page that has changed. The pages stay cached.
+    pub fn flush(&self) -> Result<(), MemoryLost> {
+        evict::flush(&self.0);
+        self.0.pages.flush()
+    }
+
+    pub fn report(&self) -> JobReport {
+        self.0.state.lock().statistics.report()
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.state.lock().total_pages() * PAGE
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.0.state.lock().local_pages() * PAGE
+    }
+
+    /// The most that this node may hold for the job at present.
+    pub fn cache_bytes(&self) -> u64 {
+        self.0.state.lock().geometry.limit * PAGE
+    }
+
+    pub fn pages(&self) -> &JobPages {
+        &self.0.pages
+    }
+
+    pub fn salt(&self) -> Salt {
+        self.0.salt
+    }
+
+    pub fn new_space_id(&self) -> SpaceId {
+        self.0.new_space_id()
+    }
+
+    pub fn kill(&self, reason: KillReason) {
+        self.0.kill(reason);
+    }
+
+    /// Gives back everything that the job holds, here and on the memory nodes. Its processes must be dead.
+    pub fn close(&self) {
+        let job = &self.0;
+        let mut state = job.state.lock();
+        if std::mem::replace(&mut state.closed, true) {
+            return;
+        }
+        state.fill_buffers.free_idle();
+        state.eviction_buffers.free_idle();
+        drop(state);
+        job.work.notify_all();
+        if let Some(inbox) = &*job.inbox.lock() {
+            rustix::io::write(&inbox.stop, &1u64.to_ne_bytes()).expect("an eventfd can be written");
+        }
+        job.node.cache.remove(job);
+        job.pages.close();
+    }
+}
+
+impl Job {
+    pub fn new_space_id(&self) -> SpaceId {
+        SpaceId(self.next_space.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn kill(&self, reason: KillReason) {
+        if !self.killed.swap(true, Ordering::Relaxed) {
+            (self.on_kill)(reason);
+        }
+    }
+
+    pub fn is_killed(&self) -> bool {
+        self.killed.load(Ordering::Relaxed)
+    }
+
+    /// Has the handlers serve `process`, and starts the job's threads if it is the first.
+    pub fn listen_to(self: &Arc<Self>, process: &Process) -> io::Result<()> {
+        let mut slot = self.inbox.lock();
+        if slot.is_none() {
+            let inbox = Inbox {
+                epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+                stop: eventfd(0, EventfdFlags::CLOEXEC)?,
+            };
+            epoll::add(
+                &inbox.epoll,
+                &inbox.stop,
+                epoll::EventData::new_u64(Inbox::STOP),
+                epoll::EventFlags::IN,
+            )?;
+            handler::start(self, slot.insert(Arc::new(inbox)))?;
+            worker::start(self)?;
+        }
+        let inbox = slot.as_ref().expect("it was just made");
+        Ok(epoll::add(
+            &inbox.epoll,
+            &process.uffd,
+            epoll::EventData::new_u64(process.id.0),
+            epoll::EventFlags::IN,
+        )?)
+    }
+
+    pub fn stop_listening_to(&self, process: &Process) {
+        if let Some(inbox) = &*self.inbox.lock() {
+            let _ = epoll::delete(&inbox.epoll, &process.uffd);
+        }
+    }
+
+    /// Starts a thread on the job's CPUs.
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        body: impl FnOnce(Arc<Job>) + Send + 'static,
+    ) -> io::Result<()> {
+        let job = self.clone();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            if let Some(cpus) = job.cpus.get() {
+                let mut set = CpuSet::new();
+                cpus.iter().for_each(|&cpu| set.set(cpu));
+                let _ = sched_setaffinity(None, &set);
+            }
+            body(job);
+        });
+        thread.map(drop)
+    }
+
+    /// Ends an operation on a space, and unlocks.
+    pub fn finish(&self, mut state: MutexGuard<JobState>, space: SpaceId, operation: &Operation) {
+        let waiters = state.space(space).0.end(operation);
+        self.progress.notify_all();
+        self.settle_waking(state, waiters);
+    }
+
+    /// Unlocks after a change of state, and tells whoever can go on because of it.
+    pub fn settle(&self, state: MutexGuard<JobState>) {
+        self.settle_waking(state, Vec::new());
+    }
+
+    pub fn settle_waking(&self, mut state: MutexGuard<JobState>, mut waiters: Vec<Waiter>) {
+        state.record_peaks();
+        if !state.waiting_for_room.is_empty() && state.room() >= state.geometry.batch as i64 {
+            waiters.append(&mut state.waiting_for_room);
+        }
+        waiters.iter().for_each(|waiter| state.statistics.record_stall(waiter.since.elapsed()));
+        let has_work = worker::has_work(&state);
+        // A job with no adopted space has no worker to notice this.
+        let outgrown =
+            (state.others.total_bytes / PAGE > state.reserved).then(|| worker::out_of_memory(&state));
+        drop(state);
+        if has_work {
+            self.work.notify_one();
+        }
+        waiters.iter().for_each(|waiter| waiter.process.wake(&(waiter.page..waiter.page + 1)));
+        if let Some(reason) = outgrown {
+            self.kill(reason);
+        }
+    }
+}

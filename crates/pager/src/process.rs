@@ -1,0 +1,79 @@
+//! The kernel's side of one address space.
+
+use std::io;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use parking_lot::{Mutex, RwLock};
+use sk_protocol::page::SpaceId;
+use sk_sys::agent::{Agent, Syscall};
+use sk_sys::pagemap::Pagemap;
+use sk_sys::process_memory::ProcessMemory;
+use sk_sys::userfaultfd::{Features, Userfaultfd};
+use zerocopy::IntoBytes;
+
+use crate::table::{Page, addresses_of};
+
+pub struct Process {
+    pub id: SpaceId,
+    pub uffd: Userfaultfd,
+    pub features: Features,
+    /// Held shared to read an event, and says whether a fork is under way.
+    ///
+    /// During a fork it is held exclusively from reading an event until that is dealt with. No fill is then
+    /// half done when the fork's event is read, so the table that the child gets is exact.
+    pub forking: RwLock<bool>,
+    inside: OnceLock<Inside>,
+}
+
+/// What needs the space's agent, which a forked child gets a moment after it is born.
+pub struct Inside {
+    pub agent: Agent,
+    pub memory: ProcessMemory,
+    pub pagemap: Pagemap,
+    /// Held while the end of the agent's staging area receives evicted pages.
+    pub move_target: Mutex<()>,
+}
+
+impl Process {
+    pub fn new(id: SpaceId, uffd: Userfaultfd, features: Features) -> Self {
+        Self { id, uffd, features, forking: RwLock::new(false), inside: OnceLock::new() }
+    }
+
+    pub fn attach(&self, agent: Agent) -> io::Result<()> {
+        let (memory, pagemap) = (ProcessMemory::of(agent.pid()), Pagemap::open(agent.pid())?);
+        let inside = Inside { agent, memory, pagemap, move_target: Mutex::new(()) };
+        self.inside.set(inside).map_err(|_| io::ErrorKind::AlreadyExists.into())
+    }
+
+    pub fn inside(&self) -> Option<&Inside> {
+        self.inside.get()
+    }
+
+    /// Makes the threads that wait for `pages` try again. It fails only when there are none left to wake.
+    pub fn wake(&self, pages: &Range<Page>) {
+        let _ = self.uffd.wake(addresses_of(pages));
+    }
+}
+
+impl Inside {
+    /// Takes up to 512 runs of pages away from the program. Says which of them went.
+    pub fn drop_pages(&self, runs: &[Range<u64>]) -> io::Result<Vec<bool>> {
+        let vectors: Vec<[u64; 2]> = runs.iter().map(|run| [run.start, run.end - run.start]).collect();
+        let advice = libc::MADV_DONTNEED as u64;
+        // One call costs one TLB shootdown. Kernels before 6.13 refuse it, and take a call for each run.
+        let all = [self.agent.pidfd_number() as u64, self.agent.data_address(), runs.len() as u64, advice];
+        let result = self.agent.run(&[Syscall::new(libc::SYS_process_madvise, &all)], vectors.as_bytes())?[0];
+        let mut bytes = result.max(0) as u64;
+        let done = vectors
+            .iter()
+            .map_while(|[_, length]| bytes.checked_sub(*length).map(|rest| bytes = rest))
+            .count();
+        let singly: Vec<_> = vectors[done..]
+            .iter()
+            .map(|&[start, length]| Syscall::new(libc::SYS_madvise, &[start, length, advice]))
+            .collect();
+        let results = self.agent.run(&singly, &[])?;
+        Ok(std::iter::repeat_n(true, done).chain(results.iter().map(|&result| result == 0)).collect())
+    }
+}

@@ -1,0 +1,112 @@
+//! Counts once what forked processes share.
+//!
+//! The kernel does not say when a process copies a shared page, so a fork first charges parent and child in
+//! full. That is free, and enough while there is room. When there is not, a *census* finds the pages that
+//! really are shared, charges each frame once, and write-protects them, so that we hear before one is copied.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use parking_lot::MutexGuard;
+use sk_protocol::page::SpaceId;
+
+use crate::job::Job;
+use crate::process::Process;
+use crate::state::JobState;
+use crate::table::{Entry, Page, REGION, Region, addresses_of, region_pages};
+
+/// Settles every inherited page that is not busy. Says whether there were any.
+pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
+    if std::mem::replace(&mut state.sweep.census_under_way, true) {
+        return false;
+    }
+    let mut parts = Vec::new();
+    for (&id, space) in &state.spaces {
+        for (&index, region) in space.table.regions.iter().filter(|(_, region)| region.cached() > 0) {
+            if region.entries().iter().any(|entry| entry.has(Entry::INHERITED)) {
+                parts.extend(
+                    space
+                        .table
+                        .layout
+                        .within(&region_pages(index))
+                        .into_iter()
+                        .map(|extent| (id, extent.pages)),
+                );
+            }
+        }
+    }
+    let settled = parts.into_iter().filter(|(id, pages)| count_part(job, state, *id, pages)).count();
+    state.sweep.census_under_way = false;
+    job.work.notify_all();
+    settled > 0
+}
+
+fn count_part(job: &Job, state: &mut MutexGuard<JobState>, id: SpaceId, pages: &Range<Page>) -> bool {
+    let Some(space) = state.spaces.get_mut(&id) else { return false };
+    if !space.takes_background_work() || !space.may_protect(pages) {
+        return false;
+    }
+    let inherited = space.table.select(pages, |entry| entry.has(Entry::INHERITED) && entry.is_settled());
+    if inherited.is_empty() {
+        return false;
+    }
+    let (process, operation) = (space.process.clone(), space.begin(pages.clone(), true));
+    MutexGuard::unlocked(state, || {
+        // If the kernel will not say, the pages stay charged in full, which is safe.
+        let frames = shared_frames(&process, pages).unwrap_or_default();
+        let mut state = job.state.lock();
+        let (space, ledger) = state.space(id);
+        let region = space.table.region_mut(pages.start, ledger);
+        for page in inherited {
+            match frames.get((page - pages.start) as usize) {
+                Some(&Some(frame)) => region.share(page, frame, ledger),
+                _ => region.set(page, region.entry(page).without(Entry::INHERITED), ledger),
+            }
+        }
+        job.finish(state, id, &operation);
+    });
+    true
+}
+
+/// The frame of each page that is shared. Those pages are write-protected.
+fn shared_frames(process: &Process, pages: &Range<Page>) -> io::Result<Vec<Option<u32>>> {
+    let pagemap = &process.inside().expect("it takes background work").pagemap;
+    if pagemap.entries(addresses_of(pages))?.iter().all(|entry| entry.shared_frame().is_none()) {
+        return Ok(Vec::new());
+    }
+    process.uffd.protect(addresses_of(pages))?;
+    let entries = pagemap.entries(addresses_of(pages))?;
+    Ok(entries.iter().map(|entry| entry.shared_frame().and_then(|frame| frame.try_into().ok())).collect())
+}
+
+/// Finds how many stored pages are distinct, as the memory nodes hold them.
+pub fn recount(state: &mut JobState) {
+    let mut by_address: BTreeMap<u64, Vec<&Region>> = BTreeMap::new();
+    for (&index, region) in state.spaces.values().flat_map(|space| &space.table.regions) {
+        let relatives = by_address.entry(index).or_default();
+        let is_covered =
+            relatives.iter().any(|other| other.stored() == REGION && other.has_digests_of(region));
+        if region.stored() > 0 && !is_covered {
+            relatives.push(region);
+        }
+    }
+    let distinct = by_address.values().map(|relatives| distinct_versions(relatives)).sum();
+    state.ledger.recounted(distinct);
+    state.recounted = state.total_pages();
+}
+
+fn distinct_versions(relatives: &[&Region]) -> u64 {
+    if let [only] = relatives {
+        return only.stored();
+    }
+    let mut versions = Vec::with_capacity(relatives.len());
+    let distinct_at = |page| {
+        versions.clear();
+        versions.extend(relatives.iter().filter_map(|region| Some(region.digest(page)?.0)));
+        versions.sort_unstable();
+        versions.dedup();
+        versions.len() as u64
+    };
+    (0..REGION).map(distinct_at).sum()
+}

@@ -1,0 +1,105 @@
+//! The supervisor's handle to one address space.
+
+mod change;
+mod fork;
+
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+pub use change::Change;
+pub use fork::{Fork, add_child};
+use parking_lot::MutexGuard;
+use sk_protocol::page::SpaceId;
+
+use crate::job::Job;
+use crate::process::Process;
+use crate::state::{JobState, SpaceState};
+use crate::table::{Page, pages_of};
+
+/// Dropping the last clone closes the space.
+#[derive(Clone)]
+pub struct Space(Arc<Handle>);
+
+struct Handle {
+    job: Arc<Job>,
+    process: Arc<Process>,
+}
+
+/// Keeps a range's cached pages from being evicted.
+pub struct Pin {
+    space: Space,
+    pages: Range<Page>,
+}
+
+impl Space {
+    pub(crate) fn new(job: Arc<Job>, process: Arc<Process>) -> Self {
+        Self(Arc::new(Handle { job, process }))
+    }
+
+    pub fn id(&self) -> SpaceId {
+        self.0.process.id
+    }
+
+    pub fn userfaultfd(&self) -> BorrowedFd<'_> {
+        self.0.process.uffd.as_fd()
+    }
+
+    /// Stops evictions from `range`. It fetches nothing: touch the pages afterwards to bring them in.
+    pub fn pin(&self, range: Range<u64>) -> Pin {
+        let pages = pages_of(&range);
+        let mut state = self.0.job.state.lock();
+        if let Some(space) = state.spaces.get_mut(&self.id()) {
+            space.pins.push(pages.clone());
+        }
+        self.0
+            .wait_while(&mut state, |space| space.operations_on(&pages).any(|operation| operation.protects));
+        Pin { space: self.clone(), pages }
+    }
+
+    /// Forgets the space, here and on the memory nodes. No thread may run in it any more.
+    pub fn close(&self) {
+        self.0.close();
+    }
+}
+
+impl Handle {
+    fn wait_while(&self, state: &mut MutexGuard<JobState>, condition: impl Fn(&SpaceState) -> bool) {
+        self.job
+            .progress
+            .wait_while(state, |state| state.spaces.get(&self.process.id).is_some_and(&condition));
+    }
+
+    fn close(&self) {
+        let mut state = self.job.state.lock();
+        let Some(space) = state.spaces.get_mut(&self.process.id) else { return };
+        space.closing = true;
+        self.wait_while(&mut state, |space| !space.operations.is_empty());
+        let Some(mut space) = state.spaces.remove(&self.process.id) else { return };
+        space.table.release(&mut state.ledger);
+        state.waiting_for_room.retain(|waiter| waiter.process.id != self.process.id);
+        state.immovable = 0;
+        self.job.settle(state);
+        self.job.stop_listening_to(&self.process);
+        self.job.pages.drop_space(self.process.id);
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        let job = &self.space.0.job;
+        let mut state = job.state.lock();
+        if let Some(space) = state.spaces.get_mut(&self.space.id()) {
+            let index = space.pins.iter().position(|pin| *pin == self.pages).expect("it was pinned");
+            space.pins.swap_remove(index);
+        }
+        state.immovable = state.immovable.saturating_sub(self.pages.end - self.pages.start);
+        job.settle(state);
+    }
+}

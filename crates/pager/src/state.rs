@@ -1,0 +1,197 @@
+//! Everything about one job that its lock protects.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use sk_protocol::page::SpaceId;
+
+use crate::account::Usage;
+use crate::buffers::BufferPool;
+use crate::evict::{Outgoing, Sweep};
+use crate::policy::Geometry;
+use crate::process::Process;
+use crate::statistics::Statistics;
+use crate::table::{Ledger, PAGE, Page, PageTable, overlap};
+
+/// An agent's own code, stack and message pages.
+const AGENT_PAGES: u64 = 16;
+
+pub struct JobState {
+    pub geometry: Geometry,
+    /// The reservation, in pages.
+    pub reserved: u64,
+    pub ledger: Ledger,
+    pub spaces: BTreeMap<SpaceId, SpaceState>,
+    /// The sum of all accounts.
+    pub others: Usage,
+    pub fill_buffers: BufferPool,
+    pub eviction_buffers: BufferPool,
+    /// Evicted pages that two memory nodes do not hold yet.
+    pub outgoing: Vec<Arc<Outgoing>>,
+    pub sweep: Sweep,
+    /// Pages whose eviction has begun.
+    pub leaving: u64,
+    /// Cached pages that the last sweep found it could not evict.
+    pub immovable: u64,
+    pub waiting_for_room: Vec<Waiter>,
+    /// The total at the last recount.
+    pub recounted: u64,
+    pub may_have_pinned_pages: bool,
+    pub closed: bool,
+    pub statistics: Statistics,
+}
+
+pub struct SpaceState {
+    pub process: Arc<Process>,
+    pub table: PageTable,
+    pub operations: Vec<Operation>,
+    /// What a system call is changing.
+    pub change: Option<Vec<Range<Page>>>,
+    pub fork: ForkState,
+    pub pins: Vec<Range<Page>>,
+    /// Faults that met an operation, a change or a fork.
+    pub waiting: Vec<Waiter>,
+    /// What a newborn child inherited. It cannot have copied any of it, so it is not charged yet.
+    pub unborn_pages: u64,
+    pub layout_published: bool,
+    pub closing: bool,
+    /// A page that the table calls cached, and how many times in a row it has faulted all the same.
+    pub doubted: (Page, u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Operation {
+    pub pages: Range<Page>,
+    /// It sets or clears write protection, so no other such operation may overlap it.
+    pub protects: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ForkState {
+    None,
+    UnderWay,
+    Born(SpaceId),
+}
+
+/// A thread that has to be woken so that it faults again.
+pub struct Waiter {
+    pub process: Arc<Process>,
+    pub page: Page,
+    pub since: Instant,
+}
+
+impl JobState {
+    pub fn new(geometry: Geometry, reserved: u64) -> Self {
+        Self {
+            geometry,
+            reserved,
+            ledger: Ledger::default(),
+            spaces: BTreeMap::new(),
+            others: Usage::default(),
+            fill_buffers: BufferPool::default(),
+            eviction_buffers: BufferPool::default(),
+            outgoing: Vec::new(),
+            sweep: Sweep::default(),
+            leaving: 0,
+            immovable: 0,
+            waiting_for_room: Vec::new(),
+            recounted: 0,
+            may_have_pinned_pages: false,
+            closed: false,
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// The space of an operation in progress, which keeps it from closing.
+    pub fn space(&mut self, id: SpaceId) -> (&mut SpaceState, &mut Ledger) {
+        (self.spaces.get_mut(&id).expect("a space outlives its operations"), &mut self.ledger)
+    }
+
+    fn unpaged(&self) -> u64 {
+        self.others.local_bytes.div_ceil(PAGE) + AGENT_PAGES * self.spaces.len() as u64
+    }
+
+    /// How many more pages fit in the cache. It is negative while there are too many.
+    pub fn room(&self) -> i64 {
+        let pageable = self.geometry.limit.saturating_sub(self.unpaged() + self.geometry.buffer_pages());
+        let unborn = match self.ledger.inherited {
+            0 => 0,
+            _ => self.spaces.values().map(|space| space.unborn_pages).sum(),
+        };
+        (pageable.max(self.immovable + self.geometry.floor()) + unborn) as i64 - self.ledger.cached() as i64
+    }
+
+    pub fn needs_room(&self) -> bool {
+        self.room() + (self.leaving as i64) < self.geometry.headroom as i64
+    }
+
+    /// What this node holds for the job, or more if forked processes share pages that we have not checked.
+    pub fn local_pages(&self) -> u64 {
+        let buffers = self.fill_buffers.pages(&self.geometry) + self.eviction_buffers.pages(&self.geometry);
+        self.ledger.cached() + self.unpaged() + buffers
+    }
+
+    /// An upper bound on the job's memory.
+    pub fn total_pages(&self) -> u64 {
+        self.ledger.total() + self.others.total_bytes.div_ceil(PAGE)
+    }
+
+    pub fn record_peaks(&mut self) {
+        let local = self.local_pages().saturating_sub(self.ledger.inherited);
+        let total = self.total_pages().saturating_sub(self.ledger.inherited).min(self.reserved);
+        let unpaged = self.unpaged() + self.immovable;
+        let peaks = &mut self.statistics;
+        peaks.peak_cached_pages = peaks.peak_cached_pages.max(local);
+        peaks.peak_total_pages = peaks.peak_total_pages.max(total);
+        peaks.peak_unpaged_pages = peaks.peak_unpaged_pages.max(unpaged);
+    }
+}
+
+impl SpaceState {
+    pub fn new(process: Arc<Process>, table: PageTable) -> Self {
+        Self {
+            process,
+            table,
+            operations: Vec::new(),
+            change: None,
+            fork: ForkState::None,
+            pins: Vec::new(),
+            waiting: Vec::new(),
+            unborn_pages: 0,
+            layout_published: false,
+            closing: false,
+            doubted: (0, 0),
+        }
+    }
+
+    pub fn is_changing(&self, pages: &Range<Page>) -> bool {
+        self.change.iter().flatten().any(|changing| !overlap(changing, pages).is_empty())
+    }
+
+    pub fn operations_on(&self, pages: &Range<Page>) -> impl Iterator<Item = &Operation> {
+        self.operations.iter().filter(|operation| !overlap(&operation.pages, pages).is_empty())
+    }
+
+    pub fn may_protect(&self, pages: &Range<Page>) -> bool {
+        !self.is_changing(pages) && !self.operations_on(pages).any(|operation| operation.protects)
+    }
+
+    /// Whether work that no fault is waiting for may start here.
+    pub fn takes_background_work(&self) -> bool {
+        !self.closing && self.fork != ForkState::UnderWay && self.process.inside().is_some()
+    }
+
+    pub fn begin(&mut self, pages: Range<Page>, protects: bool) -> Operation {
+        self.operations.push(Operation { pages: pages.clone(), protects });
+        Operation { pages, protects }
+    }
+
+    /// Returns the faults that may have been waiting for it.
+    pub fn end(&mut self, operation: &Operation) -> Vec<Waiter> {
+        let index = self.operations.iter().position(|other| other == operation).expect("it began");
+        self.operations.swap_remove(index);
+        self.waiting.extract_if(.., |waiter| operation.pages.contains(&waiter.page)).collect()
+    }
+}

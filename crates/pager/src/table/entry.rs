@@ -1,0 +1,71 @@
+//! One page's state, in 32 bits.
+
+/// The pager's clock counts pages brought into the cache, so ages compare directly with the cache's size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tick(pub u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Entry(u32);
+
+const HEAT_SHIFT: u32 = 6;
+const STAMP_SHIFT: u32 = 9;
+const STAMP_MASK: u64 = (1 << (32 - STAMP_SHIFT)) - 1;
+/// Stamps wrap after 512 GiB of fills, which can mislead the policy for a moment and nothing else.
+const PAGES_PER_STAMP: u64 = 16;
+
+impl Entry {
+    /// The page has a place in the cache: the kernel has it, or it is on its way in.
+    pub const CACHED: u32 = 1 << 0;
+    /// A fill or an eviction owns the page until it clears this.
+    pub const BUSY: u32 = 1 << 1;
+    /// The memory nodes have, or are being sent, the version whose digest is in the region.
+    pub const STORED: u32 = 1 << 2;
+    /// Filled ahead of need, and not known to have been used.
+    pub const GUESSED: u32 = 1 << 3;
+    /// May share its frame with another process, but is charged in full.
+    pub const INHERITED: u32 = 1 << 4;
+    /// Write-protected, and charged through the frame that it shares.
+    pub const SHARED: u32 = 1 << 5;
+    /// Everything that is true only while the page is cached.
+    pub const RESIDENCY: u32 = Self::CACHED | Self::BUSY | Self::GUESSED | Self::INHERITED | Self::SHARED;
+    pub const HOTTEST: u32 = 7;
+
+    pub fn has(self, any_of: u32) -> bool {
+        self.0 & any_of != 0
+    }
+
+    pub fn with(self, flags: u32) -> Self {
+        Self(self.0 | flags)
+    }
+
+    pub fn without(self, flags: u32) -> Self {
+        Self(self.0 & !flags)
+    }
+
+    /// The kernel has the page, and no operation is under way on it.
+    pub fn is_settled(self) -> bool {
+        self.0 & (Self::CACHED | Self::BUSY) == Self::CACHED
+    }
+
+    pub fn heat(self) -> u32 {
+        self.0 >> HEAT_SHIFT & Self::HOTTEST
+    }
+
+    pub fn with_heat(self, heat: u32) -> Self {
+        Self(self.0 & !(Self::HOTTEST << HEAT_SHIFT) | heat.min(Self::HOTTEST) << HEAT_SHIFT)
+    }
+
+    /// Records that the page enters or leaves the cache now.
+    pub fn stamped(self, now: Tick) -> Self {
+        Self(
+            self.0 & ((1 << STAMP_SHIFT) - 1)
+                | (((now.0 / PAGES_PER_STAMP) & STAMP_MASK) as u32) << STAMP_SHIFT,
+        )
+    }
+
+    /// How many pages have been filled since this one entered the cache or left it.
+    pub fn age(self, now: Tick) -> u64 {
+        ((now.0 / PAGES_PER_STAMP).wrapping_sub(u64::from(self.0 >> STAMP_SHIFT)) & STAMP_MASK)
+            * PAGES_PER_STAMP
+    }
+}

@@ -1,0 +1,166 @@
+//! The records of 512 neighbouring pages: 16 bytes a page.
+
+use std::sync::Arc;
+
+use sk_protocol::page::{Digest, REGION_PAGES};
+
+use super::{Entry, Ledger, Page, REGION};
+use crate::policy::MissHistory;
+
+pub struct Region {
+    entries: Box<[Entry; REGION_PAGES]>,
+    /// Shared with relatives until one of them stores a page here.
+    digests: Option<Arc<[Digest; REGION_PAGES]>>,
+    /// The frames of the `SHARED` pages.
+    frames: Option<Box<[u32; REGION_PAGES]>>,
+    cached: u16,
+    stored: u16,
+    shared: u16,
+    /// The kernel has the region as one huge page, which leaves the cache whole.
+    pub huge: bool,
+    pub misses: MissHistory,
+}
+
+fn slot(page: Page) -> usize {
+    (page % REGION) as usize
+}
+
+impl Region {
+    pub fn new() -> Self {
+        Self {
+            entries: Box::new([Entry::default(); REGION_PAGES]),
+            digests: None,
+            frames: None,
+            cached: 0,
+            stored: 0,
+            shared: 0,
+            huge: false,
+            misses: MissHistory::default(),
+        }
+    }
+
+    pub fn entry(&self, page: Page) -> Entry {
+        self.entries[slot(page)]
+    }
+
+    pub fn entries(&self) -> &[Entry; REGION_PAGES] {
+        &self.entries
+    }
+
+    pub fn cached(&self) -> u64 {
+        self.cached.into()
+    }
+
+    pub fn stored(&self) -> u64 {
+        self.stored.into()
+    }
+
+    pub fn has_shared_pages(&self) -> bool {
+        self.shared > 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cached == 0 && self.stored == 0
+    }
+
+    /// The version that the memory nodes have, if any.
+    pub fn digest(&self, page: Page) -> Option<Digest> {
+        self.entry(page)
+            .has(Entry::STORED)
+            .then(|| self.digests.as_ref().expect("a page is stored")[slot(page)])
+    }
+
+    /// Whether both regions are known to hold the same version of every page that both have stored.
+    pub fn has_digests_of(&self, other: &Region) -> bool {
+        self.digests.as_ref().zip(other.digests.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+    }
+
+    pub fn frame(&self, page: Page) -> Option<u32> {
+        self.entry(page)
+            .has(Entry::SHARED)
+            .then(|| self.frames.as_ref().expect("a page is shared")[slot(page)])
+    }
+
+    /// The one place where an entry changes, so that every count follows.
+    pub fn set(&mut self, page: Page, new: Entry, ledger: &mut Ledger) {
+        if let Some(frame) = self.frame(page).filter(|_| !new.has(Entry::SHARED)) {
+            ledger.leave_frame(frame, new.has(Entry::STORED) && !new.has(Entry::CACHED));
+        }
+        let old = std::mem::replace(&mut self.entries[slot(page)], new);
+        ledger.record(old, new);
+        let count = |counter: &mut u16, flag| {
+            *counter = *counter + u16::from(new.has(flag)) - u16::from(old.has(flag))
+        };
+        count(&mut self.cached, Entry::CACHED);
+        count(&mut self.stored, Entry::STORED);
+        count(&mut self.shared, Entry::SHARED);
+        self.huge &= new.has(Entry::CACHED);
+        if self.shared == 0 {
+            self.frames = None;
+        }
+    }
+
+    /// Records which version the memory nodes have. `None` means that they have none.
+    pub fn set_digest(&mut self, page: Page, digest: Option<Digest>, ledger: &mut Ledger) {
+        let (entry, old) = (self.entry(page), self.digest(page));
+        if old == digest {
+            return;
+        }
+        if old.is_some() {
+            ledger.version_dropped();
+        }
+        let Some(digest) = digest else { return self.set(page, entry.without(Entry::STORED), ledger) };
+        let digests = self.digests.get_or_insert_with(|| Arc::new([Digest::default(); REGION_PAGES]));
+        Arc::make_mut(digests)[slot(page)] = digest;
+        self.set(page, entry.with(Entry::STORED), ledger);
+    }
+
+    /// Charges a cached page through `frame` from now on.
+    pub fn share(&mut self, page: Page, frame: u32, ledger: &mut Ledger) {
+        let entry = self.entry(page);
+        assert!(entry.has(Entry::CACHED) && !entry.has(Entry::SHARED));
+        ledger.join_frame(frame, !entry.has(Entry::STORED));
+        self.set(page, entry.without(Entry::INHERITED).with(Entry::SHARED), ledger);
+        self.frames.get_or_insert_with(|| Box::new([0; REGION_PAGES]))[slot(page)] = frame;
+    }
+
+    pub fn clear(&mut self, page: Page, ledger: &mut Ledger) {
+        self.set_digest(page, None, ledger);
+        self.set(page, Entry::default(), ledger);
+    }
+
+    /// The child's copy of this region.
+    pub fn fork(&mut self, ledger: &mut Ledger) -> Region {
+        let mut child = Region { digests: self.digests.clone(), huge: self.huge, ..Region::new() };
+        if self.cached == 0 {
+            // Most of a large process is like this, so it is worth not visiting each page.
+            *child.entries = *self.entries;
+            child.stored = self.stored;
+            ledger.record_stored_copies(self.stored());
+            return child;
+        }
+        for page in 0..REGION {
+            let mut entry = self.entry(page);
+            assert!(!entry.has(Entry::BUSY), "a fork waits for every operation");
+            if entry.has(Entry::CACHED) && !entry.has(Entry::SHARED) {
+                entry = entry.with(Entry::INHERITED);
+                self.set(page, entry, ledger);
+            }
+            child.set(page, entry.without(Entry::SHARED), ledger);
+            if let Some(frame) = self.frame(page) {
+                child.share(page, frame, ledger);
+            }
+        }
+        child.huge = self.huge;
+        ledger.duplicates_gained(self.stored());
+        child
+    }
+
+    /// Takes the whole region off the books.
+    pub fn release(mut self, ledger: &mut Ledger) {
+        if self.cached == 0 {
+            return ledger.forget_stored(self.stored());
+        }
+        (0..REGION).for_each(|page| self.clear(page, ledger));
+    }
+}
