@@ -1,1 +1,133 @@
-//! The rack's files as a FUSE file system.
+//! The rack's files as a FUSE file system, for compute nodes and login machines.
+//!
+//! Names are never cached: every step of a path asks the storage monitors. Data is cached only by the kernel,
+//! is checked against the file's version at each open and lock, and is kept within a bound. Writes gather
+//! in buffers, go out as chunks in the background, and are committed at the latest by `close` or `fsync`.
+//! `docs/internals/file-client.md` has the whole picture.
+
+mod budget;
+mod client;
+mod data;
+mod directory;
+mod handles;
+mod housekeeping;
+mod kernel;
+mod locks;
+mod names;
+mod node;
+mod nodes;
+mod scratch;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use sk_fuse::Mount;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::AttemptId;
+use sk_protocol::job::User;
+use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
+use sk_storage_client::{Session, StorageClient};
+use sk_transport::Endpoint;
+
+use crate::client::Client;
+use crate::kernel::Volume;
+
+/// One session with the storage monitors, and all that is cached under it. Mount it once.
+#[derive(Clone)]
+pub struct FileClient(Arc<Client>);
+
+/// A compute node's mounts. Dropping them fails every request still waiting, and unmounts.
+pub struct Mounts {
+    shared: Mount,
+    scratch: Mount,
+}
+
+impl Mounts {
+    /// What jobs see as `/rack`.
+    pub fn files(&self) -> PathBuf {
+        self.shared.directory().join("files")
+    }
+
+    pub fn logs(&self) -> PathBuf {
+        self.shared.directory().join("logs")
+    }
+
+    /// A job's `/tmp`, between [`FileClient::create_scratch`] and [`FileClient::remove_scratch`].
+    pub fn scratch(&self, attempt: AttemptId) -> PathBuf {
+        self.scratch.directory().join(scratch_name(attempt))
+    }
+}
+
+impl FileClient {
+    /// Waits until the storage monitors answer. Requests are then served on the calling runtime.
+    pub async fn start(endpoint: Endpoint, config: &RackConfig, holder: SessionHolder) -> anyhow::Result<Self> {
+        let storage = StorageClient::new(endpoint, config);
+        let session = Session::open(&storage, holder).await.context("cannot open the rack's files")?;
+        let client = Arc::new(Client::new(session, config.file_cache)?);
+        tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
+        Ok(Self(client))
+    }
+
+    /// Mounts everything that a compute node needs under `directory`, in the calling thread's namespace.
+    pub fn mount(&self, directory: &Path) -> io::Result<Mounts> {
+        Ok(Mounts {
+            shared: Volume::mount(&self.0, InodeId::ROOT, &directory.join("shared"))?,
+            scratch: Volume::mount(&self.0, InodeId::SCRATCH, &directory.join("scratch"))?,
+        })
+    }
+
+    /// Mounts the users' files alone, as a login machine does.
+    pub fn mount_files(&self, directory: &Path) -> io::Result<Mount> {
+        Volume::mount(&self.0, InodeId::FILES, directory)
+    }
+
+    /// Sends nothing: the storage monitors hear of the folder when the job first puts something in it.
+    pub fn create_scratch(&self, attempt: AttemptId, user: &User) {
+        self.0.scratch.add(attempt, user);
+    }
+
+    /// Call it once the job's processes are gone. What they left unsaved is dropped.
+    pub async fn remove_scratch(&self, attempt: AttemptId) -> Result<(), FileError> {
+        self.0.remove_scratch(attempt).await
+    }
+
+    /// On success, every file closed before the call is committed and its locks are free, and this client
+    /// was not yet fenced at some time after the call.
+    pub async fn publish(&self) -> Result<(), FileError> {
+        self.0.publish().await
+    }
+
+    /// Reads from a file in [`Mounts::logs`], without a mount. Gives its owner too, or `None` if it is absent.
+    pub async fn read_log(&self, path: &Path, offset: u64, length: u32) -> Result<Option<(u32, Vec<u8>)>, FileError> {
+        match self.0.read_path(InodeId::LOGS, path, offset, length).await {
+            Err(FileError::NotFound | FileError::InodeGone) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Stops all traffic. From now on a request that needs the rack waits until the mount is dropped, so that
+    /// no program sees an error and acts on it.
+    pub fn fence(&self) {
+        self.0.session.abort();
+    }
+
+    /// Returns once [`Self::fence`] was called, or the storage monitors have ended the session.
+    pub async fn fenced(&self) {
+        self.0.session.ended().await;
+    }
+
+    /// Commits what is unsaved, and ends the session, which frees its locks at once.
+    pub async fn close(&self) {
+        for node in self.0.nodes.unsettled() {
+            self.0.commit_all(&node).await;
+        }
+        self.0.session.close().await;
+    }
+
+    /// The file data now held on this machine, the kernel's copy included.
+    pub fn cached_bytes(&self) -> u64 {
+        self.0.page_cache.bytes() + self.0.buffers.used_bytes()
+    }
+}

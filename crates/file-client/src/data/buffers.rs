@@ -1,0 +1,115 @@
+//! The bounded memory in which writes wait to be committed.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+/// A file starts with a small buffer, so that many small files fit at once.
+const SMALL_BYTES: usize = 64 << 10;
+/// The size of a full chunk.
+pub const LARGE_BYTES: usize = 2 << 20;
+
+pub struct Buffers {
+    total_bytes: usize,
+    /// A permit is a byte.
+    room: Semaphore,
+    /// Large buffers are reused, because faulting in a new one costs more than filling it.
+    idle: Mutex<Idle>,
+}
+
+#[derive(Default)]
+struct Idle {
+    buffers: Vec<Vec<u8>>,
+    wanted_lately: bool,
+}
+
+/// Never grows. Its room is given back when it is dropped.
+pub struct Buffer {
+    bytes: Vec<u8>,
+    home: Arc<Buffers>,
+}
+
+impl Buffers {
+    pub fn new(total_bytes: u64) -> Arc<Self> {
+        let total_bytes = total_bytes as usize;
+        Arc::new(Self { total_bytes, room: Semaphore::new(total_bytes), idle: Mutex::default() })
+    }
+
+    pub fn total_bytes(&self) -> usize {
+        self.total_bytes
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        (self.total_bytes - self.room.available_permits()) as u64
+    }
+
+    pub fn try_take(self: &Arc<Self>, bytes: usize) -> Option<Buffer> {
+        self.room.try_acquire_many(capacity_for(bytes) as u32).ok()?.forget();
+        Some(self.allocate(bytes))
+    }
+
+    pub async fn take(self: &Arc<Self>, bytes: usize) -> Buffer {
+        self.room.acquire_many(capacity_for(bytes) as u32).await.expect("it is never closed").forget();
+        self.allocate(bytes)
+    }
+
+    fn allocate(self: &Arc<Self>, bytes: usize) -> Buffer {
+        let capacity = capacity_for(bytes);
+        let mut idle = self.idle.lock();
+        let reused = (capacity == LARGE_BYTES).then(|| idle.buffers.pop()).flatten();
+        idle.wanted_lately |= capacity == LARGE_BYTES;
+        idle.buffers.truncate(self.room.available_permits().div_ceil(LARGE_BYTES));
+        Buffer { bytes: reused.unwrap_or_else(|| Vec::with_capacity(capacity)), home: self.clone() }
+    }
+
+    /// Frees the idle buffers if none was wanted since the last call.
+    pub fn trim(&self) {
+        let mut idle = self.idle.lock();
+        if !std::mem::take(&mut idle.wanted_lately) {
+            idle.buffers.clear();
+        }
+    }
+}
+
+fn capacity_for(bytes: usize) -> usize {
+    assert!(bytes <= LARGE_BYTES);
+    if bytes <= SMALL_BYTES { SMALL_BYTES } else { LARGE_BYTES }
+}
+
+impl Buffer {
+    pub fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    pub fn push(&mut self, data: &[u8]) {
+        assert!(self.len() + data.len() <= self.capacity());
+        self.bytes.extend_from_slice(data);
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        let capacity = self.capacity();
+        if capacity == LARGE_BYTES {
+            self.bytes.clear();
+            self.home.idle.lock().buffers.push(std::mem::take(&mut self.bytes));
+        }
+        self.home.room.add_permits(capacity);
+    }
+}

@@ -1,0 +1,123 @@
+//! Storing sealed batches as chunks, and committing them in the order in which they were written.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use sk_protocol::storage::{Attributes, CommitMode, DataVersion, Extent, FileError};
+use sk_storage_client::StoredChunk;
+
+use super::batch::{Batch, BatchKind};
+use super::pending::Sealed;
+use crate::client::{Client, Result};
+use crate::handles::OpenFile;
+use crate::node::{Losses, Node, State};
+
+/// Keeps a commit's extents well within what the storage monitors accept.
+const BATCHES_PER_COMMIT_MAX: usize = 16;
+
+impl Client {
+    /// Sends the open batch on its way. One committer runs for as long as the file has sealed batches.
+    pub fn seal(self: &Arc<Self>, node: &Arc<Node>, state: &mut State) {
+        let Some((batch, _)) = state.pending.open.take() else { return };
+        let batch = batch.freeze();
+        let upload = (batch.kind != BatchKind::Patch).then(|| {
+            let (session, data) = (self.session.clone(), batch.data.clone());
+            self.runtime.spawn(async move { session.store(data).await })
+        });
+        if state.pending.sealed.is_empty() {
+            self.runtime.spawn(self.clone().commit_sealed(node.clone()));
+        }
+        state.pending.sealed.push_back(Sealed { batch, upload });
+        state.pending.sealed_count += 1;
+    }
+
+    /// Returns when every write so far is committed or lost.
+    pub async fn commit_all(self: &Arc<Self>, node: &Arc<Node>) {
+        let goal = {
+            let mut state = node.state.lock();
+            self.seal(node, &mut state);
+            state.pending.sealed_count
+        };
+        _ = node.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
+    }
+
+    /// Succeeds only if no write to the file was lost since this handle was opened.
+    pub async fn sync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        self.commit_all(&file.node).await;
+        file.node.state.lock().losses.since(file.losses_at_open)
+    }
+
+    async fn commit_sealed(self: Arc<Self>, node: Arc<Node>) {
+        loop {
+            let outcome = self.commit_oldest(&node).await;
+            let mut state = node.state.lock();
+            match outcome {
+                Ok(count) => drop(state.pending.sealed.drain(..count)),
+                Err(error) => lose_pending(&node, &mut state, error),
+            }
+            node.settled_batches.send_replace(state.pending.sealed_count - state.pending.sealed.len() as u64);
+            if state.pending.sealed.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Commits the oldest batch, and with it those that are like it and already stored. Gives their number.
+    async fn commit_oldest(&self, node: &Node) -> Result<usize> {
+        let oldest = node.state.lock().pending.sealed[0].batch.clone();
+        let mode = match oldest.kind {
+            BatchKind::Overwrite => CommitMode::Overwrite,
+            BatchKind::Append => CommitMode::Append,
+            BatchKind::Patch => return self.commit_patch(node, &oldest).await.map(|()| 1),
+        };
+        let (mut chunks, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while let Some((batch, upload)) = take_upload(node, chunks.len(), oldest.kind) {
+            let chunk = upload.await.map_err(|_| FileError::SessionEnded)??;
+            extents.extend(batch.extents(chunk.id(), bytes));
+            bytes += batch.len() as u64;
+            chunks.push(chunk);
+        }
+        self.commit(node, mode, extents, &chunks).await?;
+        Ok(chunks.len())
+    }
+
+    pub(super) async fn commit(&self, node: &Node, mode: CommitMode, extents: Vec<Extent>, chunks: &[StoredChunk]) -> Result<()> {
+        let asked_at = Instant::now();
+        let attributes = self.session.commit(node.id, mode, extents, chunks).await?;
+        node.state.lock().learn_own_commit(attributes, asked_at);
+        Ok(())
+    }
+}
+
+type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
+
+fn take_upload(node: &Node, index: usize, kind: BatchKind) -> Option<(Batch, Upload)> {
+    let mut state = node.state.lock();
+    let sealed = state.pending.sealed.get_mut(index).filter(|sealed| sealed.batch.kind == kind)?;
+    let upload = sealed.upload.take_if(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;
+    Some((sealed.batch.clone(), upload))
+}
+
+/// Later writes go too, so that the file never has a hole where its writer put data.
+fn lose_pending(node: &Node, state: &mut State, error: FileError) {
+    state.pending.sealed.drain(..).filter_map(|sealed| sealed.upload).for_each(|upload| upload.abort());
+    state.pending.discard_open();
+    state.cached_version = None;
+    if error == FileError::InodeGone && state.open_handles == 0 {
+        return;
+    }
+    if error != FileError::SessionEnded {
+        tracing::warn!(inode = %node.id, %error, "writes were lost; the program gets the error");
+    }
+    state.losses = Losses { count: state.losses.count + 1, last: Some(error) };
+}
+
+impl State {
+    /// If nobody else's change came between, the kernel's pages are still current.
+    fn learn_own_commit(&mut self, attributes: Attributes, asked_at: Instant) {
+        if self.cached_version.map(|cached| DataVersion(cached.0 + 1)) == Some(attributes.version) {
+            self.cached_version = Some(attributes.version);
+        }
+        self.learn(attributes, asked_at);
+    }
+}

@@ -1,0 +1,47 @@
+//! The parts of a file's layout that were read lately. All are of the file's newest known version.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use sk_protocol::storage::{Attributes, Layout};
+
+use crate::node::State;
+
+const WINDOWS_MAX: usize = 16;
+
+#[derive(Default)]
+pub struct Layouts {
+    /// Each with the offset from which it is complete.
+    windows: VecDeque<(u64, Arc<Layout>)>,
+}
+
+impl Layouts {
+    pub const EXTENTS_AT_OPEN: u32 = 64;
+    pub const EXTENTS_PER_WINDOW: u32 = 512;
+
+    pub fn covering(&self, offset: u64) -> Option<Arc<Layout>> {
+        let found = self.windows.iter().find(|(from, layout)| (*from..layout.complete_until).contains(&offset));
+        found.map(|(_, layout)| layout.clone())
+    }
+
+    pub fn clear(&mut self) {
+        self.windows = VecDeque::new();
+    }
+}
+
+impl State {
+    /// A layout that one of our commits has overtaken is not kept.
+    pub fn learn_layout(&mut self, from: u64, layout: Layout, asked_at: Instant) {
+        self.learn(layout.attributes, asked_at);
+        if layout.attributes.version == self.attributes.version {
+            self.layouts.windows.truncate(WINDOWS_MAX - 1);
+            self.layouts.windows.push_front((from, Arc::new(layout)));
+        }
+    }
+
+    pub fn learn_empty(&mut self, attributes: Attributes, asked_at: Instant) {
+        let layout = Layout { attributes, extents: Vec::new(), chunks: Vec::new(), complete_until: u64::MAX };
+        self.learn_layout(0, layout, asked_at);
+    }
+}

@@ -1,0 +1,18 @@
+//! The contents of files: reading them, and getting writes to the storage nodes.
+
+mod batch;
+mod buffers;
+mod commit;
+mod layouts;
+mod patch;
+mod pending;
+mod read;
+mod twins;
+mod write;
+
+pub use buffers::Buffers;
+pub use layouts::Layouts;
+pub use pending::Pending;
+pub use read::Reader;
+pub use twins::Twins;
+pub use write::{Source, Write};

@@ -1,0 +1,67 @@
+//! Reading directories, a page of names at a time.
+
+use sk_protocol::storage::{FileKind, InodeId, Name};
+
+use crate::client::{Client, Result};
+
+const PAGE_ENTRIES: u32 = 1024;
+
+pub struct Entry {
+    pub name: Name,
+    pub inode: InodeId,
+    pub kind: FileKind,
+}
+
+/// An open directory. Positions count entries, and each page goes on from the last name of the one before,
+/// so removing names while reading skips no others.
+pub struct Cursor {
+    directory: InodeId,
+    page: Vec<Entry>,
+    page_position: u64,
+    /// The name after which the next page starts, if there is one.
+    next: Option<Name>,
+}
+
+impl Cursor {
+    pub fn new(directory: InodeId) -> Self {
+        Self { directory, page: Vec::new(), page_position: 0, next: Some(Name::new()) }
+    }
+
+    /// Some entries from `position` on, or none at the end.
+    pub async fn entries_from(&mut self, client: &Client, position: u64) -> Result<&[Entry]> {
+        if position == 0 || position < self.page_position {
+            *self = Self::new(self.directory);
+        }
+        while position >= self.page_position + self.page.len() as u64
+            && let Some(after) = self.next.clone()
+        {
+            self.turn_page(client, after).await?;
+        }
+        Ok(self.page.get((position - self.page_position) as usize..).unwrap_or_default())
+    }
+
+    async fn turn_page(&mut self, client: &Client, after: Name) -> Result<()> {
+        let is_first = after.is_empty();
+        let stored = match self.directory {
+            InodeId::SCRATCH => None,
+            directory => client.stored_directory(directory)?,
+        };
+        let (parent, entries, more) = match stored {
+            Some((directory, _)) => {
+                let listing = client.session.list(directory, after, PAGE_ENTRIES).await?;
+                (listing.parent, listing.entries, listing.more)
+            }
+            None => (self.directory, Vec::new(), false),
+        };
+        self.next = entries.last().filter(|_| more).map(|(name, _)| name.clone());
+        self.page_position += self.page.len() as u64;
+        self.page.clear();
+        if is_first {
+            let dots = [(".", self.directory), ("..", parent)];
+            self.page.extend(dots.map(|(name, inode)| Entry { name: name.into(), inode, kind: FileKind::Directory }));
+        }
+        let visible = entries.into_iter().filter(|(_, found)| found.inode != InodeId::SCRATCH);
+        self.page.extend(visible.map(|(name, found)| Entry { name, inode: found.inode, kind: found.kind }));
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! Opening and closing files.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use fuser::OpenAccMode;
+use parking_lot::RwLock;
+use sk_protocol::storage::{Attributes, FileError, InodeId, Name, NewInode};
+use sk_storage_client::Hold;
+
+use crate::client::{Client, Notifiers, Result};
+use crate::data::Layouts;
+use crate::node::{Node, Sharing};
+
+pub struct OpenFile {
+    pub id: u64,
+    pub node: Arc<Node>,
+    pub access: OpenAccMode,
+    /// Losses after this many are this handle's to report.
+    pub losses_at_open: u64,
+    _hold: Hold,
+}
+
+impl OpenFile {
+    fn is_mappable(&self) -> bool {
+        self.access == OpenAccMode::O_RDWR && self.node.is_shared()
+    }
+}
+
+/// Open files or directories, by the number that the kernel has for them.
+pub struct Handles<T = OpenFile> {
+    open: RwLock<HashMap<u64, Arc<T>>>,
+    next_id: AtomicU64,
+}
+
+impl<T> Default for Handles<T> {
+    fn default() -> Self {
+        Self { open: RwLock::default(), next_id: AtomicU64::new(1) }
+    }
+}
+
+impl<T> Handles<T> {
+    pub fn insert(&self, make: impl FnOnce(u64) -> T) -> (u64, Arc<T>) {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let value = Arc::new(make(id));
+        self.open.write().insert(id, value.clone());
+        (id, value)
+    }
+
+    pub fn get(&self, id: u64) -> Arc<T> {
+        self.open.read().get(&id).expect("the kernel uses a handle only until it releases it").clone()
+    }
+
+    pub fn remove(&self, id: u64) -> Option<Arc<T>> {
+        self.open.write().remove(&id)
+    }
+}
+
+impl Client {
+    /// Always asks the storage monitors, so that it sees the last close anywhere, and fails once fenced.
+    pub async fn open(self: &Arc<Self>, inode: InodeId, access: OpenAccMode) -> Result<Arc<OpenFile>> {
+        let node = self.nodes.get(inode)?;
+        let hold = self.session.hold(inode);
+        let asked_at = Instant::now();
+        let layout = self.session.layout(inode, 0, Layouts::EXTENTS_AT_OPEN).await?;
+        {
+            let mut state = node.state.lock();
+            if layout.attributes.links == 0 && state.open_handles == 0 {
+                // Our hold may have come too late. This has the kernel look the name up again.
+                return Err(FileError::InodeGone);
+            }
+            state.learn_layout(0, layout, asked_at);
+        }
+        let file = self.add_handle(node, access, hold);
+        self.revalidate(&file.node).await;
+        Ok(file)
+    }
+
+    pub async fn create(
+        &self,
+        parent: InodeId,
+        name: Name,
+        inode: NewInode,
+        access: OpenAccMode,
+    ) -> Result<(Attributes, Arc<OpenFile>)> {
+        let (parent, sharing) = self.parent_for_change(parent).await?;
+        let asked_at = Instant::now();
+        let (attributes, hold) = self.session.create(parent, name, inode).await?;
+        let node = self.nodes.remember(attributes, sharing, asked_at);
+        node.state.lock().learn_empty(attributes, asked_at);
+        Ok((attributes, self.add_handle(node, access, hold)))
+    }
+
+    fn add_handle(&self, node: Arc<Node>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
+        let losses_at_open = match node.sharing {
+            Sharing::Shared => node.state.lock().losses.count,
+            Sharing::Scratch(_) => 0,
+        };
+        let (_, file) = self.handles.insert(|id| OpenFile { id, node, access, losses_at_open, _hold: hold });
+        let mut state = file.node.state.lock();
+        state.open_handles += 1;
+        if file.is_mappable() {
+            if state.mappable_handles == 0 && state.has_cached_pages {
+                // Those pages have no twins.
+                state.cached_version = None;
+            }
+            state.mappable_handles += 1;
+        }
+        drop(state);
+        file
+    }
+
+    /// Drops the kernel's pages and size if they are older than the newest version that we have heard of.
+    pub async fn revalidate(&self, node: &Arc<Node>) {
+        let _turn = node.revalidating.lock().await;
+        {
+            let mut state = node.state.lock();
+            let version = Some(state.attributes.version);
+            if !node.is_shared() || std::mem::replace(&mut state.cached_version, version) == version {
+                return;
+            }
+        }
+        self.drop_all_pages(node).await;
+    }
+
+    pub async fn drop_all_pages(&self, node: &Arc<Node>) {
+        let (notifiers, node) = (self.notifiers.clone(), node.clone());
+        _ = self.runtime.spawn_blocking(move || notifiers.drop_pages(&node, Notifiers::WHOLE_FILE)).await;
+    }
+
+    /// One descriptor's `close`.
+    pub async fn close(self: &Arc<Self>, file: &OpenFile, lock_owner: u64) -> Result<()> {
+        let saved = if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.sync(file).await };
+        self.unlock_where(&file.node, |held| held.is_record_lock_of(lock_owner)).await?;
+        saved
+    }
+
+    /// The end of a handle, after its last descriptor and mapping. Counts as under way from this call on.
+    pub fn release(self: &Arc<Self>, id: u64) {
+        let Some(file) = self.handles.remove(id) else { return };
+        let state = file.node.state.lock();
+        // What a mapping wrote arrives after `close`.
+        let must_commit = file.is_mappable() && !state.pending.is_empty();
+        let must_unlock = state.lock_owners.iter().any(|held| held.handle == id);
+        drop(state);
+        if !must_commit && !must_unlock {
+            return Self::end_handle(&file);
+        }
+        file.node.releases.send_modify(|count| *count += 1);
+        self.nodes.mark_unsettled(&file.node);
+        let client = self.clone();
+        self.runtime.spawn(async move {
+            client.commit_all(&file.node).await;
+            if let Err(error) = client.unlock_where(&file.node, |held| held.handle == id).await {
+                tracing::debug!(%error, "the locks went with the file or the session");
+            }
+            Self::end_handle(&file);
+            file.node.releases.send_modify(|count| *count -= 1);
+        });
+    }
+
+    fn end_handle(file: &OpenFile) {
+        let mut state = file.node.state.lock();
+        state.open_handles -= 1;
+        state.mappable_handles -= usize::from(file.is_mappable());
+        if state.mappable_handles == 0 {
+            state.twins.clear();
+        }
+        if state.open_handles == 0 {
+            state.layouts.clear();
+        }
+    }
+
+    pub async fn publish(self: &Arc<Self>) -> Result<()> {
+        for node in self.nodes.unsettled() {
+            // `close` has waited for ordinary writes, but a mapping's release may not have reached us yet.
+            if node.state.lock().pending.has_patches() {
+                self.commit_all(&node).await;
+            }
+            node.await_releases().await;
+        }
+        self.session.attributes(InodeId::ROOT).await.map(drop)
+    }
+}

@@ -1,0 +1,101 @@
+//! Between FUSE's types and the storage protocol's.
+
+use std::ffi::OsStr;
+
+use fuser::{FileAttr, FileType, INodeNo, LockType, Mode, Owner, RenameFlags, SetAttr, TimeOrNow};
+use sk_protocol::storage::{AttributeChanges, Attributes, FileKind, LockMode, Name, NewInode, RenameMode, SetTime};
+
+/// Programs that size their buffers from `st_blksize` then cross into the file system less often.
+const PREFERRED_IO_BYTES: u32 = 256 << 10;
+
+const KINDS: [(FileKind, FileType); 7] = [
+    (FileKind::Regular, FileType::RegularFile),
+    (FileKind::Directory, FileType::Directory),
+    (FileKind::Symlink, FileType::Symlink),
+    (FileKind::Fifo, FileType::NamedPipe),
+    (FileKind::Socket, FileType::Socket),
+    (FileKind::CharDevice, FileType::CharDevice),
+    (FileKind::BlockDevice, FileType::BlockDevice),
+];
+
+pub fn file_type(kind: FileKind) -> FileType {
+    KINDS.iter().find(|pair| pair.0 == kind).expect("all kinds are listed").1
+}
+
+pub fn file_kind(file_type: FileType) -> FileKind {
+    KINDS.iter().find(|pair| pair.1 == file_type).expect("all types are listed").0
+}
+
+pub fn name(name: &OsStr) -> Name {
+    name.as_encoded_bytes().to_vec()
+}
+
+pub fn file_attr(ino: INodeNo, attributes: &Attributes) -> FileAttr {
+    FileAttr {
+        ino,
+        size: attributes.size,
+        blocks: attributes.stored_bytes.div_ceil(512),
+        atime: attributes.accessed.into(),
+        mtime: attributes.modified.into(),
+        ctime: attributes.changed.into(),
+        crtime: attributes.changed.into(),
+        kind: file_type(attributes.kind),
+        perm: attributes.mode,
+        nlink: attributes.links,
+        uid: attributes.uid,
+        gid: attributes.gid,
+        rdev: attributes.device,
+        blksize: PREFERRED_IO_BYTES,
+        flags: 0,
+    }
+}
+
+/// The kernel has applied the umask.
+pub fn new_inode(kind: FileKind, mode: Mode, owner: Owner) -> NewInode {
+    NewInode::new(kind, mode.bits(), owner.uid, owner.gid)
+}
+
+pub fn attribute_changes(changes: SetAttr) -> AttributeChanges {
+    let time = |time| match time {
+        TimeOrNow::Now => SetTime::Now,
+        TimeOrNow::SpecificTime(time) => SetTime::To(time.into()),
+    };
+    AttributeChanges {
+        mode: changes.mode.map(|mode| mode.bits()),
+        uid: changes.uid,
+        gid: changes.gid,
+        size: changes.size,
+        accessed: changes.atime.map(time),
+        modified: changes.mtime.map(time),
+    }
+}
+
+pub fn rename_mode(flags: RenameFlags) -> Option<RenameMode> {
+    match flags {
+        RenameFlags::RENAME_NOREPLACE => Some(RenameMode::NoReplace),
+        RenameFlags::RENAME_EXCHANGE => Some(RenameMode::Exchange),
+        _ => flags.is_empty().then_some(RenameMode::Replace),
+    }
+}
+
+pub fn lock_mode(lock_type: LockType) -> LockMode {
+    match lock_type {
+        LockType::Read => LockMode::Shared,
+        LockType::Write => LockMode::Exclusive,
+        LockType::Unlock => LockMode::Unlocked,
+    }
+}
+
+pub fn lock_type(mode: LockMode) -> LockType {
+    match mode {
+        LockMode::Shared => LockType::Read,
+        LockMode::Exclusive => LockType::Write,
+        LockMode::Unlocked => LockType::Unlock,
+    }
+}
+
+/// The mode that is left when somebody without `CAP_FSETID` writes, as `chmod(2)` describes.
+pub fn without_set_id(mode: u16) -> u16 {
+    let executable_by_group = mode & Mode::S_IXGRP.bits() != 0;
+    mode & !if executable_by_group { Mode::S_ISUID | Mode::S_ISGID } else { Mode::S_ISUID }.bits()
+}

@@ -1,0 +1,209 @@
+//! The FUSE side: one volume for each mount.
+//!
+//! No handler ever waits. It answers at once or hands the request to the runtime, so a slow storage node,
+//! a blocked lock or an eviction cannot hold up the requests that would end the wait.
+
+mod convert;
+mod requests;
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::{
+    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyEmpty, ReplyEntry,
+    RequestId, Version,
+};
+use parking_lot::Mutex;
+use sk_fuse::{Mount, MountSettings};
+use sk_protocol::storage::{Attributes, FileError, InodeId, Lock, NewInode};
+use tokio::sync::Notify;
+
+use crate::client::{Client, Result};
+use crate::directory::Cursor;
+use crate::handles::{Handles, OpenFile};
+use crate::locks::LockOutcome;
+use crate::names::ATTRIBUTE_LIFETIME;
+use crate::node::Sharing;
+use crate::scratch::directory;
+
+const THREADS: usize = 2;
+const REQUEST_BYTES_MAX: u32 = 1 << 20;
+const BACKGROUND_REQUESTS_MAX: u16 = 32;
+const SCRATCH_NAME_LIFETIME: Duration = Duration::from_secs(3600);
+/// From this protocol version on, the kernel drops cached pages after a direct write as well as before it.
+const COHERENT_DIRECT_WRITES: Version = Version(7, 46);
+
+pub struct Volume {
+    client: Arc<Client>,
+    root: Root,
+    direct_writes: bool,
+    directories: Handles<tokio::sync::Mutex<Cursor>>,
+    lock_waiters: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
+}
+
+/// The inode at the top of a mount, which the kernel calls 1. All others keep their numbers.
+#[derive(Clone, Copy)]
+struct Root(InodeId);
+
+impl Root {
+    fn is_scratch(self) -> bool {
+        self.0 == InodeId::SCRATCH
+    }
+
+    fn inode(self, number: INodeNo) -> InodeId {
+        if number == INodeNo::ROOT { self.0 } else { InodeId(number.0) }
+    }
+
+    fn number(self, inode: InodeId) -> INodeNo {
+        if inode == self.0 { INodeNo::ROOT } else { INodeNo(inode.0) }
+    }
+
+    fn attr(self, attributes: &Attributes) -> FileAttr {
+        convert::file_attr(self.number(attributes.inode), attributes)
+    }
+
+    fn name_lifetime(self) -> Duration {
+        if self.is_scratch() { SCRATCH_NAME_LIFETIME } else { Duration::ZERO }
+    }
+}
+
+/// A reply that can carry an error.
+trait Refuse: Send + 'static {
+    fn refuse(self, errno: Errno);
+}
+
+macro_rules! can_refuse {
+    ($($reply:ident),*) => {
+        $(impl Refuse for fuser::$reply {
+            fn refuse(self, errno: Errno) {
+                self.error(errno);
+            }
+        })*
+    };
+}
+
+can_refuse! {
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite
+}
+
+/// A fenced node's programs are about to be killed. Until then they wait, and never act on an error.
+fn fail(reply: impl Refuse, error: FileError) {
+    match error {
+        FileError::SessionEnded => std::mem::forget(reply),
+        error => reply.refuse(Errno::from_i32(error.errno())),
+    }
+}
+
+impl Volume {
+    pub fn mount(client: &Arc<Client>, root: InodeId, at: &Path) -> io::Result<Mount> {
+        let root = Root(root);
+        if !root.is_scratch() {
+            // The kernel never looks its root up. Any real attributes replace these.
+            client.nodes.remember(directory(root.0, 0, Default::default()), Sharing::Shared, Instant::now());
+        }
+        let volume = Self {
+            client: client.clone(),
+            root,
+            direct_writes: false,
+            directories: Handles::default(),
+            lock_waiters: Arc::default(),
+        };
+        let settings = MountSettings {
+            name: "splitkernel",
+            threads: THREADS,
+            read_ahead_bytes: client.budget.read_ahead_bytes,
+            dirty_bytes: client.budget.kernel_dirty_bytes,
+        };
+        let mount = Mount::new(volume, at, &settings)?;
+        let notifiers = &client.notifiers;
+        let slot = if root.is_scratch() { &notifiers.scratch } else { &notifiers.shared };
+        slot.set(mount.notifier()).map_err(|_| io::Error::other("a file client can be mounted only once"))?;
+        Ok(mount)
+    }
+
+    fn negotiate(&mut self, config: &mut KernelConfig) -> io::Result<()> {
+        // The write-back cache makes small writes cheap, but the kernel then ignores other machines' changes
+        // to a file's size, and hides which bytes of a page were written.
+        let wanted = match self.root.is_scratch() {
+            true => InitFlags::FUSE_WRITEBACK_CACHE,
+            false => InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
+        };
+        config
+            .add_capabilities(wanted | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS)
+            .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
+        // With it, the parts of one append could arrive out of order.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        config.set_max_write(REQUEST_BYTES_MAX).expect("FUSE allows this size");
+        config.set_max_background(BACKGROUND_REQUESTS_MAX).expect("it is not zero");
+        self.direct_writes = !self.root.is_scratch() && config.kernel_abi() >= COHERENT_DIRECT_WRITES;
+        Ok(())
+    }
+
+    /// We drop stale pages ourselves. What is opened only for writing is seldom read soon, so it skips the cache.
+    fn open_flags(&self, access: OpenAccMode) -> FopenFlags {
+        match access {
+            OpenAccMode::O_WRONLY if self.direct_writes => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO,
+            _ => FopenFlags::FOPEN_KEEP_CACHE,
+        }
+    }
+
+    /// Runs `work` on the runtime, and answers with its outcome.
+    fn serve<Reply: Refuse, T, Work: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        reply: Reply,
+        work: impl FnOnce(Arc<Client>) -> Work,
+        answer: impl FnOnce(Reply, T) + Send + 'static,
+    ) {
+        let work = work(self.client.clone());
+        self.client.runtime.spawn(async move {
+            match work.await {
+                Ok(value) => answer(reply, value),
+                Err(error) => fail(reply, error),
+            }
+        });
+    }
+
+    fn serve_empty<Work: Future<Output = Result<()>> + Send + 'static>(&self, reply: ReplyEmpty, work: impl FnOnce(Arc<Client>) -> Work) {
+        self.serve(reply, work, |reply, ()| reply.ok());
+    }
+
+    fn serve_entry<Work: Future<Output = Result<Attributes>> + Send + 'static>(&self, reply: ReplyEntry, work: impl FnOnce(Arc<Client>) -> Work) {
+        let root = self.root;
+        self.serve(reply, work, move |reply, attributes| {
+            reply.entry_with_ttls(&ATTRIBUTE_LIFETIME, &root.name_lifetime(), &root.attr(&attributes), Generation(0));
+        });
+    }
+
+    fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(&self, reply: fuser::ReplyAttr, work: impl FnOnce(Arc<Client>) -> Work) {
+        let root = self.root;
+        self.serve(reply, work, move |reply, attributes| reply.attr(&ATTRIBUTE_LIFETIME, &root.attr(&attributes)));
+    }
+
+    fn serve_make(&self, parent: INodeNo, name: &OsStr, inode: NewInode, reply: ReplyEntry) {
+        let (parent, name) = (self.root.inode(parent), convert::name(name));
+        self.serve_entry(reply, async move |client| client.make(parent, name, inode).await);
+    }
+
+    fn file(&self, handle: fuser::FileHandle) -> Arc<OpenFile> {
+        self.client.handles.get(handle.0)
+    }
+
+    fn serve_lock(&self, request: RequestId, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {
+        let waiters = self.lock_waiters.clone();
+        let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
+        let work = async move |client: Arc<Client>| {
+            let outcome = client.set_lock(&file, lock, interrupt.as_deref()).await;
+            waiters.lock().remove(&request);
+            outcome
+        };
+        self.serve(reply, work, |reply, outcome| match outcome {
+            LockOutcome::Done => reply.ok(),
+            LockOutcome::Interrupted => reply.error(Errno::EINTR),
+        });
+    }
+}

@@ -1,0 +1,171 @@
+//! Operations on names and attributes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, Change, FileError, FileKind, InodeId, Name, NewInode, RenameMode, SetTime, Timestamp,
+};
+
+use crate::client::{Client, Result};
+use crate::data::Reader;
+use crate::node::{Node, Sharing};
+
+/// How old the attributes of an open file may be. A path always gives current ones.
+pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// The directory as the storage monitors know it, or `None` for a scratch folder that is still unused.
+    pub fn stored_directory(&self, directory: InodeId) -> Result<Option<(InodeId, Sharing)>> {
+        match self.scratch.get(directory) {
+            Some(folder) => Ok(folder.stored().map(|stored| (stored, folder.sharing()))),
+            None => Ok(Some((directory, self.nodes.get(directory)?.sharing))),
+        }
+    }
+
+    pub async fn parent_for_change(&self, directory: InodeId) -> Result<(InodeId, Sharing)> {
+        match self.scratch.get(directory) {
+            Some(folder) => Ok((folder.store(&self.session).await?, folder.sharing())),
+            None => Ok((directory, self.nodes.get(directory)?.sharing)),
+        }
+    }
+
+    pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
+        if parent == InodeId::SCRATCH {
+            return self.scratch.lookup(name);
+        }
+        let (parent, sharing) = self.stored_directory(parent)?.ok_or(FileError::NotFound)?;
+        loop {
+            let asked_at = Instant::now();
+            let attributes = self.session.lookup(parent, name).await?;
+            if attributes.inode == InodeId::SCRATCH {
+                // It has a mount of its own.
+                return Err(FileError::NotFound);
+            }
+            if let Some(node) = self.nodes.remember_if_current(attributes, sharing, asked_at) {
+                return Ok(node.learn(attributes, asked_at));
+            }
+        }
+    }
+
+    /// The attributes, if they can be given without asking, and how much longer they are good for.
+    pub fn recent_attributes(&self, inode: InodeId) -> Option<(Attributes, Duration)> {
+        if let Some(attributes) = self.scratch.attributes(inode) {
+            return Some((attributes, ATTRIBUTE_LIFETIME));
+        }
+        let node = self.nodes.get(inode).ok()?;
+        let (attributes, asked_at) = {
+            let state = node.state.lock();
+            (state.visible_attributes(), state.asked_at)
+        };
+        // Our own changes to a directory are not answered with its attributes.
+        let trusted = attributes.kind != FileKind::Directory && !self.nodes.renamed_since(asked_at);
+        Some((attributes, ATTRIBUTE_LIFETIME.checked_sub(asked_at.elapsed()).filter(|_| trusted)?))
+    }
+
+    pub async fn attributes(&self, inode: InodeId) -> Result<Attributes> {
+        let asked_at = Instant::now();
+        let attributes = self.session.attributes(inode).await?;
+        Ok(self.nodes.get(inode).map_or(attributes, |node| node.learn(attributes, asked_at)))
+    }
+
+    pub async fn set_attributes(self: &Arc<Self>, inode: InodeId, changes: AttributeChanges) -> Result<Attributes> {
+        if self.scratch.attributes(inode).is_some() {
+            return Err(FileError::NotPermitted);
+        }
+        let node = self.nodes.get(inode)?;
+        if let Some(attributes) = self.defer_times(&node, changes) {
+            return Ok(attributes);
+        }
+        if changes.size.is_some() || changes.modified.is_some() {
+            self.commit_all(&node).await;
+        }
+        let asked_at = Instant::now();
+        let attributes = self.session.change(Change::SetAttributes { inode, changes }).await?;
+        if let Some(size) = changes.size {
+            let mut state = node.state.lock();
+            state.twins.zero(size..u64::MAX);
+            if size == 0 && !node.is_shared() {
+                state.losses.last = None;
+            }
+        }
+        Ok(node.learn(attributes, asked_at))
+    }
+
+    /// The kernel sets a scratch file's times at each close, which should not wait for the file's data.
+    /// Gives the new attributes if there is nothing else to change.
+    fn defer_times(&self, node: &Arc<Node>, changes: AttributeChanges) -> Option<Attributes> {
+        let mut state = node.state.lock();
+        let old = state.visible_attributes();
+        if node.is_shared() || old.kind != FileKind::Regular {
+            return None;
+        }
+        let resolve = |time, old: Timestamp| match time {
+            Some(SetTime::Now) => SystemTime::now().into(),
+            Some(SetTime::To(time)) => time,
+            None => old,
+        };
+        let modified = changes.modified.or(changes.size.map(|_| SetTime::Now));
+        state.unsaved_times = Some((resolve(changes.accessed, old.accessed), resolve(modified, old.modified)));
+        self.nodes.mark_unsettled(node);
+        let others = AttributeChanges { accessed: None, modified: None, ..changes };
+        (others == AttributeChanges::default()).then(|| state.visible_attributes())
+    }
+
+    pub async fn make(&self, parent: InodeId, name: Name, inode: NewInode) -> Result<Attributes> {
+        let (parent, sharing) = self.parent_for_change(parent).await?;
+        self.add_name(Change::Create { parent, name, inode }, sharing).await
+    }
+
+    pub async fn link(&self, inode: InodeId, parent: InodeId, name: Name) -> Result<Attributes> {
+        let (parent, sharing) = self.parent_for_change(parent).await?;
+        self.add_name(Change::Link { inode, parent, name }, sharing).await
+    }
+
+    async fn add_name(&self, change: Change, sharing: Sharing) -> Result<Attributes> {
+        let asked_at = Instant::now();
+        let attributes = self.session.change(change).await?;
+        Ok(self.nodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
+    }
+
+    pub async fn unlink(&self, parent: InodeId, name: Name) -> Result<()> {
+        let (parent, _) = self.parent_for_change(parent).await?;
+        self.change(Change::Unlink { parent, name }).await
+    }
+
+    pub async fn remove_directory(&self, parent: InodeId, name: Name) -> Result<()> {
+        let (parent, _) = self.parent_for_change(parent).await?;
+        self.change(Change::RemoveDirectory { parent, name }).await
+    }
+
+    pub async fn rename(&self, from: (InodeId, Name), to: (InodeId, Name), mode: RenameMode) -> Result<()> {
+        let (parent, _) = self.parent_for_change(from.0).await?;
+        let (new_parent, _) = self.parent_for_change(to.0).await?;
+        let outcome = self.change(Change::Rename { parent, name: from.1, new_parent, new_name: to.1, mode }).await;
+        self.nodes.note_rename();
+        outcome
+    }
+
+    pub async fn change(&self, change: Change) -> Result<()> {
+        let asked_at = Instant::now();
+        let attributes = self.session.change(change).await?;
+        if let Ok(node) = self.nodes.get(attributes.inode) {
+            node.learn(attributes, asked_at);
+        }
+        Ok(())
+    }
+
+    /// Reads what is committed of a file, apart from any mount. Gives its owner too.
+    pub async fn read_path(&self, root: InodeId, path: &Path, offset: u64, length: u32) -> Result<(u32, Vec<u8>)> {
+        let mut found = None::<Attributes>;
+        for name in path {
+            let parent = found.map_or(root, |directory| directory.inode);
+            found = Some(self.session.lookup(parent, name.as_encoded_bytes()).await?);
+        }
+        let attributes = found.ok_or(FileError::NotFound)?;
+        let node = Node::new(attributes, Sharing::Shared, Instant::now());
+        let contents = Reader::committed(&self.session, &node).read(offset..offset + u64::from(length)).await?;
+        Ok((attributes.uid, contents.concat()))
+    }
+}

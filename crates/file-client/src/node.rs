@@ -1,0 +1,159 @@
+//! What this machine knows of one inode.
+
+use std::time::{Instant, SystemTime};
+
+use parking_lot::Mutex;
+use sk_protocol::ids::AttemptId;
+use sk_protocol::storage::{Attributes, DataVersion, FileError, InodeId, Timestamp};
+use tokio::sync::watch;
+
+use crate::data::{Layouts, Pending, Twins};
+use crate::locks::LockOwner;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// Any machine may change it at any time.
+    Shared,
+    /// Only this machine can reach it, so whatever the kernel caches stays true.
+    Scratch(AttemptId),
+}
+
+pub struct Node {
+    pub id: InodeId,
+    pub sharing: Sharing,
+    pub state: Mutex<State>,
+    /// How many of the file's batches have been committed or have failed.
+    pub settled_batches: watch::Sender<u64>,
+    /// The last closes under way. The kernel does not wait for them, so whoever wants their locks must.
+    pub releases: watch::Sender<usize>,
+    /// Held while the kernel's pages are dropped, so that a second open cannot pass the first.
+    pub revalidating: tokio::sync::Mutex<()>,
+    pub fetching_layout: tokio::sync::Mutex<()>,
+}
+
+pub struct State {
+    /// The newest that the storage monitors have told us.
+    pub attributes: Attributes,
+    pub asked_at: Instant,
+    /// The kernel's pages are no older than this version. `None` if they are in doubt.
+    pub cached_version: Option<DataVersion>,
+    pub has_cached_pages: bool,
+    pub layouts: Layouts,
+    pub pending: Pending,
+    pub written_at: Option<Timestamp>,
+    /// A scratch file's access and modification times, which the kernel sets at each close.
+    pub unsaved_times: Option<(Timestamp, Timestamp)>,
+    pub saving_times: bool,
+    pub losses: Losses,
+    pub twins: Twins,
+    pub open_handles: usize,
+    /// Those of the handles that could back a writable shared mapping.
+    pub mappable_handles: usize,
+    pub lock_owners: Vec<LockOwner>,
+}
+
+/// The times that writes were accepted and then could not be saved.
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    pub count: u64,
+    pub last: Option<FileError>,
+}
+
+impl Losses {
+    pub fn since(&self, count: u64) -> Result<(), FileError> {
+        self.last.filter(|_| self.count > count).map_or(Ok(()), Err)
+    }
+}
+
+impl Node {
+    pub fn new(attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Self {
+        let state = State {
+            attributes,
+            asked_at,
+            cached_version: Some(attributes.version),
+            has_cached_pages: false,
+            layouts: Layouts::default(),
+            pending: Pending::default(),
+            written_at: None,
+            unsaved_times: None,
+            saving_times: false,
+            losses: Losses::default(),
+            twins: Twins::default(),
+            open_handles: 0,
+            mappable_handles: 0,
+            lock_owners: Vec::new(),
+        };
+        Self {
+            id: attributes.inode,
+            sharing,
+            state: Mutex::new(state),
+            settled_batches: watch::Sender::new(0),
+            releases: watch::Sender::new(0),
+            revalidating: Default::default(),
+            fetching_layout: Default::default(),
+        }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.sharing == Sharing::Shared
+    }
+
+    /// Takes in an answer to a request sent at `asked_at`, and gives the attributes that programs should see.
+    pub fn learn(&self, attributes: Attributes, asked_at: Instant) -> Attributes {
+        let mut state = self.state.lock();
+        state.learn(attributes, asked_at);
+        state.visible_attributes()
+    }
+
+    pub async fn await_releases(&self) {
+        _ = self.releases.subscribe().wait_for(|&count| count == 0).await;
+    }
+}
+
+impl State {
+    /// Answers can pass each other, so an older one never replaces a newer.
+    pub fn learn(&mut self, attributes: Attributes, asked_at: Instant) {
+        let known = &self.attributes;
+        let age = (attributes.version, attributes.changed, asked_at);
+        if age >= (known.version, known.changed, self.asked_at) {
+            if attributes.version != known.version {
+                self.layouts.clear();
+            }
+            self.attributes = attributes;
+        }
+        self.asked_at = self.asked_at.max(asked_at);
+    }
+
+    pub fn size(&self) -> u64 {
+        self.attributes.size.max(self.pending.end())
+    }
+
+    /// As they will be once the pending writes are committed.
+    pub fn visible_attributes(&self) -> Attributes {
+        let mut attributes = Attributes { size: self.size(), ..self.attributes };
+        if let Some(written_at) = self.written_at.filter(|_| !self.pending.is_empty()) {
+            attributes.stored_bytes = attributes.size.min(attributes.stored_bytes + self.pending.bytes());
+            attributes.modified = written_at;
+            attributes.changed = attributes.changed.max(written_at);
+        }
+        if let Some((accessed, modified)) = self.unsaved_times {
+            (attributes.accessed, attributes.modified) = (accessed, modified);
+        }
+        attributes
+    }
+
+    pub fn note_write(&mut self) {
+        self.written_at = Some(SystemTime::now().into());
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.pending.is_empty() && self.unsaved_times.is_none()
+    }
+
+    /// Nobody can read the file again, so what is not yet on its way need never be sent.
+    pub fn abandon(&mut self) {
+        self.pending.discard_open();
+        self.unsaved_times = None;
+        self.losses.last = None;
+    }
+}
