@@ -58,7 +58,11 @@ impl Cursor {
         self.page.clear();
         if is_first {
             let dots = [(".", self.directory), ("..", parent)];
-            self.page.extend(dots.map(|(name, inode)| Entry { name: name.into(), inode, kind: FileKind::Directory }));
+            self.page.extend(dots.map(|(name, inode)| Entry {
+                name: name.into(),
+                inode,
+                kind: FileKind::Directory,
+            }));
         }
         let visible = entries.into_iter().filter(|(_, found)| found.inode != InodeId::SCRATCH);
         self.page.extend(visible.map(|(name, found)| Entry { name, inode: found.inode, kind: found.kind }));

@@ -59,12 +59,16 @@ impl Client {
         let (shared, scratch): (Vec<_>, Vec<_>) =
             self.nodes.surplus(NODES_MAX).into_iter().partition(|node| node.is_shared());
         for nodes in [shared, scratch] {
-            let Some(notifier) = nodes.first().and_then(|node| self.notifiers.of(node.sharing).get()).cloned() else {
+            let Some(notifier) =
+                nodes.first().and_then(|node| self.notifiers.of(node.sharing).get()).cloned()
+            else {
                 continue;
             };
             let inodes: Vec<_> = nodes.iter().map(|node| INodeNo(node.id.0)).collect();
             // A kernel before 6.18 refuses, and forgets inodes only when it is short of memory.
-            self.runtime.spawn_blocking(move || inodes.chunks(PRUNE_BATCH).try_for_each(|batch| notifier.prune(batch)));
+            self.runtime.spawn_blocking(move || {
+                inodes.chunks(PRUNE_BATCH).try_for_each(|batch| notifier.prune(batch))
+            });
         }
     }
 }

@@ -62,7 +62,11 @@ impl Mounts {
 
 impl FileClient {
     /// Waits until the storage monitors answer. Requests are then served on the calling runtime.
-    pub async fn start(endpoint: Endpoint, config: &RackConfig, holder: SessionHolder) -> anyhow::Result<Self> {
+    pub async fn start(
+        endpoint: Endpoint,
+        config: &RackConfig,
+        holder: SessionHolder,
+    ) -> anyhow::Result<Self> {
         let storage = StorageClient::new(endpoint, config);
         let session = Session::open(&storage, holder).await.context("cannot open the rack's files")?;
         let client = Arc::new(Client::new(session, config.file_cache)?);
@@ -100,7 +104,12 @@ impl FileClient {
     }
 
     /// Reads from a file in [`Mounts::logs`], without a mount. Gives its owner too, or `None` if it is absent.
-    pub async fn read_log(&self, path: &Path, offset: u64, length: u32) -> Result<Option<(u32, Vec<u8>)>, FileError> {
+    pub async fn read_log(
+        &self,
+        path: &Path,
+        offset: u64,
+        length: u32,
+    ) -> Result<Option<(u32, Vec<u8>)>, FileError> {
         match self.0.read_path(InodeId::LOGS, path, offset, length).await {
             Err(FileError::NotFound | FileError::InodeGone) => Ok(None),
             outcome => outcome.map(Some),

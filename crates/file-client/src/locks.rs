@@ -36,7 +36,12 @@ pub enum LockOutcome {
 
 impl Client {
     /// With `interrupt`, waits for the lock until that is notified.
-    pub async fn set_lock(self: &Arc<Self>, file: &OpenFile, lock: Lock, interrupt: Option<&Notify>) -> Result<LockOutcome> {
+    pub async fn set_lock(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        lock: Lock,
+        interrupt: Option<&Notify>,
+    ) -> Result<LockOutcome> {
         let node = &file.node;
         node.await_releases().await;
         if lock.mode == LockMode::Unlocked {
@@ -69,16 +74,21 @@ impl Client {
 
     fn note_owner(file: &OpenFile, lock: &Lock) {
         let owners = &mut file.node.state.lock().lock_owners;
-        let was_exclusive =
-            lock.mode == LockMode::Exclusive || owners.iter().any(|held| held.owns(lock) && held.was_exclusive);
+        let was_exclusive = lock.mode == LockMode::Exclusive
+            || owners.iter().any(|held| held.owns(lock) && held.was_exclusive);
         owners.retain(|held| !held.owns(lock));
         owners.push(LockOwner { family: lock.family, owner: lock.owner, handle: file.id, was_exclusive });
     }
 
-    pub async fn unlock_where(self: &Arc<Self>, node: &Arc<Node>, chosen: impl Fn(&LockOwner) -> bool) -> Result<()> {
+    pub async fn unlock_where(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        chosen: impl Fn(&LockOwner) -> bool,
+    ) -> Result<()> {
         let owners: Vec<_> = node.state.lock().lock_owners.iter().copied().filter(chosen).collect();
         for LockOwner { family, owner, .. } in owners {
-            let everything = Lock { family, owner, pid: 0, mode: LockMode::Unlocked, first: 0, last: u64::MAX };
+            let everything =
+                Lock { family, owner, pid: 0, mode: LockMode::Unlocked, first: 0, last: u64::MAX };
             self.unlock(node, everything).await?;
         }
         Ok(())

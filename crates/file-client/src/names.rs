@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, Change, FileError, FileKind, InodeId, Name, NewInode, RenameMode, SetTime, Timestamp,
+    AttributeChanges, Attributes, Change, FileError, FileKind, InodeId, Name, NewInode, RenameMode, SetTime,
+    Timestamp,
 };
 
 use crate::client::{Client, Result};
@@ -70,7 +71,11 @@ impl Client {
         Ok(self.nodes.get(inode).map_or(attributes, |node| node.learn(attributes, asked_at)))
     }
 
-    pub async fn set_attributes(self: &Arc<Self>, inode: InodeId, changes: AttributeChanges) -> Result<Attributes> {
+    pub async fn set_attributes(
+        self: &Arc<Self>,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Attributes> {
         if self.scratch.attributes(inode).is_some() {
             return Err(FileError::NotPermitted);
         }
@@ -107,7 +112,8 @@ impl Client {
             None => old,
         };
         let modified = changes.modified.or(changes.size.map(|_| SetTime::Now));
-        state.unsaved_times = Some((resolve(changes.accessed, old.accessed), resolve(modified, old.modified)));
+        state.unsaved_times =
+            Some((resolve(changes.accessed, old.accessed), resolve(modified, old.modified)));
         self.nodes.mark_unsettled(node);
         let others = AttributeChanges { accessed: None, modified: None, ..changes };
         (others == AttributeChanges::default()).then(|| state.visible_attributes())
@@ -142,7 +148,8 @@ impl Client {
     pub async fn rename(&self, from: (InodeId, Name), to: (InodeId, Name), mode: RenameMode) -> Result<()> {
         let (parent, _) = self.parent_for_change(from.0).await?;
         let (new_parent, _) = self.parent_for_change(to.0).await?;
-        let outcome = self.change(Change::Rename { parent, name: from.1, new_parent, new_name: to.1, mode }).await;
+        let outcome =
+            self.change(Change::Rename { parent, name: from.1, new_parent, new_name: to.1, mode }).await;
         self.nodes.note_rename();
         outcome
     }
@@ -157,7 +164,13 @@ impl Client {
     }
 
     /// Reads what is committed of a file, apart from any mount. Gives its owner too.
-    pub async fn read_path(&self, root: InodeId, path: &Path, offset: u64, length: u32) -> Result<(u32, Vec<u8>)> {
+    pub async fn read_path(
+        &self,
+        root: InodeId,
+        path: &Path,
+        offset: u64,
+        length: u32,
+    ) -> Result<(u32, Vec<u8>)> {
         let mut found = None::<Attributes>;
         for name in path {
             let parent = found.map_or(root, |directory| directory.inode);
@@ -165,7 +178,8 @@ impl Client {
         }
         let attributes = found.ok_or(FileError::NotFound)?;
         let node = Node::new(attributes, Sharing::Shared, Instant::now());
-        let contents = Reader::committed(&self.session, &node).read(offset..offset + u64::from(length)).await?;
+        let contents =
+            Reader::committed(&self.session, &node).read(offset..offset + u64::from(length)).await?;
         Ok((attributes.uid, contents.concat()))
     }
 }

@@ -41,9 +41,15 @@ impl Nodes {
     }
 
     /// Like `remember`, but refuses an answer that one of our own commits may have overtaken.
-    pub fn remember_if_current(&self, attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Option<Arc<Node>> {
+    pub fn remember_if_current(
+        &self,
+        attributes: Attributes,
+        sharing: Sharing,
+        asked_at: Instant,
+    ) -> Option<Arc<Node>> {
         let mut table = self.table.lock();
-        let current = table.entries.contains_key(&attributes.inode) || table.written_file_left_at < Some(asked_at);
+        let current =
+            table.entries.contains_key(&attributes.inode) || table.written_file_left_at < Some(asked_at);
         current.then(|| table.remember(attributes, sharing, asked_at))
     }
 
@@ -105,7 +111,9 @@ impl Table {
     }
 
     fn remove_if_unused(&mut self, inode: InodeId) {
-        let Some(entry) = self.entries.get(&inode).filter(|entry| entry.kernel_references == 0) else { return };
+        let Some(entry) = self.entries.get(&inode).filter(|entry| entry.kernel_references == 0) else {
+            return;
+        };
         let state = entry.node.state.lock();
         // A scratch file's writer may never learn of a loss, so its readers have to.
         if !state.is_settled() || (state.losses.last.is_some() && !entry.node.is_shared()) {

@@ -8,7 +8,9 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
-use sk_protocol::storage::{Attributes, Change, DataVersion, FileError, FileKind, InodeId, Timestamp, scratch_name};
+use sk_protocol::storage::{
+    Attributes, Change, DataVersion, FileError, FileKind, InodeId, Timestamp, scratch_name,
+};
 use sk_storage_client::Session;
 use tokio::sync::OnceCell;
 
@@ -45,7 +47,8 @@ impl Folder {
 
     pub async fn store(&self, session: &Session) -> Result<InodeId> {
         let Attributes { uid, gid, .. } = self.attributes;
-        let make = async || Ok(session.change(Change::MakeScratch { attempt: self.attempt, uid, gid }).await?.inode);
+        let make =
+            async || Ok(session.change(Change::MakeScratch { attempt: self.attempt, uid, gid }).await?.inode);
         self.stored.get_or_try_init(make).await.copied()
     }
 }
@@ -55,7 +58,8 @@ impl ScratchFolders {
         let mut folders = self.0.lock();
         let inode = InodeId(FIRST_FOLDER_INODE + folders.added);
         folders.added += 1;
-        let attributes = Attributes { uid: user.uid, gid: user.gid, ..directory(inode, 0o1777, SystemTime::now().into()) };
+        let attributes =
+            Attributes { uid: user.uid, gid: user.gid, ..directory(inode, 0o1777, SystemTime::now().into()) };
         folders.by_name.insert(scratch_name(attempt).into_bytes(), inode);
         folders.by_inode.insert(inode, Arc::new(Folder { attempt, attributes, stored: OnceCell::new() }));
     }

@@ -23,6 +23,7 @@ pub struct MountSettings {
 /// A mounted file system. Dropping it fails whatever still uses the mount, and unmounts it.
 pub struct Mount {
     directory: PathBuf,
+    connection: u32,
     // Fields drop in order: the watchdog ends the connection, so the session has nobody to wait for.
     _watchdog: Option<Watchdog>,
     session: BackgroundSession,
@@ -47,9 +48,7 @@ impl Mount {
         ];
         let session = Session::new(filesystem, &directory, &config)?.spawn()?;
 
-        // With no fields wanted and no sync, this sends the file system no request.
-        let connection = rustix::fs::statx(CWD, &directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-        let connection = connection.stx_dev_minor;
+        let (_, connection) = device_of(&directory)?;
         tune(connection, "read_ahead_kb", settings.read_ahead_bytes / 1024);
         tune(connection, "max_bytes", settings.dirty_bytes);
         let watchdog = Watchdog::start(connection)
@@ -57,16 +56,27 @@ impl Mount {
                 tracing::warn!(%error, "no watchdog: if this process is killed, run `umount -f` on its mount");
             })
             .ok();
-        Ok(Self { directory, _watchdog: watchdog, session })
+        Ok(Self { directory, connection, _watchdog: watchdog, session })
     }
 
     pub fn directory(&self) -> &Path {
         &self.directory
     }
 
+    /// False once somebody else has unmounted it.
+    pub fn is_attached(&self) -> bool {
+        device_of(&self.directory).is_ok_and(|device| device == (0, self.connection))
+    }
+
     pub fn notifier(&self) -> Notifier {
         self.session.notifier()
     }
+}
+
+/// With no fields wanted and no sync, this sends the file system no request.
+fn device_of(path: &Path) -> io::Result<(u32, u32)> {
+    let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok((found.stx_dev_major, found.stx_dev_minor))
 }
 
 fn detach_dead_mounts(directory: &Path) {

@@ -113,7 +113,9 @@ impl Batch<Buffer> {
         self.data.push(stroke.after);
         self.data.push(stroke.before.unwrap_or_default());
         match self.pieces.last_mut() {
-            Some(last) if last.end() == piece.offset && stroke.before.is_none() => last.length += piece.length,
+            Some(last) if last.end() == piece.offset && stroke.before.is_none() => {
+                last.length += piece.length
+            }
             _ => self.pieces.push(piece),
         }
     }

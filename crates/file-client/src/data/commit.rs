@@ -81,7 +81,13 @@ impl Client {
         Ok(chunks.len())
     }
 
-    pub(super) async fn commit(&self, node: &Node, mode: CommitMode, extents: Vec<Extent>, chunks: &[StoredChunk]) -> Result<()> {
+    pub(super) async fn commit(
+        &self,
+        node: &Node,
+        mode: CommitMode,
+        extents: Vec<Extent>,
+        chunks: &[StoredChunk],
+    ) -> Result<()> {
         let asked_at = Instant::now();
         let attributes = self.session.commit(node.id, mode, extents, chunks).await?;
         node.state.lock().learn_own_commit(attributes, asked_at);
@@ -94,7 +100,9 @@ type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
 fn take_upload(node: &Node, index: usize, kind: BatchKind) -> Option<(Batch, Upload)> {
     let mut state = node.state.lock();
     let sealed = state.pending.sealed.get_mut(index).filter(|sealed| sealed.batch.kind == kind)?;
-    let upload = sealed.upload.take_if(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;
+    let upload = sealed
+        .upload
+        .take_if(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;
     Some((sealed.batch.clone(), upload))
 }
 

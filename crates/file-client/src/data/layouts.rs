@@ -21,7 +21,8 @@ impl Layouts {
     pub const EXTENTS_PER_WINDOW: u32 = 512;
 
     pub fn covering(&self, offset: u64) -> Option<Arc<Layout>> {
-        let found = self.windows.iter().find(|(from, layout)| (*from..layout.complete_until).contains(&offset));
+        let found =
+            self.windows.iter().find(|(from, layout)| (*from..layout.complete_until).contains(&offset));
         found.map(|(_, layout)| layout.clone())
     }
 

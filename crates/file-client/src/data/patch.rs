@@ -70,7 +70,8 @@ fn changed_runs(patch: &Batch) -> impl Iterator<Item = (u64, &[u8])> + Send {
         let mut position = 0;
         std::iter::from_fn(move || {
             let start = (position..after.len()).find(|&index| after[index] != before[index])?;
-            position = (start..after.len()).find(|&index| after[index] == before[index]).unwrap_or(after.len());
+            position =
+                (start..after.len()).find(|&index| after[index] == before[index]).unwrap_or(after.len());
             Some((offset + start as u64, &after[start..position]))
         })
     })

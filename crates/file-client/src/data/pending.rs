@@ -55,7 +55,11 @@ impl Pending {
     }
 
     pub(super) fn end_without_appends(&self) -> u64 {
-        self.outlines().filter(|(kind, ..)| *kind != BatchKind::Append).map(|(_, end, _)| end).max().unwrap_or(0)
+        self.outlines()
+            .filter(|(kind, ..)| *kind != BatchKind::Append)
+            .map(|(_, end, _)| end)
+            .max()
+            .unwrap_or(0)
     }
 
     pub fn bytes(&self) -> u64 {

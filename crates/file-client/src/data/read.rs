@@ -36,7 +36,13 @@ struct Plan {
 
 impl Client {
     /// Calls `answer` with consecutive pieces, which are short only at the end of the file.
-    pub async fn read(self: &Arc<Self>, file: &OpenFile, range: Range<u64>, into_cache: bool, answer: impl FnOnce(Result<Vec<Bytes>>)) {
+    pub async fn read(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        range: Range<u64>,
+        into_cache: bool,
+        answer: impl FnOnce(Result<Vec<Bytes>>),
+    ) {
         let node = &file.node;
         if node.state.lock().pending.has_appends() {
             self.commit_all(node).await;
@@ -45,7 +51,8 @@ impl Client {
         if into_cache {
             self.wait_for_cache_room().await;
         }
-        let mut contents = Reader { session: &self.session, node, with_pending: true }.read(range.clone()).await;
+        let mut contents =
+            Reader { session: &self.session, node, with_pending: true }.read(range.clone()).await;
         let mut state = node.state.lock();
         if state.losses.since(file.losses_at_open).is_err() {
             contents = contents.and(Err(FileError::Unreadable));
@@ -63,7 +70,12 @@ impl Client {
     }
 
     /// `SEEK_DATA` and `SEEK_HOLE`. Gives `None` if there is nothing to find.
-    pub async fn seek(self: &Arc<Self>, node: &Arc<Node>, mut offset: u64, for_data: bool) -> Result<Option<u64>> {
+    pub async fn seek(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        mut offset: u64,
+        for_data: bool,
+    ) -> Result<Option<u64>> {
         self.commit_all(node).await;
         let start = offset;
         loop {
@@ -129,7 +141,8 @@ impl<'a> Reader<'a> {
             let fetched = fetched.filter(|layout| layout.attributes.version == state.attributes.version);
             if let Some(layout) = fetched.or_else(|| state.layouts.covering(range.start)) {
                 let range = range.start..end.min(layout.complete_until);
-                let pending = if self.with_pending { state.pending.strokes(range.clone()) } else { Vec::new() };
+                let pending =
+                    if self.with_pending { state.pending.strokes(range.clone()) } else { Vec::new() };
                 return Ok(Some(Plan { range, layout, pending }));
             }
         }
@@ -153,7 +166,8 @@ impl<'a> Reader<'a> {
         let near = |left: &Extent, right: &Extent| {
             left.chunk == right.chunk && right.chunk_offset <= left.chunk_offset + left.length + GAP_BYTES_MAX
         };
-        let fetches: Vec<_> = extents.chunk_by(near).map(|group| self.fetch_group(&plan.layout, group)).collect();
+        let fetches: Vec<_> =
+            extents.chunk_by(near).map(|group| self.fetch_group(&plan.layout, group)).collect();
         let mut strokes = stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_concat().await?;
         strokes.sort_unstable_by_key(|stroke| stroke.offset);
         Ok(strokes)
@@ -166,7 +180,11 @@ impl<'a> Reader<'a> {
         let data = self.session.read(location, start..end).await?;
         let stroke = |extent: &Extent| {
             let from = (extent.chunk_offset - start) as usize;
-            Stroke { offset: extent.offset, after: data.slice(from..from + extent.length as usize), before: None }
+            Stroke {
+                offset: extent.offset,
+                after: data.slice(from..from + extent.length as usize),
+                before: None,
+            }
         };
         Ok(extents.iter().map(stroke).collect())
     }
@@ -178,7 +196,12 @@ fn clip(extents: &[Extent], range: &Range<u64>) -> Vec<Extent> {
     let clip_one = |extent: &Extent| {
         let offset = extent.offset.max(range.start);
         let length = (extent.end().min(range.end) - offset) as u32;
-        Extent { offset, length, chunk_offset: extent.chunk_offset + (offset - extent.offset) as u32, ..*extent }
+        Extent {
+            offset,
+            length,
+            chunk_offset: extent.chunk_offset + (offset - extent.offset) as u32,
+            ..*extent
+        }
     };
     extents[first..].iter().take_while(|extent| extent.offset < range.end).map(clip_one).collect()
 }

@@ -62,7 +62,13 @@ impl Client {
         Ok(())
     }
 
-    fn buffer_write(self: &Arc<Self>, file: &OpenFile, write: Write, data: &[u8], spare: Option<Buffer>) -> Result<Option<NeedsBuffer>> {
+    fn buffer_write(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        write: Write,
+        data: &[u8],
+        spare: Option<Buffer>,
+    ) -> Result<Option<NeedsBuffer>> {
         let node = &file.node;
         let mut state = node.state.lock();
         let with_twins = state.mappable_handles > 0;

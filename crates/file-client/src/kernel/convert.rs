@@ -3,7 +3,9 @@
 use std::ffi::OsStr;
 
 use fuser::{FileAttr, FileType, INodeNo, LockType, Mode, Owner, RenameFlags, SetAttr, TimeOrNow};
-use sk_protocol::storage::{AttributeChanges, Attributes, FileKind, LockMode, Name, NewInode, RenameMode, SetTime};
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, FileKind, LockMode, Name, NewInode, RenameMode, SetTime,
+};
 
 /// Programs that size their buffers from `st_blksize` then cross into the file system less often.
 const PREFERRED_IO_BYTES: u32 = 256 << 10;

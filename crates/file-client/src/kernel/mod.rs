@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{
-    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyEmpty, ReplyEntry,
-    RequestId, Version,
+    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyEmpty,
+    ReplyEntry, RequestId, Version,
 };
 use parking_lot::Mutex;
 use sk_fuse::{Mount, MountSettings};
@@ -147,7 +147,9 @@ impl Volume {
     /// We drop stale pages ourselves. What is opened only for writing is seldom read soon, so it skips the cache.
     fn open_flags(&self, access: OpenAccMode) -> FopenFlags {
         match access {
-            OpenAccMode::O_WRONLY if self.direct_writes => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO,
+            OpenAccMode::O_WRONLY if self.direct_writes => {
+                FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO
+            }
             _ => FopenFlags::FOPEN_KEEP_CACHE,
         }
     }
@@ -168,20 +170,39 @@ impl Volume {
         });
     }
 
-    fn serve_empty<Work: Future<Output = Result<()>> + Send + 'static>(&self, reply: ReplyEmpty, work: impl FnOnce(Arc<Client>) -> Work) {
+    fn serve_empty<Work: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        reply: ReplyEmpty,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
         self.serve(reply, work, |reply, ()| reply.ok());
     }
 
-    fn serve_entry<Work: Future<Output = Result<Attributes>> + Send + 'static>(&self, reply: ReplyEntry, work: impl FnOnce(Arc<Client>) -> Work) {
+    fn serve_entry<Work: Future<Output = Result<Attributes>> + Send + 'static>(
+        &self,
+        reply: ReplyEntry,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
         let root = self.root;
         self.serve(reply, work, move |reply, attributes| {
-            reply.entry_with_ttls(&ATTRIBUTE_LIFETIME, &root.name_lifetime(), &root.attr(&attributes), Generation(0));
+            reply.entry_with_ttls(
+                &ATTRIBUTE_LIFETIME,
+                &root.name_lifetime(),
+                &root.attr(&attributes),
+                Generation(0),
+            );
         });
     }
 
-    fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(&self, reply: fuser::ReplyAttr, work: impl FnOnce(Arc<Client>) -> Work) {
+    fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(
+        &self,
+        reply: fuser::ReplyAttr,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
         let root = self.root;
-        self.serve(reply, work, move |reply, attributes| reply.attr(&ATTRIBUTE_LIFETIME, &root.attr(&attributes)));
+        self.serve(reply, work, move |reply, attributes| {
+            reply.attr(&ATTRIBUTE_LIFETIME, &root.attr(&attributes))
+        });
     }
 
     fn serve_make(&self, parent: INodeNo, name: &OsStr, inode: NewInode, reply: ReplyEntry) {

@@ -54,7 +54,15 @@ impl Filesystem for Volume {
         }
     }
 
-    fn setattr(&self, _: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
+    fn setattr(
+        &self,
+        _: &Request,
+        ino: INodeNo,
+        changes: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
         let (inode, changes) = (self.root.inode(ino), convert::attribute_changes(changes));
         self.serve_attr(reply, async move |client| client.set_attributes(inode, changes).await);
     }
@@ -65,16 +73,47 @@ impl Filesystem for Volume {
         self.serve(reply, work, |reply, target| reply.data(&target));
     }
 
-    fn mknod(&self, _: &Request, parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, device: u32, owner: Owner, _: &Contexts, reply: ReplyEntry) {
+    fn mknod(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        _: Mode,
+        device: u32,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyEntry,
+    ) {
         let inode = NewInode { device, ..convert::new_inode(convert::file_kind(kind), mode, owner) };
         self.serve_make(parent, name, inode, reply);
     }
 
-    fn mkdir(&self, _: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner, _: &Contexts, reply: ReplyEntry) {
+    fn mkdir(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyEntry,
+    ) {
         self.serve_make(parent, name, convert::new_inode(FileKind::Directory, mode, owner), reply);
     }
 
-    fn symlink(&self, _: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner, _: &Contexts, reply: ReplyEntry) {
+    fn symlink(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyEntry,
+    ) {
         let inode = NewInode::new(FileKind::Symlink, 0o777, owner.uid, owner.gid);
         self.serve_make(parent, name, NewInode { target: convert::name(target.as_os_str()), ..inode }, reply);
     }
@@ -94,7 +133,17 @@ impl Filesystem for Volume {
         self.serve_empty(reply, async move |client| client.remove_directory(parent, name).await);
     }
 
-    fn rename(&self, _: &Request, parent: INodeNo, name: &OsStr, new_parent: INodeNo, new_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
+    fn rename(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
         let Some(mode) = convert::rename_mode(flags) else { return reply.error(Errno::EINVAL) };
         let from = (self.root.inode(parent), convert::name(name));
         let to = (self.root.inode(new_parent), convert::name(new_name));
@@ -107,7 +156,19 @@ impl Filesystem for Volume {
         self.serve(reply, work, move |reply, file| reply.opened(FileHandle(file.id), open_flags));
     }
 
-    fn create(&self, _: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool, owner: Owner, _: &Contexts, reply: ReplyCreate) {
+    fn create(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyCreate,
+    ) {
         let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags.acc_mode()));
         let inode = convert::new_inode(FileKind::Regular, mode, owner);
         let work = async move |client: Arc<Client>| {
@@ -119,24 +180,54 @@ impl Filesystem for Volume {
         };
         self.serve(reply, work, move |reply, (attributes, file)| {
             let (attr, handle) = (root.attr(&attributes), FileHandle(file.id));
-            reply.created_with_ttls(&ATTRIBUTE_LIFETIME, &root.name_lifetime(), &attr, Generation(0), handle, open_flags);
+            reply.created_with_ttls(
+                &ATTRIBUTE_LIFETIME,
+                &root.name_lifetime(),
+                &attr,
+                Generation(0),
+                handle,
+                open_flags,
+            );
         });
     }
 
-    fn read(&self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, size: u32, _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData) {
+    fn read(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        owner: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
         let (client, file) = (self.client.clone(), self.file(handle));
         self.client.runtime.spawn(async move {
             // Only reads and writes that bypass the cache say whose they are.
             let into_cache = owner.is_none();
             let answer = |contents: Result<Vec<bytes::Bytes>, _>| match contents {
-                Ok(pieces) => reply.data_vectored(&pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>()),
+                Ok(pieces) => {
+                    reply.data_vectored(&pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>())
+                }
                 Err(error) => fail(reply, error),
             };
             client.read(&file, offset..offset + u64::from(size), into_cache, answer).await;
         });
     }
 
-    fn write(&self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, data: &[u8], write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite) {
+    fn write(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
         let file = self.file(handle);
         let source = match owner {
             _ if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) => Source::WriteBack,
@@ -182,7 +273,16 @@ impl Filesystem for Volume {
         self.serve_empty(reply, async move |client| client.close(&file, owner.0).await);
     }
 
-    fn release(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool, reply: ReplyEmpty) {
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
         self.client.release(handle.0);
         reply.ok();
     }
@@ -192,7 +292,16 @@ impl Filesystem for Volume {
         self.serve_empty(reply, async move |client| client.sync(&file).await);
     }
 
-    fn fallocate(&self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u64, mode: FallocateFlags, reply: ReplyEmpty) {
+    fn fallocate(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
         let (file, end) = (self.file(handle), offset + length);
         self.serve_empty(reply, async move |client| {
             if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
@@ -206,13 +315,22 @@ impl Filesystem for Volume {
         });
     }
 
-    fn lseek(&self, _: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
+    fn lseek(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
         if self.root.is_scratch() {
             // We may not have seen the newest pages. The kernel then calls the whole file data.
             return reply.error(Errno::ENOSYS);
         }
         let file = self.file(handle);
-        let work = async move |client: Arc<Client>| client.seek(&file.node, offset, whence == Whence::Data).await;
+        let work =
+            async move |client: Arc<Client>| client.seek(&file.node, offset, whence == Whence::Data).await;
         self.serve(reply, work, |reply, found| match found {
             Some(offset) => reply.offset(offset),
             None => reply.error(Errno::ENXIO),
@@ -249,15 +367,39 @@ impl Filesystem for Volume {
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.serve(reply, async |client| client.session.space().await, |reply, space| {
-            let block = STATFS_BLOCK_BYTES;
-            let (total, free) = (space.total_bytes / u64::from(block), space.free_bytes / u64::from(block));
-            let inodes = space.inodes + STATFS_FREE_INODES;
-            reply.statfs(total, free, free, inodes, STATFS_FREE_INODES, block, NAME_BYTES_MAX as u32, block);
-        });
+        self.serve(
+            reply,
+            async |client| client.session.space().await,
+            |reply, space| {
+                let block = STATFS_BLOCK_BYTES;
+                let (total, free) =
+                    (space.total_bytes / u64::from(block), space.free_bytes / u64::from(block));
+                let inodes = space.inodes + STATFS_FREE_INODES;
+                reply.statfs(
+                    total,
+                    free,
+                    free,
+                    inodes,
+                    STATFS_FREE_INODES,
+                    block,
+                    NAME_BYTES_MAX as u32,
+                    block,
+                );
+            },
+        );
     }
 
-    fn getlk(&self, _: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64, lock_type: LockType, reply: ReplyLock) {
+    fn getlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: LockType,
+        reply: ReplyLock,
+    ) {
         let (file, mode) = (self.file(handle), convert::lock_mode(lock_type));
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
         let work = async move |client: Arc<Client>| client.session.test_lock(file.node.id, lock).await;
@@ -267,13 +409,35 @@ impl Filesystem for Volume {
         });
     }
 
-    fn setlk(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64, lock_type: LockType, pid: u32, wait: bool, reply: ReplyEmpty) {
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
         let mode = convert::lock_mode(lock_type);
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid, mode, first, last };
         self.serve_lock(request.request_id(), self.file(handle), lock, wait, reply);
     }
 
-    fn flock(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, lock_type: LockType, pid: u32, wait: bool, reply: ReplyEmpty) {
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
         let mode = convert::lock_mode(lock_type);
         let lock = Lock { family: LockFamily::Flock, owner: owner.0, pid, mode, first: 0, last: u64::MAX };
         self.serve_lock(request.request_id(), self.file(handle), lock, wait, reply);

@@ -27,6 +27,8 @@ impl InodeId {
     pub const FILES: InodeId = InodeId(2);
     /// `/scratch`: a folder for each running job, named by [`scratch_name`].
     pub const SCRATCH: InodeId = InodeId(3);
+    /// `/logs`: the output of batch jobs. Only root may enter it.
+    pub const LOGS: InodeId = InodeId(4);
 }
 
 pub fn scratch_name(attempt: AttemptId) -> String {

@@ -111,6 +111,8 @@ pub enum CommitMode {
     Overwrite,
     /// Offsets count from the end that the file has when the commit applies.
     Append,
+    /// Like `Overwrite`, but fails with `ChunkGone` if this version has passed.
+    IfUnchanged(DataVersion),
     /// The same bytes in fewer chunks, read at this version. Fails with `ChunkGone` if it has passed.
     Rewrite(DataVersion),
 }

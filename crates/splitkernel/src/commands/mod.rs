@@ -6,6 +6,7 @@ mod demo;
 mod doctor;
 mod down;
 mod drain;
+mod mount;
 mod node;
 mod nodes;
 mod start;
@@ -41,6 +42,8 @@ pub enum Command {
     // A real rack.
     /// Run one monitor in the foreground
     Node(node::Arguments),
+    /// Mount the rack's files on this machine, and serve them in the foreground
+    Mount(mount::Arguments),
     /// Make the credentials that the rack's file calls for, and those of users
     Credentials(credentials::Arguments),
     /// Say whether this machine can be a node, and what to change if not
@@ -68,6 +71,7 @@ impl Command {
 
             // A real rack.
             Self::Node(arguments) => node::execute(rack, arguments)?,
+            Self::Mount(arguments) => mount::execute(rack, arguments)?,
             Self::Credentials(arguments) => credentials::execute(rack, arguments)?,
             Self::Doctor(arguments) => doctor::execute(rack, arguments)?,
             Self::Drain(arguments) => block_on(drain::execute(rack, arguments))?,

@@ -1,0 +1,66 @@
+//! `splitkernel mount`
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sk_file_client::FileClient;
+use sk_protocol::storage::SessionHolder;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::rack::Rack;
+
+const WORKERS: usize = 4;
+const UNMOUNT_POLL: Duration = Duration::from_millis(250);
+/// How long to try to save what open files have not yet saved, before leaving anyway.
+const FAREWELL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where the files appear, until this command is interrupted or the directory is unmounted
+    directory: PathBuf,
+}
+
+pub fn execute(rack: &Rack, Arguments { directory }: Arguments) -> Result<()> {
+    crate::logging::start();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKERS).enable_all().build()?;
+    let outcome = runtime.block_on(serve(rack, &directory));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
+    let (config, endpoint) = rack.connect()?;
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let holder = SessionHolder::Visitor { description: format!("{host}:{}", directory.display()) };
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut stopped = std::pin::pin!(async {
+        tokio::select! { _ = interrupt.recv() => {} _ = terminate.recv() => {} }
+    });
+    loop {
+        tracing::info!("waiting for the storage nodes");
+        let client = tokio::select! {
+            client = FileClient::start(endpoint.clone(), &config, holder.clone()) => client?,
+            () = &mut stopped => return Ok(()),
+        };
+        let mount = client.mount_files(directory).with_context(|| {
+            format!("cannot mount on {}; it takes root and /dev/fuse", directory.display())
+        })?;
+        tracing::info!(directory = %directory.display(), "mounted");
+        let unmounted = async {
+            while mount.is_attached() {
+                tokio::time::sleep(UNMOUNT_POLL).await;
+            }
+        };
+        tokio::select! {
+            () = client.fenced() => {
+                tracing::warn!("the rack gave this mount up for dead, so its open files fail; mounting again");
+                continue;
+            }
+            () = unmounted => {}
+            () = &mut stopped => {}
+        }
+        _ = tokio::time::timeout(FAREWELL, client.close()).await;
+        return Ok(());
+    }
+}
