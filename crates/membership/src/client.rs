@@ -13,6 +13,8 @@ use sk_transport::Endpoint;
 
 use crate::route::{ManagerError, Route, Waiting};
 
+const ELECTION: Duration = Duration::from_millis(1500);
+
 /// Every call finds the leader, outlasts elections, and takes effect once. Clones share their connections.
 #[derive(Clone)]
 pub struct ManagerClient {
@@ -94,8 +96,14 @@ impl ManagerClient {
         }
     }
 
+    /// The leader's word, or if none turns up, any replica's.
     pub async fn status(&self) -> Result<RackStatus, ManagerError> {
-        ask!(self, Request::Status, Response::Status(status) => status)
+        let brief =
+            self.clone().with_patience(self.patience.map_or(ELECTION, |patience| ELECTION.min(patience / 2)));
+        match brief.ask(Request::Status { from_any_replica: false }).await {
+            Ok(Response::Status(status)) => Ok(status),
+            _ => ask!(self, Request::Status { from_any_replica: true }, Response::Status(status) => status),
+        }
     }
 
     pub async fn view(&self) -> Result<RackView, ManagerError> {

@@ -123,8 +123,11 @@ pub enum Request {
         node: NodeName,
         draining: bool,
     },
-    /// Any replica answers these two, so that a rack without a leader can still be looked at.
-    Status,
+    /// With `from_any_replica`, a rack that has no leader can still be looked at.
+    Status {
+        from_any_replica: bool,
+    },
+    /// Any replica that has caught up answers this.
     View,
 }
 

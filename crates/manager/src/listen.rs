@@ -1,0 +1,156 @@
+//! The thread that hears heartbeats, probes nodes that may have crashed, and hands out views.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sk_membership::spawn_urgent_thread;
+use sk_protocol::ids::{Epoch, NodeId, NodeName, Role};
+use sk_protocol::manager::{Echo, HEARTBEATS, Heartbeat, Unreachable};
+use sk_transport::{Link, NodeContext, Payload};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::{Manager, detector};
+
+const ECHO_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that was only slow makes a new link, so the old one need not be kept for ever.
+const LINK_TIMEOUT: Duration = Duration::from_secs(60);
+/// A dying process closes its sockets in no useful order, so one probe that gets through proves nothing.
+const PROBE_PAUSES_MS: [u64; 6] = [2, 8, 20, 50, 150, 300];
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+
+struct Ear {
+    manager: Arc<Manager>,
+    probing: Mutex<BTreeSet<NodeId>>,
+    encoded_view: Mutex<(Epoch, Payload)>,
+}
+
+impl Manager {
+    pub fn listen(self: &Arc<Self>, context: &NodeContext) -> io::Result<()> {
+        let ear = Arc::new(Ear {
+            manager: self.clone(),
+            probing: Mutex::default(),
+            encoded_view: Mutex::default(),
+        });
+        let thread = spawn_urgent_thread("detector")?;
+        let mut links = context.listener.accept(HEARTBEATS);
+        thread.spawn(ear.clone().keep_time());
+        thread.spawn(async move {
+            while let Some((peer, link)) = links.recv().await {
+                if let Some(name) = peer.node() {
+                    tokio::spawn(ear.clone().follow(name, link));
+                }
+            }
+        });
+        Ok(())
+    }
+}
+
+impl Ear {
+    async fn keep_time(self: Arc<Self>) {
+        let started = Instant::now();
+        let group = self.manager.group.watch();
+        loop {
+            let view = self.manager.news.view.borrow().clone();
+            let has_leader = group.borrow().leader.is_some();
+            self.manager.detector.lock().tick(started.elapsed(), &view, has_leader);
+            self.manager.alarm.notify_one();
+            sleep(detector::TICK).await;
+        }
+    }
+
+    async fn follow(self: Arc<Self>, name: NodeName, link: Link) {
+        let mut node = None;
+        if let Err(error) = self.exchange(name, link, &mut node).await {
+            tracing::debug!(%name, %error, "a heartbeat link failed");
+        }
+        if let Some(node) = node {
+            self.probe(node);
+        }
+    }
+
+    async fn exchange(
+        self: &Arc<Self>,
+        name: NodeName,
+        link: Link,
+        node: &mut Option<NodeId>,
+    ) -> io::Result<()> {
+        let mut link = link.into_async()?;
+        let mut views = self.manager.news.view.subscribe();
+        let group = self.manager.group.watch();
+        let mut echoed = Instant::now();
+        // What the node has or was sent, and what this replica had at the node's last heartbeat.
+        let (mut known, mut overdue) = (Epoch(u64::MAX), Epoch(0));
+        loop {
+            let mut is_overdue = false;
+            tokio::select! {
+                beat = timeout(LINK_TIMEOUT, link.receive::<Heartbeat>()) => {
+                    let Some(beat) = beat??.filter(|beat| beat.node.name == name) else { return Ok(()) };
+                    known = if node.replace(beat.node).is_none() { beat.epoch } else { known.max(beat.epoch) };
+                    is_overdue = known < std::mem::replace(&mut overdue, views.borrow().epoch);
+                    self.hear(beat);
+                }
+                _ = views.changed() => {}
+            }
+            // Followers send a view only to a node that the leader's did not reach.
+            let has_news = name.role != Role::Manager && known < views.borrow_and_update().epoch;
+            let view = (has_news && (is_overdue || group.borrow().is_leader)).then(|| self.latest_view());
+            if view.is_some() || echoed.elapsed() > ECHO_INTERVAL {
+                known = view.as_ref().map_or(known, |(epoch, _)| *epoch);
+                timeout(LINK_TIMEOUT, link.send(&Echo { view: view.map(|(_, view)| view) })).await??;
+                echoed = Instant::now();
+            }
+        }
+    }
+
+    fn hear(self: &Arc<Self>, beat: Heartbeat) {
+        for &(peer, how) in &beat.unreachable {
+            if how == Unreachable::Refused {
+                self.probe(peer);
+            }
+        }
+        let mut detector = self.manager.detector.lock();
+        let before = detector.status(beat.node);
+        if before
+            .is_none_or(|before| (before.ready, &before.filled) != (beat.status.ready, &beat.status.filled))
+        {
+            self.manager.alarm.notify_one();
+        }
+        detector.heard(beat);
+    }
+
+    fn latest_view(&self) -> (Epoch, Payload) {
+        let view = self.manager.news.view.borrow().clone();
+        let mut encoded = self.encoded_view.lock();
+        if encoded.0 != view.epoch {
+            *encoded = (view.epoch, postcard::to_stdvec(&*view).expect("a view is plain data").into());
+        }
+        encoded.clone()
+    }
+
+    fn probe(self: &Arc<Self>, node: NodeId) {
+        let view = self.manager.news.view.borrow().clone();
+        let configured = || self.manager.config.nodes.get(&node.name).map(|node| &node.address);
+        let address = view.members.get(&node.name).map(|member| &member.address).or_else(configured);
+        let Some(address) = address.cloned().filter(|_| !view.is_fenced(node)) else { return };
+        if !self.probing.lock().insert(node) {
+            return;
+        }
+        let ear = self.clone();
+        tokio::spawn(async move {
+            for pause in PROBE_PAUSES_MS {
+                let connection = timeout(PROBE_TIMEOUT, TcpStream::connect(&address)).await;
+                if matches!(connection, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
+                    ear.manager.detector.lock().refused(node);
+                    ear.manager.alarm.notify_one();
+                    break;
+                }
+                sleep(Duration::from_millis(pause)).await;
+            }
+            ear.probing.lock().remove(&node);
+        });
+    }
+}

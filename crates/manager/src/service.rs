@@ -1,0 +1,184 @@
+//! Answers requests: checks who asks, then reads the state or proposes a command.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use sk_consensus::GroupError;
+use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
+use sk_protocol::job::{JobInfo, JobState};
+use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
+use sk_transport::Peer;
+use tokio::sync::Notify;
+use tokio::time::timeout_at;
+
+use crate::Manager;
+use crate::state::{Application, Command, RackState, Reply, check_spec};
+
+type Answer = Result<Response, GroupError>;
+
+impl Manager {
+    pub async fn answer(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        let answer = match authorize(&peer, request) {
+            Ok(request) => self.carry_out(request).await,
+            Err(refusal) => Ok(Response::Refused(refusal.into())),
+        };
+        answer.unwrap_or_else(|_| {
+            let status = self.group.status();
+            Response::NotLeader { leader: status.leader, reason: status.waiting }
+        })
+    }
+
+    async fn carry_out(&self, request: Request) -> Answer {
+        let status = self.group.status();
+        match request {
+            Request::Status { from_any_replica: true } => Ok(Response::Status(self.status())),
+            Request::View if status.caught_up => {
+                Ok(Response::View(self.read(|state| (*state.members.view).clone())))
+            }
+            _ if !status.is_leader => Err(GroupError::NotLeader(status.leader)),
+            Request::View => Err(GroupError::Uncertain),
+            Request::Status { .. } => self.group.read(|_| ()).await.map(|()| Response::Status(self.status())),
+            Request::Join { token, name, address, capacity_bytes, cpus } => {
+                self.admit_node(Application { token, name, address, capacity_bytes, cpus }).await
+            }
+            Request::Orders { node, after } => self.orders(node, after).await,
+            Request::Ended { node, attempt, outcome } => {
+                self.command(Command::Ended { node, attempt, outcome }, 0).await
+            }
+            Request::Submit { token, age, spec } => {
+                // Checked here too, to keep what is oversized out of the log.
+                if let Err(refusal) = check_spec(&spec) {
+                    return Ok(Response::Refused(refusal));
+                }
+                let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
+                self.command(Command::Submit { token, age, spec, all_nodes_known }, uid).await
+            }
+            Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
+            Request::Cancel { job, uid } => self.command(Command::Cancel { job, uid }, uid).await,
+            Request::Jobs { filter, uid } => {
+                let page = self.group.read(|replicated| replicated.state.jobs(&filter, uid)).await?;
+                Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))
+            }
+            Request::Drain { node, draining } => self.command(Command::Drain { node, draining }, 0).await,
+        }
+    }
+
+    async fn command(&self, command: Command, uid: u32) -> Answer {
+        Ok(match self.propose(command).await? {
+            Reply::Done => Response::Done,
+            Reply::Refused(reason) => Response::Refused(reason),
+            Reply::Submitted(job) => job_response(self.read(|state| state.job(job, uid))),
+            Reply::Joined(node) => {
+                Response::Joined { node, view: self.read(|state| (*state.members.view).clone()) }
+            }
+        })
+    }
+
+    async fn admit_node(&self, application: Application) -> Answer {
+        let name = application.name;
+        let witness = self.read(|state| {
+            let view = &state.members.view;
+            let was_fenced = |member: &sk_protocol::view::Member| {
+                view.is_fenced(NodeId { name, incarnation: member.incarnation })
+            };
+            self.detector
+                .lock()
+                .cut_off_from(name, view)
+                .filter(|_| view.members.get(&name).is_some_and(was_fenced))
+        });
+        if let Some(witness) = witness {
+            let reason = format!("{witness} cannot reach {name}; check the network between them");
+            return Ok(Response::NotLeader { leader: None, reason: Some(reason) });
+        }
+        self.command(Command::Join(application), 0).await
+    }
+
+    /// Whether the rack's size is settled, as far as a job's needs go. While it first starts, it is not.
+    fn all_nodes_known(&self) -> bool {
+        let view = self.news.view.borrow();
+        let mut needed =
+            self.config.nodes.keys().filter(|name| matches!(name.role, Role::Compute | Role::Memory));
+        needed.all(|name| view.members.contains_key(name))
+    }
+
+    /// Even a deposed leader has only committed orders, so they need no confirmation.
+    async fn orders(&self, node: NodeId, after: OrderNumber) -> Answer {
+        let orders =
+            |state: &RackState| Some(state.queue.orders(node, after)).filter(|orders| !orders.is_empty());
+        Ok(Response::Orders(
+            self.long_poll(self.news.of_orders(node.name), orders).await?.unwrap_or_default(),
+        ))
+    }
+
+    async fn watch(&self, id: JobId, seen: Option<Seen>, uid: u32) -> Answer {
+        self.watched.lock().entry(id).and_modify(|asked| *asked = Instant::now());
+        if let Some(seen) = seen {
+            let news = |state: &RackState| {
+                Some(state.job(id, uid)).filter(|job| !job.as_ref().is_ok_and(|job| Seen::from(job) == seen))
+            };
+            match self.long_poll(self.news.of_job(id), news).await? {
+                // A deposed leader may be behind what the asker has seen, so only progress is passed on unconfirmed.
+                Some(Ok(job)) if has_advanced(&job, &seen) => return Ok(Response::Job(job.into())),
+                None => return Ok(job_response(self.read(|state| state.job(id, uid)))),
+                Some(_) => {}
+            }
+        }
+        self.group.read(|replicated| job_response(replicated.state.job(id, uid))).await
+    }
+
+    async fn long_poll<T>(
+        &self,
+        signal: &Notify,
+        news: impl Fn(&RackState) -> Option<T>,
+    ) -> Result<Option<T>, GroupError> {
+        let deadline = tokio::time::Instant::now() + LONG_POLL;
+        let mut group = self.group.watch();
+        loop {
+            let signalled = signal.notified();
+            if let Some(news) = self.read(&news) {
+                return Ok(Some(news));
+            }
+            tokio::select! {
+                waited = timeout_at(deadline, signalled) => if waited.is_err() { return Ok(None) },
+                _ = group.wait_for(|status| !status.is_leader) => return Err(GroupError::NotLeader(None)),
+            }
+        }
+    }
+}
+
+fn job_response(job: Result<JobInfo, String>) -> Response {
+    job.map_or_else(Response::Refused, |job| Response::Job(job.into()))
+}
+
+fn has_advanced(job: &JobInfo, seen: &Seen) -> bool {
+    let stage = |state| match state {
+        JobState::Pending => 0,
+        JobState::Running => 1,
+        JobState::Completing => 2,
+        _ => 3,
+    };
+    (job.attempt.attempt, stage(job.state)) > (seen.attempt, stage(seen.state))
+}
+
+/// A user's credential decides who they are, whatever their request says.
+fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str> {
+    let is = |name: NodeName| peer.node() == Some(name);
+    match (&mut request, peer) {
+        (Request::Join { name, .. }, _) if !is(*name) => {
+            return Err("a node joins only with its own credential");
+        }
+        (Request::Orders { node, .. } | Request::Ended { node, .. }, _) if !is(node.name) => {
+            return Err("only a compute node itself may speak for its jobs");
+        }
+        (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
+            return Err("only the rack's administrator may drain a node");
+        }
+        (Request::Submit { spec, .. }, Peer::User(user)) => spec.user = user.clone(),
+        (
+            Request::Watch { uid, .. } | Request::Cancel { uid, .. } | Request::Jobs { uid, .. },
+            Peer::User(user),
+        ) => *uid = user.uid,
+        _ => {}
+    }
+    Ok(request)
+}

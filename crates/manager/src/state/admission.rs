@@ -1,0 +1,119 @@
+//! What the rack refuses outright, and when it holds all new work back.
+
+use sk_protocol::ids::Role;
+use sk_protocol::job::{JobSpec, Resources};
+use sk_protocol::placement::COPIES;
+use sk_protocol::size::{ByteSize, MIB};
+use sk_protocol::view::MemberState;
+
+use super::Members;
+use super::capacity::{reservable_bytes, suits};
+
+const NAME_BYTES_MAX: usize = 256;
+const SPEC_BYTES_MAX: usize = MIB as usize;
+/// What stays in the history, which is all but the program's arguments and environment.
+const SUMMARY_BYTES_MAX: usize = 16 << 10;
+const ARRAY_TASKS_MAX: usize = 10_000;
+/// `fsync` needs two disks.
+const STORAGE_NODES_MIN: usize = 2;
+
+pub fn encoded_bytes(spec: &JobSpec) -> usize {
+    postcard::serialize_with_flavor(spec, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
+}
+
+/// The part of a spec that is worth keeping once its jobs have ended.
+pub fn summary(spec: &JobSpec) -> JobSpec {
+    let mut summary = spec.clone();
+    summary.after_ok = Vec::new();
+    summary.user.groups = Vec::new();
+    if let Some(batch) = &mut summary.batch {
+        (batch.program.arguments, batch.program.environment, batch.array) = (Vec::new(), Vec::new(), None);
+    }
+    summary
+}
+
+pub fn check_spec(spec: &JobSpec) -> Result<(), String> {
+    let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
+    let problem = if spec.resources.cpus == 0 {
+        "a job needs at least one CPU; raise -c".into()
+    } else if spec.resources.memory.0 == 0 {
+        "a job needs some memory; raise --mem".into()
+    } else if spec.name.len() > NAME_BYTES_MAX {
+        format!("a job's name may have {NAME_BYTES_MAX} bytes at most")
+    } else if encoded_bytes(spec) > SPEC_BYTES_MAX {
+        "the job's arguments and environment exceed 1M; put them in a script".into()
+    } else if encoded_bytes(&summary(spec)) > SUMMARY_BYTES_MAX {
+        "the job's directory or output path is too long".into()
+    } else if array.is_some_and(|array| !(1..=ARRAY_TASKS_MAX).contains(&array.indexes.len())) {
+        format!("an array needs from 1 to {ARRAY_TASKS_MAX} tasks")
+    } else if array.is_some_and(|array| array.running_max == Some(0)) {
+        "an array must be allowed to run at least one task at a time".into()
+    } else {
+        return Ok(());
+    };
+    Err(problem)
+}
+
+/// Counts the nodes that are down too, since they may come back.
+pub fn check_could_ever_fit(resources: &Resources, members: &Members) -> Result<(), String> {
+    let capacities: Vec<_> = members.of_role(Role::Memory).map(|(_, node)| node.capacity_bytes).collect();
+    let most = match capacities[..] {
+        [only] => only,
+        _ => reservable_bytes(capacities.into_iter()),
+    };
+    if resources.memory.0 > most {
+        return Err(format!(
+            "--mem {} can never fit: with two copies of every page and room to rebuild a lost memory node, this rack \
+             holds {}; ask for less, or add memory nodes",
+            resources.memory,
+            ByteSize(most / MIB * MIB),
+        ));
+    }
+    let nodes = || {
+        members
+            .of_role(Role::Compute)
+            .filter(|(node, _)| resources.node.is_none_or(|wanted| wanted == node.name))
+    };
+    if nodes().any(|(node, member)| suits(resources, node.name, member)) {
+        return Ok(());
+    }
+    let which = resources.node.map_or("the largest compute node".into(), |name| name.to_string());
+    let Some(cpus) = nodes().map(|(_, node)| node.cpus).max() else {
+        let name = resources.node.map(|name| format!(" called {name}")).unwrap_or_default();
+        return Err(format!("the rack has no compute node{name}; `splitkernel nodes` lists the nodes"));
+    };
+    let caches = nodes().filter(|(_, node)| node.cpus >= resources.cpus).map(|(_, node)| node.capacity_bytes);
+    Err(match caches.max() {
+        None => format!("-c {} can never fit: {which} has {cpus} CPUs; ask for fewer", resources.cpus),
+        Some(cache) => format!(
+            "--cache {} can never fit: {which} has a cache of {}; ask for less, or leave --cache out",
+            resources.cache.unwrap_or_default(),
+            ByteSize(cache),
+        ),
+    })
+}
+
+impl Members {
+    pub fn reservable_bytes(&self) -> u64 {
+        reservable_bytes(self.usable(Role::Memory).map(|(_, node)| node.capacity_bytes))
+    }
+
+    /// Why no job at all may start now.
+    pub fn admission_hold(&self) -> Option<&'static str> {
+        let serving_storage = self.of_role(Role::Storage).filter(|(node, member)| {
+            matches!(member.state, MemberState::Up | MemberState::Draining) && self.is_ready(node.name)
+        });
+        let storage_needed = self.of_role(Role::Storage).count().clamp(1, STORAGE_NODES_MIN);
+        if self.usable(Role::Memory).count() < COPIES {
+            Some("fewer than two memory nodes are up, so a new job's memory could not have two copies")
+        } else if !self.view.placement.fully_replicated() {
+            Some("the memory nodes are restoring the second copy of every page")
+        } else if serving_storage.count() < storage_needed {
+            Some("too few storage nodes are up to save a new job's files")
+        } else if self.usable(Role::Compute).next().is_none() {
+            Some("no compute node is up and taking jobs")
+        } else {
+            None
+        }
+    }
+}

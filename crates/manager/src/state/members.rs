@@ -1,0 +1,214 @@
+//! Who is in the rack: incarnations, their states, and the numbered views that publish them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::ids::{Epoch, Incarnation, NodeId, NodeName, Role};
+use sk_protocol::job::Timestamp;
+use sk_protocol::manager::Token;
+use sk_protocol::placement::{COPIES, Filled};
+use sk_protocol::view::{Member, MemberState, RackView};
+
+use super::capacity::two_copy_bytes;
+
+/// Enough that a delayed copy of an old application cannot fence the incarnation that came after it.
+const TOKENS_PER_NODE: usize = 8;
+const STORAGE_COPIES: usize = 3;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Application {
+    pub token: Token,
+    pub name: NodeName,
+    pub address: String,
+    pub capacity_bytes: u64,
+    pub cpus: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MemberChange {
+    Suspect(NodeId),
+    /// A suspected node was heard again.
+    Restore(NodeId),
+    /// `why` finishes a sentence that starts with the node's name.
+    Fence {
+        node: NodeId,
+        why: String,
+    },
+    Ready(NodeId, bool),
+    Filled(NodeId, Vec<Filled>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Members {
+    pub view: Arc<RackView>,
+    /// The last view in which a storage node came, went or began to drain.
+    pub storage_changed: Epoch,
+    /// The fenced compute nodes that the storage monitors have yet to confirm.
+    pub unconfirmed_fences: BTreeMap<NodeName, Incarnation>,
+    ready: BTreeSet<NodeName>,
+    draining: BTreeSet<NodeName>,
+    tokens: BTreeMap<NodeName, VecDeque<(Token, Incarnation)>>,
+}
+
+impl Members {
+    pub fn of_role(&self, role: Role) -> impl Iterator<Item = (NodeId, &Member)> {
+        let members = self.view.members.range(NodeName::new(role, 0)..=NodeName::new(role, u16::MAX));
+        members.map(|(&name, member)| (NodeId { name, incarnation: member.incarnation }, member))
+    }
+
+    /// The nodes that may be given new work.
+    pub fn usable(&self, role: Role) -> impl Iterator<Item = (NodeId, &Member)> {
+        self.of_role(role)
+            .filter(|(node, member)| member.state == MemberState::Up && self.is_ready(node.name))
+    }
+
+    pub fn is_ready(&self, node: NodeName) -> bool {
+        self.ready.contains(&node)
+    }
+
+    pub(super) fn join(&mut self, now: Timestamp, application: Application) -> Result<NodeId, String> {
+        let Application { token, name, address, capacity_bytes, cpus } = application;
+        if name.role == Role::Manager {
+            return Err("the manager's replicas are fixed by the rack's file, and do not join".into());
+        }
+        let tokens = self.tokens.entry(name).or_default();
+        if let Some(&(_, incarnation)) = tokens.iter().find(|(known, _)| *known == token) {
+            return Ok(NodeId { name, incarnation });
+        }
+        // Counting from the clock keeps new incarnations above the storage monitors' fences, even if every
+        // replica of the manager has lost its disk.
+        let previous = tokens.back().map(|&(_, incarnation)| incarnation);
+        let incarnation = Incarnation(previous.map_or(0, |previous| previous.0 + 1).max(now.0 / 1000));
+        tokens.push_back((token, incarnation));
+        tokens.drain(..tokens.len().saturating_sub(TOKENS_PER_NODE));
+
+        if let Some(incarnation) = previous {
+            self.set_state(NodeId { name, incarnation }, MemberState::Fenced);
+        }
+        let member = Member { incarnation, address, state: MemberState::Up, capacity_bytes, cpus };
+        Arc::make_mut(&mut self.view).members.insert(name, member);
+        self.publish([name.role].into());
+        Ok(NodeId { name, incarnation })
+    }
+
+    pub(super) fn change(&mut self, changes: Vec<MemberChange>) {
+        let mut changed = BTreeSet::new();
+        let next_epoch = Epoch(self.view.epoch.0 + 1);
+        for change in changes {
+            let (node, is_news) = match change {
+                MemberChange::Suspect(node) => (node, self.set_state(node, MemberState::Suspected)),
+                MemberChange::Restore(node) => (node, self.set_state(node, self.serving_state(node.name))),
+                MemberChange::Fence { node, .. } => (node, self.set_state(node, MemberState::Fenced)),
+                MemberChange::Filled(node, filled) => {
+                    (node, Arc::make_mut(&mut self.view).placement.record_filled(next_epoch, node, &filled))
+                }
+                MemberChange::Ready(node, _) if self.view.is_fenced(node) => (node, false),
+                MemberChange::Ready(node, ready) => {
+                    set_membership(&mut self.ready, node.name, ready);
+                    (node, false)
+                }
+            };
+            changed.extend(is_news.then_some(node.name.role));
+        }
+        self.publish(changed);
+    }
+
+    pub(super) fn fence_holds(&mut self, node: NodeId) {
+        self.unconfirmed_fences.retain(|&name, &mut fenced| name != node.name || fenced > node.incarnation);
+    }
+
+    pub(super) fn drain(
+        &mut self,
+        name: NodeName,
+        draining: bool,
+        reserved_bytes: u64,
+    ) -> Result<(), String> {
+        let member = self.view.members.get(&name).filter(|member| member.state != MemberState::Fenced);
+        let Some(&Member { incarnation, state, .. }) = member else {
+            return Err(match name.role {
+                Role::Manager => format!("{name} needs no drain; stop it while the other replicas are up"),
+                _ => format!("{name} is not running; `splitkernel nodes` lists the nodes"),
+            });
+        };
+        if draining {
+            self.check_can_spare(name, reserved_bytes)?;
+        }
+        set_membership(&mut self.draining, name, draining);
+        if state != MemberState::Suspected
+            && self.set_state(NodeId { name, incarnation }, self.serving_state(name))
+        {
+            self.publish([name.role].into());
+        }
+        Ok(())
+    }
+
+    fn check_can_spare(&self, name: NodeName, reserved_bytes: u64) -> Result<(), String> {
+        let role = name.role;
+        let others = self.usable(role).filter(|(node, _)| node.name != name);
+        let capacities: Vec<_> = others.map(|(_, member)| member.capacity_bytes).collect();
+        let copies = match role {
+            Role::Memory => COPIES,
+            Role::Storage => STORAGE_COPIES,
+            Role::Compute | Role::Manager => 0,
+        };
+        if capacities.len() < copies {
+            return Err(format!(
+                "{name}'s data needs {copies} other {role} nodes that are up; add one first"
+            ));
+        }
+        if role == Role::Memory && two_copy_bytes(&capacities) < reserved_bytes {
+            return Err(format!(
+                "the running jobs do not fit without {name}; wait for some, or add a memory node"
+            ));
+        }
+        Ok(())
+    }
+
+    fn serving_state(&self, name: NodeName) -> MemberState {
+        if self.draining.contains(&name) { MemberState::Draining } else { MemberState::Up }
+    }
+
+    /// Returns whether that is news. Nothing brings a fenced incarnation back.
+    fn set_state(&mut self, node: NodeId, state: MemberState) -> bool {
+        let changes = |member: &Member| {
+            member.incarnation == node.incarnation
+                && member.state != MemberState::Fenced
+                && member.state != state
+        };
+        if !self.view.members.get(&node.name).is_some_and(changes) {
+            return false;
+        }
+        Arc::make_mut(&mut self.view).members.entry(node.name).and_modify(|member| member.state = state);
+        if state == MemberState::Fenced {
+            self.ready.remove(&node.name);
+            self.draining.remove(&node.name);
+            if node.name.role == Role::Compute {
+                self.unconfirmed_fences.insert(node.name, node.incarnation);
+            }
+        }
+        true
+    }
+
+    fn publish(&mut self, changed: BTreeSet<Role>) {
+        if changed.is_empty() {
+            return;
+        }
+        let view = Arc::make_mut(&mut self.view);
+        view.epoch.0 += 1;
+        if changed.contains(&Role::Memory) {
+            view.placement.reconcile(view.epoch, &view.members);
+        }
+        if changed.contains(&Role::Storage) {
+            self.storage_changed = view.epoch;
+        }
+    }
+}
+
+fn set_membership(set: &mut BTreeSet<NodeName>, name: NodeName, is_in: bool) {
+    if is_in {
+        set.insert(name);
+    } else {
+        set.remove(&name);
+    }
+}

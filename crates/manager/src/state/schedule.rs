@@ -1,0 +1,137 @@
+//! Gives queued jobs their virtual nodes.
+//!
+//! Jobs are taken in order. One that does not fit yet still claims what it will need, and later jobs get only what
+//! is left. So small jobs fill gaps, but cannot keep a large one waiting for ever.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use sk_protocol::ids::{JobId, NodeId, Role};
+use sk_protocol::job::{Exit, JobState, Outcome, Resources, Timestamp};
+use sk_protocol::view::{Member, MemberState};
+
+use super::Members;
+use super::capacity::{Share, suits};
+use super::queue::{Priority, Queue, Start};
+
+/// A pass gives up after this many jobs have had to wait for room, which bounds the cost of a long queue.
+const CLAIMS_MAX: usize = 64;
+
+/// A usable compute node, during one pass.
+pub(super) struct Room<'a> {
+    pub node: NodeId,
+    pub member: &'a Member,
+    pub free: Share,
+    jobs: usize,
+}
+
+impl Room<'_> {
+    pub fn suits(&self, resources: &Resources) -> bool {
+        suits(resources, self.node.name, self.member)
+    }
+
+    /// A child may overfill a node's CPUs, since its parent's are likely to be idle.
+    pub fn fits(&self, resources: &Resources, priority: Priority) -> bool {
+        let need = Share::needed(resources, self.member);
+        self.free.covers(if priority == Priority::Child { Share { cpus: 0, ..need } } else { need })
+    }
+}
+
+impl Queue {
+    pub(super) fn rooms<'a>(&self, members: &'a Members) -> Vec<Room<'a>> {
+        let room = |(node, member): (NodeId, &'a Member)| {
+            let (taken, jobs) =
+                self.loads.get(&node.name).map(|load| (load.taken, load.jobs.len())).unwrap_or_default();
+            Room { node, member, free: Share::whole(member).minus(taken), jobs }
+        };
+        members.usable(Role::Compute).map(room).collect()
+    }
+
+    pub(super) fn schedule(&mut self, now: Timestamp, members: &Members) {
+        if self.runnable.is_empty() || members.admission_hold().is_some() {
+            return;
+        }
+        for (id, node, share) in self.choose(members) {
+            self.start(id, node, share, now);
+        }
+        if let Some(child) = self.deadlocked_child(members) {
+            let reason = "it cannot fit beside the jobs that are waiting for it; lower --mem or --cache, here or for its parent";
+            self.finish(
+                now,
+                child,
+                Outcome { exit: Exit::Code(125), ..Outcome::killed(JobState::Failed, reason) },
+            );
+            self.schedule(now, members);
+        }
+    }
+
+    fn choose(&self, members: &Members) -> Vec<(JobId, NodeId, Share)> {
+        let mut rooms = self.rooms(members);
+        let reservable = members.reservable_bytes();
+        let mut free_memory = reservable.saturating_sub(self.reserved_bytes);
+        let (mut chosen, mut claims) = (Vec::new(), 0);
+        let mut hopeless = None;
+        for &(priority, id) in &self.runnable {
+            let job = &self.jobs[&id];
+            if hopeless == Some(job.submission) {
+                continue;
+            }
+            let resources = &self.spec_of(job).resources;
+            let suitable = rooms.iter_mut().filter(|room| room.suits(resources));
+            let best = suitable.max_by_key(|room| {
+                (room.fits(resources, priority), room.free.cpus, Reverse(room.jobs), Reverse(room.node))
+            });
+            // A job that needs nodes which are down claims nothing: no amount of waiting by others would help it.
+            let Some(room) = best.filter(|_| resources.memory.0 <= reservable) else {
+                hopeless = Some(job.submission);
+                continue;
+            };
+            let share = Share::needed(resources, room.member);
+            if room.fits(resources, priority) && resources.memory.0 <= free_memory {
+                chosen.push((id, room.node, share));
+            } else {
+                claims += 1;
+            }
+            room.free = room.free.minus(share);
+            room.jobs += 1;
+            free_memory = free_memory.saturating_sub(resources.memory.0);
+            if free_memory == 0 || claims == CLAIMS_MAX {
+                break;
+            }
+        }
+        chosen
+    }
+
+    fn start(&mut self, id: JobId, node: NodeId, share: Share, at: Timestamp) {
+        self.reserved_bytes += self.spec_of(&self.jobs[&id]).resources.memory.0;
+        self.runnable.remove(&(Priority::Child, id));
+        self.runnable.remove(&(Priority::Ordinary, id));
+        let load = self.loads.entry(node.name).or_default();
+        load.jobs.insert(id);
+        load.taken = load.taken.plus(share);
+        self.last_order.0 += 1;
+        let job = self.jobs.get_mut(&id).expect("it was runnable");
+        (job.state, job.start) = (JobState::Running, Some(Start { order: self.last_order, at, node, share }));
+        self.touched.jobs.push(id);
+        self.touched.nodes.push(node.name);
+    }
+
+    /// The oldest queued child, if every running job is waiting for a child and no missing node could make room.
+    fn deadlocked_child(&self, members: &Members) -> Option<JobId> {
+        let queued =
+            self.runnable.iter().take_while(|(priority, _)| *priority == Priority::Child).map(|&(_, id)| id);
+        let oldest = queued.clone().next()?;
+        let running = || self.loads.values().flat_map(|load| &load.jobs).copied();
+        let parents: BTreeSet<_> =
+            queued.chain(running()).filter_map(|id| self.spec_of(&self.jobs[&id]).parent).collect();
+        let stuck = running().all(|id| parents.contains(&id) && self.jobs[&id].state == JobState::Running);
+        let mut nodes = members.of_role(Role::Compute).chain(members.of_role(Role::Memory));
+        let is_returning = |(node, member): (NodeId, &Member)| {
+            member.state == MemberState::Suspected
+                || (member.state == MemberState::Up && !members.is_ready(node.name))
+        };
+        let has_a_node =
+            self.rooms(members).iter().any(|room| room.suits(&self.spec_of(&self.jobs[&oldest]).resources));
+        (stuck && has_a_node && !nodes.any(is_returning)).then_some(oldest)
+    }
+}

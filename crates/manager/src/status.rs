@@ -1,0 +1,180 @@
+//! The rack as an operator sees it: what the replicas agree on, and what this one has heard since.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sk_consensus::GroupStatus;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus};
+use sk_protocol::view::MemberState;
+use sk_transport::Metrics;
+
+use crate::Manager;
+use crate::detector::Detector;
+use crate::duties::replica_id;
+use crate::state::RackState;
+
+impl Manager {
+    pub fn status(&self) -> RackStatus {
+        let group = self.group.status();
+        self.read(|state| {
+            Survey { config: &self.config, group: &group, state, detector: &self.detector.lock() }.status()
+        })
+    }
+
+    pub fn register_metrics(self: &Arc<Self>, metrics: &Metrics) {
+        let gauge = |name, help, read: fn(&Manager) -> u64| {
+            let manager = self.clone();
+            metrics.gauge_with(name, help, move || read(&manager));
+        };
+        gauge("manager_is_leader", "1 on the replica that leads", |manager| {
+            manager.group.status().is_leader.into()
+        });
+        gauge("manager_term", "The Raft term, which rises with each election", |manager| {
+            manager.group.status().term
+        });
+        gauge("manager_epoch", "The number of the latest view", |manager| manager.news.view.borrow().epoch.0);
+        gauge("manager_pending_jobs", "Jobs that wait", |manager| {
+            manager.read(|state| state.queue.pending_jobs() as u64)
+        });
+        gauge("manager_running_jobs", "Jobs that run", |manager| {
+            manager.read(|state| state.queue.running_jobs() as u64)
+        });
+        gauge("manager_reserved_bytes", "The running jobs' --mem", |manager| {
+            manager.read(|state| state.queue.reserved_bytes())
+        });
+        gauge("manager_fully_replicated", "1 if everything has all its copies", |manager| {
+            manager.status().fully_replicated.into()
+        });
+        let applied = self.group.applied();
+        metrics
+            .counter_with("manager_log_entries", "Entries applied from the log", move || *applied.borrow());
+    }
+}
+
+pub struct Survey<'a> {
+    pub config: &'a RackConfig,
+    pub group: &'a GroupStatus,
+    pub state: &'a RackState,
+    pub detector: &'a Detector,
+}
+
+impl Survey<'_> {
+    pub fn status(&self) -> RackStatus {
+        let RackState { members, queue } = self.state;
+        let names: BTreeSet<_> =
+            self.config.nodes.keys().chain(members.view.members.keys()).copied().collect();
+        let nodes: Vec<_> = names.into_iter().map(|name| self.node(name)).collect();
+        let mut problems: Vec<_> = self.group.waiting.iter().cloned().collect();
+        problems.extend(nodes.iter().filter_map(|node| self.missing_copies(node)));
+        if !members.view.placement.fully_replicated() {
+            let short = members.view.placement.groups.iter().filter(|group| group.holders.len() < 2).count();
+            problems.push(format!(
+                "{short} of {} groups of pages lack a second copy",
+                members.view.placement.groups.len()
+            ));
+        }
+        if members.usable(Role::Storage).next().is_none() {
+            problems.push("no storage node is up".into());
+        }
+        let fully_replicated = problems.is_empty() && self.group.leader.is_some();
+        let hold = members.admission_hold();
+        problems.extend(hold.map(|hold| format!("new jobs wait: {hold}")));
+        RackStatus {
+            leader: self.group.leader,
+            epoch: members.view.epoch,
+            fully_replicated,
+            admitting: hold.is_none() && self.group.leader.is_some(),
+            problems,
+            pending_jobs: queue.pending_jobs() as u64,
+            running_jobs: queue.running_jobs() as u64,
+            reserved_bytes: queue.reserved_bytes(),
+            reservable_bytes: members.reservable_bytes(),
+            nodes,
+        }
+    }
+
+    /// The word of the node's present incarnation, if that seems alive.
+    fn heard(&self, name: NodeName) -> Option<&NodeStatus> {
+        let node = match self.state.members.view.members.get(&name) {
+            Some(member) if member.state == MemberState::Fenced => return None,
+            Some(member) => NodeId { name, incarnation: member.incarnation },
+            None => replica_id(name),
+        };
+        self.detector.status(node)
+    }
+
+    fn node(&self, name: NodeName) -> NodeInfo {
+        let member = self.state.members.view.members.get(&name);
+        let configured = self.config.nodes.get(&name);
+        let status = self.heard(name).cloned().unwrap_or_default();
+        let (jobs, allocated_cpus) = self.state.queue.load_of(name);
+        NodeInfo {
+            name,
+            state: self.node_state(name),
+            address: member
+                .map(|member| &member.address)
+                .or(configured.map(|node| &node.address))
+                .cloned()
+                .unwrap_or_default(),
+            used_bytes: status.used_bytes,
+            capacity_bytes: member
+                .map(|member| member.capacity_bytes)
+                .or(configured.and_then(|node| Some(node.capacity?.0)))
+                .unwrap_or(0),
+            cpus: member.map_or(0, |member| member.cpus),
+            allocated_cpus,
+            jobs,
+            note: status.note,
+            details: status.details,
+        }
+    }
+
+    fn node_state(&self, name: NodeName) -> NodeState {
+        let RackState { members, queue } = self.state;
+        let Some(status) = self.heard(name) else { return NodeState::Down };
+        let is_drained = || match name.role {
+            Role::Compute => queue.load_of(name).0 == 0,
+            Role::Memory => !members.view.placement.uses(name),
+            Role::Storage | Role::Manager => {
+                status.fully_replicated && status.epoch >= members.storage_changed
+            }
+        };
+        match members.view.members.get(&name).map(|member| member.state) {
+            None if status.ready && !self.group.lagging.contains(&name) => NodeState::Up,
+            Some(MemberState::Up) if status.ready && members.is_ready(name) => NodeState::Up,
+            Some(MemberState::Draining) if is_drained() => NodeState::Drained,
+            Some(MemberState::Draining) => NodeState::Draining,
+            _ => NodeState::Joining,
+        }
+    }
+
+    /// A loss counts from the moment this replica hears of it, before the others have agreed.
+    fn missing_copies(&self, node: &NodeInfo) -> Option<String> {
+        let members = &self.state.members;
+        let name = node.name;
+        let counted_on = members
+            .view
+            .members
+            .get(&name)
+            .is_some_and(|member| matches!(member.state, MemberState::Up | MemberState::Draining));
+        match (name.role, self.heard(name)) {
+            (Role::Manager, _) if node.state != NodeState::Up => Some(format!("{name} is {}", node.state)),
+            (Role::Memory, None) if counted_on && members.view.placement.uses(name) => {
+                Some(format!("{name} is down"))
+            }
+            (Role::Storage, None) if counted_on => Some(format!("{name} is down")),
+            (Role::Storage, Some(status))
+                if node.state != NodeState::Draining || status.epoch < members.storage_changed =>
+            {
+                let is_whole =
+                    status.ready && status.fully_replicated && status.epoch >= members.storage_changed;
+                (!is_whole).then(|| {
+                    format!("{name}: {}", status.note.as_deref().unwrap_or("checking and restoring copies"))
+                })
+            }
+            _ => None,
+        }
+    }
+}
