@@ -25,6 +25,10 @@ impl Cpus {
         self.0.len()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
+        self.0.iter().copied()
+    }
+
     /// The first `count`, leaving at least one for everything else.
     pub fn first(&self, count: usize) -> Result<Self> {
         ensure!(self.count() > count, "this needs more than {count} CPUs, but may only use {self}");
@@ -55,6 +59,12 @@ impl Cpus {
         let mut command = Command::new("taskset");
         command.arg("-c").arg(self.to_string()).arg(program);
         command
+    }
+}
+
+impl FromIterator<usize> for Cpus {
+    fn from_iter<I: IntoIterator<Item = usize>>(cpus: I) -> Self {
+        Self(cpus.into_iter().collect())
     }
 }
 

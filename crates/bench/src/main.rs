@@ -2,6 +2,7 @@
 
 mod cleanup;
 mod cpus;
+mod day;
 mod fuzz;
 mod grow;
 mod large;
@@ -34,6 +35,8 @@ enum Benchmark {
     Large(large::Options),
     /// Adding memory and storage nodes under load
     Grow(grow::Options),
+    /// Thousands of short real jobs while machines fail, against ordinary servers
+    Day(day::Options),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -45,5 +48,6 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Storms(options) => storm::many::run(options),
         Benchmark::Large(options) => large::run(options),
         Benchmark::Grow(options) => grow::run(options),
+        Benchmark::Day(options) => day::run(options),
     }
 }

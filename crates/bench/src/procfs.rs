@@ -42,6 +42,11 @@ pub fn proportional_bytes(pid: u32) -> u64 {
     sum_of_fields(&format!("/proc/{pid}/smaps_rollup"), ["Pss_Anon:", "Pss_Shmem:"])
 }
 
+/// In use on the whole machine.
+pub fn huge_page_bytes() -> u64 {
+    sum_of_fields("/proc/meminfo", ["AnonHugePages:", "ShmemHugePages:"])
+}
+
 fn sum_of_fields(path: &str, names: [&str; 2]) -> u64 {
     let text = fs::read_to_string(path).unwrap_or_default();
     let values = text.lines().filter_map(|line| names.iter().find_map(|name| line.strip_prefix(name)));

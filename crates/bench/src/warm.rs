@@ -1,47 +1,84 @@
 //! Keeps a virtual machine's cold memory out of the timings.
 //!
-//! A guest hands free 2 MiB blocks back to its host within seconds, and the next touch of one costs several
-//! times a page fault. That would slow a native run, which touches all its memory, more than a small cache.
+//! A guest hands free 2 MiB blocks back to its host within seconds, and getting them again runs at about
+//! 0.5 GB/s. That would tax native runs and memory nodes alike for something that real machines don't do.
 
-use std::io;
-use std::thread;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::Result;
 use sk_protocol::size::MIB;
 use sk_sys::measuring::Ballast;
 
 use crate::cpus::Cpus;
+use crate::procfs::huge_page_bytes;
 
-const PIECES: usize = 32;
+const PIECE_BYTES: u64 = 32 * MIB;
+/// Pieces that are freed at the start of a run, before anyone has shown a need.
+const HEAD_START: usize = 8;
 
-/// While this is held, the kernel has `bytes` of warm free memory in blocks too small to hand back.
-pub fn small_pages(bytes: u64) -> Result<Vec<Ballast>> {
-    let pieces = touch(bytes, false)?;
-    pieces.iter().try_for_each(|piece| piece.thin_out(MIB as usize))?;
-    Ok(pieces)
+#[derive(Default)]
+pub struct WarmMemory {
+    /// One page of every MiB. The rest is free, but in blocks too small for the guest to hand back.
+    pins: Vec<Ballast>,
+    /// Huge pages cannot be both free and warm for long, so these are held until someone needs them.
+    huge_pieces: Vec<Ballast>,
+    huge_bytes: u64,
 }
 
-/// Runs `work` with a supply of warm huge pages. Free ones soon cool, so they are let go a few at a time.
-pub fn with_huge_pages<T>(bytes: u64, work: impl FnOnce() -> T) -> Result<T> {
-    let mut pieces = touch(bytes, true)?;
-    pieces.truncate(PIECES * 3 / 4);
-    let (running, finished) = std::sync::mpsc::channel::<()>();
-    thread::spawn(move || {
-        while pieces.pop().is_some() && finished.recv_timeout(Duration::from_millis(250)).is_err() {}
-    });
-    let result = work();
-    running.send(()).ok();
-    Ok(result)
+impl WarmMemory {
+    /// Makes sure of this much in small pages, and as much again in huge ones.
+    pub fn stock(&mut self, bytes: u64) -> Result<()> {
+        let small = touch(bytes / PIECE_BYTES, false)?;
+        small.iter().try_for_each(|piece| piece.thin_out(MIB as usize))?;
+        self.pins.extend(small);
+        self.huge_bytes = bytes;
+        self.restock()
+    }
+
+    /// Runs `work`, freeing huge pages a little faster than the machine's processes take them.
+    pub fn supply<T>(&mut self, work: impl FnOnce() -> T) -> Result<T> {
+        let (working, finished) = mpsc::channel::<()>();
+        let result = thread::scope(|scope| {
+            self.huge_pieces.truncate(self.huge_pieces.len().saturating_sub(HEAD_START));
+            scope.spawn(|| follow_demand(&mut self.huge_pieces, finished));
+            let _until_done = working;
+            work()
+        });
+        // At once, while what the run has just freed is still warm.
+        self.restock()?;
+        Ok(result)
+    }
+
+    fn restock(&mut self) -> Result<()> {
+        let missing = (self.huge_bytes / PIECE_BYTES).saturating_sub(self.huge_pieces.len() as u64);
+        self.huge_pieces.extend(touch(missing, true)?);
+        Ok(())
+    }
 }
 
-fn touch(bytes: u64, huge_pages: bool) -> Result<Vec<Ballast>> {
-    let piece = (bytes / PIECES as u64).next_multiple_of(2 * MIB) as usize;
-    let threads = if Cpus::allowed()?.count() >= 8 { 8 } else { 2 };
-    let share = || (0..PIECES / threads).map(|_| Ballast::touch(piece, huge_pages)).collect::<Vec<_>>();
-    let pieces: io::Result<_> = thread::scope(|scope| {
-        let touching: Vec<_> = (0..threads).map(|_| scope.spawn(share)).collect();
+fn follow_demand(pieces: &mut Vec<Ballast>, finished: Receiver<()>) {
+    let (mut in_use, mut owed) = (huge_page_bytes(), 0);
+    while !pieces.is_empty()
+        && finished.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout)
+    {
+        owed += huge_page_bytes().saturating_sub(in_use) * 3 / 2;
+        pieces.truncate(pieces.len().saturating_sub((owed / PIECE_BYTES) as usize));
+        owed %= PIECE_BYTES;
+        in_use = huge_page_bytes();
+    }
+}
+
+fn touch(pieces: u64, huge_pages: bool) -> Result<Vec<Ballast>> {
+    let threads = Cpus::allowed()?.count().min(8);
+    let share = |thread| {
+        let numbers = (thread as u64..pieces).step_by(threads);
+        numbers.map(|_| Ballast::touch(PIECE_BYTES as usize, huge_pages)).collect::<Vec<_>>()
+    };
+    let touched: io::Result<_> = thread::scope(|scope| {
+        let touching: Vec<_> = (0..threads).map(|thread| scope.spawn(move || share(thread))).collect();
         touching.into_iter().flat_map(|thread| thread.join().expect("a panic aborts")).collect()
     });
-    Ok(pieces?)
+    Ok(touched?)
 }

@@ -9,14 +9,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use sk_protocol::size::GIB;
-use sk_sys::measuring::Ballast;
 use twox_hash::XxHash3_128;
 
 use super::footprint::TreeWatch;
 use super::results::{NativeTime, Verdict};
 use super::{Conditions, timed};
-use crate::rack::output_of;
-use crate::{procfs, warm, workloads};
+use crate::{procfs, workloads};
 
 pub const MIX: [&str; 9] = ["sort", "polars", "matmul", "xz", "duckdb", "sqlite", "pagerank", "jvm", "pool"];
 /// The first this many of the mix mostly stream through their memory.
@@ -39,7 +37,6 @@ pub struct Job {
     pub name: String,
     pub folder: PathBuf,
     pub native: Native,
-    warm_pages: Vec<Ballast>,
 }
 
 impl Job {
@@ -50,18 +47,16 @@ impl Job {
         let record = folder.with_added_extension("json");
         let kept = fs::read(&record).ok().and_then(|json| serde_json::from_slice::<Native>(&json).ok());
         let kept = kept.filter(|kept| conditions.options.seed.is_none_or(|seed| seed == kept.seed));
-        let mut job =
-            Self { name: name.into(), folder, native: kept.unwrap_or_default(), warm_pages: Vec::new() };
+        let mut job = Self { name: name.into(), folder, native: kept.unwrap_or_default() };
         let is_new = job.native.peak_bytes == 0;
         if is_new {
             fs::remove_dir_all(&job.folder).ok();
-            let mut prepare = Command::new(workloads::path("mix/prepare"));
-            output_of(prepare.args([name, &seed.to_string(), &scale.to_string()]).arg(&job.folder))?;
+            workloads::prepare_job(name, seed, scale, &job.folder)?;
             job.native = job.observe(seed, conditions)?;
         }
         if !conditions.options.no_warming {
             // Enough for the job, two copies of it on memory nodes, and its files on storage nodes.
-            job.warm_pages = warm::small_pages((6 * job.native.peak_bytes).min(8 * GIB))?;
+            conditions.warm.borrow_mut().stock((4 * job.native.peak_bytes).min(6 * GIB))?;
         }
         if is_new {
             job.native.time = job.run_natively(conditions)?;
@@ -116,11 +111,7 @@ impl Job {
         conditions: &Conditions,
         look: impl FnMut(u32, Duration),
     ) -> Result<(f64, Verdict)> {
-        if conditions.options.no_warming {
-            return timed::run(command, conditions.time_limit, look);
-        }
-        let huge_pages = (4 * self.native.peak_bytes).min(6 * GIB);
-        warm::with_huge_pages(huge_pages, || timed::run(command, conditions.time_limit, look))?
+        conditions.warm.borrow_mut().supply(|| timed::run(command, conditions.time_limit, look))?
     }
 
     /// A run that succeeded is only right if it left the native output in `folder`.

@@ -8,6 +8,7 @@ mod swap;
 mod table;
 mod timed;
 
+use std::cell::RefCell;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,10 +16,12 @@ use anyhow::{Result, ensure};
 use sk_protocol::size::ByteSize;
 use tempfile::TempDir;
 
-use self::job::{Job, MIX};
+use self::job::Job;
+pub use self::job::{MIX, environment};
 use self::results::{Cache, Measured, Results, Run, System, Verdict};
 use crate::cpus::Cpus;
 use crate::rack::RackOptions;
+use crate::warm::WarmMemory;
 
 /// Every program of the mix is told to use this many threads.
 const THREADS: usize = 4;
@@ -68,13 +71,19 @@ struct Conditions {
     options: Options,
     cpus: Cpus,
     time_limit: Duration,
+    warm: RefCell<WarmMemory>,
 }
 
 pub fn run(options: Options) -> Result<()> {
     let cpus = options.rack.compute_cpus(THREADS)?;
     // Watching, copying and warming must not take time from the job.
     Cpus::allowed()?.without(&cpus)?.confine_this_thread()?;
-    let conditions = Conditions { cpus, time_limit: Duration::from_secs(options.time_limit), options };
+    let conditions = Conditions {
+        cpus,
+        warm: RefCell::default(),
+        time_limit: Duration::from_secs(options.time_limit),
+        options,
+    };
     let options = &conditions.options;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut results = Results {

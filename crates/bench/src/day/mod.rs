@@ -1,0 +1,76 @@
+//! A day's work: thousands of short real jobs of heavy-tailed sizes, on a rack whose machines keep failing,
+//! and on ordinary servers with the same cores and DRAM.
+
+mod catalogue;
+mod on_rack;
+mod on_servers;
+
+use anyhow::Result;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use sk_protocol::size::ByteSize;
+
+use self::catalogue::Catalogue;
+use crate::rack::RackOptions;
+use crate::stats::{median, percentile};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    rack: RackOptions,
+    #[arg(long, default_value_t = 6000)]
+    jobs: usize,
+    /// Also the number of ordinary servers; each has four CPUs
+    #[arg(long, default_value_t = 4)]
+    compute_nodes: usize,
+    #[arg(long, default_value_t = 4)]
+    memory_nodes: usize,
+    #[arg(long, default_value = "1G")]
+    node_cache: ByteSize,
+    #[arg(long, default_value = "4G")]
+    node_memory: ByteSize,
+    /// Jobs are submitted whenever fewer than this are unfinished
+    #[arg(long, default_value_t = 64)]
+    backlog: usize,
+    /// Seconds from one machine's recovery to the next failure; 0 for no failures
+    #[arg(long, default_value_t = 15)]
+    calm_seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+const CPUS_A_NODE: usize = 4;
+
+/// How a day went, once every output has been checked.
+struct Day {
+    seconds: f64,
+    /// From each job's submission to its last start, in seconds.
+    waits: Vec<f64>,
+}
+
+impl Day {
+    fn print(&self, place: &str) {
+        let (jobs, seconds) = (self.waits.len(), self.seconds);
+        println!(
+            "{place}: {jobs} jobs right in {seconds:.0} s, {:.0} an hour; waits: median {:.1} s, slowest 1% {:.1} s",
+            jobs as f64 * 3600.0 / seconds,
+            median(&self.waits),
+            percentile(&self.waits, 0.99),
+        );
+    }
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let cpus = options.rack.compute_cpus(options.compute_nodes * CPUS_A_NODE)?;
+    let machines = cpus.split(options.compute_nodes);
+    let catalogue = Catalogue::prepare(options.seed, &machines[0])?;
+    let jobs = catalogue.draw(options.jobs, &mut StdRng::seed_from_u64(options.seed));
+    let dram =
+        options.node_cache.0 * machines.len() as u64 + options.node_memory.0 * options.memory_nodes as u64;
+    println!("{} CPUs for jobs and {} of DRAM in all", cpus.count(), ByteSize(dram));
+
+    let servers = on_servers::run(&jobs, &machines, dram / machines.len() as u64, options.backlog)?;
+    servers.print("ordinary servers, none failing");
+    on_rack::run(&catalogue, &jobs, &cpus, &options)?.print("the rack");
+    Ok(())
+}

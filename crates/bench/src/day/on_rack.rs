@@ -1,0 +1,86 @@
+//! The day's jobs as batch jobs, while machines of every kind are killed in turn.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use sk_protocol::ids::Role;
+
+use super::catalogue::{Catalogue, Kind, SCRIPT};
+use super::{Day, Options};
+use crate::cpus::Cpus;
+use crate::rack::{Rack, output_of};
+use crate::slowdown::environment;
+
+const DOWNTIME: Duration = Duration::from_secs(3);
+
+pub fn run(catalogue: &Catalogue, jobs: &[&Kind], cpus: &Cpus, options: &Options) -> Result<Day> {
+    let Options { compute_nodes, memory_nodes, .. } = options;
+    let (cache, memory) = (options.node_cache.0, options.node_memory.0);
+    let shape =
+        format!("--compute {compute_nodes} --memory {memory_nodes} --storage 4 --compute-cpus {cpus}");
+    let rack = Rack::up(&options.rack, &format!("{shape} --node-cache {cache} --node-memory {memory}"))?;
+    rack.give_compute_nodes(&cpus.split(*compute_nodes))?;
+    catalogue.kinds.iter().try_for_each(|kind| rack.upload(&kind.folder, &kind.name))?;
+    Cpus::allowed()?.without(cpus)?.confine_this_thread()?;
+
+    let (start, next) = (Instant::now(), AtomicUsize::new(0));
+    let (working, day_over) = mpsc::channel::<()>();
+    let user = || {
+        let numbers =
+            std::iter::from_fn(|| Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&n| n < jobs.len()));
+        numbers.map(|number| submit_and_check(&rack, number, jobs[number])).collect::<Result<Vec<f64>>>()
+    };
+    thread::scope(|scope| {
+        let failures = scope.spawn(|| fail_machines(&rack, options.calm_seconds, day_over));
+        let users: Vec<_> = (0..options.backlog).map(|_| scope.spawn(user)).collect();
+        let waits: Vec<_> = users.into_iter().map(|user| user.join().expect("a panic aborts")).collect();
+        let seconds = start.elapsed().as_secs_f64();
+        drop(working);
+        println!("killed, and started again: {}", failures.join().expect("a panic aborts")?.join(" "));
+        let waits = waits.into_iter().collect::<Result<Vec<_>>>().inspect_err(|_| rack.print_logs())?;
+        Ok(Day { seconds, waits: waits.concat() })
+    })
+}
+
+/// Gives the job's wait. It records its own start, so that the time lost to a requeue counts as waiting.
+fn submit_and_check(rack: &Rack, number: usize, kind: &Kind) -> Result<f64> {
+    let script = format!("exec > /rack/result-{number}; date +%s.%N; {SCRIPT}");
+    let resources = format!("--parsable --requeue -c {} --mem {}", kind.size.cpus, kind.size.memory_bytes);
+    let mut submit = rack.command("submit");
+    submit.args(resources.split(' ')).args(["--", "sh", "-ec", &script, &format!("/rack/{}", kind.name)]);
+    let submitted = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
+    let id = output_of(submit.env_clear().envs(environment()))?;
+    output_of(rack.command("wait").arg(id.trim())).with_context(|| {
+        format!(
+            "{} failed: {}",
+            kind.name,
+            output_of(rack.command("logs").arg(id.trim())).unwrap_or_default()
+        )
+    })?;
+
+    let result = std::fs::read_to_string(rack.files().join(format!("result-{number}")))?;
+    let (started, checksum) = result.split_once('\n').unwrap_or_default();
+    ensure!(checksum == kind.checksum, "WRONG OUTPUT from job {}, {}: {result:?}", id.trim(), kind.name);
+    Ok(started.parse::<f64>()? - submitted)
+}
+
+/// One machine at a time, each role in turn. Gives the victims' names.
+fn fail_machines(rack: &Rack, calm_seconds: u64, day_over: Receiver<()>) -> Result<Vec<String>> {
+    let mut victims = Vec::new();
+    let calm = Duration::from_secs(calm_seconds);
+    while calm_seconds > 0 && day_over.recv_timeout(calm) == Err(RecvTimeoutError::Timeout) {
+        let (round, role) = (victims.len() / Role::ALL.len(), Role::ALL[victims.len() % Role::ALL.len()]);
+        let nodes: Vec<_> = rack.nodes()?.into_iter().filter(|node| node.name.role == role).collect();
+        let victim = &nodes[round % nodes.len()];
+        victim.signal(Signal::KILL)?;
+        thread::sleep(DOWNTIME);
+        output_of(rack.command("start").arg(victim.name.to_string()))?;
+        rack.wait_until_replicated()?;
+        victims.push(victim.name.to_string());
+    }
+    Ok(victims)
+}
