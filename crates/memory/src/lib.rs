@@ -1,1 +1,9 @@
-//! The memory monitor: owns address spaces, their page tables and their frames.
+//! The memory monitor: it owns address spaces and keeps their pages in two copies.
+//!
+//! [`store`] and [`node`] are the protocol, as plain values. [`run`] gives them sockets and threads.
+
+pub mod node;
+mod service;
+pub mod store;
+
+pub use service::run;

@@ -17,6 +17,8 @@ pub struct RackConfig {
     pub silence_ms: u64,
     /// How long a job waits for copies that are out of reach but may be alive.
     pub grace_seconds: u64,
+    /// The most that a memory node copies from others each second, to repair or rebalance.
+    pub repair_rate: ByteSize,
     /// The most file data that a compute node caches, the kernel's copy included.
     pub file_cache: ByteSize,
     /// Rack folders that jobs also see at other paths: `"/data" = "datasets"`.
@@ -30,6 +32,7 @@ impl Default for RackConfig {
             trusted_network: false,
             silence_ms: 1000,
             grace_seconds: 30,
+            repair_rate: ByteSize(1536 * MIB),
             file_cache: ByteSize(256 * MIB),
             mounts: BTreeMap::new(),
             nodes: BTreeMap::new(),

@@ -4,6 +4,7 @@ pub mod config;
 pub mod ids;
 pub mod job;
 pub mod manager;
+pub mod memory;
 pub mod page;
 pub mod placement;
 pub mod rpc;

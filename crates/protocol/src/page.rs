@@ -33,6 +33,11 @@ impl PageNumber {
     pub fn region(self) -> u64 {
         self.0 / REGION_PAGES as u64
     }
+
+    /// Its place in its region.
+    pub fn slot(self) -> usize {
+        (self.0 % REGION_PAGES as u64) as usize
+    }
 }
 
 /// Names one version of one page of one job: 96 bits of a keyed hash of its number and contents.
@@ -69,6 +74,12 @@ impl Digest {
 pub struct PageVersion {
     pub number: PageNumber,
     pub digest: Digest,
+}
+
+impl PageVersion {
+    pub fn matches(&self, salt: Salt, contents: &[u8]) -> bool {
+        Digest::of(salt, self.number, contents) == self.digest
+    }
 }
 
 /// One entry of a space's layout: `pages` pages from `address` on are numbered from `first`.

@@ -5,6 +5,7 @@
 pub mod agent;
 pub mod buffer;
 pub mod descriptors;
+pub mod frames;
 pub mod kcmp;
 pub mod lifeline;
 pub mod measuring;

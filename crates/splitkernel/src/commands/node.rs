@@ -84,17 +84,19 @@ async fn run_monitor(context: NodeContext) -> Result<()> {
 
         Role::Compute => std::future::pending().await, // sk_compute::run(context).await,
 
-        Role::Memory => std::future::pending().await, // sk_memory::run(context).await,
+        Role::Memory => sk_memory::run(context).await,
 
         Role::Storage => std::future::pending().await, // sk_storage::run(context).await,
     }
 }
 
-/// Pages have threads of their own, so only storage nodes move much data on the runtime.
+/// Storage nodes move their data on the runtime, and memory nodes their writes and repairs.
 fn workers(role: Role) -> usize {
     match role {
-        Role::Storage => std::thread::available_parallelism().map_or(2, |cpus| cpus.get().clamp(2, 4)),
-        Role::Manager | Role::Compute | Role::Memory => 2,
+        Role::Memory | Role::Storage => {
+            std::thread::available_parallelism().map_or(2, |cpus| cpus.get().clamp(2, 4))
+        }
+        Role::Manager | Role::Compute => 2,
     }
 }
 

@@ -1,0 +1,158 @@
+//! Drives the change log: one thread hears acknowledgements and views, and callers send for themselves.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use sk_membership::Membership;
+use sk_memory_link::{Dialer, LinkOwner, PageSource, Parcel, Sender};
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{AttemptId, NodeId};
+use sk_protocol::memory::{Downstream, Upstream};
+use sk_protocol::page::Salt;
+use sk_protocol::size::ByteSize;
+use sk_transport::Endpoint;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::job::{Job, Part};
+use crate::log::{ChangeLog, Entry, Outgoing};
+use crate::{JobPages, MemoryLost, Reader, Urgency};
+
+const MAX_CHECKS: usize = 16;
+
+/// One compute incarnation's way to the memory nodes. It lasts as long as the process.
+#[derive(Clone)]
+pub struct MemoryClient(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub endpoint: Endpoint,
+    pub membership: Membership,
+    pub me: NodeId,
+    pub grace: Duration,
+    pub runtime: Handle,
+    pub log: Mutex<ChangeLog<Part>>,
+    pub acknowledged: Condvar,
+    pub jobs: Mutex<BTreeMap<AttemptId, Weak<Job>>>,
+    /// Callers' code runs from here, where none of our locks is held. The jobs' windows bound it.
+    pub callbacks: mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>,
+    /// Bounds the requests to check a copy that are under way.
+    pub checks: Arc<Semaphore>,
+    dialer: Dialer,
+}
+
+impl MemoryClient {
+    pub fn start(endpoint: Endpoint, membership: Membership, config: &RackConfig) -> Self {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.expect("a compute node can open an epoll instance as it starts");
+        let (callbacks, mut due) = mpsc::unbounded_channel();
+        let (me, mut views) = (membership.id(), membership.watch());
+        let shared = Arc::new_cyclic(|owner: &Weak<Shared>| Shared {
+            dialer: Dialer::new(
+                endpoint.clone(),
+                membership.clone(),
+                runtime.handle().clone(),
+                owner.clone(),
+            ),
+            log: Mutex::new(ChangeLog::new(me, views.borrow_and_update().clone())),
+            endpoint,
+            membership,
+            me,
+            grace: Duration::from_secs(config.grace_seconds),
+            runtime: runtime.handle().clone(),
+            acknowledged: Condvar::new(),
+            jobs: Mutex::default(),
+            callbacks,
+            checks: Arc::new(Semaphore::new(MAX_CHECKS)),
+        });
+        let follower = shared.clone();
+        runtime.spawn(async move {
+            while views.changed().await.is_ok() {
+                let view = views.borrow_and_update().clone();
+                follower.change(|log| log.follow(view.clone()));
+                follower.dialer.forget(|node| view.is_fenced(node));
+            }
+        });
+        let run_callbacks = async move {
+            while let Some(callback) = due.recv().await {
+                callback();
+            }
+        };
+        let thread = std::thread::Builder::new().name("memory-client".into());
+        thread.spawn(move || runtime.block_on(run_callbacks)).expect("a compute node can start a thread");
+        Self(shared)
+    }
+
+    /// Sends nothing until the job first evicts something.
+    pub fn open_job(&self, attempt: AttemptId, salt: Salt, reservation_bytes: u64) -> JobPages {
+        self.0.log.lock().open(attempt, salt, reservation_bytes);
+        JobPages::new(self.0.clone(), attempt, salt, reservation_bytes)
+    }
+
+    /// A reader has sockets of its own, so keep one per thread.
+    pub fn reader(&self, urgency: Urgency) -> Reader {
+        Reader::new(self.0.clone(), urgency)
+    }
+}
+
+impl Shared {
+    /// Acts on the log, then sends what that gave rise to.
+    pub fn change<T>(&self, act: impl FnOnce(&mut ChangeLog<Part>) -> T) -> T {
+        let mut log = self.log.lock();
+        let result = act(&mut log);
+        let senders: Vec<Arc<Sender>> =
+            log.take_outgoing().into_iter().map(|outgoing| self.queue(outgoing)).collect();
+        drop(log);
+        senders.iter().for_each(|sender| sender.flush());
+        result
+    }
+
+    fn queue(&self, Outgoing { to, change, entry, pages }: Outgoing<Part>) -> Arc<Sender> {
+        let parcel =
+            Parcel::of(&Downstream::Change(change)).with_pages(pages.len(), Selection { entry, pages });
+        self.dialer.queue(to, parcel)
+    }
+}
+
+impl LinkOwner for Shared {
+    fn receive(&self, from: NodeId, message: Upstream) {
+        if let Upstream::OverReservation { job } = &message {
+            let job = self.jobs.lock().get(&job.attempt).and_then(Weak::upgrade);
+            if let Some(job) = job {
+                job.fail(MemoryLost::OverReservation {
+                    node: from.name,
+                    reservation: ByteSize(job.reservation_bytes),
+                });
+            }
+        }
+        self.change(|log| log.handle(from, message));
+        self.acknowledged.notify_all();
+    }
+
+    fn connected(&self, peer: NodeId, open: &mut dyn FnMut() -> bool) {
+        self.change(|log| open().then(|| log.link_was_reset(peer)));
+    }
+}
+
+/// The pages of a write that go to one node.
+struct Selection {
+    entry: Arc<Entry<Part>>,
+    pages: Vec<usize>,
+}
+
+impl PageSource for Selection {
+    fn page(&self, index: usize) -> &[u8] {
+        self.run(index, 1)
+    }
+
+    fn run(&self, first: usize, limit: usize) -> &[u8] {
+        // The indexes ascend, so a run is adjacent exactly as far as its last page is.
+        let (start, rest) = (self.pages[first], &self.pages[first..first + limit]);
+        let mut length = limit;
+        while rest[length - 1] != start + length - 1 {
+            length /= 2;
+        }
+        self.entry.data.as_ref().expect("a write has data").run(start, length)
+    }
+}

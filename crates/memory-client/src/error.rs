@@ -1,0 +1,24 @@
+use sk_protocol::ids::NodeName;
+use sk_protocol::size::ByteSize;
+
+/// Why a job's memory cannot be guaranteed. The job must be killed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MemoryLost {
+    #[error("{} failed, and with that the only copies of some of its memory were lost", list(.0))]
+    Failed(Vec<NodeName>),
+    #[error("every copy of some of its memory, on {}, is corrupt", list(.0))]
+    Corrupt(Vec<NodeName>),
+    #[error("the only copies of some of its memory, on {}, were out of reach for {seconds} s", list(.nodes))]
+    OutOfReach { nodes: Vec<NodeName>, seconds: u64 },
+    #[error("{node} is full, and holds more for it than the {reservation} that it reserved with --mem")]
+    OverReservation { node: NodeName, reservation: ByteSize },
+    #[error("it went on changing its memory while no memory node could take the changes")]
+    Backlog,
+}
+
+fn list(nodes: &[NodeName]) -> String {
+    match nodes {
+        [] => "the memory nodes".into(),
+        _ => nodes.iter().map(NodeName::to_string).collect::<Vec<_>>().join(" and "),
+    }
+}

@@ -1,0 +1,189 @@
+//! Keeps a link to each memory node that changes are sent to, and reports those that cannot be reached.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sk_membership::Membership;
+use sk_protocol::ids::NodeId;
+use sk_protocol::manager::Unreachable;
+use sk_protocol::memory::{CHANGES, Downstream, Hello, Session, Upstream};
+use sk_protocol::view::MemberState;
+use sk_transport::{CallError, Endpoint};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::{Outbox, Parcel, Receiver, Sender, Writing};
+
+/// A link that has carried something is pinged this long afterwards. An idle one costs nothing.
+const PING_DELAY: Duration = Duration::from_millis(500);
+/// Longer than the manager needs to notice a frozen node, so this fires for cut links.
+const PATIENCE: Duration = Duration::from_secs(3);
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
+
+pub trait LinkOwner: Send + Sync + 'static {
+    fn receive(&self, from: NodeId, message: Upstream);
+
+    /// Must call `open` under the lock that orders its messages. If that returns true, messages to the peer
+    /// may have been lost, and the owner must make up for them before it queues any other.
+    fn connected(&self, peer: NodeId, open: &mut dyn FnMut() -> bool);
+}
+
+pub struct Dialer {
+    route: Route,
+    runtime: Handle,
+    links: Mutex<BTreeMap<NodeId, Arc<Outgoing>>>,
+}
+
+#[derive(Clone)]
+struct Route {
+    endpoint: Endpoint,
+    membership: Membership,
+    owner: Weak<dyn LinkOwner>,
+}
+
+#[derive(Default)]
+struct Outgoing {
+    sender: Arc<Sender>,
+    has_sent: AtomicBool,
+    first_sent: Notify,
+    messages_heard: AtomicU64,
+    forgotten: Notify,
+}
+
+impl Dialer {
+    pub fn new(
+        endpoint: Endpoint,
+        membership: Membership,
+        runtime: Handle,
+        owner: Weak<dyn LinkOwner>,
+    ) -> Self {
+        Self { route: Route { endpoint, membership, owner }, runtime, links: Mutex::default() }
+    }
+
+    /// Returns the sender, which the caller flushes once it has released its locks.
+    pub fn queue(&self, to: NodeId, parcel: Parcel) -> Arc<Sender> {
+        let mut links = self.links.lock();
+        let link = links.entry(to).or_insert_with(|| {
+            let link = Arc::new(Outgoing::default());
+            self.runtime.spawn(self.route.clone().maintain(to, link.clone()));
+            link
+        });
+        link.sender.queue(parcel);
+        if !link.has_sent.swap(true, Ordering::Relaxed) {
+            link.first_sent.notify_one();
+        }
+        link.sender.clone()
+    }
+
+    pub fn backlog_bytes(&self, to: NodeId) -> usize {
+        self.links.lock().get(&to).map_or(0, |link| link.sender.backlog_bytes())
+    }
+
+    /// Ends the links to these nodes for good.
+    pub fn forget(&self, is_gone: impl Fn(NodeId) -> bool) {
+        for (_, link) in self.links.lock().extract_if(.., |&node, _| is_gone(node)) {
+            link.forgotten.notify_one();
+        }
+    }
+}
+
+impl Route {
+    async fn maintain(self, peer: NodeId, link: Arc<Outgoing>) {
+        let redial = async {
+            for session in (1..).map(Session) {
+                let Some(address) = self.address_once_serving(peer).await else { return };
+                let error = match timeout(PATIENCE, self.connect(peer, &address, session)).await {
+                    Ok(Ok((receiver, writing))) => self.converse(peer, &link, receiver, writing).await,
+                    Ok(Err(error)) => error,
+                    Err(_) => CallError::TimedOut,
+                };
+                link.sender.close();
+                tracing::debug!(peer = %peer.name, %error, "a link for changes failed");
+                let how =
+                    if error.is_refused_or_reset() { Unreachable::Refused } else { Unreachable::Silent };
+                self.membership.unreachable(peer, how);
+                sleep(REDIAL_DELAY).await;
+            }
+        };
+        tokio::select! {
+            () = redial => {}
+            () = link.forgotten.notified() => {}
+        }
+        link.sender.close();
+    }
+
+    async fn address_once_serving(&self, peer: NodeId) -> Option<String> {
+        let mut views = self.membership.watch();
+        let serving = views.wait_for(|view| {
+            let state = view.members.get(&peer.name).map(|member| member.state);
+            matches!(state, Some(MemberState::Up | MemberState::Draining)) && !view.is_fenced(peer)
+        });
+        Some(serving.await.ok()?.members[&peer.name].address.clone())
+    }
+
+    async fn connect(
+        &self,
+        peer: NodeId,
+        address: &str,
+        session: Session,
+    ) -> Result<(Receiver, Writing), CallError> {
+        let (receiver, mut writing) =
+            crate::split(self.endpoint.connect(peer.name, address, CHANGES).await?)?;
+        let mut hello = Outbox::default();
+        hello.push(Parcel::of(&Hello { node: self.membership.id(), session }));
+        hello.write_to(&mut writing.writer)?;
+        Ok((receiver, writing))
+    }
+
+    async fn converse(
+        &self,
+        peer: NodeId,
+        link: &Outgoing,
+        mut receiver: Receiver,
+        writing: Writing,
+    ) -> CallError {
+        let Some(owner) = self.owner.upgrade() else { return CallError::Reset };
+        let mut writing = Some(writing);
+        owner.connected(peer, &mut || link.sender.open(writing.take().expect("a link opens once")));
+        let listen = async {
+            loop {
+                let message = receiver.message().await?;
+                link.messages_heard.fetch_add(1, Ordering::Relaxed);
+                owner.receive(peer, message);
+            }
+        };
+        let outcome: io::Result<()> = tokio::select! {
+            outcome = listen => outcome,
+            outcome = link.sender.run() => outcome,
+            outcome = link.watch_for_silence() => outcome,
+        };
+        outcome.err().map_or(CallError::Reset, CallError::from)
+    }
+}
+
+impl Outgoing {
+    /// Any answer will do as a sign of life, because a ping may wait behind many pages.
+    async fn watch_for_silence(&self) -> io::Result<()> {
+        loop {
+            sleep(PING_DELAY).await;
+            self.has_sent.store(false, Ordering::Relaxed);
+            let heard = self.messages_heard.load(Ordering::Relaxed);
+            self.sender.queue(Parcel::of(&Downstream::Ping));
+            self.sender.flush();
+            let mut waited = Duration::ZERO;
+            while self.messages_heard.load(Ordering::Relaxed) == heard {
+                if waited >= PATIENCE {
+                    return Err(ErrorKind::TimedOut.into());
+                }
+                sleep(PING_DELAY).await;
+                waited += PING_DELAY;
+            }
+            self.first_sent.notified().await;
+        }
+    }
+}

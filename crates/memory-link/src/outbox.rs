@@ -1,0 +1,102 @@
+//! Messages and their pages on the way into a socket that may take only some of them.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Write};
+
+use serde::Serialize;
+use sk_protocol::page::PAGE_BYTES;
+use sk_transport::SyncWriter;
+
+/// The kernel's limit for one call.
+const MAX_SLICES: usize = 1024;
+/// TLS takes 64 KiB at a time.
+const MAX_ENCRYPTED_SLICES: usize = 32;
+
+/// The contents of some pages. They must not change while anyone holds this.
+pub trait PageSource: Send + Sync {
+    fn page(&self, index: usize) -> &[u8];
+
+    /// From one to `limit` pages that lie together, starting with `first`. Long runs are cheaper to send.
+    fn run(&self, first: usize, _limit: usize) -> &[u8] {
+        self.page(first)
+    }
+}
+
+pub struct Parcel {
+    header: Vec<u8>,
+    pages: Option<Box<dyn PageSource>>,
+    page_count: usize,
+}
+
+impl Parcel {
+    pub fn raw(header: Vec<u8>) -> Self {
+        Self { header, pages: None, page_count: 0 }
+    }
+
+    /// A message behind its length, as [`Receiver::message`](crate::Receiver::message) expects.
+    pub fn of(message: &impl Serialize) -> Self {
+        let mut header = postcard::to_extend(message, vec![0; 4]).expect("every message can be encoded");
+        let length = u32::try_from(header.len() - 4).expect("no message has 4 GiB");
+        header[..4].copy_from_slice(&length.to_le_bytes());
+        Self::raw(header)
+    }
+
+    pub fn with_pages(self, page_count: usize, pages: impl PageSource + 'static) -> Self {
+        Self { pages: Some(Box::new(pages)), page_count, ..self }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.header.len() + self.page_count * PAGE_BYTES
+    }
+
+    fn add_slices<'a>(&'a self, sent: usize, slices: &mut Vec<IoSlice<'a>>, limit: usize) {
+        if sent < self.header.len() && slices.len() < limit {
+            slices.push(IoSlice::new(&self.header[sent..]));
+        }
+        let Some(pages) = &self.pages else { return };
+        let mut offset = sent.saturating_sub(self.header.len());
+        while offset < self.page_count * PAGE_BYTES && slices.len() < limit {
+            let first = offset / PAGE_BYTES;
+            let run = &pages.run(first, self.page_count - first)[offset % PAGE_BYTES..];
+            slices.push(IoSlice::new(run));
+            offset += run.len();
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    parcels: VecDeque<Parcel>,
+    /// How much of the first parcel has gone.
+    sent: usize,
+    bytes: usize,
+}
+
+impl Outbox {
+    pub fn push(&mut self, parcel: Parcel) {
+        self.bytes += parcel.bytes();
+        self.parcels.push_back(parcel);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Sends everything, or as much as fits and then fails with `WouldBlock`.
+    pub fn write_to(&mut self, writer: &mut SyncWriter) -> io::Result<()> {
+        let limit = if writer.is_encrypted() { MAX_ENCRYPTED_SLICES } else { MAX_SLICES };
+        while !self.parcels.is_empty() {
+            let mut slices = Vec::with_capacity(limit.min(self.bytes / PAGE_BYTES + self.parcels.len()));
+            for (position, parcel) in self.parcels.iter().enumerate().take(limit) {
+                parcel.add_slices(if position == 0 { self.sent } else { 0 }, &mut slices, limit);
+            }
+            let written = writer.write_vectored(&slices)?;
+            self.bytes -= written;
+            self.sent += written;
+            while let Some(parcel) = self.parcels.pop_front_if(|parcel| parcel.bytes() <= self.sent) {
+                self.sent -= parcel.bytes();
+            }
+        }
+        writer.flush()
+    }
+}

@@ -1,0 +1,122 @@
+//! The sending half of a link, shared between threads and lasting through reconnections.
+
+use std::io::{self, ErrorKind};
+use std::net::Shutdown;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use sk_transport::SyncWriter;
+use tokio::sync::Notify;
+
+use crate::{Outbox, Parcel, Readiness};
+
+/// Writers' windows keep a queue far below this. Beyond it the link is broken off, and made again.
+const MAX_BACKLOG_BYTES: usize = 1 << 30;
+
+pub struct Writing {
+    pub(crate) writer: SyncWriter,
+    pub(crate) readiness: Readiness,
+}
+
+/// Queueing and sending are separate steps, so that the order can be fixed under a lock that is released
+/// before the system call.
+pub struct Sender {
+    /// `None` from a link's failure until the next one opens. What is queued meanwhile is dropped.
+    queue: Mutex<Option<Vec<Parcel>>>,
+    wire: Mutex<Option<(Writing, Outbox)>>,
+    backlog_bytes: AtomicUsize,
+    overflowed: AtomicBool,
+    stalled: Notify,
+}
+
+impl Default for Sender {
+    fn default() -> Self {
+        Self {
+            queue: Mutex::new(Some(Vec::new())),
+            wire: Mutex::default(),
+            backlog_bytes: AtomicUsize::new(0),
+            overflowed: AtomicBool::new(false),
+            stalled: Notify::new(),
+        }
+    }
+}
+
+impl Sender {
+    pub fn queue(&self, parcel: Parcel) {
+        let mut queue = self.queue.lock();
+        let Some(parcels) = &mut *queue else { return };
+        if self.backlog_bytes.fetch_add(parcel.bytes(), Ordering::Relaxed) < MAX_BACKLOG_BYTES {
+            parcels.push(parcel);
+        } else {
+            *queue = None;
+            self.overflowed.store(true, Ordering::Relaxed);
+            self.stalled.notify_one();
+        }
+    }
+
+    /// Sends what the socket will take now, unless another thread is at it. [`Self::run`] does the rest.
+    pub fn flush(&self) {
+        while self.has_queued() {
+            let Some(mut wire) = self.wire.try_lock() else { return };
+            if self.write(&mut wire).is_err() {
+                return self.stalled.notify_one();
+            }
+        }
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether anything may have been dropped since the sender was made or last opened.
+    pub fn open(&self, writing: Writing) -> bool {
+        *self.wire.lock() = Some((writing, Outbox::default()));
+        let mut queue = self.queue.lock();
+        let was_closed = queue.is_none();
+        if was_closed {
+            *queue = Some(Vec::new());
+            self.backlog_bytes.store(0, Ordering::Relaxed);
+            self.overflowed.store(false, Ordering::Relaxed);
+        }
+        was_closed
+    }
+
+    pub fn close(&self) {
+        let _queued = self.queue.lock().take();
+        if let Some((writing, _)) = self.wire.lock().take() {
+            let _ = writing.writer.socket().shutdown(Shutdown::Both);
+        }
+        self.backlog_bytes.store(0, Ordering::Relaxed);
+    }
+
+    /// Sends whatever the socket had no room for, until the link fails.
+    pub async fn run(&self) -> io::Result<()> {
+        let Some(readiness) = self.wire.lock().as_ref().map(|(writing, _)| writing.readiness.clone()) else {
+            return Err(ErrorKind::NotConnected.into());
+        };
+        while !self.overflowed.load(Ordering::Relaxed) {
+            let mut writable = readiness.writable().await?;
+            if let Ok(outcome) = writable.try_io(|_| self.write(&mut self.wire.lock())) {
+                outcome?;
+                if !self.has_queued() {
+                    self.stalled.notified().await;
+                }
+            }
+        }
+        Err(io::Error::other("the peer has fallen too far behind"))
+    }
+
+    fn has_queued(&self) -> bool {
+        self.queue.lock().as_ref().is_some_and(|parcels| !parcels.is_empty())
+    }
+
+    fn write(&self, wire: &mut Option<(Writing, Outbox)>) -> io::Result<()> {
+        let (writing, outbox) = wire.as_mut().ok_or(ErrorKind::NotConnected)?;
+        let parcels = self.queue.lock().as_mut().map(std::mem::take);
+        parcels.into_iter().flatten().for_each(|parcel| outbox.push(parcel));
+        let before = outbox.bytes();
+        let outcome = outbox.write_to(&mut writing.writer);
+        self.backlog_bytes.fetch_sub(before - outbox.bytes(), Ordering::Relaxed);
+        outcome
+    }
+}

@@ -1,0 +1,113 @@
+//! Applying a change in its turn, and passing it down each group's chain.
+
+use std::collections::BTreeMap;
+
+use sk_protocol::ids::NodeId;
+use sk_protocol::memory::{Change, Downstream, Edit, Step, Upstream};
+use sk_protocol::page::{PAGE_BYTES, PageVersion};
+use sk_protocol::placement::GroupId;
+
+use super::{Action, Node};
+use crate::store::{Contents, Page, Shard, in_one_region};
+
+/// A write's pages in one region.
+type Run<'a, F> = (&'a [PageVersion], &'a [F]);
+
+impl<F: Page> Node<F> {
+    pub(super) fn change(&mut self, from: NodeId, change: Change, frames: Vec<F>) {
+        if self.view.is_fenced(change.job.owner) {
+            return;
+        }
+        if from == change.job.owner && self.is_over_reservation(&change) {
+            return self.reply(from, Upstream::OverReservation { job: change.job });
+        }
+        let mut runs = BTreeMap::<GroupId, Vec<Run<F>>>::new();
+        let mut rest = &frames[..];
+        for pages in change.edit.pages().chunk_by(in_one_region) {
+            let group = self.store.group_of(change.job.attempt, pages[0].number.region());
+            runs.entry(group)
+                .or_default()
+                .push((pages, rest.split_off(..pages.len()).expect("a frame a page")));
+        }
+        let runs_of = |group| runs.get(&group).map_or(&[][..], Vec::as_slice);
+
+        let mut onward = BTreeMap::<NodeId, Vec<Step>>::new();
+        let mut held = Vec::new();
+        for &step in &change.steps {
+            if !self.is_sent_by_right(from, &change, step.group)
+                || !self.apply(&change, step, runs_of(step.group))
+            {
+                continue;
+            }
+            match self.next_in(step.group) {
+                Some(next) => {
+                    self.hand_over_shard(step.group, change.job);
+                    onward.entry(next).or_default().push(step);
+                }
+                None => held.push((step.group, step.sequence)),
+            }
+        }
+        for (to, steps) in onward {
+            let runs = || steps.iter().flat_map(|step| runs_of(step.group));
+            let frames = runs().flat_map(|(_, frames)| frames.iter().cloned()).collect();
+            let edit = match &change.edit {
+                Edit::Write { spaces, .. } => {
+                    let pages = runs().flat_map(|(pages, _)| pages.iter().copied()).collect();
+                    Edit::Write { spaces: spaces.clone(), pages }
+                }
+                other => other.clone(),
+            };
+            let message = Downstream::Change(Change { steps, edit, ..change });
+            self.actions.push(Action::Forward { to, message, frames });
+        }
+        self.acknowledge(change.job, held);
+    }
+
+    /// The epoch check. A change from an earlier chain is dropped: its writer will learn of the new one.
+    fn is_sent_by_right(&self, from: NodeId, change: &Change, group: GroupId) -> bool {
+        self.group(group).is_some_and(|group| {
+            let sender =
+                if group.head() == Some(self.me) { Some(change.job.owner) } else { group.before(self.me) };
+            group.changed <= change.epoch && sender == Some(from)
+        })
+    }
+
+    fn is_over_reservation(&self, change: &Change) -> bool {
+        self.is_full
+            && matches!(change.edit, Edit::Write { .. })
+            && (self.store.frame_count(change.job) * PAGE_BYTES) as u64 > change.reservation_bytes
+    }
+
+    /// Returns whether the change has taken effect, now or earlier. If not, one before it is still missing.
+    fn apply(&self, change: &Change, step: Step, runs: &[Run<F>]) -> bool {
+        let mut shards = self.store.shards_mut(step.group);
+        if let Edit::Close = change.edit {
+            let _freed = shards.remove(&change.job);
+            drop(shards);
+            return true;
+        }
+        let applied = shards.get(&change.job).map_or(0, |shard| shard.applied.0);
+        let skips_some = step.sequence.0.saturating_sub(applied) > 1;
+        if skips_some && !step.is_oldest {
+            return false;
+        }
+        let shard = shards.entry(change.job).or_insert_with(|| Shard::new(change.salt));
+        if step.sequence > shard.applied {
+            shard.applied = step.sequence;
+            shard.has_gaps |= skips_some;
+            match &change.edit {
+                Edit::Write { spaces, .. } => runs.iter().for_each(|(pages, _)| shard.map(spaces, pages)),
+                Edit::Fork { parent, child } => shard.fork(*parent, *child),
+                Edit::Discard { space, pages } => shard.discard(*space, pages),
+                Edit::SetLayout { space, layout } => shard.set_layout(*space, layout.clone()),
+                Edit::DropSpace { space } => shard.drop_space(*space),
+                Edit::Close => unreachable!("handled above"),
+            }
+        }
+        // Also for a repeat, whose pages we may know only from tables. Only current versions take contents.
+        for (&page, frame) in runs.iter().flat_map(|&(pages, frames)| pages.iter().zip(frames)) {
+            shard.set_contents(page, Contents::Held(frame.clone()));
+        }
+        true
+    }
+}

@@ -1,0 +1,196 @@
+//! A memory node's part in the protocol. It takes messages and views, and returns messages to send.
+//!
+//! ```text
+//!   compute node --Change--> head --Change--> second holder --Change--> incoming node
+//!               <---Held---      <---Held---               <---Held---
+//! ```
+//!
+//! A node applies a change, passes it on and forgets it. The last of the chain acknowledges it, and the others
+//! pass that back. After any failure the compute node sends again, and sequence numbers weed out repeats.
+
+mod apply;
+mod handover;
+mod repair;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub use repair::Pull;
+use sk_protocol::ids::{NodeId, Role};
+use sk_protocol::memory::{Downstream, Hello, JobKey, Sequence, Session, Upstream};
+use sk_protocol::placement::{Group, GroupId};
+use sk_protocol::view::RackView;
+
+use crate::store::{Page, Store};
+
+pub struct Node<F> {
+    me: NodeId,
+    view: Arc<RackView>,
+    store: Arc<Store<F>>,
+    /// The latest connection from each node that sends us changes.
+    sessions: BTreeMap<NodeId, Session>,
+    /// The groups whose tables the next node still needs, and the jobs that it already has.
+    handovers: BTreeMap<GroupId, BTreeSet<JobKey>>,
+    /// The groups in which we are the incoming node and have all the tables.
+    described: BTreeSet<GroupId>,
+    is_full: bool,
+    actions: Vec<Action<F>>,
+}
+
+pub enum Action<F> {
+    Forward { to: NodeId, message: Downstream, frames: Vec<F> },
+    Reply { to: NodeId, message: Upstream },
+}
+
+impl<F: Page> Node<F> {
+    /// A new incarnation starts with nothing, whatever the store held.
+    pub fn new(me: NodeId, view: Arc<RackView>, store: Arc<Store<F>>) -> Self {
+        store.groups().for_each(|group| store.shards_mut(group).clear());
+        let mut node = Self {
+            me,
+            view,
+            store,
+            sessions: BTreeMap::new(),
+            handovers: BTreeMap::new(),
+            described: BTreeSet::new(),
+            is_full: false,
+            actions: Vec::new(),
+        };
+        node.store.groups().for_each(|group| node.restart_handover(group));
+        node
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.me
+    }
+
+    pub fn view(&self) -> &Arc<RackView> {
+        &self.view
+    }
+
+    pub fn take_actions(&mut self) -> Vec<Action<F>> {
+        std::mem::take(&mut self.actions)
+    }
+
+    /// While the node is full, it refuses the jobs that have more here than they reserved.
+    pub fn set_full(&mut self, is_full: bool) {
+        self.is_full = is_full;
+    }
+
+    pub fn follow(&mut self, view: Arc<RackView>) {
+        if view.epoch <= self.view.epoch {
+            return;
+        }
+        let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
+        self.sessions.retain(|&node, _| !view.is_fenced(node));
+        for (id, group) in view.placement.iter() {
+            let is_kept = group.keepers().any(|node| node == self.me);
+            let is_over = |job: &JobKey| !is_kept || view.is_fenced(job.owner);
+            // Frames are freed after the group's lock.
+            let _freed: Vec<_> = self.store.shards_mut(id).extract_if(.., |job, _| is_over(job)).collect();
+            if group.changed > known {
+                self.described.remove(&id);
+                self.restart_handover(id);
+            }
+        }
+    }
+
+    /// Returns whether the connection is welcome. It supersedes the same node's earlier ones.
+    pub fn greet(&mut self, Hello { node, session }: Hello) -> bool {
+        let is_welcome = matches!(node.name.role, Role::Compute | Role::Memory)
+            && !self.view.is_fenced(node)
+            && self.sessions.get(&node).is_none_or(|&latest| latest < session);
+        if is_welcome {
+            self.sessions.insert(node, session);
+        }
+        is_welcome
+    }
+
+    /// A message from a later map must wait, with all behind it, until `follow` has brought that map.
+    pub fn is_ready_for(&self, message: &Downstream) -> bool {
+        message.epoch() <= self.view.placement.epoch
+    }
+
+    /// Returns false if the connection is superseded or its node fenced. `frames` are a write's pages.
+    pub fn handle(&mut self, from: Hello, message: Downstream, frames: Vec<F>) -> bool {
+        assert!(self.is_ready_for(&message));
+        if self.sessions.get(&from.node) != Some(&from.session) {
+            return false;
+        }
+        match message {
+            Downstream::Change(change) => self.change(from.node, change, frames),
+            Downstream::Tables { epoch, group, job, tables } => {
+                if self.is_handed_over(from.node, group, epoch) {
+                    self.install_tables(group, job, tables);
+                }
+            }
+            Downstream::TablesDone { epoch, group, jobs } => {
+                if self.is_handed_over(from.node, group, epoch) {
+                    self.finish_tables(group, &jobs);
+                }
+                self.reply(from.node, Upstream::Pong);
+            }
+            Downstream::Ping => self.reply(from.node, Upstream::Pong),
+        }
+        true
+    }
+
+    /// Passes on what the next node says about the groups in which it is next.
+    pub fn handle_reply(&mut self, from: NodeId, message: Upstream) {
+        match message {
+            Upstream::Held { job, mut steps } => {
+                steps.retain(|&(group, _)| self.next_in(group) == Some(from));
+                self.acknowledge(job, steps);
+            }
+            Upstream::Resend { mut groups } => {
+                groups.retain(|&group| self.next_in(group) == Some(from));
+                self.ask_to_resend(groups);
+            }
+            Upstream::OverReservation { .. } | Upstream::Pong => {}
+        }
+    }
+
+    /// Messages to and from this node may have been lost.
+    pub fn link_was_reset(&mut self, node: NodeId) {
+        let groups: Vec<_> = self.store.groups().filter(|&group| self.next_in(group) == Some(node)).collect();
+        groups.iter().for_each(|&group| self.restart_handover(group));
+        self.ask_to_resend(groups);
+    }
+
+    fn acknowledge(&mut self, job: JobKey, steps: Vec<(GroupId, Sequence)>) {
+        let mut by_node = BTreeMap::<NodeId, Vec<_>>::new();
+        for step in steps {
+            by_node.entry(self.previous_in(step.0).unwrap_or(job.owner)).or_default().push(step);
+        }
+        by_node.into_iter().for_each(|(node, steps)| self.reply(node, Upstream::Held { job, steps }));
+    }
+
+    fn ask_to_resend(&mut self, groups: Vec<GroupId>) {
+        let writers = self.sessions.keys().filter(|node| node.name.role == Role::Compute);
+        let mut by_node = BTreeMap::<NodeId, Vec<_>>::new();
+        for group in groups {
+            match self.previous_in(group) {
+                Some(node) => by_node.entry(node).or_default().push(group),
+                None => writers.clone().for_each(|&node| by_node.entry(node).or_default().push(group)),
+            }
+        }
+        by_node.into_iter().for_each(|(node, groups)| self.reply(node, Upstream::Resend { groups }));
+    }
+
+    fn reply(&mut self, to: NodeId, message: Upstream) {
+        self.actions.push(Action::Reply { to, message });
+    }
+
+    /// Peers name groups, so one may not exist.
+    fn group(&self, id: GroupId) -> Option<&Group> {
+        self.view.placement.groups.get(id.index())
+    }
+
+    fn next_in(&self, group: GroupId) -> Option<NodeId> {
+        self.group(group)?.after(self.me)
+    }
+
+    fn previous_in(&self, group: GroupId) -> Option<NodeId> {
+        self.group(group)?.before(self.me)
+    }
+}

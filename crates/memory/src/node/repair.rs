@@ -1,0 +1,108 @@
+//! Fetching the contents that a node's tables name and it lacks, whether it is new to them or they were corrupt.
+
+use sk_protocol::ids::{Epoch, NodeId};
+use sk_protocol::memory::{Found, JobKey, MAX_PAGES};
+use sk_protocol::page::{PageVersion, Salt};
+use sk_protocol::placement::{Filled, GroupId};
+
+use super::Node;
+use crate::store::{Contents, Page, Store};
+
+/// The search for one region's wanted pages, through the group's other nodes in turn.
+pub struct Pull {
+    pub job: JobKey,
+    pub pages: Vec<PageVersion>,
+    group: GroupId,
+    view_epoch: Epoch,
+    salt: Salt,
+    /// Those not yet asked, the next one last.
+    sources: Vec<NodeId>,
+    /// It is ahead of us, so a page that it no longer has is about to be replaced here too.
+    previous: Option<NodeId>,
+    everyone_answered: bool,
+}
+
+impl<F: Page> Node<F> {
+    /// The regions of a group that lack contents.
+    pub fn wanting_regions(&self, group: GroupId) -> Vec<(JobKey, u64)> {
+        if !self.view.placement.group(group).chain().any(|node| node == self.me) {
+            return Vec::new();
+        }
+        let shards = self.store.shards(group);
+        shards
+            .iter()
+            .flat_map(|(&job, shard)| shard.wanting_regions().map(move |region| (job, region)))
+            .collect()
+    }
+
+    pub fn plan_pull(&self, job: JobKey, region: u64) -> Option<Pull> {
+        let group = self.store.group_of(job.attempt, region);
+        let (salt, mut pages) =
+            self.store.shards(group).get(&job).map(|shard| (shard.salt, shard.wanted(region)))?;
+        pages.truncate(MAX_PAGES);
+        let mut sources: Vec<_> =
+            self.view.placement.group(group).keepers().filter(|&node| node != self.me).collect();
+        sources.reverse();
+        Some(Pull {
+            job,
+            pages,
+            group,
+            view_epoch: self.view.epoch,
+            salt,
+            sources,
+            previous: self.previous_in(group),
+            everyone_answered: true,
+        })
+    }
+
+    /// The groups of which this node, coming in, now has everything.
+    pub fn filled(&self) -> Vec<Filled> {
+        let complete = self.described.iter().filter(|&&group| self.store.wanted_count(group) == 0);
+        complete.map(|&group| Filled { group, changed: self.view.placement.group(group).changed }).collect()
+    }
+
+    /// Ends a pull. What nobody has is given up, so that the rest of its group can become whole.
+    pub fn finish_pull(&self, pull: Pull) {
+        let keepers_are_the_same = pull.view_epoch >= self.view.placement.group(pull.group).changed;
+        let mut shards = self.store.shards_mut(pull.group);
+        let Some(shard) =
+            shards.get_mut(&pull.job).filter(|_| pull.everyone_answered && keepers_are_the_same)
+        else {
+            return;
+        };
+        for page in pull.pages {
+            if let Some(Contents::Wanted) = shard.contents(page) {
+                shard.set_contents(page, Contents::Lost);
+            }
+        }
+    }
+}
+
+impl Pull {
+    /// Who to ask for `pages` now.
+    pub fn source(&self) -> Option<NodeId> {
+        self.sources.last().copied().filter(|_| !self.pages.is_empty())
+    }
+
+    pub fn no_answer(&mut self) {
+        self.sources.pop();
+        self.everyone_answered = false;
+    }
+
+    /// Takes the source's answer, which has an entry for each of `pages`.
+    pub fn absorb<F: Page>(&mut self, store: &Store<F>, answer: Vec<Result<F, Found>>) {
+        let is_previous = self.sources.pop() == self.previous;
+        let mut intact = Vec::new();
+        for (page, entry) in std::mem::take(&mut self.pages).into_iter().zip(answer) {
+            match entry {
+                Ok(frame) if page.matches(self.salt, &frame) => intact.push((page, frame)),
+                Ok(_) => {}
+                Err(Found::Absent) if is_previous => {}
+                Err(_) => self.pages.push(page),
+            }
+        }
+        if let Some(shard) = store.shards_mut(self.group).get_mut(&self.job) {
+            intact.into_iter().for_each(|(page, frame)| shard.set_contents(page, Contents::Held(frame)));
+        }
+    }
+}

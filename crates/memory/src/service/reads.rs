@@ -1,0 +1,214 @@
+//! Serves reads from threads that do nothing else, so that they wait behind no write and no repair.
+//!
+//! Waking a sleeping CPU takes longer than a whole read, and the reader's CPU would pay for it. So after any
+//! request one thread keeps polling for a while. It serves small requests itself, and before a large one, or
+//! under a flood, lets another take over the polling.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Read};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use sk_memory_link::{Outbox, Parcel};
+use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
+use sk_protocol::memory::{JobKey, MAX_PAGES, ReadEntry, ReadRequest};
+use sk_protocol::page::{PAGE_BYTES, PageVersion};
+use sk_transport::{Link, Peer, SyncReader, SyncWriter};
+use tokio::sync::mpsc;
+use zerocopy::FromBytes;
+
+use super::Monitor;
+use super::frames::Frames;
+
+pub const DEMAND_SPIN: Duration = Duration::from_millis(3);
+pub const PREFETCH_SPIN: Duration = Duration::from_millis(1);
+const MAX_THREADS: usize = 4;
+/// If giving way to other threads takes this long, they need the CPU more.
+const CROWDED: Duration = Duration::from_micros(500);
+const SMALL_PAGES: usize = 16;
+/// This many requests in a row that were already waiting make a flood.
+const FLOOD: u32 = 4;
+const MAX_REQUEST_BYTES: usize = size_of::<ReadRequest>() + MAX_PAGES * size_of::<ReadEntry>();
+
+struct Server {
+    monitor: Arc<Monitor>,
+    epoll: OwnedFd,
+    spin: Duration,
+    /// Held by the thread that polls. It counts the requests in a row that were already waiting.
+    polling: Mutex<u32>,
+    /// A connection is taken out while a thread serves it.
+    idle: Mutex<BTreeMap<u64, Box<Connection>>>,
+}
+
+struct Connection {
+    reader: SyncReader,
+    writer: SyncWriter,
+    name: NodeName,
+    /// Known from the first eight bytes.
+    owner: Option<NodeId>,
+    inbox: Vec<u8>,
+    outbox: Outbox,
+}
+
+pub fn serve(
+    monitor: Arc<Monitor>,
+    name: &'static str,
+    spin: Duration,
+    mut links: mpsc::Receiver<(Peer, Link)>,
+) -> io::Result<impl Future<Output = ()>> {
+    let cpus = std::thread::available_parallelism()?.get();
+    let spin = if cpus > 1 { spin } else { Duration::ZERO };
+    let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+    let server = Arc::new(Server { monitor, epoll, spin, polling: Mutex::new(0), idle: Mutex::default() });
+    for _ in 0..cpus.clamp(2, MAX_THREADS) {
+        let server = server.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || server.work())?;
+    }
+    Ok(async move {
+        for token in 0.. {
+            let Some((peer, link)) = links.recv().await else { return };
+            if let Some(name) = peer.node().filter(|name| name.role == Role::Compute)
+                && let Err(error) = server.admit(token, name, link)
+            {
+                tracing::warn!(%peer, %error, "cannot serve reads");
+            }
+        }
+    })
+}
+
+impl Server {
+    fn admit(&self, token: u64, name: NodeName, link: Link) -> io::Result<()> {
+        let link = sk_memory_link::tune(link)?;
+        // A reader whose machine has gone says no goodbye.
+        rustix::net::sockopt::set_socket_keepalive(&link, true)?;
+        let (reader, writer) = link.split();
+        let mut idle = self.idle.lock();
+        // It is writable at once, so it gets a turn in case TLS already holds its first request.
+        let interest = EventFlags::OUT | EventFlags::ONESHOT;
+        epoll::add(&self.epoll, &reader, EventData::new_u64(token), interest)?;
+        let connection =
+            Connection { reader, writer, name, owner: None, inbox: Vec::new(), outbox: Outbox::default() };
+        idle.insert(token, Box::new(connection));
+        Ok(())
+    }
+
+    fn work(&self) {
+        let mut polling = None;
+        let mut buffer = vec![0; MAX_REQUEST_BYTES];
+        loop {
+            let flood = polling.get_or_insert_with(|| self.polling.lock());
+            let token = self.next_event(flood);
+            if **flood >= FLOOD {
+                **flood = 0;
+                polling = None;
+            }
+            let mut connection = self.idle.lock().remove(&token).expect("an event is for an idle connection");
+            let Ok(interest) = self.take_turn(&mut connection, &mut buffer, &mut polling) else { continue };
+            let mut idle = self.idle.lock();
+            let data = EventData::new_u64(token);
+            if epoll::modify(&self.epoll, &connection.reader, data, interest | EventFlags::ONESHOT).is_ok() {
+                idle.insert(token, connection);
+            }
+        }
+    }
+
+    fn next_event(&self, flood: &mut u32) -> u64 {
+        let poll = |timeout: Option<&Timespec>| {
+            let mut room = [MaybeUninit::uninit()];
+            let (events, _) = epoll::wait(&self.epoll, &mut room, timeout).ok()?;
+            events.first().map(|event| event.data.u64())
+        };
+        let at_once = Some(&Timespec { tv_sec: 0, tv_nsec: 0 });
+        if let Some(token) = poll(at_once) {
+            *flood += 1;
+            return token;
+        }
+        *flood = 0;
+        let began = Instant::now();
+        let mut last = began;
+        loop {
+            let now = Instant::now();
+            let keeps_spinning = now - began < self.spin && now - last < CROWDED;
+            last = now;
+            if let Some(token) = poll(at_once.filter(|_| keeps_spinning)) {
+                return token;
+            }
+            std::thread::yield_now();
+        }
+    }
+
+    /// Serves the connection until it would block, and returns what to wait for.
+    fn take_turn(
+        &self,
+        connection: &mut Connection,
+        buffer: &mut [u8],
+        polling: &mut Option<MutexGuard<u32>>,
+    ) -> io::Result<EventFlags> {
+        // In the clear, the socket's readiness tells of anything more, which saves a system call.
+        let mut may_read = true;
+        loop {
+            if connection.outbox.bytes() > (SMALL_PAGES + 1) * PAGE_BYTES {
+                *polling = None;
+            }
+            match connection.outbox.write_to(&mut connection.writer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(EventFlags::OUT),
+                outcome => outcome?,
+            }
+            if let Some((job, pages)) = connection.next_request()? {
+                connection.outbox.push(self.answer(job, &pages)?);
+                continue;
+            }
+            if !may_read {
+                return Ok(EventFlags::IN);
+            }
+            match connection.reader.read(buffer) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(length) => connection.inbox.extend_from_slice(&buffer[..length]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(EventFlags::IN),
+                Err(error) => return Err(error),
+            }
+            may_read = connection.reader.is_encrypted();
+        }
+    }
+
+    fn answer(&self, job: JobKey, pages: &[PageVersion]) -> io::Result<Parcel> {
+        let frames = Frames(self.monitor.store.read(job, pages));
+        // Taken afterwards, so that it is no older than the view that made the node give up any of the pages.
+        let view = self.monitor.membership.view();
+        if view.is_fenced(job.owner) {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        self.monitor.read_bytes.inc_by((pages.len() * PAGE_BYTES) as u64);
+        Ok(Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames))
+    }
+}
+
+impl Connection {
+    fn next_request(&mut self) -> io::Result<Option<(JobKey, Vec<PageVersion>)>> {
+        if self.owner.is_none()
+            && let Some(&bytes) = self.inbox.first_chunk()
+        {
+            self.owner =
+                Some(NodeId { name: self.name, incarnation: Incarnation(u64::from_le_bytes(bytes)) });
+            self.inbox.drain(..bytes.len());
+        }
+        let (Some(owner), Ok((request, rest))) = (self.owner, ReadRequest::read_from_prefix(&self.inbox))
+        else {
+            return Ok(None);
+        };
+        if request.pages() > MAX_PAGES {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        let Ok((entries, rest)) = <[ReadEntry]>::ref_from_prefix_with_elems(rest, request.pages()) else {
+            return Ok(None);
+        };
+        let pages = entries.iter().map(|&entry| entry.into()).collect();
+        self.inbox.drain(..self.inbox.len() - rest.len());
+        Ok(Some((JobKey { attempt: request.attempt(), owner }, pages)))
+    }
+}

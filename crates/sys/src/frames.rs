@@ -1,0 +1,211 @@
+//! Page frames from a pool of huge pages, which keeps freed memory for a while.
+//!
+//! The first touch of fresh memory costs several times as much as filling it from a socket.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ptr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+const FRAME_BYTES: usize = 4096;
+const CHUNK_FRAMES: usize = 512;
+const CHUNK_BYTES: usize = CHUNK_FRAMES * FRAME_BYTES;
+
+pub struct FramePool {
+    start: usize,
+    chunk_limit: usize,
+    frames_in_use: AtomicUsize,
+    chunks: Mutex<Chunks>,
+}
+
+/// A chunk is in one of the three lists, or full, or with a thread that is warming or trimming it.
+#[derive(Default)]
+struct Chunks {
+    all: Vec<Chunk>,
+    /// Filled lowest first, so that the others get a chance to empty.
+    partial: BTreeSet<usize>,
+    /// Empty but resident, the most recently used last.
+    spare: Vec<(usize, Instant)>,
+    /// Empty, and given back to the kernel.
+    cold: Vec<usize>,
+}
+
+struct Chunk {
+    free: [u64; CHUNK_FRAMES / 64],
+    used: usize,
+}
+
+impl FramePool {
+    /// Reserves addresses only. The pool lasts as long as the process.
+    pub fn reserve(limit_bytes: usize) -> io::Result<&'static Self> {
+        let chunk_limit = limit_bytes.div_ceil(CHUNK_BYTES);
+        let length = (chunk_limit + 1) * CHUNK_BYTES;
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+        // SAFETY: a new mapping at an address that the kernel chooses touches nothing of ours.
+        let start =
+            unsafe { libc::mmap(ptr::null_mut(), length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
+        if start == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        for advice in [libc::MADV_HUGEPAGE, libc::MADV_DONTDUMP] {
+            // SAFETY: advice about the mapping just made; it changes no contents.
+            unsafe { libc::madvise(start, length, advice) };
+        }
+        let start = start.expose_provenance().next_multiple_of(CHUNK_BYTES);
+        let pool = Self { start, chunk_limit, frames_in_use: AtomicUsize::new(0), chunks: Mutex::default() };
+        Ok(Box::leak(Box::new(pool)))
+    }
+
+    /// The frames hold whatever was last in them. Gives `None` if the pool is exhausted.
+    pub fn allocate(&'static self, count: usize) -> Option<Vec<Frame>> {
+        // Declared first, so that on failure the frames are dropped after the lock.
+        let mut frames = Vec::with_capacity(count);
+        let mut chunks = self.lock();
+        while frames.len() < count {
+            // A large request takes a chunk of its own, and is then likely to be freed together.
+            let wants_whole = count - frames.len() >= CHUNK_FRAMES;
+            let whole = if wants_whole { chunks.spare.pop().map(|(index, _)| index) } else { None };
+            let index = whole
+                .or_else(|| chunks.partial.pop_first())
+                .or_else(|| chunks.spare.pop().map(|(index, _)| index))
+                .or_else(|| chunks.take_cold(self.chunk_limit))?;
+            let (chunk, before) = (&mut chunks.all[index], frames.len());
+            for (word, bits) in chunk.free.iter_mut().enumerate() {
+                while *bits != 0 && frames.len() < count {
+                    let number = index * CHUNK_FRAMES + word * 64 + bits.trailing_zeros() as usize;
+                    *bits &= *bits - 1;
+                    frames.push(Frame { pool: self, number });
+                }
+            }
+            chunk.used += frames.len() - before;
+            self.frames_in_use.fetch_add(frames.len() - before, Ordering::Relaxed);
+            if chunk.used < CHUNK_FRAMES {
+                chunks.partial.insert(index);
+            }
+        }
+        Some(frames)
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        (self.frames_in_use.load(Ordering::Relaxed) * FRAME_BYTES) as u64
+    }
+
+    pub fn spare_bytes(&self) -> usize {
+        self.lock().spare.len() * CHUNK_BYTES
+    }
+
+    /// Makes one more chunk resident ahead of need. Returns whether there was one.
+    pub fn warm(&self) -> bool {
+        let Some(index) = self.lock().take_cold(self.chunk_limit) else { return false };
+        self.advise(index, libc::MADV_POPULATE_WRITE);
+        self.lock().spare.push((index, Instant::now()));
+        true
+    }
+
+    /// Gives the kernel back the chunks that have been empty for this long.
+    pub fn trim(&self, idle: Duration) {
+        let mut chunks = self.lock();
+        let count = chunks.spare.partition_point(|(_, since)| since.elapsed() >= idle);
+        let stale: Vec<_> = chunks.spare.drain(..count).collect();
+        drop(chunks);
+        for (index, _) in stale {
+            self.advise(index, libc::MADV_DONTNEED);
+            self.lock().cold.push(index);
+        }
+    }
+
+    fn advise(&self, index: usize, advice: i32) {
+        let chunk = ptr::with_exposed_provenance_mut(self.start + index * CHUNK_BYTES);
+        // SAFETY: the chunk is empty and in no list, so no frame refers to it or can be made from it.
+        unsafe { libc::madvise(chunk, CHUNK_BYTES, advice) };
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Chunks> {
+        self.chunks.lock().expect("a panic ends the process")
+    }
+}
+
+impl Chunks {
+    fn take_cold(&mut self, limit: usize) -> Option<usize> {
+        self.cold.pop().or_else(|| {
+            (self.all.len() < limit).then(|| {
+                self.all.push(Chunk { free: [u64::MAX; _], used: 0 });
+                self.all.len() - 1
+            })
+        })
+    }
+}
+
+/// Sole access to one page of a pool.
+pub struct Frame {
+    pool: &'static FramePool,
+    number: usize,
+}
+
+impl Frame {
+    fn start(&self) -> *mut u8 {
+        ptr::with_exposed_provenance_mut(self.pool.start + self.number * FRAME_BYTES)
+    }
+}
+
+impl std::ops::Deref for Frame {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the pool's mapping is never unmapped, and gives each page to one frame at a time.
+        unsafe { std::slice::from_raw_parts(self.start(), FRAME_BYTES) }
+    }
+}
+
+impl std::ops::DerefMut for Frame {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as in `deref`, and the borrow of `self` is exclusive.
+        unsafe { std::slice::from_raw_parts_mut(self.start(), FRAME_BYTES) }
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        let (index, place) = (self.number / CHUNK_FRAMES, self.number % CHUNK_FRAMES);
+        let mut chunks = self.pool.lock();
+        let chunk = &mut chunks.all[index];
+        chunk.free[place / 64] |= 1 << (place % 64);
+        chunk.used -= 1;
+        if chunk.used == 0 {
+            chunks.partial.remove(&index);
+            chunks.spare.push((index, Instant::now()));
+        } else if chunk.used == CHUNK_FRAMES - 1 {
+            chunks.partial.insert(index);
+        }
+        self.pool.frames_in_use.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_never_overlap_and_freed_ones_are_used_again() {
+        let pool = FramePool::reserve(2 * CHUNK_BYTES).unwrap();
+        let mut frames = pool.allocate(1000).unwrap();
+        assert!(pool.allocate(25).is_none());
+        frames.retain(|frame| frame.number % 3 != 0);
+        frames.extend(pool.allocate(1024 - frames.len()).unwrap());
+        let numbers: BTreeSet<_> = frames.iter().map(|frame| frame.number).collect();
+        assert_eq!((numbers.len(), pool.used_bytes()), (1024, 2 * CHUNK_BYTES as u64));
+    }
+
+    #[test]
+    fn trimming_spares_the_frames_in_use() {
+        let pool = FramePool::reserve(4 * CHUNK_BYTES).unwrap();
+        let mut frames = pool.allocate(1024).unwrap();
+        frames.iter_mut().for_each(|frame| frame.fill(7));
+        frames.truncate(1);
+        assert_eq!(pool.spare_bytes(), CHUNK_BYTES);
+        pool.trim(Duration::ZERO);
+        assert_eq!((pool.spare_bytes(), frames[0][0]), (0, 7));
+    }
+}
