@@ -31,7 +31,8 @@ impl StorageClient {
             let first = chunk.id.sequence as usize % order.len();
             order.rotate_left(first);
         }
-        order.sort_by_key(|&disk| self.is_shunned(disk));
+        let map = self.map();
+        order.sort_by_key(|&disk| self.is_shunned(disk) || map.is_down(disk));
         let hedge_after = HEDGE_AFTER + HEDGE_AFTER_PER_BLOCK * blocks.len() as u32;
         let mut untried = order.into_iter();
         let mut attempts = FuturesUnordered::new();

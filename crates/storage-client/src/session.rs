@@ -148,10 +148,26 @@ impl Session {
         extents: Vec<Extent>,
         chunks: &[StoredChunk],
     ) -> Result<Attributes, FileError> {
+        self.change_naming(chunks, || {
+            let chunks = chunks.iter().map(StoredChunk::describe).collect();
+            Change::Commit(Commit { inode, mode, extents: extents.clone(), chunks })
+        })
+        .await
+    }
+
+    /// See [`Change::Rewrite`].
+    pub async fn rewrite(&self, inode: InodeId, old: &[Extent], chunk: StoredChunk) -> Result<(), FileError> {
+        let change = || Change::Rewrite { inode, old: old.into(), chunk: chunk.describe() };
+        self.change_naming(std::slice::from_ref(&chunk), change).await.map(drop)
+    }
+
+    async fn change_naming(
+        &self,
+        chunks: &[StoredChunk],
+        change: impl Fn() -> Change,
+    ) -> Result<Attributes, FileError> {
         loop {
-            let described = chunks.iter().map(StoredChunk::describe).collect();
-            let commit = Commit { inode, mode, extents: extents.clone(), chunks: described };
-            match self.change(Change::Commit(commit)).await {
+            match self.change(change()).await {
                 Err(FileError::NotDurable) => self.store_again(chunks).await?,
                 Err(error) => return Err(error),
                 Ok(attributes) => {

@@ -94,8 +94,10 @@ pub enum ChunkRequest {
     Check(ChunkId),
     /// From the names group's leader: no file uses these chunks, and none ever will.
     Delete(Vec<ChunkId>),
-    /// From the names group's leader: the node holds chunks that it need not, and should ask which.
-    Sweep,
+    /// From the names group's leader: the node should ask whether it still needs these.
+    Sweep(Vec<ChunkId>),
+    /// From the names group's leader: the node may have missed a `Delete`.
+    SweepAll,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

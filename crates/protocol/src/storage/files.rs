@@ -21,7 +21,7 @@ typed_number! {
 }
 
 impl InodeId {
-    /// Holds `files` and `scratch`, and cannot be changed. FUSE gives its root the same number.
+    /// Holds `files`, `scratch` and `logs`, and cannot be changed. FUSE gives its root the same number.
     pub const ROOT: InodeId = InodeId(1);
     /// `/files`: what users see as `/rack`.
     pub const FILES: InodeId = InodeId(2);

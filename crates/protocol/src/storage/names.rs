@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::ids::{AttemptId, NodeId};
+use crate::ids::{AttemptId, Epoch, NodeId};
 use crate::rpc::Rpc;
 use crate::typed_number;
 
@@ -69,6 +69,12 @@ pub enum Change {
         changes: AttributeChanges,
     },
     Commit(Commit),
+    /// `chunk` holds the bytes of `old`, one after the other, and takes over those that the file still has.
+    Rewrite {
+        inode: InodeId,
+        old: Vec<Extent>,
+        chunk: NewChunk,
+    },
     /// Turns a range into a hole. The size stays.
     Punch {
         inode: InodeId,
@@ -203,9 +209,35 @@ pub enum DiskReport {
     /// It has compared its disk with the list, and has reported all that it lost.
     Checked(Life),
     /// Asks which of these it does not need.
-    FindUnneeded(Vec<ChunkId>),
-    /// Asks which of these it may delete, and takes back its receipts for those.
+    Judge(Vec<ChunkId>),
+    /// Asks which of these surplus copies it may delete, and takes back its word that it has them.
     Release(Vec<ChunkId>),
+    /// Asks what to tell the manager.
+    Standing,
+}
+
+/// The chunks that are in none of these are needed where they are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdicts {
+    /// In no file, now or ever.
+    pub garbage: Vec<ChunkId>,
+    /// Other nodes have all the copies.
+    pub surplus: Vec<ChunkId>,
+    /// Not committed yet, or short of copies. Ask again later.
+    pub undecided: Vec<ChunkId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The manager's view by which the leader judged.
+    pub epoch: Epoch,
+    /// Why the files are not fully replicated, or a draining node may not be switched off yet.
+    pub shortfall: Option<String>,
+    /// The node was counted out, and should say `Checked` again if it is well.
+    pub missed: bool,
+    /// It is a member of the names group.
+    pub voter: bool,
+    pub map: DiskMap,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,6 +258,8 @@ pub enum NamesReply {
     Space(Space),
     Life(Life),
     Chunks(Vec<ChunkId>),
+    Verdicts(Verdicts),
+    Standing(Standing),
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

@@ -66,6 +66,10 @@ impl DiskMap {
         self.disks.len().clamp(1, DURABLE_COPIES)
     }
 
+    pub fn is_down(&self, disk: Disk) -> bool {
+        self.disks.get(&disk).is_some_and(|info| info.state == DiskState::Down)
+    }
+
     /// Whether the node has not restarted since it gave this receipt.
     pub fn honours(&self, receipt: super::Receipt) -> bool {
         self.disks.get(&receipt.disk).is_some_and(|info| info.life == receipt.life)

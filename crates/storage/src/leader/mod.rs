@@ -1,0 +1,54 @@
+//! The chores of the names group's leader. Any of them can stop at any point, and the next leader goes on:
+//! whatever must be true of a step is checked when its command is applied.
+
+mod members;
+mod repair;
+mod sessions;
+mod tidy;
+mod trash;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sk_protocol::storage::{Heartbeat, SessionId};
+
+pub use self::members::standing;
+use self::sessions::LastHeard;
+use crate::monitor::Monitor;
+
+/// What only the leader knows, and a new one finds out again.
+#[derive(Default)]
+pub struct Leadership {
+    heard: Mutex<HashMap<SessionId, LastHeard>>,
+    /// Repair has made up for this many losses.
+    repaired_losses: Mutex<Option<u64>>,
+}
+
+impl Leadership {
+    pub fn hear(&self, heartbeat: Heartbeat) {
+        self.heard.lock().insert(heartbeat.session, heartbeat.into());
+    }
+}
+
+pub async fn run(monitor: Arc<Monitor>) {
+    let mut status = monitor.group.watch();
+    while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
+        monitor.leadership.heard.lock().clear();
+        let chores = async {
+            let monitor = &monitor;
+            tokio::join!(
+                sessions::run(monitor),
+                members::run(monitor),
+                repair::run(monitor),
+                trash::run(monitor),
+                tidy::run(monitor)
+            )
+        };
+        tokio::select! {
+            _ = chores => {}
+            _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
+        }
+        monitor.leadership.repaired_losses.lock().take();
+    }
+}

@@ -1,0 +1,192 @@
+//! Gives every chunk its copies, and moves copies to the nodes that rank best for them.
+//!
+//! The leader only plans. Each target fetches from the holders itself, so repair runs many to many.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use sk_protocol::storage::{
+    COPIES, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Disk, DiskMap, DiskState, PAGE_ITEMS_MAX,
+};
+
+use super::members::seen_as;
+use crate::monitor::Monitor;
+use crate::names::{Catalog, Command};
+
+const TICK: Duration = Duration::from_millis(250);
+const PAUSE_AFTER_FAILURE_MAX: Duration = Duration::from_secs(4);
+const PAGE_BYTES_PER_NODE: u64 = 64 << 20;
+const COPY_TIMEOUT: Duration = Duration::from_secs(60);
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node that was full or failed is passed over.
+const AVOID: Duration = Duration::from_secs(2);
+
+struct Repair<'a> {
+    monitor: &'a Monitor,
+    avoided_until: BTreeMap<Disk, Instant>,
+    /// Committed with two receipts. The third copy is usually on its way, so it gets a tick to arrive.
+    fresh: HashSet<ChunkId>,
+    /// The version of the map that rebalancing works towards, and how far it has got unless it is done.
+    rebalancing: (u64, Option<Option<ChunkId>>),
+}
+
+pub async fn run(monitor: &Monitor) {
+    let mut repair =
+        Repair { monitor, avoided_until: BTreeMap::new(), fresh: HashSet::new(), rebalancing: (0, None) };
+    let mut pause = TICK;
+    loop {
+        let losses = repair.catalog(Catalog::losses);
+        let routine = *monitor.leadership.repaired_losses.lock() == Some(losses);
+        let whole = repair.replace_missing_copies(routine).await;
+        *monitor.leadership.repaired_losses.lock() = whole.then_some(losses);
+        if whole != routine {
+            monitor.news.notify_one();
+        }
+        if whole && repair.rebalance_a_page().await {
+            continue;
+        }
+        pause = if whole { TICK } else { (pause * 5 / 4).min(PAUSE_AFTER_FAILURE_MAX) };
+        let until = Instant::now() + pause;
+        while Instant::now() < until && repair.catalog(Catalog::losses) == losses {
+            tokio::time::sleep(TICK).await;
+        }
+    }
+}
+
+impl Repair<'_> {
+    fn catalog<T>(&self, read: impl FnOnce(&Catalog) -> T) -> T {
+        self.monitor.group.read_local(|names| read(names.catalog()))
+    }
+
+    /// The chunks with the fewest copies go first. Returns whether all that it took on are whole now.
+    async fn replace_missing_copies(&mut self, routine: bool) -> bool {
+        let waited = std::mem::take(&mut self.fresh);
+        let mut whole = true;
+        for copies in 0..COPIES {
+            let mut after = None;
+            loop {
+                let map = self.catalog(|catalog| catalog.map().clone());
+                let (mut page, more) = self.catalog(|catalog| page_of(catalog.short(copies, after), &map));
+                after = page.last().map(|chunk| chunk.id);
+                if map.disks.values().filter(|info| info.state == DiskState::Up).count() <= copies {
+                    whole &= page.is_empty();
+                    break;
+                }
+                page.retain(|chunk| !routine || waited.contains(&chunk.id) || !self.fresh.insert(chunk.id));
+                self.copy(&page, |chunk| {
+                    let targets =
+                        map.ranked(chunk.id).into_iter().filter(|disk| !chunk.holders.contains(disk));
+                    targets
+                        .filter(|&disk| self.can_take_copies(disk))
+                        .take(map.copies().saturating_sub(copies))
+                        .collect()
+                })
+                .await
+                .into_iter()
+                .for_each(|disk| self.avoid(disk));
+                whole &= self.catalog(|catalog| !page.iter().any(|chunk| catalog.is_short(chunk.id)));
+                if !more {
+                    break;
+                }
+            }
+        }
+        whole
+    }
+
+    /// Lets new nodes take their share, empties draining ones, and drops the extra copies that a node
+    /// brings back. Returns whether there is more to do.
+    async fn rebalance_a_page(&mut self) -> bool {
+        let map = self.catalog(|catalog| catalog.map().clone());
+        if self.rebalancing.0 != map.version {
+            self.rebalancing = (map.version, Some(None));
+        }
+        let Some(after) = self.rebalancing.1 else { return false };
+        let (page, more) = self.catalog(|catalog| page_of(catalog.chunks_after(after), &map));
+        self.rebalancing.1 = more.then(|| page.last().map(|chunk| chunk.id));
+
+        let best =
+            |chunk: &ChunkLocation| map.ranked(chunk.id).into_iter().take(map.copies()).collect::<Vec<_>>();
+        self.copy(&page, |chunk| {
+            best(chunk)
+                .into_iter()
+                .filter(|&disk| !chunk.holders.contains(&disk) && self.can_take_copies(disk))
+                .collect()
+        })
+        .await
+        .into_iter()
+        .for_each(|disk| self.avoid(disk));
+
+        let mut extra = BTreeMap::<Disk, Vec<ChunkId>>::new();
+        for chunk in &page {
+            let best = best(chunk);
+            for &disk in chunk.holders.iter().filter(|&&disk| !best.contains(&disk) && !map.is_down(disk)) {
+                extra.entry(disk).or_default().push(chunk.id);
+            }
+        }
+        for (disk, chunks) in extra {
+            let trim = Command::TrimCopies(chunks.iter().map(|&chunk| (chunk, disk)).collect());
+            if self.monitor.group.propose(&trim).await.is_err() {
+                self.rebalancing.1 = Some(after);
+            }
+            _ = self.monitor.client.ask_disk(disk, ChunkRequest::Sweep(chunks), SWEEP_TIMEOUT).await;
+        }
+        tokio::task::yield_now().await;
+        more
+    }
+
+    fn avoid(&mut self, disk: Disk) {
+        self.avoided_until.insert(disk, Instant::now() + AVOID);
+    }
+
+    fn can_take_copies(&self, disk: Disk) -> bool {
+        self.avoided_until.get(&disk).is_none_or(|&until| until <= Instant::now())
+            && self.monitor.view.borrow().as_ref().is_none_or(|view| seen_as(view, disk) == DiskState::Up)
+            && self.catalog(|catalog| catalog.record(disk).is_some_and(|record| record.checked))
+    }
+
+    /// Returns the targets that failed.
+    async fn copy(
+        &self,
+        chunks: &[ChunkLocation],
+        targets: impl Fn(&ChunkLocation) -> Vec<Disk>,
+    ) -> Vec<Disk> {
+        let mut plan = BTreeMap::<Disk, Vec<ChunkLocation>>::new();
+        for chunk in chunks {
+            targets(chunk).into_iter().for_each(|disk| plan.entry(disk).or_default().push(chunk.clone()));
+        }
+        let copies = plan.into_iter().map(|(disk, chunks)| async move {
+            let mut views = self.monitor.view.subscribe();
+            let gone = views
+                .wait_for(|view| view.as_ref().is_some_and(|view| seen_as(view, disk) == DiskState::Down));
+            tokio::select! {
+                copied = self.copy_to(disk, chunks) => (!copied).then_some(disk),
+                _ = gone => Some(disk),
+            }
+        });
+        join_all(copies).await.into_iter().flatten().collect()
+    }
+
+    async fn copy_to(&self, disk: Disk, chunks: Vec<ChunkLocation>) -> bool {
+        let retractions = self.catalog(|catalog| catalog.record(disk).map_or(0, |record| record.retractions));
+        let answer = self.monitor.client.ask_disk(disk, ChunkRequest::Copy(chunks), COPY_TIMEOUT).await;
+        let Ok(ChunkReply::Copied(receipt, chunks)) = answer else { return false };
+        if !chunks.is_empty() {
+            _ = self.monitor.group.propose(&Command::AddCopies { receipt, retractions, chunks }).await;
+        }
+        true
+    }
+}
+
+/// Also says whether more follow.
+fn page_of(chunks: impl Iterator<Item = ChunkLocation>, map: &DiskMap) -> (Vec<ChunkLocation>, bool) {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for chunk in chunks {
+        if page.len() == PAGE_ITEMS_MAX as usize || bytes > PAGE_BYTES_PER_NODE * map.disks.len() as u64 {
+            return (page, true);
+        }
+        bytes += u64::from(chunk.length);
+        page.push(chunk);
+    }
+    (page, false)
+}

@@ -1,0 +1,102 @@
+//! Which chunk holds each byte of a file.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::storage::Extent;
+
+/// Disjoint extents, by where they end.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Extents(BTreeMap<u64, Extent>);
+
+impl Extents {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn ending_after(&self, offset: u64) -> impl Iterator<Item = Extent> {
+        self.0.range(offset.saturating_add(1)..).map(|(_, extent)| *extent)
+    }
+
+    /// The parts that lie within the range.
+    pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
+        self.ending_after(range.start).map_while(move |extent| clip(extent, range.clone()))
+    }
+
+    /// Makes the range a hole, and returns what was there.
+    pub fn cut(&mut self, range: Range<u64>) -> Vec<Extent> {
+        let removed: Vec<_> = self.within(range.clone()).collect();
+        for part in &removed {
+            let end = self.ending_after(part.offset).next().expect("the part was found").end();
+            let whole = self.0.remove(&end).expect("extents are kept by their ends");
+            for rest in [clip(whole, 0..range.start), clip(whole, range.end..u64::MAX)].into_iter().flatten()
+            {
+                self.0.insert(rest.end(), rest);
+            }
+        }
+        removed
+    }
+
+    /// Returns what the extent replaces.
+    pub fn overlay(&mut self, mut extent: Extent) -> Vec<Extent> {
+        let replaced = self.cut(extent.offset..extent.end());
+        if let Some(&before) = self.0.get(&extent.offset).filter(|before| lines_up(before, &extent)) {
+            self.0.remove(&before.end());
+            extent = Extent { length: before.length + extent.length, ..before };
+        }
+        self.0.insert(extent.end(), extent);
+        replaced
+    }
+}
+
+/// Whether both put the same chunk at the same place in the file.
+pub fn lines_up(a: &Extent, b: &Extent) -> bool {
+    a.chunk == b.chunk && a.offset + u64::from(b.chunk_offset) == b.offset + u64::from(a.chunk_offset)
+}
+
+fn clip(extent: Extent, range: Range<u64>) -> Option<Extent> {
+    let (offset, end) = (extent.offset.max(range.start), extent.end().min(range.end));
+    (offset < end).then(|| Extent {
+        offset,
+        length: (end - offset) as u32,
+        chunk: extent.chunk,
+        chunk_offset: extent.chunk_offset + (offset - extent.offset) as u32,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use sk_protocol::storage::{ChunkId, SessionId};
+
+    use super::*;
+
+    fn bytes_of(extents: impl IntoIterator<Item = Extent>) -> Vec<(u64, (u64, u32))> {
+        let bytes = |e: Extent| {
+            (0..e.length).map(move |i| (e.offset + u64::from(i), (e.chunk.sequence, e.chunk_offset + i)))
+        };
+        extents.into_iter().flat_map(bytes).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn a_write_or_a_hole_replaces_exactly_its_own_bytes(
+            steps in prop::collection::vec((0..40u64, 1..12u32, 0..3u64, 0..4u32, prop::bool::weighted(0.8)), 0..60)
+        ) {
+            let (mut extents, mut model) = (Extents::default(), BTreeMap::new());
+            for (offset, length, sequence, chunk_offset, write) in steps {
+                let extent = Extent { offset, length, chunk: ChunkId { session: SessionId(1), sequence }, chunk_offset };
+                let old: Vec<_> = (offset..extent.end()).filter_map(|at| model.remove_entry(&at)).collect();
+                let replaced = if write {
+                    model.extend(bytes_of([extent]));
+                    extents.overlay(extent)
+                } else {
+                    extents.cut(offset..extent.end())
+                };
+                prop_assert_eq!(bytes_of(replaced), old);
+                prop_assert_eq!(bytes_of(extents.ending_after(0)), Vec::from_iter(model.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! One file, directory, link or special file.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::storage::{
+    Attributes, DataVersion, FileError, FileKind, InodeId, Name, NewInode, Timestamp,
+};
+
+use super::Outcome;
+use super::extents::Extents;
+
+pub const MODE_BITS: u16 = 0o7777;
+const DIRECTORY_SIZE: u64 = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub struct Inode {
+    pub attributes: Attributes,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Body {
+    File(File),
+    Directory(Directory),
+    Symlink(Vec<u8>),
+    Special,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct File {
+    pub extents: Extents,
+    /// The whole length of its chunks, overwritten parts included.
+    pub chunk_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Directory {
+    pub parent: InodeId,
+    pub entries: BTreeMap<Name, InodeId>,
+}
+
+impl Inode {
+    pub fn new(id: InodeId, parent: InodeId, new: NewInode, now: Timestamp) -> Self {
+        let (links, size, body) = match new.kind {
+            FileKind::Regular => (1, 0, Body::File(File::default())),
+            FileKind::Directory => {
+                (2, DIRECTORY_SIZE, Body::Directory(Directory { parent, entries: BTreeMap::new() }))
+            }
+            FileKind::Symlink => (1, new.target.len() as u64, Body::Symlink(new.target)),
+            _ => (1, 0, Body::Special),
+        };
+        let attributes = Attributes {
+            inode: id,
+            kind: new.kind,
+            mode: new.mode & MODE_BITS,
+            uid: new.uid,
+            gid: new.gid,
+            links,
+            device: new.device,
+            size,
+            stored_bytes: 0,
+            accessed: now,
+            modified: now,
+            changed: now,
+            version: DataVersion(0),
+        };
+        Self { attributes, body }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(self.body, Body::Directory(_))
+    }
+
+    pub fn directory(&self) -> Outcome<&Directory> {
+        match &self.body {
+            Body::Directory(directory) => Ok(directory),
+            _ => Err(FileError::NotDirectory),
+        }
+    }
+
+    pub fn file(&self) -> Outcome<&File> {
+        match &self.body {
+            Body::File(file) => Ok(file),
+            Body::Directory(_) => Err(FileError::IsDirectory),
+            _ => Err(FileError::Invalid),
+        }
+    }
+
+    pub fn mark_modified(&mut self, now: Timestamp) {
+        self.attributes.modified = now;
+        self.attributes.changed = now;
+        self.attributes.version.0 += 1;
+    }
+}

@@ -1,0 +1,241 @@
+//! Directories and the names in them. Errors follow Linux's manual pages for each call.
+
+use std::collections::BTreeMap;
+
+use sk_protocol::ids::AttemptId;
+use sk_protocol::storage::{
+    FileError, FileKind, InodeId, NAME_BYTES_MAX, Name, NewInode, RenameMode, SYMLINK_BYTES_MAX, Timestamp,
+    scratch_name,
+};
+
+use super::inode::{Body, Directory, Inode};
+use super::{Names, Outcome};
+
+const SET_GROUP_ID: u16 = 0o2000;
+
+pub fn first_inodes() -> BTreeMap<InodeId, Inode> {
+    let directory = |id, mode| {
+        Inode::new(id, InodeId::ROOT, NewInode::new(FileKind::Directory, mode, 0, 0), Timestamp::default())
+    };
+    let mut root = directory(InodeId::ROOT, 0o755);
+    let folders = [
+        ("files", InodeId::FILES, 0o1777),
+        ("scratch", InodeId::SCRATCH, 0o711),
+        ("logs", InodeId::LOGS, 0o700),
+    ];
+    let entries = folders.map(|(name, id, _)| (name.into(), id)).into();
+    root.body = Body::Directory(Directory { parent: InodeId::ROOT, entries });
+    root.attributes.links += folders.len() as u32;
+    folders
+        .into_iter()
+        .map(|(_, id, mode)| (id, directory(id, mode)))
+        .chain([(InodeId::ROOT, root)])
+        .collect()
+}
+
+impl Names {
+    pub(super) fn find(&self, parent: InodeId, name: &[u8]) -> Outcome<Option<InodeId>> {
+        if name.len() > NAME_BYTES_MAX {
+            return Err(FileError::NameTooLong);
+        }
+        Ok(self.inode(parent)?.directory()?.entries.get(name).copied())
+    }
+
+    /// Like `find`, for a name that is about to be added, replaced or removed.
+    fn find_to_change(&self, parent: InodeId, name: &[u8]) -> Outcome<Option<InodeId>> {
+        let found = self.find(parent, name)?;
+        if matches!(name, b"" | b"." | b"..") || name.contains(&b'/') || name.contains(&0) {
+            Err(FileError::Invalid)
+        } else if parent == InodeId::ROOT || parent == InodeId::SCRATCH {
+            Err(FileError::NotPermitted)
+        } else if self.inode(parent)?.attributes.links == 0 {
+            Err(FileError::NotFound)
+        } else {
+            Ok(found)
+        }
+    }
+
+    pub(super) fn create(
+        &mut self,
+        parent: InodeId,
+        name: Name,
+        mut new: NewInode,
+        now: Timestamp,
+    ) -> Outcome<InodeId> {
+        if self.find_to_change(parent, &name)?.is_some() {
+            return Err(FileError::Exists);
+        }
+        if new.target.len() > SYMLINK_BYTES_MAX {
+            return Err(FileError::NameTooLong);
+        }
+        let folder = self.inode(parent)?.attributes;
+        if folder.mode & SET_GROUP_ID != 0 {
+            new.gid = folder.gid;
+            if new.kind == FileKind::Directory {
+                new.mode |= SET_GROUP_ID;
+            }
+        }
+        Ok(self.add_inode(parent, name, new, now))
+    }
+
+    pub(super) fn link(
+        &mut self,
+        id: InodeId,
+        parent: InodeId,
+        name: Name,
+        now: Timestamp,
+    ) -> Outcome<InodeId> {
+        if self.find_to_change(parent, &name)?.is_some() {
+            return Err(FileError::Exists);
+        }
+        let inode = self.inode_mut(id)?;
+        if inode.is_directory() {
+            return Err(FileError::NotPermitted);
+        }
+        if inode.attributes.links == 0 {
+            return Err(FileError::NotFound);
+        }
+        inode.attributes.links += 1;
+        self.attach(parent, name, id, now);
+        Ok(id)
+    }
+
+    pub(super) fn remove(
+        &mut self,
+        parent: InodeId,
+        name: &[u8],
+        directory: bool,
+        now: Timestamp,
+    ) -> Outcome<InodeId> {
+        let id = self.find_to_change(parent, name)?.ok_or(FileError::NotFound)?;
+        self.check_removable(id, directory)?;
+        self.detach(parent, name, now);
+        self.drop_link(id);
+        Ok(id)
+    }
+
+    pub(super) fn rename(
+        &mut self,
+        (parent, name): (InodeId, Name),
+        (new_parent, new_name): (InodeId, Name),
+        mode: RenameMode,
+        now: Timestamp,
+    ) -> Outcome<InodeId> {
+        let moving = self.find_to_change(parent, &name)?.ok_or(FileError::NotFound)?;
+        let displaced = self.find_to_change(new_parent, &new_name)?;
+        match (mode, displaced) {
+            (RenameMode::NoReplace, Some(_)) => return Err(FileError::Exists),
+            (RenameMode::Exchange, None) => return Err(FileError::NotFound),
+            (_, Some(displaced)) if displaced == moving => return Ok(moving),
+            _ if self.is_within(new_parent, moving) => return Err(FileError::Invalid),
+            (RenameMode::Exchange, Some(displaced)) if self.is_within(parent, displaced) => {
+                return Err(FileError::Invalid);
+            }
+            (RenameMode::Replace, Some(displaced)) => {
+                self.check_removable(displaced, self.inode(moving)?.is_directory())?
+            }
+            _ => {}
+        }
+        self.detach(parent, &name, now);
+        if let Some(displaced) = displaced {
+            self.detach(new_parent, &new_name, now);
+            match mode {
+                RenameMode::Exchange => self.attach(parent, name, displaced, now),
+                _ => self.drop_link(displaced),
+            }
+        }
+        self.attach(new_parent, new_name, moving, now);
+        Ok(moving)
+    }
+
+    pub(super) fn make_scratch(
+        &mut self,
+        attempt: AttemptId,
+        uid: u32,
+        gid: u32,
+        now: Timestamp,
+    ) -> Outcome<InodeId> {
+        let name = scratch_name(attempt).into_bytes();
+        if self.find(InodeId::SCRATCH, &name)?.is_some() {
+            return Err(FileError::Exists);
+        }
+        Ok(self.add_inode(InodeId::SCRATCH, name, NewInode::new(FileKind::Directory, 0o700, uid, gid), now))
+    }
+
+    pub(super) fn remove_scratch(&mut self, attempt: AttemptId, now: Timestamp) -> Outcome<InodeId> {
+        let name = scratch_name(attempt).into_bytes();
+        let top = self.find(InodeId::SCRATCH, &name)?.ok_or(FileError::NotFound)?;
+        self.detach(InodeId::SCRATCH, &name, now);
+        let mut doomed = vec![top];
+        while let Some(id) = doomed.pop() {
+            if let Body::Directory(directory) = &mut self.named(id).body {
+                doomed.extend(std::mem::take(&mut directory.entries).into_values());
+            }
+            self.drop_link(id);
+        }
+        Ok(top)
+    }
+
+    fn check_removable(&self, id: InodeId, as_directory: bool) -> Outcome<()> {
+        match (self.inode(id)?.directory(), as_directory) {
+            (Ok(_), false) => Err(FileError::IsDirectory),
+            (Ok(directory), true) if !directory.entries.is_empty() => Err(FileError::NotEmpty),
+            (Err(error), true) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn is_within(&self, mut directory: InodeId, ancestor: InodeId) -> bool {
+        while directory != ancestor && directory != InodeId::ROOT {
+            directory = self.inodes[&directory].directory().expect("a parent is a directory").parent;
+        }
+        directory == ancestor
+    }
+
+    fn add_inode(&mut self, parent: InodeId, name: Name, new: NewInode, now: Timestamp) -> InodeId {
+        self.last_inode.0 += 1;
+        let id = self.last_inode;
+        self.inodes.insert(id, Inode::new(id, parent, new, now));
+        self.attach(parent, name, id, now);
+        id
+    }
+
+    fn attach(&mut self, parent: InodeId, name: Name, id: InodeId, now: Timestamp) {
+        let child = self.named(id);
+        child.attributes.changed = now;
+        if let Body::Directory(directory) = &mut child.body {
+            directory.parent = parent;
+            self.named(parent).attributes.links += 1;
+        }
+        self.entries_to_change(parent, now).insert(name, id);
+    }
+
+    fn detach(&mut self, parent: InodeId, name: &[u8], now: Timestamp) {
+        let id = self.entries_to_change(parent, now).remove(name).expect("the name was found");
+        let child = self.named(id);
+        child.attributes.changed = now;
+        if child.is_directory() {
+            self.named(parent).attributes.links -= 1;
+        }
+    }
+
+    fn drop_link(&mut self, id: InodeId) {
+        let inode = self.named(id);
+        inode.attributes.links = if inode.is_directory() { 0 } else { inode.attributes.links - 1 };
+        if inode.attributes.links == 0 {
+            self.orphans.insert(self.orphans_ever, id);
+            self.orphans_ever += 1;
+        }
+    }
+
+    fn entries_to_change(&mut self, id: InodeId, now: Timestamp) -> &mut BTreeMap<Name, InodeId> {
+        let inode = self.named(id);
+        inode.mark_modified(now);
+        let Body::Directory(directory) = &mut inode.body else { unreachable!("a parent is a directory") };
+        &mut directory.entries
+    }
+
+    fn named(&mut self, id: InodeId) -> &mut Inode {
+        self.inodes.get_mut(&id).expect("every name leads to an inode")
+    }
+}

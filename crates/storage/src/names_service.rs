@@ -1,0 +1,138 @@
+//! Turns requests to the names group into commands and linearizable reads.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use sk_consensus::GroupError;
+use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::storage::{
+    Disk, DiskReport, FileError, Heartbeat, InodeId, Lock, NamesCall, NamesReply, NamesRequest,
+    NamesResponse, PAGE_ITEMS_MAX, Query, SessionHolder, SessionId,
+};
+use sk_transport::Peer;
+
+use crate::leader;
+use crate::monitor::Monitor;
+use crate::names::Command;
+
+const LONG_POLL: Duration = Duration::from_secs(1);
+
+type Answer = Result<Result<NamesReply, FileError>, GroupError>;
+
+pub async fn answer(monitor: Arc<Monitor>, peer: Peer, call: NamesCall) -> NamesResponse {
+    if !is_allowed(&peer, &call.request) {
+        return NamesResponse::Answer(Err(FileError::NotPermitted));
+    }
+    let (leads, leader) = {
+        let status = monitor.group.watch();
+        let status = status.borrow();
+        (status.is_leader, status.leader.map(|name| Disk(name.index)))
+    };
+    if leads {
+        return lead(&monitor, call.request)
+            .await
+            .map_or(NamesResponse::NotLeader(None), NamesResponse::Answer);
+    }
+    // A spare hears from no leader, but it has asked one lately.
+    let leader = leader.unwrap_or_else(|| monitor.client.likely_leader());
+    let passed_on = NamesCall { relay: false, ..call };
+    if call.relay
+        && let Some(answer @ NamesResponse::Answer(_)) = monitor.client.ask_once(leader, passed_on).await
+    {
+        return answer;
+    }
+    NamesResponse::NotLeader(monitor.client.address(leader).map(|address| (leader, address)))
+}
+
+/// Storage nodes may ask anything, because they relay for others.
+fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
+    match (peer, request) {
+        (Peer::Node(NodeName { role: Role::Storage, .. }), _) => true,
+        (_, NamesRequest::Disk(..)) => false,
+        (Peer::Admin, _) => true,
+        (Peer::Node(node), NamesRequest::Fence(_)) => node.role == Role::Manager,
+        (Peer::Node(node), NamesRequest::OpenSession { holder, .. }) => {
+            node.role == Role::Compute && matches!(holder, SessionHolder::Node(id) if id.name == *node)
+        }
+        (Peer::Node(node), _) => node.role == Role::Compute,
+        (Peer::User(_), _) => false,
+    }
+}
+
+async fn lead(monitor: &Monitor, request: NamesRequest) -> Answer {
+    let now = SystemTime::now().into();
+    let command = match request {
+        NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
+        NamesRequest::CloseSession(session) => Command::EndSession(session, now),
+        NamesRequest::Change(id, change) => Command::Change(id, change, now),
+        NamesRequest::Fence(node) => Command::Fence(node, now),
+        NamesRequest::Query(session, query) => {
+            return monitor.group.read(|names| names.query(session, query)).await;
+        }
+        NamesRequest::Heartbeat(heartbeat) => return hear(monitor, heartbeat).await,
+        NamesRequest::AwaitLock { session, inode, lock } => {
+            return await_lock(monitor, session, inode, lock).await;
+        }
+        NamesRequest::Disk(disk, report) => return take_report(monitor, disk, report).await,
+    };
+    monitor.group.propose(&command).await
+}
+
+async fn hear(monitor: &Monitor, mut heartbeat: Heartbeat) -> Answer {
+    let (group, session) = (&monitor.group, heartbeat.session);
+    if !group.read_local(|names| names.has_session(session))
+        && !group.read(|names| names.has_session(session)).await?
+    {
+        return Ok(Err(FileError::SessionEnded));
+    }
+    let (abandoned, map_version) = (std::mem::take(&mut heartbeat.abandoned), heartbeat.map_version);
+    monitor.leadership.hear(heartbeat);
+    if !abandoned.is_empty() {
+        _ = group.propose(&Command::Abandon(session, abandoned)).await?;
+    }
+    Ok(Ok(group.read_local(|names| {
+        let map = Some(names.catalog().map()).filter(|map| map.version > map_version).cloned();
+        NamesReply::Alive { orphans: names.orphans_ever(), map }
+    })))
+}
+
+/// Only a hint, so it need not be linearizable.
+async fn await_lock(monitor: &Monitor, session: SessionId, inode: InodeId, lock: Lock) -> Answer {
+    let is_free = || {
+        let conflict =
+            monitor.group.read_local(|names| names.query(session, Query::TestLock { inode, lock }));
+        !matches!(conflict, Ok(NamesReply::Conflict(Some(_))))
+    };
+    let mut applied = monitor.group.applied();
+    let freed = async { while !is_free() && applied.changed().await.is_ok() {} };
+    _ = tokio::time::timeout(LONG_POLL, freed).await;
+    Ok(Ok(NamesReply::Done))
+}
+
+async fn take_report(monitor: &Monitor, disk: Disk, report: DiskReport) -> Answer {
+    let group = &monitor.group;
+    let command = match report {
+        DiskReport::Started { address, capacity_bytes, token } => {
+            let nodes = monitor.context.config.nodes_of(Role::Storage);
+            let configured = nodes.map(|(name, node)| (Disk(name.index), node.address.clone())).collect();
+            Command::DiskStarted { disk, address, capacity_bytes, token, configured }
+        }
+        DiskReport::Lost(chunks) => Command::LoseCopies(disk, chunks),
+        DiskReport::Checked(life) => Command::DiskChecked(disk, life),
+        DiskReport::Release(chunks) => Command::ReleaseCopies(disk, chunks),
+        DiskReport::ListHeld { after } => {
+            let held = group
+                .read(|names| names.catalog().held_by(disk, after).take(PAGE_ITEMS_MAX as usize).collect());
+            return Ok(Ok(NamesReply::Chunks(held.await?)));
+        }
+        DiskReport::Judge(chunks) => {
+            return group.read(|names| Ok(NamesReply::Verdicts(names.judge(disk, chunks)))).await;
+        }
+        DiskReport::Standing => {
+            return group
+                .read(|names| Ok(NamesReply::Standing(leader::standing(monitor, names, disk))))
+                .await;
+        }
+    };
+    group.propose(&command).await
+}

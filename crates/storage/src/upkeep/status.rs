@@ -1,0 +1,107 @@
+//! Tells the manager how this node and the rack's files are doing.
+
+use std::time::{Duration, Instant};
+
+use sk_membership::Membership;
+use sk_protocol::manager::NodeStatus;
+use sk_protocol::storage::{DiskReport, NamesReply, Standing};
+
+use crate::monitor::Monitor;
+
+const TICK: Duration = Duration::from_millis(500);
+const TICK_WHILE_STARTING: Duration = Duration::from_millis(50);
+/// While all is well, a change is noticed by a new view or by the leader, so this is only a safety net.
+const ASK_EVERY: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub async fn report_to_manager(monitor: &Monitor) -> anyhow::Result<()> {
+    let membership = Membership::join(&monitor.context, monitor.store.capacity_bytes(), 0).await?;
+    tokio::select! {
+        failure = stay_a_member(&membership) => failure,
+        () = follow_view(monitor, &membership) => Ok(()),
+        () = keep_reporting(monitor, &membership) => Ok(()),
+    }
+}
+
+/// A fence costs a storage node nothing: the names group decides what its disk is worth.
+async fn stay_a_member(membership: &Membership) -> anyhow::Result<()> {
+    loop {
+        membership.fenced().await;
+        membership.rejoin().await?;
+    }
+}
+
+async fn follow_view(monitor: &Monitor, membership: &Membership) {
+    let mut views = membership.watch();
+    loop {
+        monitor.view.send_replace(Some(views.borrow_and_update().clone()));
+        monitor.news.notify_one();
+        if views.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn keep_reporting(monitor: &Monitor, membership: &Membership) {
+    let mut group = monitor.group.watch();
+    let mut standing = None;
+    let mut asked = Instant::now();
+    let mut stale = true;
+    let started = Instant::now();
+    loop {
+        if stale || asked.elapsed() >= ASK_EVERY {
+            standing = tokio::time::timeout(PATIENCE, ask(monitor)).await.ok();
+            asked = Instant::now();
+        }
+        let status = describe(monitor, standing.as_ref());
+        let behind = status.epoch < membership.view().epoch;
+        stale = behind || !status.ready || !status.fully_replicated;
+        membership.report(status);
+        let soon = behind || (stale && started.elapsed() < ASK_EVERY);
+        tokio::select! {
+            () = monitor.news.notified() => stale = true,
+            _ = group.changed() => stale = true,
+            () = tokio::time::sleep(if soon { TICK_WHILE_STARTING } else { TICK }) => {}
+        }
+    }
+}
+
+async fn ask(monitor: &Monitor) -> Standing {
+    let NamesReply::Standing(standing) = monitor.report(DiskReport::Standing).await else {
+        unreachable!("the leader answers in kind")
+    };
+    monitor.client.learn_map(standing.map.clone());
+    if standing.missed
+        && let Some(&life) = monitor.life.get()
+    {
+        monitor.report(DiskReport::Checked(life)).await;
+        monitor.doubts.add_all();
+    }
+    standing
+}
+
+fn describe(monitor: &Monitor, standing: Option<&Standing>) -> NodeStatus {
+    let group = monitor.group.status();
+    let ready =
+        monitor.life.get().is_some() && (group.caught_up || standing.is_some_and(|standing| !standing.voter));
+    let shortfall = match standing {
+        None => Some("the storage nodes have no leader".into()),
+        Some(_) if !ready => Some("catching up".into()),
+        Some(standing) => standing.shortfall.clone(),
+    };
+    let details = monitor.group.read_local(|names| {
+        let figures =
+            [("inodes", names.inode_count()), ("chunks_short_of_copies", names.catalog().short_count())];
+        figures.into_iter().filter(|_| group.is_leader).map(|(name, value)| (name.into(), value as u64))
+    });
+    let roles =
+        [("names_member", group.voters.contains(&monitor.context.name)), ("names_leader", group.is_leader)];
+    NodeStatus {
+        epoch: standing.map(|standing| standing.epoch).unwrap_or_default(),
+        used_bytes: monitor.store.used_bytes(),
+        ready,
+        fully_replicated: shortfall.is_none(),
+        note: group.waiting.clone().or(shortfall),
+        details: details.chain(roles.map(|(name, value)| (name.into(), value.into()))).collect(),
+    }
+}
