@@ -86,7 +86,7 @@ async fn run_monitor(context: NodeContext) -> Result<()> {
 
         Role::Memory => sk_memory::run(context).await,
 
-        Role::Storage => std::future::pending().await, // sk_storage::run(context).await,
+        Role::Storage => sk_storage::run(context).await,
     }
 }
 

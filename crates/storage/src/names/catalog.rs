@@ -198,7 +198,7 @@ impl Catalog {
     }
 
     pub(super) fn expect_disk(&mut self, disk: Disk, address: String) {
-        if !self.map.disks.contains_key(&disk) {
+        if self.record(disk).is_none() {
             let info = DiskInfo { address, capacity_bytes: 0, life: Life(0), state: DiskState::Down };
             self.map.disks.insert(disk, info);
             self.records.insert(disk, DiskRecord::default());

@@ -103,5 +103,6 @@ fn describe(monitor: &Monitor, standing: Option<&Standing>) -> NodeStatus {
         fully_replicated: shortfall.is_none(),
         note: group.waiting.clone().or(shortfall),
         details: details.chain(roles.map(|(name, value)| (name.into(), value.into()))).collect(),
+        ..NodeStatus::default()
     }
 }
