@@ -1,1 +1,80 @@
 //! Watches the calls that change a job's address spaces, and keeps the pager in step with them.
+//!
+//! A job starts like this:
+//!
+//! 1. Its first process, single-threaded and still root, tells the monitor its pid and waits.
+//! 2. The monitor calls [`Supervisor::start`], then lets the process go on.
+//! 3. The process calls [`enter`], drops its privileges, and executes the program.
+//!
+//! `docs/internals/supervisor.md` explains the design.
+
+mod call;
+mod exit_words;
+mod filter;
+mod inject;
+mod job;
+mod paged;
+mod procfs;
+mod restart;
+mod tracer;
+
+use std::io;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use sk_pager::JobMemory;
+
+use crate::job::Job;
+use crate::tracer::Tracer;
+
+/// The virtual node, as its programs see it.
+#[derive(Clone, Debug)]
+pub struct Machine {
+    pub memory_bytes: u64,
+    /// The real numbers of its CPUs.
+    pub cpus: Vec<usize>,
+}
+
+/// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
+pub fn enter() -> io::Result<()> {
+    sk_sys::seccomp::install(&filter::program())
+}
+
+/// The thread that traces one job. If it ends for any reason, the kernel kills the job's processes.
+pub struct Supervisor {
+    thread: JoinHandle<()>,
+    paging_requests: SyncSender<SyncSender<()>>,
+}
+
+impl Supervisor {
+    /// Returns once `host_pid` is traced.
+    pub fn start(host_pid: i32, memory: JobMemory, machine: Machine) -> io::Result<Self> {
+        let job = Job::new(memory, machine)?;
+        let (paging_requests, requests) = mpsc::sync_channel(4);
+        let (report, seized) = mpsc::sync_channel(1);
+        let trace = move || match Tracer::seize(host_pid, job, requests) {
+            Ok(tracer) => {
+                let _ = report.send(Ok(()));
+                tracer.run();
+            }
+            Err(error) => drop(report.send(Err(error))),
+        };
+        let thread = thread::Builder::new().name("supervisor".into()).spawn(trace)?;
+        seized.recv().map_err(io::Error::other)??;
+        Ok(Self { thread, paging_requests })
+    }
+
+    /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.
+    ///
+    /// Returns whether that was done within `patience`. It works on stopped processes.
+    pub fn page_every_process(&self, patience: Duration) -> bool {
+        let (report, done) = mpsc::sync_channel(1);
+        self.paging_requests.try_send(report).is_ok() && done.recv_timeout(patience).is_ok()
+    }
+
+    /// Waits until the job's last process is gone.
+    pub fn join(self) {
+        self.thread.join().expect("a panic aborts the monitor");
+    }
+}

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 pub mod agent;
+pub mod alarm;
 pub mod buffer;
 pub mod descriptors;
 pub mod frames;
@@ -12,5 +13,6 @@ pub mod measuring;
 pub mod pagemap;
 pub mod probe;
 pub mod process_memory;
+pub mod ptrace;
 pub mod seccomp;
 pub mod userfaultfd;

@@ -23,6 +23,16 @@ impl PageEntry {
         self.0 >> 62 != 0
     }
 
+    /// Whether there is a page, and it is the process's own copy rather than a file's.
+    pub fn is_anonymous(self) -> bool {
+        self.is_held() && self.0 >> 61 & 1 == 0
+    }
+
+    /// Whether no other mapping has the page.
+    pub fn is_exclusive(self) -> bool {
+        self.0 >> 56 & 1 == 1
+    }
+
     /// The physical frame, if another mapping has it too.
     pub fn shared_frame(self) -> Option<u64> {
         let (present, exclusive, frame) =

@@ -1,0 +1,150 @@
+//! Which calls stop in the tracer, and which are refused. A stop costs tens of microseconds, so few do.
+
+mod bpf;
+
+use libc::*;
+use sk_sys::agent::Area;
+use sk_sys::seccomp::Instruction;
+
+use self::bpf::Verdict::{Allow, Refuse, Trap};
+use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, argument, argument_high};
+use crate::restart::SHORTEST_TIMED_EPOLL_MS;
+
+const MADV_GUARD_INSTALL: i32 = 102;
+const MAP_DROPPABLE: i32 = 0x08;
+const USERFAULTFD_IOC_NEW: i32 = 0xAA00;
+
+/// The advice that changes what memory holds, here or in a forked child.
+const TRACKED_ADVICE: [i32; 7] = [
+    MADV_DONTNEED,
+    MADV_DONTNEED_LOCKED,
+    MADV_FREE,
+    MADV_DONTFORK,
+    MADV_DOFORK,
+    MADV_WIPEONFORK,
+    MADV_KEEPONFORK,
+];
+
+pub fn program() -> Vec<Instruction> {
+    let mut rules = layout_rules();
+    for (_, clauses) in &mut rules {
+        clauses.splice(0..0, Area::CANDIDATES.map(made_by_agent));
+    }
+    rules.extend(process_rules());
+    rules.extend(timed_wait_rules());
+    rules.extend(pinning_rules());
+    rules.extend(refusals());
+    bpf::compile(&rules)
+}
+
+type Rules = Vec<(i64, Vec<Clause>)>;
+
+/// The calls that the agent makes too.
+fn layout_rules() -> Rules {
+    let (protection, flags) = (argument(2), argument(3));
+    let mmap = vec![
+        (vec![flags.has_any(MAP_DROPPABLE)], Refuse(EINVAL)),
+        (vec![flags.has_any(MAP_HUGETLB)], Refuse(ENOMEM)),
+        (vec![flags.has_any(MAP_ANONYMOUS | MAP_FIXED)], Trap),
+        (vec![protection.has_any(PROT_WRITE)], Trap),
+        // Reservations of /dev/zero.
+        (vec![protection.is(PROT_NONE)], Trap),
+    ];
+    let mut madvise = any_of(TRACKED_ADVICE.map(|advice| argument(2).is(advice)), Trap);
+    madvise.push((vec![argument(2).is(MADV_GUARD_INSTALL)], Refuse(EINVAL)));
+    // What kernels before 6.13 accepted.
+    let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
+    let clone =
+        vec![(vec![argument(0).has_any(CLONE_UNTRACED)], Trap), (vec![!argument(0).has_any(CLONE_VM)], Trap)];
+    vec![
+        (SYS_mmap, mmap),
+        (SYS_munmap, always(Trap)),
+        (SYS_mremap, always(Trap)),
+        (SYS_madvise, madvise),
+        (SYS_process_madvise, vec![(hints.map(|hint| !argument(3).is(hint)).into(), Refuse(EINVAL))]),
+        (SYS_brk, trap_if_not_null(0)),
+        (SYS_clone, clone),
+        (SYS_ioctl, vec![(vec![argument(1).is(USERFAULTFD_IOC_NEW)], Refuse(EPERM))]),
+        (SYS_io_setup, always(Trap)),
+        (SYS_vmsplice, always(Trap)),
+    ]
+}
+
+fn process_rules() -> Rules {
+    let unblockable = |index| any_of([SIGKILL, SIGSTOP].map(|signal| argument(index).is(signal)), Trap);
+    let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
+    prlimit.extend(trap_if_not_null(2));
+    vec![
+        (SYS_fork, always(Trap)),
+        (SYS_set_tid_address, always(Trap)),
+        (SYS_sysinfo, always(Trap)),
+        (SYS_mlock, always(Trap)),
+        (SYS_mlock2, always(Trap)),
+        (SYS_munlock, always(Trap)),
+        (SYS_mlockall, always(Trap)),
+        (SYS_munlockall, always(Trap)),
+        (SYS_memfd_create, always(Trap)),
+        (SYS_shmget, vec![(vec![argument(2).has_any(SHM_HUGETLB)], Refuse(ENOMEM))]),
+        (SYS_shmat, vec![(vec![argument(2).has_any(SHM_REMAP)], Trap)]),
+        (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
+        (SYS_prlimit64, prlimit),
+        (SYS_kill, unblockable(1)),
+        (SYS_tkill, unblockable(1)),
+        (SYS_tgkill, unblockable(2)),
+    ]
+}
+
+/// Waits that the kernel cannot restart with the time that is left. The tracer notes when they begin.
+fn timed_wait_rules() -> Rules {
+    let timeout = argument(3);
+    let epoll = vec![(vec![timeout.is_at_least(SHORTEST_TIMED_EPOLL_MS), !timeout.has_any(i32::MIN)], Trap)];
+    vec![
+        (SYS_epoll_wait, epoll.clone()),
+        (SYS_epoll_pwait, epoll),
+        (SYS_epoll_pwait2, trap_if_not_null(3)),
+        (SYS_rt_sigtimedwait, trap_if_not_null(2)),
+        (SYS_semtimedop, trap_if_not_null(3)),
+        (SYS_io_getevents, trap_if_not_null(4)),
+    ]
+}
+
+/// Calls after which the kernel may write to pages behind the page tables.
+fn pinning_rules() -> Rules {
+    vec![
+        (SYS_open, vec![(vec![argument(1).has_any(O_DIRECT)], Trap)]),
+        (SYS_openat, vec![(vec![argument(2).has_any(O_DIRECT)], Trap)]),
+        (SYS_openat2, always(Trap)),
+        (SYS_fcntl, vec![(vec![argument(1).is(F_SETFL), argument(2).has_any(O_DIRECT)], Trap)]),
+        (SYS_process_vm_writev, always(Trap)),
+    ]
+}
+
+/// Calls that would change an address space unseen. Each fails as on an older or hardened kernel.
+fn refusals() -> Rules {
+    vec![
+        // Its flags are in memory, where the filter cannot see them. Every C library falls back to `clone`.
+        (SYS_clone3, always(Refuse(ENOSYS))),
+        // A ring can run `madvise` and open files for direct I/O.
+        (SYS_io_uring_setup, always(Refuse(EPERM))),
+        (SYS_userfaultfd, always(Refuse(EPERM))),
+        (SYS_mseal, always(Refuse(ENOSYS))),
+        (SYS_memfd_secret, always(Refuse(ENOSYS))),
+    ]
+}
+
+fn made_by_agent(area: Area) -> Clause {
+    let (high, low) = ((area.entry() >> 32) as i32, area.entry() as u32);
+    (vec![CALLER_HIGH.is(high), CALLER_LOW.is_at_least(low), !CALLER_LOW.is_at_least(low + 4096)], Allow)
+}
+
+fn always(verdict: Verdict) -> Vec<Clause> {
+    vec![(Vec::new(), verdict)]
+}
+
+fn any_of(tests: impl IntoIterator<Item = Test>, verdict: Verdict) -> Vec<Clause> {
+    tests.into_iter().map(|test| (vec![test], verdict)).collect()
+}
+
+fn trap_if_not_null(index: u32) -> Vec<Clause> {
+    any_of([!argument(index).is(0), !argument_high(index).is(0)], Trap)
+}

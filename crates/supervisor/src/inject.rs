@@ -1,0 +1,186 @@
+//! Borrows a stopped thread to make calls, and puts it back exactly as it was.
+//!
+//! The thread always moves from one trapped call to the next, because there a call can be swapped for
+//! any other. Signals stay pending meanwhile.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::{Duration, Instant};
+
+use sk_sys::agent::{self, Area, FINAL_CALL, checked};
+use sk_sys::alarm::Alarm;
+use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
+
+use crate::call::{PAGE, answered, replaced};
+use crate::procfs;
+
+const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+
+/// The stops of a job's threads, with room to put back those that were taken too early.
+pub struct Stops {
+    alarm: Alarm,
+    backlog: VecDeque<(Tracee, Stop)>,
+}
+
+impl Stops {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { alarm: Alarm::for_this_thread()?, backlog: VecDeque::new() })
+    }
+
+    /// The next stop of any thread, or perhaps `None` once `deadline` has passed.
+    pub fn next(&mut self, deadline: Instant) -> io::Result<Option<(Tracee, Stop)>> {
+        match self.backlog.pop_front() {
+            Some(stop) => Ok(Some(stop)),
+            None => self.alarm.limit(deadline, || ptrace::wait(None, true)),
+        }
+    }
+
+    pub fn put_back(&mut self, tracee: Tracee, stop: Stop) {
+        self.backlog.push_back((tracee, stop));
+    }
+
+    /// Whether `tracee` has left the stop that we had it in, which only a kill can make it do.
+    pub fn was_killed(&mut self, tracee: Tracee) -> bool {
+        if tracee.registers().is_err() {
+            return true;
+        }
+        self.backlog.extend(ptrace::wait(Some(tracee), false).ok().flatten());
+        self.backlog.iter().any(|(other, _)| *other == tracee)
+    }
+
+    fn next_of(&mut self, tracee: Tracee) -> io::Result<Stop> {
+        loop {
+            let deadline = Instant::now() + Duration::from_millis(50);
+            match self.alarm.limit(deadline, || ptrace::wait(Some(tracee), true))? {
+                Some((_, stop)) => return Ok(stop),
+                // A leader's death is reported only after its threads', which we are not waiting for.
+                None if procfs::has_exited(tracee.0) => return Err(killed()),
+                None => {}
+            }
+        }
+    }
+}
+
+/// Where the thread was stopped when it was borrowed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Position {
+    Trapped,
+    /// At a [`Stop::Paused`]. It is given back with such a stop still to be handled.
+    Paused,
+}
+
+pub struct Borrowed<'a> {
+    stops: &'a mut Stops,
+    tracee: Tracee,
+    position: Position,
+    registers: Registers,
+    blocked_signals: u64,
+    missed_job_control: bool,
+}
+
+impl<'a> Borrowed<'a> {
+    pub fn new(stops: &'a mut Stops, tracee: Tracee, position: Position) -> io::Result<Self> {
+        let (mut registers, blocked_signals) = (tracee.registers()?, tracee.blocked_signals()?);
+        if position == Position::Paused {
+            registers.rip = restartable_sequence_abort(tracee, registers.rip).unwrap_or(registers.rip);
+        }
+        tracee.set_blocked_signals(u64::MAX)?;
+        Ok(Self { stops, tracee, position, registers, blocked_signals, missed_job_control: false })
+    }
+
+    pub fn tracee(&self) -> Tracee {
+        self.tracee
+    }
+
+    /// Maps an agent's area and puts its code there.
+    pub fn install_agent_code(&mut self) -> io::Result<Area> {
+        let instruction = match self.position {
+            Position::Trapped => self.registers.rip - SYSCALL_INSTRUCTION.len() as u64,
+            Position::Paused => syscall_instruction_in_vdso(self.tracee)?,
+        };
+        let mut failure = io::ErrorKind::AlreadyExists.into();
+        for (attempt, area) in Area::CANDIDATES.into_iter().enumerate() {
+            if attempt > 0 || self.position == Position::Paused {
+                self.run_from(instruction, FINAL_CALL)?;
+            }
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
+            let protection = libc::PROT_READ | libc::PROT_EXEC;
+            let arguments = [area.entry(), Area::BYTES, protection as u64, flags as u64, u64::MAX, 0];
+            self.tracee.set_registers(&replaced(&self.registers, libc::SYS_mmap, &arguments))?;
+            self.run_until(Resume::ToSyscall, Stop::Syscall)?;
+            match checked(self.tracee.registers()?.rax as i64) {
+                Ok(_) => return self.tracee.patch(area.entry(), agent::code()).map(|()| area),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    /// Runs the agent's code, and returns the new agent's pid in the job's namespace.
+    pub fn create_agent(&mut self, area: Area) -> io::Result<i32> {
+        self.run_from(area.entry(), 0)?;
+        match checked(self.tracee.registers()?.rdi as i64)? {
+            0 => Err(io::Error::other("it was killed as it started")),
+            pid => Ok(pid as i32),
+        }
+    }
+
+    /// Returns whether the thread's process was stopped meanwhile, so that it must be interrupted.
+    pub fn give_back(mut self) -> io::Result<bool> {
+        if self.position == Position::Paused {
+            // Only from this stop does the kernel restart a call that was interrupted.
+            self.tracee.set_registers(&answered(&self.registers, 0))?;
+            self.tracee.interrupt()?;
+            self.tracee.resume(Resume::Freely, 0)?;
+            let stop = self.stops.next_of(self.tracee)?;
+            self.stops.put_back(self.tracee, stop);
+            self.missed_job_control = false;
+        }
+        self.tracee.set_registers(&self.registers)?;
+        self.tracee.set_blocked_signals(self.blocked_signals)?;
+        Ok(self.missed_job_control)
+    }
+
+    /// Runs from `address` up to the next trapped call.
+    fn run_from(&mut self, address: u64, rax: i64) -> io::Result<()> {
+        self.tracee.set_registers(&Registers { rip: address, ..answered(&self.registers, rax) })?;
+        self.run_until(Resume::Freely, Stop::Trapped)
+    }
+
+    fn run_until(&mut self, how: Resume, wanted: Stop) -> io::Result<()> {
+        let mut signal = 0;
+        loop {
+            self.tracee.resume(how, std::mem::take(&mut signal))?;
+            match self.stops.next_of(self.tracee)? {
+                stop if stop == wanted => return Ok(()),
+                Stop::Paused { job_control } => self.missed_job_control |= job_control,
+                Stop::Signal(libc::SIGSTOP) => signal = libc::SIGSTOP,
+                Stop::Signal(signal) => return Err(io::Error::other(format!("it got signal {signal}"))),
+                stop => {
+                    self.stops.put_back(self.tracee, stop);
+                    return Err(killed());
+                }
+            }
+        }
+    }
+}
+
+fn syscall_instruction_in_vdso(tracee: Tracee) -> io::Result<u64> {
+    let missing = || io::Error::other("the process has unmapped its vDSO");
+    let vdso = procfs::mappings(tracee.0)?.into_iter().find(|it| it.name == "[vdso]").ok_or_else(missing)?;
+    let mut code = vec![0; vdso.bytes().min(4 * PAGE) as usize];
+    tracee.read(vdso.range.start, &mut code)?;
+    let offset = code.windows(2).position(|bytes| bytes == SYSCALL_INSTRUCTION).ok_or_else(missing)?;
+    Ok(vdso.range.start + offset as u64)
+}
+
+/// Where the kernel would send a thread that is preempted at `rip` inside an rseq critical section.
+fn restartable_sequence_abort(tracee: Tracee, rip: u64) -> Option<u64> {
+    let [_, section] = tracee.read_words(tracee.rseq_area().ok().filter(|&area| area != 0)?).ok()?;
+    let [_, start, length, abort] = tracee.read_words(Some(section).filter(|&at| at != 0)?).ok()?;
+    (rip.wrapping_sub(start) < length).then_some(abort)
+}
+
+fn killed() -> io::Error {
+    io::Error::from_raw_os_error(libc::ESRCH)
+}

@@ -1,0 +1,54 @@
+//! What all of a job's address spaces have in common.
+
+use std::fs::File;
+use std::io;
+
+use rustix::thread::CpuSet;
+use sk_pager::{JobMemory, KillReason};
+
+use crate::Machine;
+
+pub struct Job {
+    pub memory: JobMemory,
+    pub machine: Machine,
+    pub userfaultfd_device: File,
+}
+
+impl Job {
+    pub fn new(memory: JobMemory, machine: Machine) -> io::Result<Self> {
+        let userfaultfd_device = File::open("/dev/userfaultfd").map_err(|error| {
+            let text =
+                format!("cannot open /dev/userfaultfd ({error}); run `splitkernel doctor` on this node");
+            io::Error::new(error.kind(), text)
+        })?;
+        Ok(Self { memory, machine, userfaultfd_device })
+    }
+
+    /// The most writable memory that a process may map before it is paged.
+    pub fn light_process_limit(&self) -> u64 {
+        (self.memory.cache_bytes() / 16).clamp(2 << 20, 8 << 20)
+    }
+
+    /// The most that the job's light processes may hold together.
+    pub fn light_total_limit(&self) -> u64 {
+        self.memory.cache_bytes() / 4
+    }
+
+    /// The largest writable mapping that is not refused out of hand.
+    ///
+    /// Linux refuses one larger than RAM and swap together. We are laxer, so that a job that asks for
+    /// more than `--mem` is told so when it uses it, instead of failing in its own way.
+    pub fn largest_commitment(&self) -> u64 {
+        self.machine.memory_bytes.max(1 << 40)
+    }
+
+    pub fn cpu_set(&self) -> CpuSet {
+        let mut set = CpuSet::new();
+        self.machine.cpus.iter().for_each(|&cpu| set.set(cpu));
+        set
+    }
+
+    pub fn kill(&self, why: String) {
+        self.memory.kill(KillReason::Supervision(why));
+    }
+}

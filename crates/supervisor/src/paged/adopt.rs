@@ -1,0 +1,104 @@
+//! Gives an address space an agent and a userfaultfd, and hands it to the pager.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use sk_pager::{Fork, Space};
+use sk_sys::agent::{Agent, Area};
+use sk_sys::userfaultfd::Userfaultfd;
+
+use super::Paged;
+use super::layout::{Layout, Traits};
+use super::unpaged::Unpaged;
+use crate::call::overlap;
+use crate::inject::Borrowed;
+use crate::job::Job;
+use crate::procfs;
+
+/// What a forked child gets from a paged parent. The pager serves its faults already, but it has no agent.
+pub struct Bequest {
+    space: Space,
+    area: Area,
+    layout: Layout,
+    program_break: u64,
+    heap_bytes: u64,
+}
+
+impl Paged {
+    /// Adopts a light process. Its other threads may be running, but none may be in a layout call.
+    ///
+    /// `is_fresh` says that the program has not yet run an instruction.
+    pub fn adopt(job: &Job, thread: &mut Borrowed, is_fresh: bool) -> io::Result<Self> {
+        let area = thread.install_agent_code()?;
+        let (agent, own_pid) = start_agent(job, thread, area)?;
+        let userfaultfd = agent.create_userfaultfd(job.userfaultfd_device.as_fd(), own_pid)?;
+        let space = job.memory.adopt(Userfaultfd::from(userfaultfd), agent.clone())?;
+        agent.anchor_userfaultfd()?;
+        let mut paged = Self {
+            space,
+            agent,
+            layout: Layout::default(),
+            program_break: 0,
+            heap_bytes: 0,
+            locks: Vec::new(),
+            unpaged: Unpaged::new(false),
+        };
+        paged.program_break = paged.call(libc::SYS_brk, &[0])? as u64;
+
+        let mut mappings = procfs::mappings(paged.agent.pid())?;
+        mappings.retain(|mapping| overlap(&mapping.range, &area.range()).is_none());
+        paged.extend_stack(job, thread.tracee(), &mut mappings)?;
+        let ranges: Vec<_> =
+            mappings.iter().filter(|it| it.is_anonymous()).map(|it| it.range.clone()).collect();
+        let mut change = paged.space().change(&ranges);
+        for range in ranges {
+            paged.add(&mut change, range, Traits::default())?;
+        }
+        drop(change);
+        if is_fresh {
+            paged.page_initialised_data(&mappings)?;
+        }
+        Ok(paged)
+    }
+
+    /// Ends a fork that [`Paged::plan`] began. Gives nothing if the fork failed.
+    pub fn bequeath(&self, fork: Fork) -> Option<Bequest> {
+        fork.finish().map(|space| Bequest {
+            space,
+            area: self.area(),
+            layout: self.layout.inherited(),
+            program_break: self.program_break,
+            heap_bytes: self.heap_bytes,
+        })
+    }
+
+    /// Gives a forked child its agent, before its first instruction.
+    pub fn inherit(job: &Job, thread: &mut Borrowed, bequest: Bequest) -> io::Result<Self> {
+        let Bequest { space, area, layout, program_break, heap_bytes } = bequest;
+        let (agent, own_pid) = start_agent(job, thread, area)?;
+        agent.give_userfaultfd(space.userfaultfd(), own_pid)?;
+        agent.anchor_userfaultfd()?;
+        space.attach(agent.clone())?;
+        Ok(Self {
+            space,
+            agent,
+            layout,
+            program_break,
+            heap_bytes,
+            locks: Vec::new(),
+            unpaged: Unpaged::new(true),
+        })
+    }
+}
+
+/// Returns the agent, and its pid in its own namespace.
+fn start_agent(job: &Job, thread: &mut Borrowed, area: Area) -> io::Result<(Agent, i32)> {
+    let own_pid = thread.create_agent(area)?;
+    let agent = Agent::connect(thread.tracee().resolve(own_pid)?, area)?;
+    // It must not share what the program has imposed on that one thread, or on its own time.
+    let pid = Pid::from_raw(agent.pid());
+    let _ = rustix::thread::sched_setaffinity(pid, &job.cpu_set());
+    let _ = prlimit(pid, Resource::Cpu, Rlimit { current: None, maximum: None });
+    Ok((agent, own_pid))
+}

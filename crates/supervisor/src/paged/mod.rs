@@ -1,0 +1,78 @@
+//! An address space that the pager has adopted.
+
+mod adopt;
+mod calls;
+mod files;
+mod layout;
+mod stack;
+mod unpaged;
+
+use std::io;
+use std::ops::Range;
+
+use sk_pager::{Change, Inheritance, Pin, Space};
+use sk_sys::agent::{Agent, Area, Syscall, checked};
+
+pub use self::adopt::Bequest;
+pub use self::calls::{Effect, Plan};
+pub use self::files::must_be_paged;
+use self::layout::{Layout, Traits};
+use self::unpaged::Unpaged;
+
+pub struct Paged {
+    space: Space,
+    agent: Agent,
+    layout: Layout,
+    program_break: u64,
+    heap_bytes: u64,
+    /// One for each locked range of the layout.
+    locks: Vec<Pin>,
+    unpaged: Unpaged,
+}
+
+impl Paged {
+    pub fn space(&self) -> &Space {
+        &self.space
+    }
+
+    pub fn agent(&self) -> &Agent {
+        &self.agent
+    }
+
+    fn area(&self) -> Area {
+        self.agent.area()
+    }
+
+    /// Has the agent make one call, and returns its raw result.
+    fn call(&self, number: i64, arguments: &[u64]) -> io::Result<i64> {
+        Ok(self.agent.run(&[Syscall::new(number, arguments)], &[])?[0])
+    }
+
+    /// Puts fresh anonymous memory in the place of `range`.
+    fn map_over(&self, range: &Range<u64>, protection: i32) -> io::Result<()> {
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED | libc::MAP_NORESERVE;
+        let arguments = [range.start, range.end - range.start, protection as u64, flags as u64, u64::MAX];
+        checked(self.call(libc::SYS_mmap, &arguments)?).map(drop)
+    }
+
+    /// Records new paged memory, here and in the pager.
+    fn add(&mut self, change: &mut Change, range: Range<u64>, traits: Traits) -> io::Result<()> {
+        change.mapped(range.clone(), traits.origin_at(range.start))?;
+        if traits.inheritance() != Inheritance::Copy {
+            change.set_inheritance(range.clone(), traits.inheritance());
+        }
+        self.layout.insert(range, traits);
+        Ok(())
+    }
+
+    fn remove(&mut self, change: &mut Change, range: Range<u64>) {
+        if self.layout.touches(&range) {
+            change.unmapped(range.clone());
+            self.layout.remove(range);
+        }
+    }
+
+    fn pin_locked_ranges(&mut self) {
+        self.locks = self.layout.locked().map(|range| self.space.pin(range)).collect();
+    }
+}

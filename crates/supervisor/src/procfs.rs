@@ -1,0 +1,145 @@
+//! What `/proc` says about a task. See proc(5).
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+
+use crate::call::PAGE;
+
+/// One line of `/proc/PID/maps`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Mapping {
+    pub range: Range<u64>,
+    pub protection: i32,
+    pub shared: bool,
+    pub offset: u64,
+    pub inode: u64,
+    pub name: String,
+}
+
+impl Mapping {
+    /// Whether it is private memory with no file behind it, other than the kernel's own pages.
+    pub fn is_anonymous(&self) -> bool {
+        let name = self.name.as_str();
+        !self.shared && (matches!(name, "" | "[heap]" | "[stack]") || name.starts_with("[anon:"))
+    }
+
+    pub fn is_private_file(&self) -> bool {
+        !self.shared && self.inode != 0
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.protection & libc::PROT_WRITE != 0
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let hex = |text| u64::from_str_radix(text, 16).ok();
+        let mut fields = line.splitn(6, ' ');
+        let (start, end) = fields.next()?.split_once('-')?;
+        let permissions = fields.next()?;
+        let protection = [('r', libc::PROT_READ), ('w', libc::PROT_WRITE), ('x', libc::PROT_EXEC)]
+            .into_iter()
+            .filter_map(|(letter, bit)| permissions.contains(letter).then_some(bit));
+        Some(Self {
+            range: hex(start)?..hex(end)?,
+            protection: protection.sum(),
+            shared: permissions.ends_with('s'),
+            offset: hex(fields.next()?)?,
+            inode: fields.nth(1)?.parse().ok()?,
+            name: fields.next().unwrap_or_default().trim_start().to_owned(),
+        })
+    }
+}
+
+pub fn mappings(pid: i32) -> io::Result<Vec<Mapping>> {
+    read(pid, "maps")?.lines().map(|line| Mapping::parse(line).ok_or_else(malformed)).collect()
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sizes {
+    /// Private writable mappings and the stack, touched or not.
+    pub writable_bytes: u64,
+    pub anonymous_resident_bytes: u64,
+}
+
+pub fn sizes(pid: i32) -> io::Result<Sizes> {
+    let text = read(pid, "statm")?;
+    let pages: Vec<u64> = text.split_ascii_whitespace().filter_map(|field| field.parse().ok()).collect();
+    let [_, resident, file_backed, _, _, writable, ..] = pages[..] else { return Err(malformed()) };
+    Ok(Sizes {
+        writable_bytes: writable * PAGE,
+        anonymous_resident_bytes: resident.saturating_sub(file_backed) * PAGE,
+    })
+}
+
+pub fn heap_start(pid: i32) -> io::Result<u64> {
+    stat_field(pid, 47)?.parse().map_err(|_| malformed())
+}
+
+pub fn has_exited(pid: i32) -> bool {
+    stat_field(pid, 3).map_or(true, |state| state == "Z" || state == "X")
+}
+
+/// Whether delivering `signal` would do nothing at all.
+pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
+    let is_in = |set| -> io::Result<bool> {
+        let mask = u64::from_str_radix(&labelled(pid, "status", set)?, 16).map_err(|_| malformed())?;
+        Ok(mask >> (signal - 1) & 1 == 1)
+    };
+    let ignored_by_default = matches!(signal, libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH);
+    Ok(is_in("SigIgn:")? || ignored_by_default && !is_in("SigCgt:")?)
+}
+
+/// The kernel's own shared memory that the task has touched.
+pub fn shared_resident_bytes(pid: i32) -> io::Result<u64> {
+    labelled(pid, "status", "RssShmem:")?.parse::<u64>().map(|kib| kib << 10).map_err(|_| malformed())
+}
+
+/// The soft limit, unless there is none.
+pub fn stack_limit(pid: i32) -> io::Result<Option<u64>> {
+    Ok(labelled(pid, "limits", "Max stack size")?.parse().ok())
+}
+
+/// The first word after `label`, on the line that starts with it.
+fn labelled(pid: i32, file: &str, label: &str) -> io::Result<String> {
+    let text = read(pid, file)?;
+    let word = text.lines().find_map(|line| line.strip_prefix(label)?.split_ascii_whitespace().next());
+    word.map(str::to_owned).ok_or_else(malformed)
+}
+
+fn read(pid: i32, file: &str) -> io::Result<String> {
+    // These files claim to be empty, so `fs::read` would begin with tiny reads.
+    let mut bytes = Vec::with_capacity(8192);
+    File::open(format!("/proc/{pid}/{file}"))?.take(u64::MAX).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+/// Fields count from 1. The second is the task's name, which may hold anything.
+fn stat_field(pid: i32, number: usize) -> io::Result<String> {
+    let text = read(pid, "stat")?;
+    let field = text.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(number - 3));
+    field.map(str::to_owned).ok_or_else(malformed)
+}
+
+fn malformed() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a file in /proc has an unknown format")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_programs_own_fileless_memory_is_anonymous() {
+        let is_anonymous = |line| Mapping::parse(line).unwrap().is_anonymous();
+        assert!(is_anonymous("7f00-8f00 rw-p 00000000 00:00 0 "));
+        assert!(is_anonymous("7f00-8f00 rw-p 00000000 00:00 0          [stack]"));
+        assert!(!is_anonymous("7f00-8f00 r-xp 00000000 00:00 0          [vdso]"));
+        assert!(!is_anonymous("7f00-8f00 rw-s 00000000 00:01 7          /dev/zero (deleted)"));
+        assert!(!is_anonymous("7f00-8f00 rw-p 00001000 fe:00 12         /a file/[heap]"));
+    }
+}

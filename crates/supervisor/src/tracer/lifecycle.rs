@@ -1,0 +1,172 @@
+//! The birth, `execve` and death of threads, and of the address spaces that they use.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Instant;
+
+use rustix::process::{Pid, Signal, kill_process};
+use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
+
+use super::{AddressSpace, Light, Memory, SpaceKey, Task, Tracer};
+use crate::exit_words::ExitWords;
+use crate::procfs;
+
+/// The code segment of 64-bit programs.
+const USER_CS: u64 = 0x33;
+
+pub(super) struct Unclaimed {
+    pub stop: Stop,
+    pub since: Instant,
+}
+
+impl Tracer {
+    pub(super) fn on_stranger(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        self.unclaimed.insert(tracee, Unclaimed { stop, since: Instant::now() });
+        if stop == Stop::Exiting { tracee.resume(Resume::Freely, 0) } else { Ok(()) }
+    }
+
+    pub(super) fn on_clone(&mut self, parent: Tracee) -> io::Result<()> {
+        let (child, registers) = (parent.event_subject()?, parent.registers()?);
+        // If the parent was killed just now, those came from its exit, which will claim the child instead.
+        if registers.rax as i64 != -i64::from(libc::ENOSYS) {
+            return Ok(());
+        }
+        self.claim(parent, child, &registers)?;
+        self.resume(parent)
+    }
+
+    fn claim(&mut self, parent: Tracee, child: Tracee, call: &Registers) -> io::Result<()> {
+        let flags = match call.orig_rax as i64 {
+            libc::SYS_clone => call.rdi as i32,
+            libc::SYS_vfork => libc::CLONE_VM,
+            _ => 0,
+        };
+        let space = if flags & libc::CLONE_VM != 0 {
+            self.task(parent).space
+        } else {
+            let memory = self.memory_for_child(parent)?;
+            self.new_space(memory)
+        };
+        let process = if flags & libc::CLONE_THREAD != 0 { self.task(parent).process } else { child };
+        let tid_address = if flags & libc::CLONE_CHILD_CLEARTID != 0 { call.r10 } else { 0 };
+        self.add_task(child, Task { tid_address, ..Task::new(process, space) });
+        match self.unclaimed.remove(&child).map(|unclaimed| unclaimed.stop) {
+            Some(Stop::Exiting) | None => {}
+            Some(stop) => self.stops.put_back(child, stop),
+        }
+        Ok(())
+    }
+
+    /// Ends the parent's turn.
+    fn memory_for_child(&mut self, parent: Tracee) -> io::Result<Memory> {
+        let space = self.space_of(parent);
+        let turn = space.turn.take_if(|turn| turn.tracee == parent);
+        let bequest = match &space.memory {
+            Memory::Light(light) => return Ok(Memory::Light(Light { is_wanted: false, ..*light })),
+            Memory::Paged(paged) => turn.and_then(|turn| paged.bequeath(turn.effect?.into_fork()?)),
+            Memory::Bequeathed(_) => None,
+        };
+        bequest.map(Memory::Bequeathed).ok_or_else(|| io::Error::other("a process was forked unseen"))
+    }
+
+    pub(super) fn on_exec(&mut self, tracee: Tracee) -> io::Result<()> {
+        // Whichever thread called `execve`, it now has the leader's id, and the leader is gone.
+        let former = tracee.event_subject();
+        self.remove_task(tracee)?;
+        let space = self.new_space(Memory::Light(Light::default()));
+        self.add_task(tracee, Task::new(tracee, space));
+        self.remove_former_selves(tracee, former.ok())?;
+
+        if tracee.registers()?.cs != USER_CS {
+            return Err(io::Error::other("it ran a 32-bit program, and the rack runs only x86-64 programs"));
+        }
+        let mapped_bytes = procfs::sizes(tracee.0)?.writable_bytes;
+        let is_wanted = mapped_bytes > self.job.light_process_limit();
+        let light = Light { mapped_bytes, is_wanted, is_fresh: is_wanted, ..Light::default() };
+        self.space_of(tracee).memory = Memory::Light(light);
+        self.task(tracee).must_pause = is_wanted;
+        self.resume(tracee)
+    }
+
+    fn remove_former_selves(&mut self, tracee: Tracee, former: Option<Tracee>) -> io::Result<()> {
+        if former == Some(tracee) {
+            return Ok(());
+        }
+        let is_former = |(id, task): &(&Tracee, &Task)| task.process == tracee && **id != tracee;
+        let formers: Vec<_> = self.tasks.iter().filter(is_former).map(|(id, _)| *id).collect();
+        formers.into_iter().try_for_each(|former| self.remove_task(former))
+    }
+
+    pub(super) fn on_exit(&mut self, tracee: Tracee) -> io::Result<()> {
+        self.space_of(tracee).waiting.retain(|other| *other != tracee);
+        // A thread that is killed skips the stops that would have told us how its last call went.
+        let registers = tracee.registers()?;
+        let result = Some(registers.rax as i64).filter(|&result| result != -i64::from(libc::ENOSYS));
+        if let Some(child) = self.unreported_child(tracee, &registers) {
+            self.claim(tracee, child, &registers)?;
+        }
+        self.end_turn(tracee, result)?;
+
+        let tid_address = self.task(tracee).tid_address;
+        let space = self.space_of(tracee);
+        let words = match space.paged() {
+            None if space.users.len() == 1 => ExitWords::default(),
+            paged => ExitWords::hold(tracee, tid_address, paged.map(|paged| paged.space())),
+        };
+        self.task(tracee).exit_words = Some(words);
+        tracee.resume(Resume::Freely, 0)
+    }
+
+    fn unreported_child(&self, parent: Tracee, registers: &Registers) -> Option<Tracee> {
+        let is_clone =
+            matches!(registers.orig_rax as i64, libc::SYS_clone | libc::SYS_fork | libc::SYS_vfork);
+        let id = i32::try_from(registers.rax).ok().filter(|&id| is_clone && id > 0)?;
+        let child = Tracee(parent.resolve(id).ok()?);
+        (!self.tasks.contains_key(&child) && !procfs::has_exited(child.0)).then_some(child)
+    }
+
+    pub(super) fn new_space(&mut self, memory: Memory) -> SpaceKey {
+        self.next_key += 1;
+        let key = SpaceKey(self.next_key);
+        self.spaces
+            .insert(key, AddressSpace { memory, users: Vec::new(), turn: None, waiting: VecDeque::new() });
+        self.patrol.look_soon();
+        key
+    }
+
+    pub(super) fn add_task(&mut self, tracee: Tracee, task: Task) {
+        self.tasks.insert(tracee, task);
+        self.space_of(tracee).users.push(tracee);
+    }
+
+    pub(super) fn remove_task(&mut self, tracee: Tracee) -> io::Result<()> {
+        let ended = self.end_turn(tracee, None);
+        let space = self.space_of(tracee);
+        space.users.retain(|other| *other != tracee);
+        space.waiting.retain(|other| *other != tracee);
+        let is_unused = space.users.is_empty();
+        let key = self.tasks.remove(&tracee).expect("it was just used").space;
+        if is_unused {
+            self.spaces.remove(&key);
+        }
+        ended.map(drop)
+    }
+
+    pub(super) fn kill_all_and_wait(&mut self) {
+        // A thread that is waiting on the pager must not be waiting on us.
+        self.spaces.values_mut().for_each(|space| space.turn = None);
+        let finish = |tracee: Tracee| {
+            kill(tracee.0, Signal::KILL);
+            let _ = tracee.resume(Resume::Freely, 0);
+        };
+        self.tasks.keys().chain(self.unclaimed.keys()).copied().for_each(finish);
+        while let Ok(stop) = ptrace::wait(None, true) {
+            stop.filter(|(_, stop)| *stop != Stop::Dead).into_iter().for_each(|(tracee, _)| finish(tracee));
+        }
+    }
+}
+
+/// It fails only if the task is gone.
+pub(super) fn kill(pid: i32, signal: Signal) {
+    let _ = Pid::from_raw(pid).map(|pid| kill_process(pid, signal));
+}

@@ -1,0 +1,278 @@
+//! The one thread that owns a job's tracees. It takes their stops one at a time.
+
+mod adoption;
+mod lifecycle;
+mod patrol;
+mod traps;
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::Instant;
+
+use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
+
+use self::lifecycle::Unclaimed;
+use self::patrol::Patrol;
+use crate::exit_words::ExitWords;
+use crate::inject::Stops;
+use crate::job::Job;
+use crate::paged::{Bequest, Effect, Paged};
+use crate::restart::Restart;
+
+pub struct Tracer {
+    job: Job,
+    stops: Stops,
+    tasks: HashMap<Tracee, Task>,
+    spaces: HashMap<SpaceKey, AddressSpace>,
+    next_key: u64,
+    /// New tasks that stopped before their parents told us of them.
+    unclaimed: HashMap<Tracee, Unclaimed>,
+    patrol: Patrol,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct SpaceKey(u64);
+
+/// A thread.
+struct Task {
+    /// Its process's leader.
+    process: Tracee,
+    space: SpaceKey,
+    /// The word that the kernel clears when it exits.
+    tid_address: u64,
+    restart: Restart,
+    /// It must reach a [`Stop::Paused`] before it runs its own code again.
+    must_pause: bool,
+    /// Present once it is exiting.
+    exit_words: Option<ExitWords>,
+}
+
+struct AddressSpace {
+    memory: Memory,
+    users: Vec<Tracee>,
+    /// The one layout call in progress, and the threads that are stopped until it ends.
+    turn: Option<Turn>,
+    waiting: VecDeque<Tracee>,
+}
+
+enum Memory {
+    Light(Light),
+    /// A forked child of a paged process, before its first stop.
+    Bequeathed(Bequest),
+    Paged(Paged),
+}
+
+/// A small process, which has neither userfaultfd nor agent and so starts and ends quickly.
+#[derive(Clone, Copy, Default)]
+struct Light {
+    resident_bytes: u64,
+    /// Never less than its private writable mappings, its heap aside.
+    mapped_bytes: u64,
+    heap_start: Option<u64>,
+    /// It is to be adopted at its next stop.
+    is_wanted: bool,
+    /// Its program has not yet run an instruction.
+    is_fresh: bool,
+}
+
+struct Turn {
+    tracee: Tracee,
+    /// As the program set them.
+    registers: Registers,
+    effect: Option<Effect>,
+}
+
+impl Task {
+    fn new(process: Tracee, space: SpaceKey) -> Self {
+        Self {
+            process,
+            space,
+            tid_address: 0,
+            restart: Restart::default(),
+            must_pause: false,
+            exit_words: None,
+        }
+    }
+
+    /// Any other stop would cancel the interruption but not its effect on the next wait, so it is remembered.
+    fn pause(&mut self, tracee: Tracee) {
+        self.must_pause = true;
+        let _ = tracee.interrupt();
+    }
+}
+
+impl AddressSpace {
+    fn paged(&self) -> Option<&Paged> {
+        if let Memory::Paged(paged) = &self.memory { Some(paged) } else { None }
+    }
+
+    fn light(&mut self) -> Option<&mut Light> {
+        if let Memory::Light(light) = &mut self.memory { Some(light) } else { None }
+    }
+}
+
+impl Tracer {
+    pub fn seize(pid: i32, job: Job, paging_requests: Receiver<SyncSender<()>>) -> io::Result<Self> {
+        let mut tracer = Self {
+            patrol: Patrol::new(&job, paging_requests),
+            job,
+            stops: Stops::new()?,
+            tasks: HashMap::new(),
+            spaces: HashMap::new(),
+            next_key: 0,
+            unclaimed: HashMap::new(),
+        };
+        let first = Tracee::seize(pid)?;
+        let space = tracer.new_space(Memory::Light(Light::default()));
+        tracer.add_task(first, Task::new(first, space));
+        Ok(tracer)
+    }
+
+    /// Returns when no tracee is left, or when one cannot be kept safe. The rest then die with this thread.
+    pub fn run(mut self) {
+        if let Err(error) = self.serve() {
+            self.job.kill(error.to_string());
+            // Their memory must outlive them, so they must be dead before the spaces close.
+            self.kill_all_and_wait();
+        }
+    }
+
+    fn serve(&mut self) -> io::Result<()> {
+        loop {
+            match self.stops.next(self.patrol.due()) {
+                Ok(Some((tracee, stop))) => self.handle_with_followers(tracee, stop)?,
+                Ok(None) => {}
+                Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(()),
+                Err(error) => return Err(error),
+            }
+            let now = Instant::now();
+            if now >= self.patrol.due() {
+                self.go_on_patrol(now)?;
+            }
+        }
+    }
+
+    /// Handles a stop, and then the threads that were waiting for it to end a layout call.
+    fn handle_with_followers(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        let key = self.tasks.get(&tracee).map(|task| task.space);
+        self.handle_unless_killed(tracee, stop)?;
+        while let Some(space) = key.and_then(|key| self.spaces.get_mut(&key)).filter(|it| it.turn.is_none())
+            && let Some(next) = space.waiting.pop_front()
+        {
+            if !self.stops.was_killed(next) {
+                self.handle_unless_killed(next, Stop::Trapped)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_unless_killed(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        match self.handle(tracee, stop) {
+            Err(error) if !self.stops.was_killed(tracee) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn handle(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        if !self.tasks.contains_key(&tracee) {
+            return self.on_stranger(tracee, stop);
+        }
+        match stop {
+            Stop::Trapped => self.on_trap(tracee),
+            Stop::Syscall => self.on_syscall(tracee),
+            Stop::Cloned => self.on_clone(tracee),
+            Stop::Executed => self.on_exec(tracee),
+            Stop::Exiting => self.on_exit(tracee),
+            Stop::Dead => self.remove_task(tracee),
+            Stop::Paused { job_control } => self.on_pause(tracee, job_control),
+            Stop::Signal(signal) => {
+                self.hide_interruption(tracee, Some(signal))?;
+                self.resume_with(tracee, signal)
+            }
+        }
+    }
+
+    fn on_syscall(&mut self, tracee: Tracee) -> io::Result<()> {
+        if self.has_turn(tracee) {
+            let exit = tracee.registers()?;
+            let entry = self.end_turn(tracee, Some(exit.rax as i64))?.unwrap_or(exit);
+            let restored = Registers { rax: exit.rax, ..entry };
+            if restored != exit {
+                tracee.set_registers(&restored)?;
+            }
+        } else {
+            let task = self.task(tracee);
+            task.must_pause |= task.restart.on_syscall(tracee)?;
+        }
+        self.resume(tracee)
+    }
+
+    fn on_pause(&mut self, tracee: Tracee, job_control: bool) -> io::Result<()> {
+        self.task(tracee).must_pause = false;
+        if self.adopt_if_due(tracee)? {
+            // That ended with another such stop.
+            return Ok(());
+        }
+        self.hide_interruption(tracee, None)?;
+        if job_control { tracee.resume(Resume::WhenContinued, 0) } else { self.resume(tracee) }
+    }
+
+    fn hide_interruption(&mut self, tracee: Tracee, signal: Option<i32>) -> io::Result<()> {
+        let restart = &mut self.task(tracee).restart;
+        restart.on_interruption(tracee, signal, Instant::now())?;
+        if let Some(deadline) = restart.deadline() {
+            self.patrol.no_later_than(deadline);
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, tracee: Tracee) -> io::Result<()> {
+        self.resume_with(tracee, 0)
+    }
+
+    fn resume_with(&mut self, tracee: Tracee, signal: i32) -> io::Result<()> {
+        let has_turn = self.has_turn(tracee);
+        let task = self.task(tracee);
+        if task.must_pause {
+            tracee.interrupt()?;
+        }
+        tracee.resume(
+            if has_turn || task.restart.is_following() { Resume::ToSyscall } else { Resume::Freely },
+            signal,
+        )
+    }
+
+    fn task(&mut self, tracee: Tracee) -> &mut Task {
+        self.tasks.get_mut(&tracee).expect("strangers were turned away")
+    }
+
+    fn space_of(&mut self, tracee: Tracee) -> &mut AddressSpace {
+        self.job_and_space_of(tracee).1
+    }
+
+    fn job_and_space_of(&mut self, tracee: Tracee) -> (&Job, &mut AddressSpace) {
+        (&self.job, self.spaces.get_mut(&self.tasks[&tracee].space).expect("a space outlives its users"))
+    }
+
+    fn has_turn(&mut self, tracee: Tracee) -> bool {
+        self.space_of(tracee).turn.as_ref().is_some_and(|turn| turn.tracee == tracee)
+    }
+
+    /// Ends the thread's layout call, if it has one. Returns the registers to restore, if we changed them.
+    fn end_turn(&mut self, tracee: Tracee, result: Option<i64>) -> io::Result<Option<Registers>> {
+        let (job, space) = self.job_and_space_of(tracee);
+        let turn = space.turn.take_if(|turn| turn.tracee == tracee);
+        let (Some(Turn { registers, effect: Some(effect), .. }), Memory::Paged(paged)) =
+            (turn, &mut space.memory)
+        else {
+            return Ok(None);
+        };
+        if let Err(error) = paged.finish(job, tracee, effect, result) {
+            // The pager is out of step, which is fatal even if this thread is dead.
+            job.kill(format!("a change to its memory could not be followed: {error}"));
+            return Err(error);
+        }
+        Ok(Some(registers))
+    }
+}
