@@ -9,6 +9,7 @@ mod drain;
 mod mount;
 mod node;
 mod nodes;
+mod recover;
 mod start;
 mod status;
 mod up;
@@ -50,6 +51,8 @@ pub enum Command {
     Doctor(doctor::Arguments),
     /// Move a node's data away, or let its jobs finish, so that it can be switched off
     Drain(drain::Arguments),
+    /// Let restarted replicas go on without a member that is gone for good
+    Recover(recover::Arguments),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -75,6 +78,7 @@ impl Command {
             Self::Credentials(arguments) => credentials::execute(rack, arguments)?,
             Self::Doctor(arguments) => doctor::execute(rack, arguments)?,
             Self::Drain(arguments) => block_on(drain::execute(rack, arguments))?,
+            Self::Recover(arguments) => block_on(recover::execute(rack, arguments))?,
             Self::Completions { shell } => completions::execute(shell)?,
         }
         Ok(ExitCode::SUCCESS)

@@ -80,7 +80,7 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 
 async fn run_monitor(context: NodeContext) -> Result<()> {
     match context.name.role {
-        Role::Manager => std::future::pending().await, // sk_manager::run(context).await,
+        Role::Manager => sk_manager::run(context).await,
 
         Role::Compute => std::future::pending().await, // sk_compute::run(context).await,
 
