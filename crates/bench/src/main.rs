@@ -9,6 +9,7 @@ mod large;
 mod pages;
 mod procfs;
 mod rack;
+mod render;
 mod slowdown;
 mod spawn;
 mod stats;
@@ -23,6 +24,8 @@ use clap::Parser;
 enum Benchmark {
     /// The mix of real programs with a small cache, against plain Linux
     Slowdown(slowdown::Options),
+    /// Puts the results of `slowdown` into docs/performance.md, with a plot
+    Render(render::Options),
     /// What a short process (fork, exec, exit) costs inside a job, against plain Linux
     Spawn(spawn::Options),
     /// Random mapping, fork, load and store operations against a model, with a tiny cache
@@ -42,6 +45,7 @@ enum Benchmark {
 fn main() -> anyhow::Result<()> {
     match Benchmark::parse() {
         Benchmark::Slowdown(options) => slowdown::run(options),
+        Benchmark::Render(options) => render::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
         Benchmark::Fuzz(options) => fuzz::run(options),
         Benchmark::Storm(options) => storm::run(options),

@@ -89,7 +89,7 @@ impl Job {
     }
 
     /// Runs on this machine's own kernel, started through the command `wrapper` if there is one.
-    pub fn run_here(&self, conditions: &Conditions, wrapper: &[&str]) -> Result<(NativeTime, Verdict)> {
+    pub fn run_here(&self, conditions: &Conditions, wrapper: &[String]) -> Result<(NativeTime, Verdict)> {
         let cpu_so_far = || procfs::cpu_seconds(std::process::id()).children;
         let before = cpu_so_far();
         let (seconds, verdict) =
@@ -97,7 +97,7 @@ impl Job {
         Ok((NativeTime { seconds, cpu_seconds: cpu_so_far() - before }, self.judge(verdict, &self.folder)))
     }
 
-    fn native_command(&self, conditions: &Conditions, wrapper: &[&str]) -> Command {
+    pub fn native_command(&self, conditions: &Conditions, wrapper: &[String]) -> Command {
         fs::remove_file(self.folder.join(OUTPUT)).ok();
         let mut command = conditions.cpus.command("env");
         command.args(wrapper).args(COMMAND).current_dir(&self.folder).env_clear().envs(environment());

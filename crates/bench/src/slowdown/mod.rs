@@ -1,12 +1,14 @@
 //! The main number: a job's wall time with a small cache, over its wall time on plain Linux.
 
+mod floor;
 mod footprint;
 mod job;
 mod on_rack;
 pub mod results;
 mod swap;
-mod table;
+pub mod table;
 mod timed;
+mod trace;
 
 use std::cell::RefCell;
 use std::path::PathBuf;
@@ -38,6 +40,9 @@ pub struct Options {
     /// What to measure. `zram` and `disk` turn on swap and make cgroups: use a machine that you can spare
     #[arg(long, value_delimiter = ',', default_value = "rack")]
     systems: Vec<System>,
+    /// Also trace each job to find its floor. This too turns on swap, and takes minutes a job
+    #[arg(long)]
+    floor: bool,
     /// Interleaved pairs of a native run and a measured one
     #[arg(long, default_value_t = 3)]
     pairs: usize,
@@ -91,7 +96,9 @@ pub fn run(options: Options) -> Result<()> {
         interleaved: !options.native_once,
         scale: options.scale,
         runs: Vec::new(),
+        floors: Vec::new(),
     };
+    let save = |results: &Results| options.json.iter().try_for_each(|path| results.save(path));
     for name in &options.jobs {
         let temporary = TempDir::with_prefix("sk-bench-data-")?;
         let job = Job::prepare(name, seed, options.keep.as_deref().unwrap_or(temporary.path()), &conditions)?;
@@ -102,11 +109,14 @@ pub fn run(options: Options) -> Result<()> {
                     let run = measure_pair(&job, system, cache, &results, &conditions)?;
                     println!("{run}");
                     results.runs.push(run);
-                    if let Some(path) = &options.json {
-                        results.save(path)?;
-                    }
+                    save(&results)?;
                 }
             }
+        }
+        if options.floor {
+            let trace = trace::record(&job, &conditions)?;
+            results.floors.extend(options.caches.iter().filter_map(|&cache| floor::of(&job, &trace, cache)));
+            save(&results)?;
         }
     }
     print!("\n{}", table::summary(&results));

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use sk_protocol::job::JobReport;
 use sk_protocol::size::ByteSize;
@@ -161,17 +161,50 @@ impl fmt::Display for Run {
     }
 }
 
+/// What a pager that knew the future would still have to do.
+#[derive(Serialize, Deserialize)]
+pub struct Floor {
+    pub job: String,
+    pub cache: Cache,
+    /// A run of neighbouring pages that are needed together counts as one miss.
+    pub misses: u64,
+    pub fetched_pages: u64,
+    pub written_pages: u64,
+    pub slowdown: f64,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Results {
     pub encrypted: bool,
     pub interleaved: bool,
     pub scale: f64,
     pub runs: Vec<Run>,
+    pub floors: Vec<Floor>,
 }
 
 impl Results {
     pub fn save(&self, path: &Path) -> Result<()> {
         Ok(std::fs::write(path, serde_json::to_vec(self)?)?)
+    }
+
+    /// Joins the results of several invocations.
+    pub fn load(paths: &[PathBuf]) -> Result<Self> {
+        let mut all = Self { encrypted: false, interleaved: true, scale: 1.0, runs: vec![], floors: vec![] };
+        let mut links = BTreeSet::new();
+        for path in paths {
+            let json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            let part: Self = serde_json::from_slice(&json)?;
+            ensure!(part.interleaved && part.scale == 1.0, "{} is only fit for tuning", path.display());
+            links.extend(part.systems().contains(&System::Rack).then_some(part.encrypted));
+            all.runs.extend(part.runs);
+            all.floors.extend(part.floors);
+        }
+        ensure!(links.len() < 2, "runs with and without encryption cannot share a table");
+        Ok(Self { encrypted: links.contains(&true), ..all })
+    }
+
+    pub fn floor(&self, cache: Cache, job: &str) -> Option<&Floor> {
+        self.floors.iter().find(|floor| floor.cache == cache && floor.job == job)
     }
 
     pub fn select(&self, system: System, cache: Cache, job: &str) -> impl Iterator<Item = &Run> {

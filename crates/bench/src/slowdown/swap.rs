@@ -17,33 +17,66 @@ use crate::rack::output_of;
 const CGROUPS: &str = "/sys/fs/cgroup";
 
 pub fn measure(job: &Job, system: System, limit_bytes: u64, conditions: &Conditions) -> Result<Measured> {
-    let swaps = fs::read_to_string("/proc/swaps")?;
-    ensure!(swaps.lines().count() == 1, "this machine already has swap, which would take part; turn it off");
-    let (device, _remove_device) = match system {
-        System::Zram => zram(job.native.peak_bytes * 2)?,
-        _ => swap_file(&job.folder.with_added_extension("swap"), job.native.peak_bytes * 2)?,
-    };
-    output_of(Command::new("mkswap").arg(&device))?;
-    output_of(Command::new("swapon").arg(&device))?;
-    let _swap_off = Cleanup::new(move || warn(output_of(Command::new("swapoff").arg(device))));
-
-    let group = Path::new(CGROUPS).join(format!("sk-bench-{}", std::process::id()));
-    fs::write(Path::new(CGROUPS).join("cgroup.subtree_control"), "+memory")
-        .context("this needs root, and cgroup v2 with the memory controller")?;
-    fs::create_dir(&group)?;
-    let members = group.join("cgroup.procs");
-    let _remove_group = Cleanup::new({
-        let group = group.clone();
-        move || warn(remove_group(&group))
-    });
-    fs::write(group.join("memory.max"), limit_bytes.to_string())?;
+    let group = SwappingGroup::new(job, system)?;
+    group.set("memory.max", &limit_bytes.to_string())?;
     // A pool of workers would otherwise wait for ever for one that was killed.
-    fs::write(group.join("memory.oom.group"), "1")?;
-
-    let join_group = format!("echo $$ > {} && exec \"$@\"", members.display());
-    let (time, verdict) = job.run_here(conditions, &["sh", "-c", &join_group, "sh"])?;
+    group.set("memory.oom.group", "1")?;
+    let (time, verdict) = job.run_here(conditions, &group.wrapper())?;
     let cpu_seconds = [("job".into(), time.cpu_seconds)].into();
     Ok(Measured { seconds: time.seconds, verdict, cpu_seconds, footprint: None, report: None })
+}
+
+/// A cgroup, on a machine that has swap for as long as this lives.
+pub struct SwappingGroup {
+    folder: PathBuf,
+    _undo_in_this_order: [Cleanup; 3],
+}
+
+impl SwappingGroup {
+    pub fn new(job: &Job, system: System) -> Result<Self> {
+        let swaps = fs::read_to_string("/proc/swaps")?;
+        ensure!(
+            swaps.lines().count() == 1,
+            "this machine already has swap, which would take part; turn it off"
+        );
+        let bytes = job.native.peak_bytes * 3;
+        let (device, remove_device) = match system {
+            System::Zram => zram(bytes)?,
+            _ => swap_file(&job.folder.with_added_extension("swap"), bytes)?,
+        };
+        output_of(Command::new("mkswap").arg(&device))?;
+        output_of(Command::new("swapon").arg(&device))?;
+        let swap_off = Cleanup::new(move || warn(output_of(Command::new("swapoff").arg(device))));
+
+        let folder = Path::new(CGROUPS).join(format!("sk-bench-{}", std::process::id()));
+        fs::write(Path::new(CGROUPS).join("cgroup.subtree_control"), "+memory")
+            .context("this needs root, and cgroup v2 with the memory controller")?;
+        fs::create_dir(&folder)?;
+        let doomed = folder.clone();
+        let remove = Cleanup::new(move || warn(remove_group(&doomed)));
+        Ok(Self { folder, _undo_in_this_order: [remove, swap_off, remove_device] })
+    }
+
+    /// The start of a command line that runs the rest of itself in the group.
+    pub fn wrapper(&self) -> [String; 4] {
+        let members = self.folder.join("cgroup.procs").display().to_string();
+        ["sh".into(), "-c".into(), r#"echo $$ > "$0" && exec "$@""#.into(), members]
+    }
+
+    pub fn set(&self, file: &str, value: &str) -> Result<()> {
+        fs::write(self.folder.join(file), value).with_context(|| format!("cannot set {file} to {value}"))
+    }
+
+    pub fn get(&self, file: &str) -> Result<String> {
+        Ok(fs::read_to_string(self.folder.join(file))?)
+    }
+
+    /// From one of the files that hold a name and a number on each line.
+    pub fn figure(&self, file: &str, name: &str) -> Result<u64> {
+        let text = self.get(file)?;
+        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        Ok(value.with_context(|| format!("{file} has no {name}"))?.parse()?)
+    }
 }
 
 fn zram(bytes: u64) -> Result<(PathBuf, Cleanup)> {

@@ -1,5 +1,11 @@
 //! Results as Markdown tables.
 
+use std::collections::BTreeSet;
+use std::iter::once;
+
+use sk_protocol::job::JobReport;
+use sk_protocol::size::{ByteSize, MIB};
+
 use super::job::{MIX, STREAMING};
 use super::results::{Cache, Results, Run, System, Verdict};
 use crate::stats::{geometric_mean, median, percentile};
@@ -11,21 +17,23 @@ pub fn summary(results: &Results) -> String {
     if !results.interleaved || results.scale != 1.0 {
         text += "These runs were scaled or not interleaved, so they are for tuning only.\n";
     }
-    for system in results.systems() {
-        text += &format!("\n{}", slowdowns(results, system));
-    }
-    text + &kept_off(results)
+    text + &all(results)
+}
+
+/// Every table that there are figures for, each after an empty line.
+pub fn all(results: &Results) -> String {
+    let tables = results.systems().into_iter().map(|system| format!("\n{}", slowdowns(results, system)));
+    tables.chain([kept_off(results), floors(results)]).collect()
 }
 
 pub fn slowdowns(results: &Results, system: System) -> String {
     let caches = results.caches(system);
     let row = |label: &str, jobs: &[&str]| {
         let cells = caches.iter().map(|&cache| cell(results, system, cache, jobs));
-        std::iter::once(label.to_string()).chain(cells).collect()
+        once(label.to_string()).chain(cells).collect()
     };
     let jobs = jobs(results);
-    let mut rows =
-        vec![std::iter::once(system.to_string()).chain(caches.iter().map(Cache::to_string)).collect()];
+    let mut rows = vec![once(system.to_string()).chain(caches.iter().map(Cache::to_string)).collect()];
     rows.extend(jobs.iter().map(|job| row(job, &[job])));
     if jobs.starts_with(&MIX[..STREAMING]) {
         rows.push(row("**streaming four**", &MIX[..STREAMING]));
@@ -74,6 +82,72 @@ fn kept_off(results: &Results) -> String {
         percent_less(held.iter().map(|(run, held)| (held.peak_job_bytes, run.native_peak_bytes)).collect()),
         percent_less(held.iter().map(|(run, held)| (held.mean_job_bytes, run.native_mean_bytes)).collect()),
     )
+}
+
+fn floors(results: &Results) -> String {
+    let caches: BTreeSet<Cache> = results.floors.iter().map(|floor| floor.cache).collect();
+    let mut rows = vec![
+        once("floor (misses, fetched)".into()).chain(caches.iter().rev().map(Cache::to_string)).collect(),
+    ];
+    for job in MIX.into_iter().filter(|job| results.floors.iter().any(|floor| floor.job == *job)) {
+        let cells = caches.iter().rev().map(|&cache| match results.floor(cache, job) {
+            Some(floor) => {
+                format!("{:.2} ({}, {})", floor.slowdown, floor.misses, ByteSize(floor.fetched_pages * 4096))
+            }
+            None => "not run".into(),
+        });
+        rows.push(once(job.into()).chain(cells).collect());
+    }
+    if caches.is_empty() { String::new() } else { format!("\n{}", markdown(&rows)) }
+}
+
+/// Where the time went on the rack: medians of CPU seconds, traffic and fault latencies.
+pub fn costs(results: &Results, cache: Cache) -> String {
+    let heading = [
+        "native s",
+        "rack s",
+        "CPU s: native",
+        "job",
+        "compute",
+        "memory",
+        "storage",
+        "manager",
+        "faults",
+        "misses",
+        "fetched MiB",
+        "written MiB",
+        "fault p50 µs",
+        "p99 µs",
+        "max µs",
+    ];
+    let mut rows = vec![once(format!("at {cache}")).chain(heading.map(String::from)).collect()];
+    for job in jobs(results) {
+        let middle = |decimals: usize, figure: &dyn Fn(&Run) -> Option<f64>| {
+            let figures: Vec<f64> = results.select(System::Rack, cache, job).filter_map(figure).collect();
+            format!("{:.decimals$}", median(&figures))
+        };
+        let mut row = vec![job.to_string()];
+        row.push(middle(1, &|run| Some(run.native.seconds)));
+        row.push(middle(1, &|run| Some(run.measured.seconds)));
+        row.push(middle(1, &|run| Some(run.native.cpu_seconds)));
+        row.extend(
+            heading[3..8].iter().map(|&part| middle(1, &|run| run.measured.cpu_seconds.get(part).copied())),
+        );
+        let reported: [fn(&JobReport) -> u64; 7] = [
+            |report| report.faults,
+            |report| report.misses,
+            |report| report.fetched_bytes / MIB,
+            |report| report.written_back_bytes / MIB,
+            |report| report.fault_p50_us,
+            |report| report.fault_p99_us,
+            |report| report.fault_max_us,
+        ];
+        row.extend(
+            reported.map(|figure| middle(0, &|run| Some(figure(run.measured.report.as_ref()?) as f64))),
+        );
+        rows.push(row);
+    }
+    markdown(&rows)
 }
 
 /// The first row is the heading. Columns are padded, so that it reads well in a terminal too.
