@@ -34,6 +34,8 @@ enum Benchmark {
     Storm(storm::Options),
     /// Many compute nodes missing at once, with a memory node slowed and then killed
     Storms(storm::many::Options),
+    /// The same storms on 64 by 48 nodes, in a queueing model
+    StormModel(storm::model::Options),
     /// One very large process: writing, forking, losing a memory node and reading back
     Large(large::Options),
     /// Adding memory and storage nodes under load
@@ -50,6 +52,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Fuzz(options) => fuzz::run(options),
         Benchmark::Storm(options) => storm::run(options),
         Benchmark::Storms(options) => storm::many::run(options),
+        Benchmark::StormModel(options) => storm::model::run(options),
         Benchmark::Large(options) => large::run(options),
         Benchmark::Grow(options) => grow::run(options),
         Benchmark::Day(options) => day::run(options),

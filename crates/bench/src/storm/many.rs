@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use sk_protocol::ids::Role;
 use sk_protocol::size::{ByteSize, MIB};
 
+use super::Phase;
 use crate::cpus::Cpus;
 use crate::pages::{Answer, Pages, Shape, reservation};
 use crate::rack::{Node, Rack, RackOptions, output_of};
@@ -38,15 +39,6 @@ pub struct Options {
     seconds: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Phase {
-    Storm,
-    /// One memory node is stopped for 20 ms out of every 25.
-    SlowNode,
-    /// One memory node is killed a quarter of the way through.
-    KilledNode,
-}
-
 pub fn run(options: Options) -> Result<()> {
     let Options { memory_nodes, threads, size, seconds, .. } = options;
     let stormers = options.compute_nodes.unwrap_or((Cpus::allowed()?.count() / 4).max(1));
@@ -70,7 +62,7 @@ pub fn run(options: Options) -> Result<()> {
     println!("{stormers} compute nodes storm on {memory_nodes} memory nodes");
     println!("Calm\n  the quiet job: {}", quiet.ask(&trickle)?);
 
-    for phase in [Phase::Storm, Phase::SlowNode, Phase::KilledNode] {
+    for phase in Phase::ALL {
         let (traffic_before, cpu_before) = (traffic(&nodes)?, procfs::cpu_seconds_by_part(&nodes));
         jobs.iter_mut().try_for_each(|job| job.send(&format!("skewed {seconds} 0")))?;
         quiet.send(&trickle)?;

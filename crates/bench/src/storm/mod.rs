@@ -1,6 +1,7 @@
 //! Miss storms: random 4 KiB misses, half of them dirtying, timed by the faulting threads themselves.
 
 pub mod many;
+pub mod model;
 
 use anyhow::Result;
 use sk_protocol::size::ByteSize;
@@ -26,6 +27,19 @@ pub struct Options {
     rounds: u32,
     #[arg(long, default_value_t = 3)]
     memory_nodes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Phase {
+    Storm,
+    /// One memory node is stopped for 20 ms out of every 25.
+    SlowNode,
+    /// One memory node is killed a quarter of the way through.
+    KilledNode,
+}
+
+impl Phase {
+    const ALL: [Phase; 3] = [Phase::Storm, Phase::SlowNode, Phase::KilledNode];
 }
 
 /// One compute node, missing as fast as it can.
