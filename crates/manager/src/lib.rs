@@ -10,6 +10,8 @@ mod replicated;
 mod service;
 pub mod state;
 mod status;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -6,8 +6,6 @@ mod describe;
 mod members;
 mod queue;
 mod schedule;
-#[cfg(test)]
-pub(crate) mod tests;
 
 use std::time::Duration;
 

@@ -1,0 +1,148 @@
+//! The manager's logic, on a rack that is only a value.
+
+mod admission;
+mod failures;
+mod queue;
+
+use std::time::Duration;
+
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::job::{
+    Array, Batch, Exit, JobInfo, JobSpec, JobState, Outcome, Program, Resources, Timestamp, User,
+};
+use sk_protocol::manager::Token;
+use sk_protocol::placement::Filled;
+use sk_protocol::size::{ByteSize, GIB};
+
+use crate::state::{Application, Command, MemberChange, RackState, Reply};
+
+const UID: u32 = 1000;
+
+#[derive(Default)]
+struct Rack {
+    state: RackState,
+    now: Timestamp,
+}
+
+fn name(text: &str) -> NodeName {
+    text.parse().unwrap()
+}
+
+fn attached(cpus: u32, memory_gib: u64) -> JobSpec {
+    JobSpec {
+        name: "job".into(),
+        user: User { uid: UID, gid: UID, groups: Vec::new() },
+        resources: Resources { cpus, memory: ByteSize(memory_gib * GIB), cache: None, node: None },
+        time_limit_seconds: None,
+        after_ok: Vec::new(),
+        parent: None,
+        batch: None,
+    }
+}
+
+fn batch(change: impl FnOnce(&mut Batch)) -> JobSpec {
+    let program = Program { arguments: vec!["true".into()], ..Program::default() };
+    let mut batch = Batch { program, output: None, error: None, requeue: false, array: None };
+    change(&mut batch);
+    JobSpec { batch: Some(batch), ..attached(1, 1) }
+}
+
+fn array(tasks: u32, running_max: Option<u32>) -> JobSpec {
+    batch(|batch| batch.array = Some(Array { indexes: (0..tasks).collect(), running_max }))
+}
+
+impl Rack {
+    /// Compute nodes have 4 CPUs and 1G of cache.
+    fn new(compute: u16, memory_gib: &[u64]) -> Self {
+        let mut rack = Self::default();
+        (0..compute).for_each(|index| _ = rack.join(&format!("compute-{index}"), 1));
+        (0..3).for_each(|index| _ = rack.join(&format!("storage-{index}"), 100));
+        memory_gib
+            .iter()
+            .enumerate()
+            .for_each(|(index, &gib)| _ = rack.join(&format!("memory-{index}"), gib));
+        rack.finish_copying();
+        rack
+    }
+
+    fn apply(&mut self, command: Command) -> Reply {
+        let reply = self.state.apply(self.now, command);
+        self.state.queue.touched = Default::default();
+        reply
+    }
+
+    fn change(&mut self, change: MemberChange) {
+        self.apply(Command::Members(vec![change]));
+    }
+
+    fn join(&mut self, node: &str, gib: u64) -> NodeId {
+        let token = Token(rand::random());
+        let application =
+            Application { token, name: name(node), address: node.into(), capacity_bytes: gib * GIB, cpus: 4 };
+        let Reply::Joined(node) = self.apply(Command::Join(application)) else {
+            panic!("{node} was refused")
+        };
+        self.change(MemberChange::Ready(node, true));
+        node
+    }
+
+    fn id(&self, node: &str) -> NodeId {
+        NodeId { name: name(node), incarnation: self.state.members.view.members[&name(node)].incarnation }
+    }
+
+    fn fence(&mut self, node: &str) -> NodeId {
+        let node = self.id(node);
+        self.change(MemberChange::Fence { node, why: String::new() });
+        node
+    }
+
+    fn finish_copying(&mut self) {
+        while !self.state.members.view.placement.is_settled() {
+            let copies = self.state.members.view.placement.iter().filter_map(|(id, group)| {
+                Some(MemberChange::Filled(
+                    group.incoming?,
+                    vec![Filled { group: id, changed: group.changed }],
+                ))
+            });
+            self.apply(Command::Members(copies.collect()));
+        }
+    }
+
+    fn try_submit(&mut self, spec: JobSpec) -> Result<JobId, String> {
+        let token = Token(rand::random());
+        match self.apply(Command::Submit { token, age: Duration::ZERO, spec, all_nodes_known: true }) {
+            Reply::Submitted(job) => Ok(job),
+            Reply::Refused(reason) => Err(reason),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn submit(&mut self, spec: JobSpec) -> JobId {
+        self.try_submit(spec).unwrap()
+    }
+
+    fn job(&self, id: JobId) -> JobInfo {
+        self.state.job(id, 0).unwrap()
+    }
+
+    fn state_of(&self, id: JobId) -> JobState {
+        self.job(id).state
+    }
+
+    #[track_caller]
+    fn assert_waits(&self, id: JobId, words: &str) {
+        let job = self.job(id);
+        assert!(job.state == JobState::Pending && job.reason.as_ref().unwrap().contains(words), "{job:?}");
+    }
+
+    fn end(&mut self, id: JobId, state: JobState) {
+        let job = self.job(id);
+        self.report(job.compute.unwrap().0, job.attempt, state);
+    }
+
+    fn report(&mut self, node: NodeId, attempt: AttemptId, state: JobState) {
+        let outcome = Outcome { state, exit: Exit::Code(0), reason: None, report: None };
+        self.apply(Command::Ended { node, attempt, outcome });
+    }
+}
