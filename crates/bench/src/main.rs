@@ -14,6 +14,7 @@ mod slowdown;
 mod spawn;
 mod stats;
 mod storm;
+mod transfer;
 mod warm;
 mod workloads;
 
@@ -30,6 +31,8 @@ enum Benchmark {
     Spawn(spawn::Options),
     /// Random mapping, fork, load and store operations against a model, with a tiny cache
     Fuzz(fuzz::Options),
+    /// What moving pages to and from memory nodes costs, with no pager in the way
+    Transfer(transfer::Options),
     /// One compute node missing at random as fast as it can
     Storm(storm::Options),
     /// Many compute nodes missing at once, with a memory node slowed and then killed
@@ -50,6 +53,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Render(options) => render::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
         Benchmark::Fuzz(options) => fuzz::run(options),
+        Benchmark::Transfer(options) => transfer::run(options),
         Benchmark::Storm(options) => storm::run(options),
         Benchmark::Storms(options) => storm::many::run(options),
         Benchmark::StormModel(options) => storm::model::run(options),

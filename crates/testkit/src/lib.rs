@@ -5,6 +5,7 @@
 mod job;
 pub mod procfs;
 mod rack;
+pub mod stand_in;
 
 use std::time::{Duration, Instant};
 

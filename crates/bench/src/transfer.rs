@@ -1,0 +1,116 @@
+//! What moving pages costs the compute node, with no pager or program in the way.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+use rustix::time::{ClockId, clock_gettime};
+use sk_memory_client::{JobPages, Reader, Urgency};
+use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_PAGES, SpaceId};
+use sk_protocol::size::ByteSize;
+use sk_testkit::stand_in::{Pages, StandIn};
+
+use crate::rack::{Rack, RackOptions};
+use crate::stats::{median, percentile};
+
+const SPACE: SpaceId = SpaceId(1);
+const SINGLE_READS: usize = 50_000;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    rack: RackOptions,
+    #[arg(long, default_value = "512M")]
+    size: ByteSize,
+    /// After one more that warms the memory nodes
+    #[arg(long, default_value_t = 5)]
+    rounds: u64,
+    #[arg(long, default_value_t = 3)]
+    memory_nodes: u32,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let Options { size, rounds, memory_nodes, .. } = options;
+    let cpus = options.rack.compute_cpus(4)?;
+    let rack = Rack::up(
+        &options.rack,
+        &format!("--memory {memory_nodes} --node-memory {} --compute-cpus {cpus}", 4 * size.0),
+    )?;
+    rack.node("compute-0")?.signal(Signal::KILL)?;
+    cpus.confine_this_thread()?;
+    let compute = StandIn::join(rack.folder(), "compute-0");
+
+    let page_count = size.0 / PAGE_BYTES as u64;
+    let mut numbers: Vec<u64> = (0..page_count).collect();
+    let in_batches = |numbers: &[u64], pages: usize| -> Vec<Arc<Pages>> {
+        let sorted = |batch: &[u64]| batch.iter().copied().collect::<std::collections::BTreeSet<_>>();
+        numbers.chunks(pages).map(|batch| Pages::new(sorted(batch), 0)).collect()
+    };
+    let dense = in_batches(&numbers, REGION_PAGES);
+    numbers.shuffle(&mut rand::rng());
+    let scattered = in_batches(&numbers, 64);
+    let versions: Vec<PageVersion> = dense.iter().flat_map(|batch| batch.versions.iter().copied()).collect();
+
+    let mut jobs = (1..).map(|job| compute.open_job(job, size.0));
+    let mut job = jobs.next().expect("numbers do not run out");
+    for (name, batches) in [("write 64 scattered pages", &scattered), ("write 2 MiB", &dense)] {
+        measure(name, size, rounds, || {
+            job = jobs.next().expect("numbers do not run out");
+            batches.iter().for_each(|batch| drop(batch.write(&job, SPACE)));
+            Ok(job.flush()?)
+        })?;
+    }
+    for (name, urgency, pages) in [
+        ("prefetch 2 MiB", Urgency::Prefetch, REGION_PAGES),
+        ("prefetch 256 KiB", Urgency::Prefetch, 64),
+        ("demand 64 KiB", Urgency::Demand, 16),
+    ] {
+        let (mut reader, mut buffer) = (compute.client.reader(urgency), vec![0; pages * PAGE_BYTES]);
+        measure(name, size, rounds, || {
+            Ok(versions
+                .chunks_exact(pages)
+                .try_for_each(|wanted| reader.read(&job, SPACE, wanted, &mut buffer))?)
+        })?;
+    }
+    let random: Vec<_> = numbers.iter().take(SINGLE_READS).map(|&number| versions[number as usize]).collect();
+    single_reads(&mut compute.client.reader(Urgency::Demand), &job, &random)?;
+
+    let began = Instant::now();
+    job.fork(SPACE, SpaceId(2));
+    job.flush()?;
+    println!("a fork of {size} reached both copies in {:.1?}", began.elapsed());
+    Ok(())
+}
+
+fn measure(name: &str, size: ByteSize, rounds: u64, mut round: impl FnMut() -> Result<()>) -> Result<()> {
+    let gigabytes = size.0 as f64 / 1e9;
+    let (mut rates, mut costs) = (Vec::new(), Vec::new());
+    round()?;
+    for _ in 0..rounds {
+        let (began, cpu_before) = (Instant::now(), cpu_seconds());
+        round()?;
+        rates.push(gigabytes / began.elapsed().as_secs_f64());
+        costs.push((cpu_seconds() - cpu_before) / gigabytes);
+    }
+    println!("{name:26}{:5.2} GB/s, {:.3} compute CPU seconds a GB", median(&rates), median(&costs));
+    Ok(())
+}
+
+fn single_reads(reader: &mut Reader, job: &JobPages, pages: &[PageVersion]) -> Result<()> {
+    let (mut buffer, mut times) = ([0; PAGE_BYTES], Vec::new());
+    for &page in pages {
+        let began = Instant::now();
+        reader.read(job, SPACE, &[page], &mut buffer)?;
+        times.push(began.elapsed().as_secs_f64() * 1e6);
+    }
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|fraction| percentile(&times, fraction));
+    println!("{:26}p50 {p50:.1} µs, p99 {p99:.1} µs, max {max:.0} µs", "demand 4 KiB at random");
+    Ok(())
+}
+
+fn cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
