@@ -1,1 +1,33 @@
-//! The compute monitor: starts jobs, and runs them until they end or the node is fenced.
+//! The compute monitor: runs jobs whose memory and files live on other nodes.
+//!
+//! The pager, the supervisor and the file client do that work. This crate takes the manager's orders, gives
+//! each job a sandbox and a pid 1, connects it to the `run` command or to a log, and says how it ended.
+
+mod attach;
+mod attempt;
+mod control;
+mod cpus;
+mod init;
+mod jobs;
+mod monitor;
+mod process;
+mod program;
+mod restart;
+mod sandbox;
+mod service;
+pub mod streams;
+mod view;
+
+use std::io;
+
+pub use init::job_init;
+pub use monitor::run;
+pub use program::{expand_file_pattern, inherit_from_caller};
+use sk_protocol::job::User;
+
+/// A pipe that belongs to the job's user, who could otherwise not open it as `/dev/stdout`.
+fn pipe_for(user: &User) -> io::Result<(io::PipeReader, io::PipeWriter)> {
+    let (reader, writer) = io::pipe()?;
+    std::os::unix::fs::fchown(&reader, Some(user.uid), Some(user.gid))?;
+    Ok((reader, writer))
+}

@@ -16,8 +16,9 @@ pub struct MountSettings {
     pub threads: usize,
     /// The kernel's read-ahead window. It keeps up to two in flight for each sequential reader.
     pub read_ahead_bytes: u64,
-    /// The most that may be dirty in the kernel's cache before writers have to wait.
-    pub dirty_bytes: u64,
+    /// The most that may be dirty in the kernel's cache before writers have to wait. Without it, only
+    /// the host's own limit holds, and the file system must bound its cache by itself.
+    pub dirty_bytes: Option<u64>,
 }
 
 /// A mounted file system. Dropping it fails whatever still uses the mount, and unmounts it.
@@ -50,7 +51,13 @@ impl Mount {
 
         let (_, connection) = device_of(&directory)?;
         tune(connection, "read_ahead_kb", settings.read_ahead_bytes / 1024);
-        tune(connection, "max_bytes", settings.dirty_bytes);
+        match settings.dirty_bytes {
+            Some(bytes) => tune(connection, "max_bytes", bytes),
+            None => {
+                tune(connection, "max_ratio", 100);
+                tune(connection, "strict_limit", 0);
+            }
+        }
         let watchdog = Watchdog::start(connection)
             .inspect_err(|error| {
                 tracing::warn!(%error, "no watchdog: if this process is killed, run `umount -f` on its mount");

@@ -92,6 +92,11 @@ impl JobMemory {
         Ok(space)
     }
 
+    /// Starts a thread on the job's CPUs, for others who work on its memory.
+    pub fn spawn_thread(&self, name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        self.0.spawn(name, |_| body())
+    }
+
     pub fn account(&self) -> Account {
         Account::new(self.0.clone())
     }

@@ -45,7 +45,22 @@ pub struct Program {
     pub arguments: Vec<OsString>,
     pub environment: Vec<(OsString, OsString)>,
     pub directory: PathBuf,
+    /// If not, a job that cannot see the directory starts in `/tmp`.
+    pub directory_is_required: bool,
     pub umask: u32,
+    /// As under `nohup`. Bit 0 is signal 1.
+    pub ignored_signals: u64,
+    pub limits: Vec<(Limit, u64)>,
+}
+
+/// The soft limits that a job takes over from its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    CoreSize,
+    CpuTime,
+    FileSize,
+    OpenFiles,
+    StackSize,
 }
 
 /// Everything that a submission asks for.

@@ -2,6 +2,7 @@
 
 mod commands;
 mod host;
+mod job;
 mod logging;
 mod output;
 mod rack;
@@ -36,6 +37,9 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    if std::env::args_os().nth(1).is_some_and(|command| command == "job-init") {
+        sk_compute::job_init();
+    }
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return refuse_usage(&error),

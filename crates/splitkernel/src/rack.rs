@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use sk_protocol::compute::{JOB_RACK_DIR, RELAY_SOCKET};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
 use sk_protocol::job::User;
@@ -21,6 +22,10 @@ pub struct Rack {
 
 impl Rack {
     pub fn locate(chosen: Option<PathBuf>) -> Result<Self> {
+        // A job inherits its caller's SPLITKERNEL_RACK, and cannot see that folder.
+        if Path::new(JOB_RACK_DIR).exists() {
+            return Ok(Self { dir: JOB_RACK_DIR.into() });
+        }
         let installed = Path::new(INSTALLED_RACK).join(CONFIG_FILE).exists();
         let dir = chosen.unwrap_or_else(|| if installed { INSTALLED_RACK } else { HOST_RACK }.into());
         Ok(Self { dir: dir.canonicalize().or_else(|_| std::path::absolute(&dir))? })
@@ -28,6 +33,10 @@ impl Rack {
 
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    pub fn is_seen_from_a_job(&self) -> bool {
+        self.dir == Path::new(JOB_RACK_DIR)
     }
 
     pub fn config_path(&self) -> PathBuf {
@@ -63,6 +72,9 @@ impl Rack {
     /// What every command that is not itself a node needs to talk to the rack.
     pub fn connect(&self) -> Result<(RackConfig, Endpoint)> {
         let config = self.config()?;
+        if self.is_seen_from_a_job() {
+            return Ok((config, Endpoint::relayed(&self.dir.join(RELAY_SOCKET), crate::job::caller()?)));
+        }
         let endpoint = Endpoint::new(&self.client_credential()?, config.trusted_network)?;
         Ok((config, endpoint))
     }

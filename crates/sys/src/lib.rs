@@ -8,6 +8,7 @@ pub mod buffer;
 pub mod descriptors;
 pub mod frames;
 pub mod kcmp;
+pub mod launch;
 pub mod lifeline;
 pub mod measuring;
 pub mod pagemap;

@@ -1,5 +1,6 @@
 //! This process's identity on the rack's network, and its outgoing connections.
 
+use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
@@ -9,10 +10,12 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use sk_protocol::ids::NodeName;
+use sk_protocol::job::User;
 use sk_protocol::rpc::{Rpc, Service};
 
 use crate::credentials::damaged;
-use crate::{CallError, Client, Credential, CredentialError, Link, Peer, handshake};
+use crate::handshake::{Dial, Hello};
+use crate::{CallError, Client, Credential, CredentialError, Link, Peer, relay};
 
 /// The longest that making a connection may take, unless the caller is less patient.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -20,10 +23,22 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Endpoint {
     identity: Arc<Peer>,
-    pub(crate) client_tls: Arc<ClientConfig>,
-    pub(crate) server_tls: Arc<ServerConfig>,
+    route: Route,
     pub(crate) trusted_network: bool,
     pub(crate) version: u32,
+}
+
+#[derive(Clone)]
+enum Route {
+    Direct(Tls),
+    /// Inside a job: the socket of its compute node.
+    Relayed(Arc<Path>),
+}
+
+#[derive(Clone)]
+pub(crate) struct Tls {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
 }
 
 impl Endpoint {
@@ -59,8 +74,7 @@ impl Endpoint {
 
         Ok(Self {
             identity: Arc::new(identity),
-            client_tls: Arc::new(client),
-            server_tls: Arc::new(server),
+            route: Route::Direct(Tls { client: Arc::new(client), server: Arc::new(server) }),
             trusted_network,
             version: sk_protocol::VERSION,
         })
@@ -69,6 +83,23 @@ impl Endpoint {
     /// Uses the credential that the rack's folder holds for `peer`.
     pub fn load(rack_dir: &Path, peer: &Peer, trusted_network: bool) -> Result<Self, CredentialError> {
         Self::new(&Credential::load(&Credential::path(rack_dir, peer))?, trusted_network)
+    }
+
+    /// For a process inside a job. The compute node decides for itself who the user is.
+    pub fn relayed(socket: &Path, user: User) -> Self {
+        Self {
+            identity: Arc::new(Peer::User(user)),
+            route: Route::Relayed(socket.into()),
+            trusted_network: false,
+            version: sk_protocol::VERSION,
+        }
+    }
+
+    pub(crate) fn tls(&self) -> io::Result<&Tls> {
+        match &self.route {
+            Route::Direct(tls) => Ok(tls),
+            Route::Relayed(_) => Err(io::Error::other("a job holds no credential")),
+        }
     }
 
     pub fn identity(&self) -> &Peer {
@@ -86,9 +117,37 @@ impl Endpoint {
     }
 
     pub async fn connect(&self, name: NodeName, address: &str, service: Service) -> Result<Link, CallError> {
+        if let Route::Relayed(_) = self.route {
+            let (endpoint, address) = (self.clone(), address.to_owned());
+            let connect = move || endpoint.connect_blocking(name, &address, service, CONNECT_TIMEOUT);
+            return tokio::task::spawn_blocking(connect).await.map_err(io::Error::other)?;
+        }
+        self.dial(name, address, self.hello(service)).await
+    }
+
+    /// The other end sees a connection of the user's. It believes that only of a compute node.
+    pub(crate) async fn connect_for(
+        &self,
+        user: User,
+        name: NodeName,
+        address: &str,
+        service: String,
+    ) -> Result<Link, CallError> {
+        self.dial(name, address, Hello { service, in_clear: false, on_behalf_of: Some(user) }).await
+    }
+
+    fn hello(&self, service: Service) -> Hello {
+        Hello {
+            service: service.name.into(),
+            in_clear: service.bulk && self.trusted_network,
+            on_behalf_of: None,
+        }
+    }
+
+    async fn dial(&self, name: NodeName, address: &str, hello: Hello) -> Result<Link, CallError> {
         let connect = async {
             let socket = tokio::net::TcpStream::connect(address).await?.into_std()?;
-            handshake::Dial::new(self, name, service, socket)?.finish().await
+            Dial::new(self, name, hello, socket)?.finish().await
         };
         tokio::time::timeout(CONNECT_TIMEOUT, connect).await.unwrap_or(Err(CallError::TimedOut))
     }
@@ -101,11 +160,14 @@ impl Endpoint {
         service: Service,
         timeout: Duration,
     ) -> Result<Link, CallError> {
+        if let Route::Relayed(socket) = &self.route {
+            return relay::connect(socket, &(name, address.into(), service.name.into()), timeout);
+        }
         let deadline = Instant::now() + timeout;
         let mut failure = CallError::Unreachable(format!("{address} resolves to no address"));
         for address in address.to_socket_addrs()? {
             match TcpStream::connect_timeout(&address, timeout) {
-                Ok(socket) => return handshake::Dial::new(self, name, service, socket)?.finish_by(deadline),
+                Ok(socket) => return Dial::new(self, name, self.hello(service), socket)?.finish_by(deadline),
                 Err(error) => failure = error.into(),
             }
         }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum CallError {
     /// The machine is there and the node is not. The request was never sent.
     #[error("nothing listens at its address")]

@@ -19,13 +19,13 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::sockopt;
 use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::NodeName;
-use sk_protocol::rpc::Service;
+use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::job::User;
 
 use crate::async_link::readiness;
 use crate::{CallError, Endpoint, Link, Peer};
 
-const GREETING_BYTES: usize = 256;
+const GREETING_BYTES: usize = 1024;
 /// Frees the connections of a machine that vanished, after about three times this long.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
@@ -33,6 +33,8 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 pub(crate) struct Hello {
     pub service: String,
     pub in_clear: bool,
+    /// Set by a compute node that relays for one of its jobs.
+    pub on_behalf_of: Option<User>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,18 +136,13 @@ pub(crate) struct Dial {
 }
 
 impl Dial {
-    pub fn new(
-        endpoint: &Endpoint,
-        server: NodeName,
-        service: Service,
-        socket: TcpStream,
-    ) -> io::Result<Self> {
+    pub fn new(endpoint: &Endpoint, server: NodeName, hello: Hello, socket: TcpStream) -> io::Result<Self> {
         let dns_name = Peer::Node(server).dns_names().remove(0).try_into().map_err(io::Error::other)?;
-        let tls = ClientConnection::new(endpoint.client_tls.clone(), dns_name).map_err(io::Error::other)?;
+        let tls =
+            ClientConnection::new(endpoint.tls()?.client.clone(), dns_name).map_err(io::Error::other)?;
         let mut greeter = Greeter::new(socket, tls.into(), endpoint.version)?;
-        let offered_clear = service.bulk && endpoint.trusted_network;
-        greeter.queue(&Hello { service: service.name.into(), in_clear: offered_clear })?;
-        Ok(Self { greeter, server, offered_clear })
+        greeter.queue(&hello)?;
+        Ok(Self { greeter, server, offered_clear: hello.in_clear })
     }
 
     pub async fn finish(mut self) -> Result<Link, CallError> {
@@ -191,7 +188,7 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub async fn authenticate(endpoint: &Endpoint, socket: TcpStream) -> Result<Self, CallError> {
-        let tls = ServerConnection::new(endpoint.server_tls.clone()).map_err(io::Error::other)?;
+        let tls = ServerConnection::new(endpoint.tls()?.server.clone()).map_err(io::Error::other)?;
         let mut greeter = Greeter::new(socket, tls.into(), endpoint.version)?;
         let (version, hello) = greeter.receive().await?;
         let peer = (greeter.tls.peer_certificates())
@@ -202,7 +199,13 @@ impl Caller {
             greeter.flush()?;
             return Err(incompatible(peer, version, endpoint.version));
         }
-        Ok(Self { greeter, peer, hello: decode(&hello)? })
+        let mut hello: Hello = decode(&hello)?;
+        let peer = match hello.on_behalf_of.take() {
+            None => peer,
+            Some(user) if peer.node().is_some_and(|node| node.role == Role::Compute) => Peer::User(user),
+            Some(_) => return Err(CallError::Rejected(format!("{peer} may not speak for a user"))),
+        };
+        Ok(Self { greeter, peer, hello })
     }
 
     pub fn reject(mut self, reason: String) -> io::Result<()> {

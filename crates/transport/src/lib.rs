@@ -14,6 +14,7 @@ mod handshake;
 mod link;
 mod listener;
 mod metrics;
+mod relay;
 mod server;
 
 pub use async_link::{AsyncLink, AsyncReader, AsyncWriter};

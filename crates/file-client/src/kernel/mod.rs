@@ -117,7 +117,7 @@ impl Volume {
             name: "splitkernel",
             threads: THREADS,
             read_ahead_bytes: client.budget.read_ahead_bytes,
-            dirty_bytes: client.budget.kernel_dirty_bytes,
+            dirty_bytes: Some(client.budget.kernel_dirty_bytes),
         };
         let mount = Mount::new(volume, at, &settings)?;
         let notifiers = &client.notifiers;

@@ -1,18 +1,24 @@
 //! One file a command. Each has its `Arguments` and an `execute`.
 
+mod cancel;
 mod completions;
 mod credentials;
 mod demo;
 mod doctor;
 mod down;
 mod drain;
+mod jobs;
+mod logs;
 mod mount;
 mod node;
 mod nodes;
 mod recover;
+mod run;
 mod start;
 mod status;
+mod submit;
 mod up;
+mod wait;
 
 use std::process::ExitCode;
 
@@ -33,6 +39,18 @@ pub enum Command {
     Down,
 
     // Jobs.
+    /// Run a command on the rack, attached to this terminal or pipeline
+    Run(run::Arguments),
+    /// Queue a batch job
+    Submit(submit::Arguments),
+    /// Wait for jobs to end, and sum them up; succeeds only if they all did
+    Wait(wait::Arguments),
+    /// Print what a batch job wrote
+    Logs(logs::Arguments),
+    /// Stop jobs, or take them out of the queue
+    Cancel(cancel::Arguments),
+    /// List your jobs, and why they wait or were killed
+    Jobs(jobs::Arguments),
 
     // State.
     /// List the nodes, their states and their load
@@ -67,6 +85,12 @@ impl Command {
             Self::Down => down::execute(rack)?,
 
             // Jobs.
+            Self::Run(arguments) => return block_on(run::execute(rack, arguments)),
+            Self::Submit(arguments) => return block_on(submit::execute(rack, arguments)),
+            Self::Wait(arguments) => return block_on(wait::execute(rack, arguments)),
+            Self::Logs(arguments) => block_on(logs::execute(rack, arguments))?,
+            Self::Cancel(arguments) => block_on(cancel::execute(rack, arguments))?,
+            Self::Jobs(arguments) => block_on(jobs::execute(rack, arguments))?,
 
             // State.
             Self::Nodes(arguments) => block_on(nodes::execute(rack, arguments))?,

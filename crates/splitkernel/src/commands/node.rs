@@ -82,7 +82,7 @@ async fn run_monitor(context: NodeContext) -> Result<()> {
     match context.name.role {
         Role::Manager => sk_manager::run(context).await,
 
-        Role::Compute => std::future::pending().await, // sk_compute::run(context).await,
+        Role::Compute => sk_compute::run(context).await,
 
         Role::Memory => sk_memory::run(context).await,
 

@@ -1,0 +1,109 @@
+//! What the monitor and a job's pid 1 tell each other, over a socket that is the latter's standard input.
+//!
+//! ```text
+//! monitor                       pid 1                       first process
+//!    |-- streams, Launch -------->| mounts, fork --------------->|
+//!    |<------------------ Forked -|                              | waits
+//!    |   (starts to trace it)     |                              |
+//!    |-- Go --------------------->|----------------------------->| drops privileges, exec
+//!    |-- Signal, Kill ----------->|                              |
+//!    |<------------------- Ended -| (all others are gone) <------| exit
+//! ```
+
+use std::collections::BTreeMap;
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sk_protocol::job::{Exit, Program, User};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Launch {
+    pub user: User,
+    pub program: Program,
+    pub cpus: Vec<usize>,
+    /// The folders that become `/rack`, `/tmp` and `/dev/shm`.
+    pub files: PathBuf,
+    pub scratch: PathBuf,
+    pub shared_memory: PathBuf,
+    /// Rack folders, by the path at which the job also sees them.
+    pub mounts: BTreeMap<PathBuf, PathBuf>,
+    /// Without this, the monitor has sent the three standard streams.
+    pub batch: Option<BatchOutput>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BatchOutput {
+    pub log: PathBuf,
+    /// As the job sees them.
+    pub output: Option<PathBuf>,
+    pub error: Option<PathBuf>,
+    /// Keep what earlier attempts wrote to these files.
+    pub append: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToInit {
+    Go,
+    Signal(i32),
+    /// Kill every process, and give a batch job's standard error the reason.
+    Kill(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromInit {
+    Forked,
+    Ended(Exit),
+    /// Pid 1 could not go on, and the job dies with it.
+    Failed(String),
+}
+
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(message).expect("control messages are plain data");
+    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
+}
+
+pub fn send(mut socket: impl Write, message: &impl Serialize) -> io::Result<()> {
+    socket.write_all(&encode(message))
+}
+
+pub fn receive<T: DeserializeOwned>(mut socket: impl Read) -> io::Result<T> {
+    let mut length = [0; 4];
+    socket.read_exact(&mut length)?;
+    let mut body = vec![0; u32::from_le_bytes(length) as usize];
+    socket.read_exact(&mut body)?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+pub async fn receive_from_init(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<FromInit> {
+    let mut body = vec![0; socket.read_u32_le().await? as usize];
+    socket.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+/// The first thing on the socket: one byte that carries the job's standard streams, if it is attached.
+pub fn send_streams(socket: impl AsFd, streams: &[BorrowedFd<'_>]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut rights = SendAncillaryBuffer::new(&mut space);
+    assert!(streams.is_empty() || rights.push(SendAncillaryMessage::ScmRights(streams)));
+    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
+    Ok(())
+}
+
+pub fn receive_streams(socket: impl AsFd) -> io::Result<Option<[OwnedFd; 3]>> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut rights = RecvAncillaryBuffer::new(&mut space);
+    rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut rights, RecvFlags::CMSG_CLOEXEC)?;
+    Ok(rights.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(streams) => streams.collect::<Vec<_>>().try_into().ok(),
+        _ => None,
+    }))
+}

@@ -1,0 +1,154 @@
+//! `splitkernel job-init`: pid 1 of a job.
+//!
+//! It builds the job's view of the file system, starts the program, reaps orphans and passes signals on.
+//! When it dies the kernel kills the whole job, and it dies with the monitor. It is not paged, so it has no
+//! runtime, no threads and one small buffer.
+
+mod output;
+mod privileges;
+mod program;
+mod root;
+
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+
+use anyhow::Context;
+use nix::sys::signal::{SIGCHLD, SigSet};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use rustix::event::{PollFd, PollFlags};
+use rustix::io::Errno;
+use rustix::process::{DumpableBehavior, Signal, WaitOptions};
+use sk_protocol::job::Exit;
+use sk_sys::launch::{close_others_on_exec, fork_single_threaded, reset_signals, send_signal};
+
+use self::output::Outputs;
+use crate::control::{self, FromInit, Launch, ToInit};
+
+/// What a terminal sends to its whole foreground group. Other signals go to the first process alone.
+const GROUP_SIGNALS: [i32; 6] =
+    [libc::SIGINT, libc::SIGQUIT, libc::SIGHUP, libc::SIGTSTP, libc::SIGCONT, libc::SIGWINCH];
+
+/// Must be called before any thread is started.
+pub fn job_init() -> ! {
+    let monitor = io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from);
+    let (Ok(monitor), true) = (monitor, rustix::process::getpid().is_init()) else {
+        eprintln!("splitkernel: job-init is started by compute nodes; use `splitkernel run`");
+        std::process::exit(125)
+    };
+    let last_word = match start(&monitor).and_then(|init| init.serve(&monitor)) {
+        Ok(exit) => FromInit::Ended(exit),
+        Err(error) => FromInit::Failed(format!("{error:#}")),
+    };
+    std::process::exit(control::send(&monitor, &last_word).is_err().into())
+}
+
+struct Init {
+    first_process: i32,
+    /// The first process waits for a byte here.
+    go: io::PipeWriter,
+    deaths: SignalFd,
+    outputs: Outputs,
+}
+
+fn start(monitor: &UnixStream) -> anyhow::Result<Init> {
+    // A monitor that died before this call is noticed by its closed socket.
+    die_with_monitor()?;
+    rustix::thread::set_name(c"job-init")?;
+    rustix::process::setsid()?;
+    close_others_on_exec()?;
+    reset_signals(1 << (libc::SIGPIPE - 1));
+    let attached_streams = control::receive_streams(monitor)?;
+    let launch: Launch = control::receive(monitor)?;
+
+    let log = launch.batch.as_ref().map(|batch| output::create_log(&batch.log, &launch.user)).transpose()?;
+    root::enter(&launch)?;
+    rustix::process::umask(rustix::fs::Mode::from_bits_truncate(launch.program.umask));
+    let (streams, outputs) = privileges::as_user(&launch.user, || {
+        program::enter_directory(&launch.program)?;
+        match launch.batch.as_ref().zip(log) {
+            Some((batch, log)) => Outputs::open(batch, log, &launch.user),
+            None => Ok((attached_streams.context("no streams were sent")?, Outputs::default())),
+        }
+    })?;
+    // The kernel forgets this whenever the user changes.
+    die_with_monitor()?;
+
+    let child_signal = SigSet::from(SIGCHLD);
+    child_signal.thread_block()?;
+    let deaths = SignalFd::with_flags(&child_signal, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
+    let (wait_for_go, go) = io::pipe()?;
+    let Some(first_process) = fork_single_threaded()? else {
+        drop(go);
+        program::become_program(&launch, streams, wait_for_go)
+    };
+    // This keeps even a job of root's away from our descriptors.
+    rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    privileges::keep_only_kill()?;
+    control::send(monitor, &FromInit::Forked)?;
+    Ok(Init { first_process, go, deaths, outputs })
+}
+
+fn die_with_monitor() -> rustix::io::Result<()> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
+}
+
+impl Init {
+    /// Returns once every process is gone and has closed its files.
+    fn serve(mut self, monitor: &UnixStream) -> anyhow::Result<Exit> {
+        let mut kill_reason = None;
+        let exit = loop {
+            if self.wait_for_work(monitor)? {
+                match control::receive(monitor).context("the compute monitor is gone")? {
+                    ToInit::Go => _ = self.go.write_all(&[0]),
+                    ToInit::Signal(signal) if GROUP_SIGNALS.contains(&signal) => {
+                        _ = send_signal(-self.first_process, signal)
+                            .or_else(|_| send_signal(self.first_process, signal));
+                    }
+                    ToInit::Signal(signal) => _ = send_signal(self.first_process, signal),
+                    ToInit::Kill(reason) => {
+                        kill_reason = Some(reason);
+                        break Exit::KILLED;
+                    }
+                }
+            }
+            if let Some(exit) = self.reap()? {
+                break exit;
+            }
+            self.outputs.copy()?;
+        };
+        // As under Slurm, a job is over when its first process is.
+        _ = send_signal(-1, libc::SIGKILL);
+        while !matches!(rustix::process::wait(any_child()), Err(Errno::CHILD)) {}
+        self.outputs.finish(kill_reason.as_deref())?;
+        Ok(exit)
+    }
+
+    /// Returns whether the monitor has something to say.
+    fn wait_for_work(&self, monitor: &UnixStream) -> io::Result<bool> {
+        let sources = [monitor.as_fd(), self.deaths.as_fd()].into_iter().chain(self.outputs.pipes());
+        let mut sources: Vec<_> =
+            sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN)).collect();
+        let timeout = self.outputs.time_to_publish().and_then(|left| left.try_into().ok());
+        rustix::io::retry_on_intr(|| rustix::event::poll(&mut sources, timeout.as_ref()))?;
+        Ok(!sources[0].revents().is_empty())
+    }
+
+    fn reap(&self) -> io::Result<Option<Exit>> {
+        while self.deaths.read_signal()?.is_some() {}
+        while let Some((pid, status)) = rustix::process::wait(any_child() | WaitOptions::NOHANG)? {
+            if pid.as_raw_pid() == self.first_process {
+                return Ok(status
+                    .exit_status()
+                    .map(Exit::Code)
+                    .or(status.terminating_signal().map(Exit::Signal)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Pager tasks send no signal when they end, so only `__WALL` finds them.
+fn any_child() -> WaitOptions {
+    WaitOptions::from_bits_retain(libc::__WALL as u32)
+}

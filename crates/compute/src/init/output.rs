@@ -1,0 +1,121 @@
+//! Copies a batch job's output to its log or its output files.
+//!
+//! The job gets pipes and not the files themselves, so that `echo > /dev/stderr` truncates nothing, and so
+//! that there is someone to publish what it wrote while it runs.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, ErrorKind, PipeReader, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use sk_protocol::job::User;
+
+use crate::control::BatchOutput;
+
+/// How far `logs --follow` may lag.
+const PUBLISH_DELAY: Duration = Duration::from_millis(250);
+const COPY_BYTES: usize = 64 << 10;
+const WRITE_FAILED: &str = "its output could not be saved";
+
+/// None for an attached job. Otherwise standard error is the last.
+#[derive(Default)]
+pub struct Outputs {
+    sinks: Vec<Sink>,
+    publish_at: Option<Instant>,
+}
+
+struct Sink {
+    pipe: Option<PipeReader>,
+    file: File,
+}
+
+pub fn create_log(path: &Path, user: &User) -> anyhow::Result<File> {
+    let create = || {
+        let log = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        std::os::unix::fs::fchown(&log, Some(user.uid), Some(user.gid))?;
+        io::Result::Ok(log)
+    };
+    let in_new_folder = |_| std::fs::create_dir_all(path.parent().unwrap_or(path)).and_then(|()| create());
+    create().or_else(in_new_folder).context("cannot create the job's log")
+}
+
+impl Outputs {
+    /// Also returns the job's three standard streams. As with Slurm, errors go with the output unless they
+    /// have a file of their own.
+    pub fn open(batch: &BatchOutput, log: File, user: &User) -> anyhow::Result<([OwnedFd; 3], Self)> {
+        let create = |path: &Path| {
+            let mut options = OpenOptions::new();
+            options.write(true).create(true).append(batch.append).truncate(!batch.append);
+            options.open(path).with_context(|| format!("cannot create the output file {}", path.display()))
+        };
+        let mut outputs = Self::default();
+        let output = outputs.add(batch.output.as_deref().map_or(Ok(log), create)?, user)?;
+        let error = match &batch.error {
+            Some(path) if batch.error != batch.output => outputs.add(create(path)?, user)?,
+            _ => output.try_clone()?,
+        };
+        Ok(([File::open("/dev/null")?.into(), output, error], outputs))
+    }
+
+    fn add(&mut self, file: File, user: &User) -> io::Result<OwnedFd> {
+        let (reader, writer) = crate::pipe_for(user)?;
+        rustix::io::ioctl_fionbio(&reader, true)?;
+        self.sinks.push(Sink { pipe: Some(reader), file });
+        Ok(writer.into())
+    }
+
+    pub fn pipes(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.sinks.iter().filter_map(|sink| Some(sink.pipe.as_ref()?.as_fd()))
+    }
+
+    pub fn time_to_publish(&self) -> Option<Duration> {
+        self.publish_at.map(|at| at.saturating_duration_since(Instant::now()))
+    }
+
+    /// Copies a piece of whatever has arrived.
+    pub fn copy(&mut self) -> anyhow::Result<()> {
+        for sink in &mut self.sinks {
+            if sink.copy_piece().context(WRITE_FAILED)? {
+                self.publish_at.get_or_insert_with(|| Instant::now() + PUBLISH_DELAY);
+            }
+        }
+        if self.publish_at.take_if(|at| *at <= Instant::now()).is_some() {
+            self.sinks.iter().try_for_each(Sink::publish).context(WRITE_FAILED)?;
+        }
+        Ok(())
+    }
+
+    /// Copies the rest, once no process is left to write more.
+    pub fn finish(mut self, kill_reason: Option<&str>) -> anyhow::Result<()> {
+        for sink in &mut self.sinks {
+            while sink.copy_piece().context(WRITE_FAILED)? {}
+        }
+        if let Some((sink, reason)) = self.sinks.last_mut().zip(kill_reason) {
+            sink.file.write_all(format!("splitkernel: {reason}\n").as_bytes()).context(WRITE_FAILED)?;
+        }
+        self.sinks.iter().try_for_each(Sink::publish).context(WRITE_FAILED)
+    }
+}
+
+impl Sink {
+    /// Returns whether there was anything to copy.
+    fn copy_piece(&mut self) -> io::Result<bool> {
+        let Some(pipe) = &mut self.pipe else { return Ok(false) };
+        let mut piece = [0; COPY_BYTES];
+        match pipe.read(&mut piece) {
+            Ok(0) => self.pipe = None,
+            Ok(length) => return self.file.write_all(&piece[..length]).map(|()| true),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+        Ok(false)
+    }
+
+    /// Closing any descriptor of a rack file publishes it, and tells if that failed.
+    fn publish(&self) -> io::Result<()> {
+        Ok(nix::unistd::close(self.file.try_clone()?)?)
+    }
+}

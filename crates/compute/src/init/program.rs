@@ -1,0 +1,123 @@
+//! A job's first process, from its `fork` to its `exec`.
+
+use std::ffi::{CString, OsStr};
+use std::io::{self, PipeReader, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use nix::errno::Errno;
+use rustix::process::Rlimit;
+use rustix::thread::CpuSet;
+use sk_protocol::job::Program;
+
+use super::privileges;
+use crate::control::Launch;
+use crate::program::LIMITS;
+
+const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+
+pub fn enter_directory(program: &Program) -> anyhow::Result<()> {
+    match std::env::set_current_dir(&program.directory) {
+        Err(_) if !program.directory_is_required => Ok(std::env::set_current_dir("/tmp")?),
+        result => result.with_context(|| {
+            format!("cannot enter {} (jobs see the rack's files at /rack)", program.directory.display())
+        }),
+    }
+}
+
+/// If that fails, it exits as `env` does: 125 for our own fault, 126 or 127 for the program's.
+pub fn become_program(launch: &Launch, streams: [OwnedFd; 3], go: PipeReader) -> ! {
+    if let Err(error) = prepare(launch, streams, go) {
+        eprintln!("splitkernel: the job could not start: {error:#}");
+        std::process::exit(125);
+    }
+    let name = Path::new(&launch.program.arguments[0]).display();
+    match execute(&launch.program) {
+        Errno::ENOENT => {
+            eprintln!(
+                "splitkernel: {name}: no such program; a job sees the compute node's system image, and the \
+                 rack's files at /rack"
+            );
+            std::process::exit(127)
+        }
+        error => {
+            eprintln!("splitkernel: {name}: cannot be run: {}", error.desc());
+            std::process::exit(126)
+        }
+    }
+}
+
+fn prepare(launch: &Launch, [input, output, error]: [OwnedFd; 3], mut go: PipeReader) -> anyhow::Result<()> {
+    rustix::stdio::dup2_stdin(input)?;
+    rustix::stdio::dup2_stdout(output)?;
+    rustix::stdio::dup2_stderr(error)?;
+    anyhow::ensure!(!launch.program.arguments.is_empty(), "no command was given");
+    rustix::process::setpgid(None, None)?;
+    let mut cpus = CpuSet::new();
+    launch.cpus.iter().for_each(|&cpu| cpus.set(cpu));
+    rustix::thread::sched_setaffinity(None, &cpus).context("cannot move to the job's CPUs")?;
+    sk_sys::launch::reset_signals(launch.program.ignored_signals);
+
+    go.read_exact(&mut [0])?;
+    sk_supervisor::enter().context("cannot put the job under supervision")?;
+    privileges::become_user(&launch.user).context("cannot become the job's user")?;
+    Ok(set_soft_limits(&launch.program)?)
+}
+
+/// The node's hard limits stay, and bound the caller's.
+fn set_soft_limits(program: &Program) -> io::Result<()> {
+    for (limit, resource) in LIMITS {
+        let Some(&(_, value)) = program.limits.iter().find(|(given, _)| *given == limit) else { continue };
+        let maximum = rustix::process::getrlimit(resource).maximum;
+        let current = Some(value.min(maximum.unwrap_or(u64::MAX)));
+        rustix::process::setrlimit(resource, Rlimit { current, maximum })?;
+    }
+    Ok(())
+}
+
+/// As `execvp`, but along the job's `PATH` and not ours. Returns only if no candidate could be run.
+fn execute(program: &Program) -> Errno {
+    let Some((arguments, environment)) = c_strings(program) else { return Errno::EINVAL };
+    let mut verdict = Errno::ENOENT;
+    for candidate in candidates(program) {
+        let Some(path) = c_string(candidate.as_os_str()) else { return Errno::EINVAL };
+        // Every `execve` costs a stop in the supervisor, and looking first doesn't.
+        if matches!(candidate.try_exists(), Ok(false)) {
+            continue;
+        }
+        match nix::unistd::execve(&path, &arguments, &environment).unwrap_err() {
+            Errno::ENOEXEC => {
+                let with_shell = [&[c"/bin/sh".to_owned(), path], &arguments[1..]].concat();
+                return nix::unistd::execve(c"/bin/sh", &with_shell, &environment).unwrap_err();
+            }
+            Errno::ENOENT | Errno::ENOTDIR => {}
+            // A folder of the caller's PATH that the user may not search holds no program for them.
+            Errno::EACCES if candidate.as_os_str() != program.arguments[0] && !candidate.exists() => {}
+            Errno::EACCES => verdict = Errno::EACCES,
+            other => return other,
+        }
+    }
+    verdict
+}
+
+fn candidates(program: &Program) -> Vec<PathBuf> {
+    let name = &program.arguments[0];
+    if name.is_empty() || name.as_bytes().contains(&b'/') {
+        return vec![name.into()];
+    }
+    let path = program.environment.iter().find(|(key, _)| key == "PATH").map(|(_, path)| path.as_os_str());
+    std::env::split_paths(path.unwrap_or(DEFAULT_PATH.as_ref())).map(|folder| folder.join(name)).collect()
+}
+
+fn c_strings(program: &Program) -> Option<(Vec<CString>, Vec<CString>)> {
+    let arguments = program.arguments.iter().map(|argument| c_string(argument));
+    let variables =
+        program.environment.iter().map(|(key, value)| c_string(&[&**key, value].join("=".as_ref())));
+    Some((arguments.collect::<Option<_>>()?, variables.collect::<Option<_>>()?))
+}
+
+fn c_string(text: &OsStr) -> Option<CString> {
+    CString::new(text.as_bytes()).ok()
+}

@@ -1,0 +1,82 @@
+//! Adds a job's own mounts to the node's image, and steps inside.
+
+use std::fs::File;
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use anyhow::Context;
+use nix::sched::CloneFlags;
+use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::mount::MountFlags;
+
+use crate::control::Launch;
+use crate::sandbox::mounts::{Access, bind, bind_open};
+use crate::sandbox::{IMAGE_DIR, VIEW_DIR, in_image};
+use crate::view::PROC_FILES;
+
+/// The parts of `/proc` through which user 0 could change the machine, even with no capabilities.
+const MACHINE_CONTROLS: [&str; 8] =
+    ["sys", "sysrq-trigger", "irq", "bus", "fs", "acpi", "scsi", "dynamic_debug"];
+
+pub fn enter(launch: &Launch) -> anyhow::Result<()> {
+    nix::sched::unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWIPC | CloneFlags::CLONE_NEWCGROUP)
+        .context("cannot make the job's namespaces")?;
+    bind(&launch.files, in_image("/rack"), Access::Writable)?;
+    bind(&launch.scratch, in_image("/tmp"), Access::Writable)?;
+    bind(&launch.shared_memory, in_image("/dev/shm"), Access::Writable)?;
+    for (path, folder) in &launch.mounts {
+        bind_rack_folder(&launch.files, folder, path).with_context(|| {
+            format!("cannot put the rack's folder {} at {}", folder.display(), path.display())
+        })?;
+    }
+    let flags = MountFlags::NOSUID | MountFlags::NOEXEC;
+    rustix::mount::mount(
+        "devpts",
+        in_image("/dev/pts"),
+        "devpts",
+        flags,
+        c"newinstance,ptmxmode=0666,mode=0620",
+    )
+    .context("cannot mount /dev/pts")?;
+    mount_proc(launch.user.uid == 0)?;
+
+    // Unlike `pivot_root`, this needs no unmounting. It also makes the kernel refuse new user namespaces,
+    // in which a job could mount a local tmpfs (user_namespaces(7)).
+    rustix::process::chroot(IMAGE_DIR)?;
+    Ok(rustix::process::chdir("/")?)
+}
+
+fn mount_proc(user_is_root: bool) -> anyhow::Result<()> {
+    let proc = in_image("/proc");
+    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+    rustix::mount::mount("proc", &proc, "proc", flags, None).context("cannot mount /proc")?;
+    for name in PROC_FILES {
+        bind(Path::new(VIEW_DIR).join(name), proc.join(name), Access::ReadOnly)?;
+    }
+    if user_is_root {
+        for control in MACHINE_CONTROLS.iter().map(|name| proc.join(name)).filter(|path| path.exists()) {
+            bind(&control, &control, Access::ReadOnly)?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes the folder if it is missing. Users may own its parents, so no link is followed on the way.
+fn bind_rack_folder(files: &Path, folder: &Path, path: &Path) -> anyhow::Result<()> {
+    let mut reached = File::open(files)?;
+    for name in folder.strip_prefix("/").unwrap_or(folder) {
+        let open = || {
+            let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            rustix::fs::openat2(&reached, name, flags, Mode::empty(), resolve)
+        };
+        let next = open().or_else(|_| {
+            rustix::process::umask(Mode::empty());
+            // Like `/tmp`, until an operator says otherwise. Another job may have been quicker.
+            _ = rustix::fs::mkdirat(&reached, name, Mode::from_bits_truncate(0o1777));
+            open()
+        });
+        reached = next?.into();
+    }
+    Ok(bind_open(reached.as_fd(), &in_image(path), Access::Writable)?)
+}

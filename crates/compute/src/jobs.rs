@@ -1,0 +1,131 @@
+//! The attempts that this node holds, as the rest of the monitor sees them.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use sk_pager::JobMemory;
+use sk_protocol::compute::Attach;
+use sk_protocol::ids::AttemptId;
+use sk_protocol::job::{JobReport, JobState, VirtualNode};
+use sk_supervisor::Supervisor;
+use sk_transport::AsyncLink;
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
+
+const RELAYS_MAX: usize = 1024;
+
+/// Why the rack ends a job.
+#[derive(Clone, Debug)]
+pub struct Stop {
+    pub state: JobState,
+    pub reason: String,
+}
+
+pub struct Job {
+    pub node: VirtualNode,
+    /// Taken by the first `run` command that attaches.
+    pub attach: Mutex<Option<oneshot::Sender<(Attach, AsyncLink)>>>,
+    pub running: OnceLock<Running>,
+    pub supervisor: Mutex<Option<Arc<Supervisor>>>,
+    /// Bounds the connections that the monitor makes for the job.
+    pub relays: Arc<Semaphore>,
+    stop: watch::Sender<Option<Stop>>,
+}
+
+pub struct Running {
+    pub memory: JobMemory,
+    pub cpus: Vec<usize>,
+    pub since: Instant,
+    pub pid_namespace: u64,
+}
+
+impl Running {
+    pub fn report(&self) -> JobReport {
+        JobReport { wall_seconds: self.since.elapsed().as_secs_f64(), ..self.memory.report() }
+    }
+}
+
+impl Job {
+    pub fn new(node: VirtualNode, attach: oneshot::Sender<(Attach, AsyncLink)>) -> Self {
+        Self {
+            node,
+            attach: Mutex::new(Some(attach)),
+            running: OnceLock::new(),
+            supervisor: Mutex::default(),
+            relays: Arc::new(Semaphore::new(RELAYS_MAX)),
+            stop: watch::Sender::new(None),
+        }
+    }
+
+    /// The first reason stands. Any thread may call this.
+    pub fn stop(&self, state: JobState, reason: String) {
+        self.stop.send_modify(|stop| _ = stop.get_or_insert(Stop { state, reason }));
+    }
+
+    pub fn stop_reason(&self) -> Option<Stop> {
+        self.stop.borrow().clone()
+    }
+
+    pub async fn stopped(&self) -> Stop {
+        _ = self.stop.subscribe().wait_for(Option::is_some).await;
+        self.stop_reason().expect("a stop is never taken back")
+    }
+}
+
+#[derive(Default)]
+pub struct Jobs {
+    by_attempt: Mutex<BTreeMap<AttemptId, Arc<Job>>>,
+    added: Notify,
+}
+
+impl Jobs {
+    /// Returns false if the attempt is here already.
+    pub fn add(&self, job: Arc<Job>) -> bool {
+        let mut jobs = self.by_attempt.lock();
+        let is_new = Arc::ptr_eq(jobs.entry(job.node.attempt).or_insert_with(|| job.clone()), &job);
+        self.added.notify_waiters();
+        is_new
+    }
+
+    pub fn remove(&self, attempt: AttemptId) {
+        self.by_attempt.lock().remove(&attempt);
+    }
+
+    pub fn get(&self, attempt: AttemptId) -> Option<Arc<Job>> {
+        self.by_attempt.lock().get(&attempt).cloned()
+    }
+
+    /// `run` may hear of a start before this node does.
+    pub async fn wait_for(&self, attempt: AttemptId) -> Arc<Job> {
+        loop {
+            let added = self.added.notified();
+            match self.get(attempt) {
+                Some(job) => return job,
+                None => added.await,
+            }
+        }
+    }
+
+    pub fn all(&self) -> Vec<Arc<Job>> {
+        self.by_attempt.lock().values().cloned().collect()
+    }
+
+    /// The job of a process or thread. A job can neither leave its pid namespace nor make another.
+    pub fn of_process(&self, pid: i32) -> Option<Arc<Job>> {
+        let namespace = pid_namespace_of(pid).ok()?;
+        let is_inside =
+            |job: &&Arc<Job>| job.running.get().is_some_and(|running| running.pid_namespace == namespace);
+        // The kernel gives a dead namespace's number away again, so the newest job has the best claim.
+        let jobs = self.by_attempt.lock();
+        jobs.values()
+            .filter(is_inside)
+            .max_by_key(|job| job.running.get().map(|running| running.since))
+            .cloned()
+    }
+}
+
+pub fn pid_namespace_of(pid: i32) -> std::io::Result<u64> {
+    Ok(std::fs::metadata(format!("/proc/{pid}/ns/pid"))?.ino())
+}

@@ -1,0 +1,193 @@
+//! Starts the monitor's parts, and carries out the manager's orders until the node is fenced.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use sk_file_client::{FileClient, Mounts};
+use sk_fuse::Mount;
+use sk_membership::Membership;
+use sk_memory_client::MemoryClient;
+use sk_pager::Pager;
+use sk_protocol::compute::{ATTACH_SERVICE, Compute};
+use sk_protocol::job::Order;
+use sk_protocol::manager::NodeStatus;
+use sk_protocol::size::GIB;
+use sk_protocol::storage::SessionHolder;
+use sk_shared_memory::SharedMemory;
+use sk_transport::{Counter, NodeContext};
+use tokio::net::UnixListener;
+use tokio::sync::oneshot;
+
+use crate::attempt::Attempt;
+use crate::cpus::CpuPool;
+use crate::jobs::{Job, Jobs};
+use crate::sandbox::{SHARED_MEMORY_DIR, STORAGE_DIR, Sandbox, VIEW_DIR, image};
+use crate::{attach, restart, service, view};
+
+pub const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+const DEFAULT_CACHE_BYTES: u64 = GIB;
+
+pub struct Monitor {
+    pub context: NodeContext,
+    pub membership: Membership,
+    pub pager: Pager,
+    pub files: FileClient,
+    pub sandbox: Sandbox,
+    pub mounts: Mounts,
+    pub shared_memory: SharedMemory,
+    _view: Mount,
+    pub cpus: Mutex<CpuPool>,
+    pub jobs: Arc<Jobs>,
+    pub jobs_started: Counter,
+    pub jobs_ended: Counter,
+}
+
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    restart::tidy_up();
+    let sandbox = Sandbox::start().await?;
+    let cpus = CpuPool::of_this_process()?;
+    let cache_bytes = context.node().capacity.map_or(DEFAULT_CACHE_BYTES, |size| size.0);
+    let membership = Membership::join(&context, cache_bytes, cpus.size() as u32).await?;
+    let serve = async {
+        let monitor = Monitor::start(context, membership.clone(), sandbox, cpus, cache_bytes).await?;
+        // The mounts belong to another thread's namespace and must never be dropped in ours.
+        std::mem::forget(monitor.clone());
+        tokio::select! {
+            () = monitor.follow_orders() => {}
+            () = monitor.report_status() => {}
+            () = monitor.files.fenced() => {}
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        served = serve => served?,
+        () = membership.fenced() => {}
+    }
+    tracing::warn!("this node was fenced; it kills its jobs and joins again");
+    Err(restart::start_afresh())
+}
+
+impl Monitor {
+    async fn start(
+        context: NodeContext,
+        membership: Membership,
+        sandbox: Sandbox,
+        cpus: CpuPool,
+        cache_bytes: u64,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (endpoint, config) = (&context.endpoint, context.config.clone());
+        let memory = MemoryClient::start(endpoint.clone(), membership.clone(), &config);
+        let pager = Pager::start(memory.clone(), cache_bytes);
+        let files =
+            FileClient::start(endpoint.clone(), &config, SessionHolder::Node(membership.id())).await?;
+        let jobs = Arc::new(Jobs::default());
+
+        let (for_mount, for_view, secrets) = (files.clone(), jobs.clone(), secret_folders(&context));
+        let build = move || {
+            let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
+            let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR), memory)?;
+            let view = view::mount(Path::new(VIEW_DIR), for_view)?;
+            let relay = image::build(&config, &secrets).context("cannot build the jobs' system image")?;
+            relay.set_nonblocking(true)?;
+            anyhow::Ok((mounts, shared_memory, view, relay))
+        };
+        let (mounts, shared_memory, _view, relay) = sandbox.inside(build).await?;
+
+        let monitor = Arc::new(Self {
+            jobs_started: context.metrics.counter("jobs_started", "Jobs that this node has started"),
+            jobs_ended: context.metrics.counter("jobs_ended", "Jobs that have ended on this node"),
+            cpus: Mutex::new(cpus),
+            context,
+            membership,
+            pager,
+            files,
+            sandbox,
+            mounts,
+            shared_memory,
+            _view,
+            jobs,
+        });
+        monitor.offer_services(UnixListener::from_std(relay)?);
+        Ok(monitor)
+    }
+
+    fn offer_services(self: &Arc<Self>, relay: UnixListener) {
+        tokio::spawn(service::relay_for_jobs(self.clone(), relay));
+        let monitor = self.clone();
+        self.context
+            .listener
+            .serve::<Compute, _>(move |peer, request| service::answer(monitor.clone(), peer, request));
+        let (jobs, mut links) = (self.jobs.clone(), self.context.listener.accept(ATTACH_SERVICE));
+        tokio::spawn(async move {
+            while let Some((peer, link)) = links.recv().await {
+                tokio::spawn(attach::accept(jobs.clone(), peer, link));
+            }
+        });
+    }
+
+    async fn follow_orders(self: &Arc<Self>) {
+        let mut orders = self.membership.manager().orders(self.membership.id());
+        loop {
+            match orders.next().await {
+                Order::Start { virtual_node, spec, array_task } => {
+                    let (attach, attached) = oneshot::channel();
+                    let job = Arc::new(Job::new(virtual_node, attach));
+                    if self.jobs.add(job.clone()) {
+                        tokio::spawn(Attempt { monitor: self.clone(), job, spec, array_task }.run(attached));
+                    }
+                }
+                Order::Stop { attempt, state, reason } => {
+                    self.jobs.get(attempt).inspect(|job| job.stop(state, reason));
+                }
+            }
+        }
+    }
+
+    async fn report_status(&self) {
+        let metrics = &self.context.metrics;
+        let running_jobs = metrics.gauge("jobs_running", "Jobs on this node");
+        let cached_bytes = metrics.gauge("job_cached_bytes", "Job memory that is on this node");
+        let memory_bytes = metrics.gauge("job_memory_bytes", "Job memory, wherever it is");
+        loop {
+            let jobs = self.jobs.all();
+            let memories = || jobs.iter().filter_map(|job| Some(&job.running.get()?.memory));
+            let cached: u64 = memories().map(|memory| memory.cached_bytes()).sum();
+            let used: u64 = memories().map(|memory| memory.used_bytes()).sum();
+            running_jobs.set(jobs.len() as i64);
+            cached_bytes.set(cached as i64);
+            memory_bytes.set(used as i64);
+            drop(jobs);
+            self.membership.report(NodeStatus {
+                epoch: self.membership.view().epoch,
+                used_bytes: cached,
+                ready: true,
+                fully_replicated: true,
+                details: BTreeMap::from([("job_memory_bytes".into(), used)]),
+                ..NodeStatus::default()
+            });
+            self.cpus.lock().observe(&std::fs::read_to_string("/proc/stat").unwrap_or_default());
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+    }
+
+    /// Returns once every file that was closed is visible to other nodes. On a fenced node it never does.
+    pub async fn publish_files(&self) {
+        if let Err(error) = self.files.publish().await {
+            tracing::warn!(%error, "a job's exit is held back, since its files cannot be published");
+            std::future::pending().await
+        }
+    }
+}
+
+/// The folders on this machine that hold credentials or other users' data.
+fn secret_folders(context: &NodeContext) -> Vec<PathBuf> {
+    let data_dirs = context.config.nodes.values().map(|node| &node.data_dir);
+    std::iter::once(&context.rack_dir)
+        .chain(data_dirs)
+        .filter_map(|folder| folder.canonicalize().ok())
+        .collect()
+}

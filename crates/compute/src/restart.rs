@@ -1,0 +1,31 @@
+//! A fenced monitor starts afresh by replacing itself with `exec`.
+//!
+//! That is a crash in all but the pid, so a fence needs no clean-up code of its own: every thread ends at
+//! once, which kills the jobs; every socket and mount closes; and nothing that the old incarnation knew can
+//! reach a file, a log or a parent.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use rustix::process::{Pid, WaitOptions};
+
+/// Returns only if that failed.
+pub fn start_afresh() -> anyhow::Error {
+    let mut arguments = std::env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    let error = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
+    anyhow::Error::new(error).context("this node was fenced and could not restart itself; start it again")
+}
+
+/// Takes back the name that `exec` changed, and buries the earlier incarnation's jobs.
+pub fn tidy_up() {
+    _ = std::fs::write("/proc/self/comm", "splitkernel");
+    let children = std::fs::read_to_string(format!("/proc/self/task/{}/children", std::process::id()));
+    let children: Vec<_> =
+        children.unwrap_or_default().split(' ').filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect();
+    tokio::task::spawn_blocking(move || {
+        children
+            .into_iter()
+            .for_each(|child| _ = rustix::process::waitpid(Some(child), WaitOptions::empty()));
+    });
+}

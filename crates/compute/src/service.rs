@@ -1,0 +1,105 @@
+//! Answers commands: those outside that call this node, and those inside its jobs that want the rack.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sk_protocol::compute::{LiveJob, Request, Response};
+use sk_protocol::ids::{AttemptId, JobId};
+use sk_protocol::job::User;
+use sk_transport::Peer;
+use tokio::net::{UnixListener, UnixStream};
+
+use crate::jobs::Job;
+use crate::monitor::{Monitor, STATUS_INTERVAL};
+use crate::program::log_name;
+
+const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
+const LOG_PIECE_BYTES: u32 = 1 << 20;
+
+pub fn may_see(peer: &Peer, owner: u32) -> bool {
+    match peer {
+        Peer::User(user) => user.uid == owner || user.uid == 0,
+        Peer::Admin | Peer::Node(_) => true,
+    }
+}
+
+pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Result<Response, String> {
+    let visible_jobs = || monitor.jobs.all().into_iter().filter(|job| may_see(&peer, job.node.user.uid));
+    match request {
+        Request::LiveJobs => {
+            Ok(Response::LiveJobs(visible_jobs().filter_map(|job| describe(&job)).collect()))
+        }
+        Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
+        Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
+    }
+}
+
+fn describe(job: &Job) -> Option<LiveJob> {
+    let running = job.running.get()?;
+    Some(LiveJob {
+        attempt: job.node.attempt,
+        used_bytes: running.memory.used_bytes(),
+        cached_bytes: running.memory.cached_bytes(),
+        report: running.report(),
+    })
+}
+
+async fn flush(id: JobId, job: Option<Arc<Job>>) -> Result<Response, String> {
+    let found = job.and_then(|job| {
+        Some((job.node.attempt, job.running.get()?.memory.clone(), job.supervisor.lock().clone()?))
+    });
+    let (attempt, memory, supervisor) =
+        found.ok_or_else(|| format!("no job {id} of yours runs on this node"))?;
+    let flush = move || {
+        if !supervisor.page_every_process(FLUSH_PATIENCE) {
+            return Err(format!("the processes of job {id} did not hold still to be flushed; try again"));
+        }
+        memory.flush().map(|()| Response::Flushed(attempt)).map_err(|error| error.to_string())
+    };
+    tokio::task::spawn_blocking(flush).await.expect("a panic aborts the monitor")
+}
+
+async fn read_log(
+    monitor: &Monitor,
+    peer: &Peer,
+    attempt: AttemptId,
+    offset: u64,
+) -> Result<Response, String> {
+    match monitor.files.read_log(&log_name(attempt), offset, LOG_PIECE_BYTES).await {
+        Ok(Some((owner, _))) if !may_see(peer, owner) => {
+            Err(format!("job {} is another user's", attempt.job))
+        }
+        Ok(piece) => Ok(Response::Log(piece.map(|(_, bytes)| bytes.into()).unwrap_or_default())),
+        Err(error) => Err(format!("the log of job {} cannot be read: {error}", attempt.job)),
+    }
+}
+
+/// Connects processes inside jobs to the rack.
+pub async fn relay_for_jobs(monitor: Arc<Monitor>, listener: UnixListener) {
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(STATUS_INTERVAL).await;
+            continue;
+        };
+        let Some((job, user)) = identify(&monitor, &socket) else { continue };
+        let Ok(slot) = job.relays.clone().try_acquire_owned() else { continue };
+        let context = monitor.context.clone();
+        tokio::spawn(async move {
+            _ = context.endpoint.relay(socket, user, &context.config).await;
+            drop(slot);
+        });
+    }
+}
+
+/// Asks the kernel who is calling. Nothing that the caller says counts.
+fn identify(monitor: &Monitor, socket: &UnixStream) -> Option<(Arc<Job>, User)> {
+    let caller = socket.peer_cred().ok()?;
+    let job = monitor.jobs.of_process(caller.pid()?)?;
+    let user = match &job.node.user {
+        user if user.uid == caller.uid() => user.clone(),
+        // Only root's jobs can change their user. A process that has given root up doesn't get it back here.
+        user if user.uid == 0 => User { uid: caller.uid(), gid: caller.gid(), groups: Vec::new() },
+        _ => return None,
+    };
+    Some((job, user))
+}

@@ -1,0 +1,267 @@
+//! The FUSE requests. Nobody else changes these files, so the kernel may cache all it hears for ever.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use fuser::{
+    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
+    InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
+    SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+};
+
+use crate::contents::{FILE_BYTES_MAX, PAGE};
+use crate::tree::{NAMES_MAX, Node};
+use crate::volume::{DataRequest, Kind, State, Volume};
+use crate::{LOCAL_INODE_BITS, Volumes};
+
+pub const FOREVER: Duration = Duration::from_secs(u32::MAX as u64);
+const WRITE_BYTES_MAX: u32 = 256 << 10;
+/// Bounds the write-backs that wait in our memory for room.
+const WRITE_BACKS_MAX: u16 = 16;
+const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE.union(FopenFlags::FOPEN_NOFLUSH);
+
+pub struct Kernel {
+    pub volumes: Volumes,
+}
+
+impl Kernel {
+    fn volume(&self, ino: INodeNo) -> Result<Arc<Volume>, Errno> {
+        self.volumes.read().get(&(ino.0 >> LOCAL_INODE_BITS)).cloned().ok_or(Errno::ENOENT)
+    }
+
+    fn with<T>(&self, ino: INodeNo, work: impl FnOnce(&mut State) -> Result<T, Errno>) -> Result<T, Errno> {
+        self.volume(ino)?.with_state(work)
+    }
+
+    /// A request for a job that has gone is dropped, which answers it with an error.
+    fn submit(&self, ino: INodeNo, offset: u64, kind: Kind<&[u8]>) {
+        _ = self.volume(ino).map(|volume| volume.submit(DataRequest { ino, offset, kind }));
+    }
+
+    fn make(
+        &self,
+        folder: INodeNo,
+        name: Option<&OsStr>,
+        owner: Owner,
+        new: NewNode,
+    ) -> Result<FileAttr, Errno> {
+        let mut node =
+            Node::new(self.volume(folder)?.new_inode()?, new.kind, new.mode.bits(), owner.uid, owner.gid);
+        node.attributes.size = new.link_target.len() as u64;
+        node.link_target = new.link_target.into();
+        self.with(folder, |state| {
+            state.tree.create(node, name.map(|name| (folder, name))).and_then(|ino| entry(state, ino))
+        })
+    }
+}
+
+struct NewNode<'a> {
+    kind: FileType,
+    mode: Mode,
+    link_target: &'a OsStr,
+}
+
+impl NewNode<'_> {
+    fn new(kind: FileType, mode: Mode) -> Self {
+        Self { kind, mode, link_target: OsStr::new("") }
+    }
+}
+
+fn entry(state: &mut State, ino: INodeNo) -> Result<FileAttr, Errno> {
+    state.tree.remember(ino)?;
+    state.attributes(ino)
+}
+
+fn reply_entry(reply: ReplyEntry, result: Result<FileAttr, Errno>) {
+    match result {
+        Ok(attributes) => reply.entry(&FOREVER, &attributes, Generation(0)),
+        Err(error) => reply.error(error),
+    }
+}
+
+fn reply_created(reply: ReplyCreate, result: Result<FileAttr, Errno>) {
+    match result {
+        Ok(attributes) => reply.created(&FOREVER, &attributes, Generation(0), FileHandle(0), OPENED),
+        Err(error) => reply.error(error),
+    }
+}
+
+fn reply_attributes(reply: ReplyAttr, result: Result<FileAttr, Errno>) {
+    match result {
+        Ok(attributes) => reply.attr(&FOREVER, &attributes),
+        Err(error) => reply.error(error),
+    }
+}
+
+fn reply_empty(reply: ReplyEmpty, result: Result<(), Errno>) {
+    match result {
+        Ok(()) => reply.ok(),
+        Err(error) => reply.error(error),
+    }
+}
+
+fn apply(changes: &SetAttr, attributes: &mut FileAttr) {
+    let time = |time| if let TimeOrNow::SpecificTime(time) = time { time } else { SystemTime::now() };
+    attributes.perm = changes.mode.map_or(attributes.perm, |mode| mode.bits());
+    attributes.uid = changes.uid.unwrap_or(attributes.uid);
+    attributes.gid = changes.gid.unwrap_or(attributes.gid);
+    attributes.atime = changes.atime.map_or(attributes.atime, time);
+    attributes.mtime = changes.mtime.map_or(attributes.mtime, time);
+    attributes.ctime = SystemTime::now();
+}
+
+// The signatures are long and say nothing, so each is kept to a line or two.
+#[rustfmt::skip]
+impl Filesystem for Kernel {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // Background reads that wait for room would take the slots of the write-backs that make it.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_READ | InitFlags::FUSE_ASYNC_DIO);
+        _ = config.set_max_write(WRITE_BYTES_MAX);
+        _ = config.set_max_background(WRITE_BACKS_MAX);
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let found = if folder == INodeNo::ROOT {
+            let number = name.to_str().and_then(|name| name.parse::<u32>().ok()).unwrap_or(0);
+            let root = INodeNo(u64::from(number) << LOCAL_INODE_BITS);
+            self.with(root, |state| entry(state, root))
+        } else {
+            self.with(folder, |state| state.tree.find(folder, name).and_then(|ino| entry(state, ino)))
+        };
+        reply_entry(reply, found);
+    }
+
+    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        _ = self.volume(ino).map(|volume| volume.with_state(|state| state.tree.forget(ino, lookups)));
+    }
+
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        if ino == INodeNo::ROOT {
+            return reply.attr(&FOREVER, &Node::new(ino, FileType::Directory, 0o700, 0, 0).attributes);
+        }
+        reply_attributes(reply, self.with(ino, |state| state.attributes(ino)));
+    }
+
+    fn setattr(&self, _: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
+        let changed = self.with(ino, |state| {
+            apply(&changes, &mut state.tree.node(ino)?.attributes);
+            state.attributes(ino)
+        });
+        match changes.size {
+            Some(size) => self.submit(ino, size, Kind::Resize(reply)),
+            None => reply_attributes(reply, changed),
+        }
+    }
+
+    fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
+        match self.with(ino, |state| Ok(state.tree.node(ino)?.link_target.clone())) {
+            Ok(target) => reply.data(target.as_bytes()),
+            Err(error) => reply.error(error),
+        }
+    }
+
+    fn mknod(&self, _: &Request, folder: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, _: u32,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        reply_entry(reply, self.make(folder, Some(name), owner, NewNode::new(kind, mode)));
+    }
+
+    fn mkdir(&self, _: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        reply_entry(reply, self.make(folder, Some(name), owner, NewNode::new(FileType::Directory, mode)));
+    }
+
+    fn symlink(&self, _: &Request, folder: INodeNo, name: &OsStr, target: &Path,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        let new = NewNode { kind: FileType::Symlink, mode: Mode::from_bits_truncate(0o777), link_target: target.as_ref() };
+        reply_entry(reply, self.make(folder, Some(name), owner, new));
+    }
+
+    fn create(&self, _: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
+        reply_created(reply, self.make(folder, Some(name), owner, NewNode::new(FileType::RegularFile, mode)));
+    }
+
+    fn tmpfile(&self, _: &Request, folder: INodeNo, mode: Mode, _: Mode, _: OpenFlags, _: bool,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
+        reply_created(reply, self.make(folder, None, owner, NewNode::new(FileType::RegularFile, mode)));
+    }
+
+    fn link(&self, _: &Request, ino: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        reply_entry(reply, self.with(folder, |state| state.tree.link(ino, folder, name).and_then(|()| entry(state, ino))));
+    }
+
+    fn unlink(&self, _: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        reply_empty(reply, self.with(folder, |state| state.tree.unlink(folder, name)));
+    }
+
+    fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.unlink(request, folder, name, reply);
+    }
+
+    fn rename(&self, _: &Request, folder: INodeNo, name: &OsStr, new_folder: INodeNo, new_name: &OsStr,
+        flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
+        if flags.contains(RenameFlags::RENAME_WHITEOUT) {
+            return reply.error(Errno::EINVAL);
+        }
+        // The kernel's own cache of names is complete enough to have refused a RENAME_NOREPLACE.
+        let exchange = flags.contains(RenameFlags::RENAME_EXCHANGE);
+        reply_empty(reply, self.with(folder, |state| state.tree.rename((folder, name), (new_folder, new_name), exchange)));
+    }
+
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.opened(FileHandle(0), OPENED);
+    }
+
+    fn read(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        _: Option<LockOwner>, reply: ReplyData) {
+        self.submit(ino, offset, Kind::Read { length: length.into(), reply });
+    }
+
+    fn write(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], flags: WriteFlags,
+        _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
+        let is_write_back = flags.contains(WriteFlags::FUSE_WRITE_CACHE);
+        self.submit(ino, offset, Kind::Write { data, is_write_back, reply });
+    }
+
+    fn fallocate(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
+        reply: ReplyEmpty) {
+        if mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
+            return self.submit(ino, offset, Kind::PunchHole { length, reply });
+        }
+        // The job's reservation already guarantees the room.
+        reply_empty(reply, self.with(ino, |state| {
+            let attributes = &mut state.tree.node(ino)?.attributes;
+            match mode {
+                FallocateFlags::FALLOC_FL_KEEP_SIZE => {}
+                _ if !mode.is_empty() => return Err(Errno::EOPNOTSUPP),
+                _ if offset + length > FILE_BYTES_MAX => return Err(Errno::EFBIG),
+                _ => attributes.size = attributes.size.max(offset + length),
+            }
+            Ok(())
+        }));
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn readdir(&self, _: &Request, folder: INodeNo, _: FileHandle, after: u64, mut reply: ReplyDirectory) {
+        _ = self.with(folder, |state| {
+            Ok(state.tree.list(folder, after).any(|(place, name, node)| reply.add(node.ino, place, node.kind, name)))
+        });
+        reply.ok();
+    }
+
+    fn statfs(&self, _: &Request, ino: INodeNo, reply: ReplyStatfs) {
+        let pages = self.volume(ino).map_or(0, |volume| volume.size_bytes / PAGE);
+        let used = self.with(ino, |state| Ok((state.contents.blocks.used_pages, state.tree.size() / 2)));
+        let (free, names) = used.map_or((0, 0), |(used, names)| (pages.saturating_sub(used), names));
+        reply.statfs(pages, free, free, NAMES_MAX, NAMES_MAX.saturating_sub(names), PAGE as u32, 255, PAGE as u32);
+    }
+}

@@ -1,0 +1,95 @@
+//! Jobs' shared memory, paged: `/dev/shm`, and through it `memfd_create` and shared anonymous mappings.
+//!
+//! It is a file system, because `read` and `write` on a tmpfs file would go round userfaultfd. The kernel's
+//! page cache is the cache, so mapped pages are truly shared and futexes work. Each file is a space on the
+//! memory nodes. One mount serves the whole node, with a folder for each job.
+//!
+//! ```text
+//!   loads, stores   +------------+  write-back   +--------+  batches   +--------------+
+//!   read, write --> | page cache | ------------> | buffer | ---------> | memory nodes |
+//!                   +------------+ <------------ +--------+ <--------- +--------------+
+//!                    oldest dropped     read     small files stay here
+//! ```
+
+mod contents;
+mod kernel;
+mod tree;
+mod volume;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fuser::INodeNo;
+use parking_lot::RwLock;
+use sk_fuse::{Mount, MountSettings};
+use sk_memory_client::MemoryClient;
+use sk_pager::JobMemory;
+
+use crate::kernel::Kernel;
+use crate::volume::Volume;
+
+/// An inode's number is its volume's, followed by this many bits that count within the volume.
+const LOCAL_INODE_BITS: u32 = 34;
+const VOLUME_NUMBERS: u64 = (1 << (u64::BITS - LOCAL_INODE_BITS)) - 1;
+
+const SETTINGS: MountSettings =
+    MountSettings { name: "splitkernel-shm", threads: 4, read_ahead_bytes: 128 << 10, dirty_bytes: None };
+
+type Volumes = Arc<RwLock<HashMap<u64, Arc<Volume>>>>;
+
+pub struct SharedMemory {
+    mount: Mount,
+    volumes: Volumes,
+    client: MemoryClient,
+    opened: AtomicU64,
+}
+
+impl SharedMemory {
+    pub fn mount(directory: &Path, client: MemoryClient) -> io::Result<Self> {
+        let volumes = Volumes::default();
+        let mount = Mount::new(Kernel { volumes: volumes.clone() }, directory, &SETTINGS)?;
+        Ok(Self { mount, volumes, client, opened: AtomicU64::new(0) })
+    }
+
+    /// Costs no thread and no message until the job has stored a fair amount.
+    pub fn open(&self, memory: JobMemory, size_bytes: u64) -> JobFolder {
+        let number = self.opened.fetch_add(1, Ordering::Relaxed) % VOLUME_NUMBERS + 1;
+        let volume = Volume::new(number, memory, size_bytes, self.client.clone(), self.mount.notifier());
+        assert!(self.volumes.write().insert(number, volume.clone()).is_none());
+        JobFolder {
+            path: self.mount.directory().join(number.to_string()),
+            volume,
+            volumes: self.volumes.clone(),
+        }
+    }
+}
+
+/// One job's `/dev/shm`. Dropping it frees everything, and may block for a moment.
+pub struct JobFolder {
+    path: PathBuf,
+    volume: Arc<Volume>,
+    volumes: Volumes,
+}
+
+impl JobFolder {
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Fails every request, so that killed processes which wait for one can die. Kill them first.
+    pub fn abandon(&self) {
+        self.volume.abandon();
+    }
+}
+
+impl Drop for JobFolder {
+    fn drop(&mut self) {
+        self.abandon();
+        self.volumes.write().remove(&self.volume.number);
+        // This makes the kernel forget the folder's inodes, and their pages with them.
+        _ = self.volume.notifier.inval_entry(INodeNo::ROOT, self.volume.number.to_string().as_ref());
+    }
+}

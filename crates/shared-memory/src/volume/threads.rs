@@ -1,0 +1,141 @@
+//! A volume's own threads: they fetch pages, send pages, and make the kernel drop pages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
+use sk_memory_client::{MemoryLost, PageSource, Reader, Urgency, WriteBatch};
+use sk_pager::KillReason;
+use sk_protocol::page::PAGE_BYTES;
+
+use super::request::{DataRequest, Obstacle};
+use super::{Volume, space_of};
+use crate::contents::{Fetched, Outgoing, PAGE, Release};
+
+const FETCHERS: usize = 3;
+const SEND_BATCH_PAGES: usize = 256;
+/// The budget changes with the rest of the job, also while no shared page is touched.
+const BUDGET_REVIEW: Duration = Duration::from_millis(50);
+
+impl PageSource for Outgoing {
+    fn page(&self, index: usize) -> &[u8] {
+        &*self.pages[index]
+    }
+}
+
+impl Volume {
+    pub(super) fn start_threads(self: &Arc<Self>) {
+        let start = |name, work: fn(Arc<Self>)| {
+            let volume = self.clone();
+            if let Err(error) = self.memory.spawn_thread(name, move || work(volume)) {
+                self.memory
+                    .kill(KillReason::Supervision(format!("its shared memory got no thread: {error}")));
+            }
+        };
+        (0..FETCHERS).for_each(|_| start("shm-fetch", Self::fetch));
+        start("shm-send", Self::send);
+        start("shm-evict", Self::evict);
+    }
+
+    fn fetch(self: Arc<Self>) {
+        let mut reader = self.client.reader(Urgency::Demand);
+        let mut state = self.state.lock();
+        while !state.is_abandoned {
+            match state.ready.pop_front() {
+                Some(request) => MutexGuard::unlocked(&mut state, || self.complete(request, &mut reader)),
+                None => self.to_fetch.wait(&mut state),
+            }
+        }
+    }
+
+    fn complete(self: &Arc<Self>, request: DataRequest, reader: &mut Reader) {
+        let mut fetched = Fetched::default();
+        loop {
+            let _fetching = self.fetching.read();
+            let mut state = self.state.lock();
+            let versions = match request.attempt(&mut state, &fetched) {
+                Ok(answer) => return self.answer(state, request, answer),
+                Err(Obstacle::NoRoom) => return state.waiting.push(request),
+                Err(Obstacle::Missing(versions)) => versions,
+            };
+            if !state.ready.is_empty() {
+                self.to_fetch.notify_one();
+            }
+            drop(state);
+            fetched = Fetched { bytes: vec![0; versions.len() * PAGE_BYTES], versions };
+            let pages = self.memory.pages();
+            if let Err(lost) =
+                reader.read(pages, space_of(request.ino), &fetched.versions, &mut fetched.bytes)
+            {
+                // An error would reach the program before the kill does, so the request gets no answer yet.
+                self.memory.kill(lost.into());
+                let mut state = self.state.lock();
+                let is_abandoned = state.is_abandoned;
+                return state.doomed.extend((!is_abandoned).then_some(request));
+            }
+        }
+    }
+
+    fn send(self: Arc<Self>) {
+        let mut state = self.state.lock();
+        while !state.is_abandoned {
+            let releases = std::mem::take(&mut state.contents.releases);
+            let outgoing = state.must_send().then(|| state.contents.take_unsent(SEND_BATCH_PAGES)).flatten();
+            if releases.is_empty() && outgoing.is_none() {
+                self.to_send.wait(&mut state);
+                continue;
+            }
+            MutexGuard::unlocked(&mut state, || {
+                // Fetches that start from now on know of these changes, and ask for nothing that they replace.
+                drop(self.fetching.write());
+                for release in releases {
+                    match release {
+                        Release::Pages(file, numbers) => self.memory.pages().discard(file, numbers),
+                        Release::File(file) => self.memory.pages().drop_space(file),
+                    }
+                }
+                if let Some(outgoing) = outgoing {
+                    self.write_back(Arc::new(outgoing));
+                }
+            });
+        }
+    }
+
+    fn write_back(self: &Arc<Self>, outgoing: Arc<Outgoing>) {
+        let batch = WriteBatch {
+            spaces: vec![outgoing.file],
+            pages: outgoing.versions.clone(),
+            data: outgoing.clone(),
+        };
+        let volume = self.clone();
+        let done = move |result: Result<(), MemoryLost>| match result {
+            Ok(()) => volume.with_state(|state| state.contents.acknowledge(&outgoing)),
+            Err(lost) => volume.memory.kill(lost.into()),
+        };
+        self.memory.pages().write(batch, Box::new(done));
+    }
+
+    fn evict(self: Arc<Self>) {
+        let mut state = self.state.lock();
+        while !state.is_abandoned {
+            if !state.must_evict() {
+                self.to_evict.wait_for(&mut state, BUDGET_REVIEW);
+                self.settle(&mut state);
+                continue;
+            }
+            let batch_pages = state.budget.batch_bytes() / PAGE;
+            let victims = state.contents.blocks.begin_eviction(batch_pages);
+            self.settle(&mut state);
+            for victim in victims {
+                let (offset, length) =
+                    (victim.pages.start * PAGE, (victim.pages.end - victim.pages.start) * PAGE);
+                // This unmaps the pages and writes the dirty ones back. It fails only if the file is gone.
+                let drop_pages =
+                    || self.notifier.inval_inode(self.inode_of(victim.file), offset as i64, length as i64);
+                _ = MutexGuard::unlocked(&mut state, drop_pages);
+                state.contents.blocks.end_eviction(&victim);
+                self.settle(&mut state);
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! `splitkernel jobs`
+
+use anyhow::Result;
+use serde::Serialize;
+use sk_protocol::ids::{JobId, NodeName};
+use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Timestamp};
+use sk_protocol::manager::JobFilter;
+
+use crate::job::Queue;
+use crate::job::summary::{self, Advice};
+use crate::job::syntax::JobName;
+use crate::output;
+use crate::rack::Rack;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Sum up these jobs, instead of listing all
+    #[arg(value_name = "ID")]
+    jobs: Vec<JobName>,
+    /// Leave out the jobs that have ended
+    #[arg(long)]
+    active: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// One job in JSON. Times are milliseconds since 1970.
+#[derive(Serialize)]
+pub struct Listing {
+    id: JobId,
+    name: String,
+    uid: u32,
+    state: JobState,
+    reason: Option<String>,
+    node: Option<NodeName>,
+    /// Counts from 0.
+    attempt: u32,
+    array_id: Option<JobId>,
+    array_index: Option<u32>,
+    cpus: u32,
+    memory_bytes: u64,
+    cache_bytes: Option<u64>,
+    exit_code: Option<i32>,
+    signal: Option<i32>,
+    submitted: Timestamp,
+    started: Option<Timestamp>,
+    ended: Option<Timestamp>,
+    report: Option<JobReport>,
+    advice: Option<Advice>,
+}
+
+impl Listing {
+    pub fn of(job: &JobInfo) -> Self {
+        let (exit_code, signal) = match job.exit {
+            Some(Exit::Code(code)) => (Some(code), None),
+            Some(Exit::Signal(signal)) => (None, Some(signal)),
+            None => (None, None),
+        };
+        Self {
+            id: job.attempt.job,
+            name: job.name.clone(),
+            uid: job.uid,
+            state: job.state,
+            reason: job.reason.clone(),
+            node: job.compute.as_ref().map(|(node, _)| node.name),
+            attempt: job.attempt.attempt,
+            array_id: job.array_task.map(|task| task.array),
+            array_index: job.array_task.map(|task| task.index),
+            cpus: job.resources.cpus,
+            memory_bytes: job.resources.memory.0,
+            cache_bytes: job.resources.cache.map(|cache| cache.0),
+            exit_code,
+            signal,
+            submitted: job.submitted,
+            started: job.started,
+            ended: job.ended,
+            report: job.report.clone(),
+            advice: Advice::of(job),
+        }
+    }
+}
+
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let queue = Queue::connect(rack)?.impatient();
+    let mut jobs = Vec::new();
+    for name in &arguments.jobs {
+        jobs.extend(
+            queue.find(*name).await?.into_iter().filter(|job| !(arguments.active && job.state.has_ended())),
+        );
+    }
+    if arguments.jobs.is_empty() {
+        jobs =
+            queue.manager.jobs(JobFilter { active_only: arguments.active, ..JobFilter::default() }).await?;
+    }
+    if arguments.json {
+        output::print_json(&jobs.iter().map(Listing::of).collect::<Vec<_>>())
+    } else if arguments.jobs.is_empty() {
+        let header = ["JOBID", "NAME", "UID", "STATE", "TIME", "CPUS", "MEM", "NODE", "REASON"];
+        output::print_table(header, jobs.iter().map(row))
+    } else {
+        jobs.iter().try_for_each(|job| output::print(summary::describe(job)))
+    }
+}
+
+fn row(job: &JobInfo) -> [String; 9] {
+    let until = job.ended.unwrap_or_else(Timestamp::now);
+    let seconds = job.started.map_or(0, |started| until.0.saturating_sub(started.0) / 1000);
+    [
+        JobName::of(job).to_string(),
+        // Names are other users' text, and root's terminal shows them.
+        job.name.escape_debug().to_string(),
+        job.uid.to_string(),
+        job.state.to_string(),
+        format!("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60),
+        job.resources.cpus.to_string(),
+        job.resources.memory.to_string(),
+        job.compute.as_ref().map(|(node, _)| node.name.to_string()).unwrap_or_default(),
+        summary::explanation(job).unwrap_or_default(),
+    ]
+}

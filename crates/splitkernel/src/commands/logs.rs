@@ -1,0 +1,141 @@
+//! `splitkernel logs`
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use sk_protocol::compute::{Compute, Request, Response};
+use sk_protocol::ids::{AttemptId, Role};
+use sk_protocol::job::JobInfo;
+use sk_protocol::view::MemberState;
+use sk_transport::Client;
+
+use crate::job::Queue;
+use crate::job::syntax::JobName;
+use crate::output;
+use crate::rack::Rack;
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// How many times to try another compute node, or the same again. This outlasts a node's restart.
+const READ_TRIES: usize = 40;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// An array's id stands for all its tasks, and 40_3 for one of them
+    #[arg(value_name = "ID")]
+    job: JobName,
+    /// Go on printing until the job has ended
+    #[arg(short, long)]
+    follow: bool,
+    /// Print only this attempt of a requeued job; the first is 0 [default: all, in order]
+    #[arg(long, value_name = "N")]
+    attempt: Option<u32>,
+}
+
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let queue = Queue::connect(rack)?.impatient();
+    let mut reader = LogReader { queue: &queue, node: None };
+    for job in queue.find(arguments.job).await? {
+        match print_job(&mut reader, job, &arguments).await {
+            Err(error)
+                if error
+                    .downcast_ref()
+                    .is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe) =>
+            {
+                break;
+            }
+            printed => printed?,
+        }
+    }
+    Ok(())
+}
+
+async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arguments) -> Result<()> {
+    let (id, name) = (job.attempt.job, JobName::of(&job));
+    let Some(files) = &job.output else {
+        bail!("job {name} has no log; its output went to its `run` command")
+    };
+    for (stream, pattern) in [("output", &files.output), ("errors", &files.error)] {
+        if let Some(pattern) = pattern {
+            let path =
+                files.directory.join(sk_compute::expand_file_pattern(pattern, id, &job.name, job.array_task));
+            output::notice(format_args!("job {name} writes its {stream} to {}", path.display()));
+        }
+    }
+    let mut attempt = arguments.attempt.unwrap_or(0);
+    ensure!(
+        attempt <= job.attempt.attempt,
+        "the last attempt of job {name} is number {}",
+        job.attempt.attempt
+    );
+    let mut offset = 0;
+    loop {
+        // The state is older than what is read, so an ended attempt's log is then complete.
+        reader.print_rest(AttemptId { job: id, attempt }, &mut offset).await?;
+        if attempt < job.attempt.attempt {
+            if arguments.attempt.is_some() {
+                return Ok(());
+            }
+            (attempt, offset) = (attempt + 1, 0);
+            output::notice(format_args!(
+                "job {name} was requeued after a node failed; attempt {attempt} follows"
+            ));
+        } else if arguments.follow && !job.state.has_ended() {
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+            job = reader.queue.manager.job(id).await?;
+        } else {
+            break;
+        }
+    }
+    // A job that ran to its end on a live node has the reason in its log already.
+    if let Some(reason) = job.reason.filter(|_| job.report.is_none()) {
+        output::notice(reason);
+    }
+    Ok(())
+}
+
+/// Logs are on storage nodes, which only nodes may talk to. Any compute node reads them for their owner.
+struct LogReader<'a> {
+    queue: &'a Queue,
+    node: Option<Client<Compute>>,
+}
+
+impl LogReader<'_> {
+    async fn print_rest(&mut self, attempt: AttemptId, offset: &mut u64) -> Result<()> {
+        loop {
+            let piece = self.read(attempt, *offset).await?;
+            if piece.is_empty() {
+                return Ok(io::stdout().flush()?);
+            }
+            io::stdout().write_all(&piece)?;
+            *offset += piece.len() as u64;
+        }
+    }
+
+    async fn read(&mut self, attempt: AttemptId, offset: u64) -> Result<Bytes> {
+        for _ in 0..READ_TRIES {
+            if self.node.is_none() {
+                self.node = self.any_compute_node().await?;
+            }
+            if let Some(node) = &self.node
+                && let Ok(answer) = node.call(Request::ReadLog { attempt, offset }, READ_TIMEOUT).await
+            {
+                let Response::Log(piece) = answer.map_err(|refusal| anyhow!(refusal))? else { break };
+                return Ok(piece);
+            }
+            self.node = None;
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+        }
+        bail!("logs are read through a compute node, and none answers; see `splitkernel status`")
+    }
+
+    async fn any_compute_node(&self) -> Result<Option<Client<Compute>>> {
+        let mut nodes: Vec<_> = self.queue.manager.view().await?.members.into_iter().collect();
+        nodes.retain(|(name, node)| name.role == Role::Compute && node.state != MemberState::Fenced);
+        nodes.shuffle(&mut rand::rng());
+        Ok(nodes.pop().map(|(name, node)| self.queue.endpoint.client(name, node.address)))
+    }
+}

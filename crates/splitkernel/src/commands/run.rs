@@ -1,0 +1,88 @@
+//! `splitkernel run`
+
+use std::ffi::OsString;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState};
+use sk_sys::launch::die_of;
+
+use crate::job::signals::Signals;
+use crate::job::{JobOptions, Queue, attached, summary};
+use crate::output;
+use crate::rack::Rack;
+
+/// A shorter wait in the queue is not worth a line.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
+/// The longest that anything may delay our own death.
+const FAREWELL_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The environment, standard streams and signals pass through, and `run` ends as the job \
+    did. A job sees the compute node's system read-only, the rack's files at /rack, and a private /tmp.\n\n\
+    Example: splitkernel run -c 4 --mem 8G --cache 2G -- sort -S 6G /rack/in.txt -o /rack/out.txt"
+)]
+pub struct Arguments {
+    #[command(flatten)]
+    options: JobOptions,
+    /// The program and its arguments
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+pub async fn execute(rack: &Rack, Arguments { options, command }: Arguments) -> Result<ExitCode> {
+    let program = options.program(rack, command);
+    let mut signals = Signals::catch(program.ignored_signals)?;
+    let mut queue = Queue::connect(rack)?;
+    if let Some(path) = &options.report {
+        // Better now than after hours of work.
+        summary::write_report(path, None)?;
+    }
+    let job = wait_for_node(&queue, options.spec(rack, &program)?, &mut signals).await?;
+
+    // From here on, the manager's troubles are not the job's.
+    queue.manager = queue.manager.on_wait(|_| ());
+    let outcome = match job.state.has_ended() {
+        true => attached::outcome_of(job),
+        false => attached::follow(&queue, job, program, &mut signals).await,
+    };
+    if let Some(Err(error)) = options.report.map(|path| summary::write_report(&path, outcome.report.as_ref()))
+    {
+        output::notice(format_args!("{error:#}"));
+    }
+    if let Some(reason) = outcome.reason {
+        // Standard error may be a full pipe whose reader waits for our end.
+        _ = tokio::time::timeout(FAREWELL_PATIENCE, tokio::task::spawn_blocking(|| output::notice(reason)))
+            .await;
+    }
+    match outcome.exit {
+        Exit::Code(code) => Ok(ExitCode::from(code as u8)),
+        Exit::Signal(signal) => die_of(signal),
+    }
+}
+
+async fn wait_for_node(queue: &Queue, spec: JobSpec, signals: &mut Signals) -> Result<JobInfo> {
+    let mut job = tokio::select! {
+        job = queue.manager.submit(spec) => job?,
+        signal = signals.next_fatal() => die_of(signal),
+    };
+    let quiet = tokio::time::sleep(QUIET_WAIT);
+    tokio::pin!(quiet);
+    let mut has_explained = false;
+    while job.state == JobState::Pending {
+        tokio::select! {
+            news = queue.manager.watch(&job) => job = news?,
+            () = &mut quiet, if !has_explained => {
+                output::notice(format_args!("job {} is {}", job.attempt.job, summary::verdict(&job)));
+                has_explained = true;
+            }
+            signal = signals.next_fatal() => {
+                _ = tokio::time::timeout(FAREWELL_PATIENCE, queue.manager.cancel(job.attempt.job)).await;
+                die_of(signal)
+            }
+        }
+    }
+    Ok(job)
+}

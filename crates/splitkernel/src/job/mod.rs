@@ -1,0 +1,77 @@
+//! What the commands about jobs have in common.
+
+pub mod attached;
+mod options;
+pub mod signals;
+mod stdio;
+pub mod summary;
+pub mod syntax;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+pub use options::JobOptions;
+use sk_membership::ManagerClient;
+use sk_protocol::config::RackConfig;
+use sk_protocol::job::{JobInfo, User};
+use sk_protocol::manager::JobFilter;
+use sk_transport::Endpoint;
+
+use self::syntax::JobName;
+use crate::output;
+use crate::rack::Rack;
+
+/// How long a command that only asks waits for the manager to have a leader.
+const QUESTION_PATIENCE: Duration = Duration::from_secs(30);
+
+pub fn caller() -> Result<User> {
+    Ok(User {
+        uid: rustix::process::getuid().as_raw(),
+        gid: rustix::process::getgid().as_raw(),
+        groups: rustix::process::getgroups()?.iter().map(|group| group.as_raw()).collect(),
+    })
+}
+
+/// The caller's connection to the rack.
+pub struct Queue {
+    pub config: RackConfig,
+    pub endpoint: Endpoint,
+    /// Waits for a leader for as long as it takes, and says why.
+    pub manager: ManagerClient,
+}
+
+impl Queue {
+    pub fn connect(rack: &Rack) -> Result<Self> {
+        let (config, endpoint) = rack.connect()?;
+        let manager = ManagerClient::new(&endpoint, &config)
+            .acting_as(caller()?.uid)
+            .on_wait(|reason| output::notice(format_args!("waiting: {reason}")));
+        Ok(Self { config, endpoint, manager })
+    }
+
+    /// Gives up in the end, and says why only then.
+    pub fn impatient(self) -> Self {
+        Self { manager: self.manager.with_patience(QUESTION_PATIENCE).on_wait(|_| ()), ..self }
+    }
+
+    /// At least one job. An array's id stands for all its tasks.
+    pub async fn find(&self, name: JobName) -> Result<Vec<JobInfo>> {
+        let mut jobs = self.manager.jobs(JobFilter { job: Some(name.id), ..JobFilter::default() }).await?;
+        if let Some(index) = name.array_index {
+            jobs.retain(|job| job.array_task.is_some_and(|task| task.index == index));
+        }
+        ensure!(
+            !jobs.is_empty(),
+            "you have no job {name}; `splitkernel jobs` lists those that the rack remembers"
+        );
+        Ok(jobs)
+    }
+
+    pub async fn until_ended(&self, mut job: JobInfo, mut on_news: impl FnMut(&JobInfo)) -> Result<JobInfo> {
+        while !job.state.has_ended() {
+            on_news(&job);
+            job = self.manager.watch(&job).await.with_context(|| format!("job {}", job.attempt.job))?;
+        }
+        Ok(job)
+    }
+}

@@ -1,0 +1,64 @@
+//! The signals that `run` catches on its job's behalf.
+
+use std::io;
+
+use futures::stream::{self, BoxStream, SelectAll, StreamExt};
+use libc::{
+    SIGABRT, SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGIO, SIGPROF, SIGPWR, SIGQUIT, SIGTERM, SIGTSTP, SIGURG,
+    SIGUSR1, SIGUSR2, SIGVTALRM, SIGWINCH, SIGXCPU,
+};
+use tokio::signal::unix::{SignalKind, signal};
+
+const FATAL: [i32; 13] = [
+    SIGHUP, SIGINT, SIGQUIT, SIGABRT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGXCPU, SIGVTALRM, SIGPROF, SIGIO,
+    SIGPWR,
+];
+const HARMLESS: [i32; 4] = [SIGCONT, SIGTSTP, SIGURG, SIGWINCH];
+
+pub struct Signals {
+    caught: SelectAll<BoxStream<'static, i32>>,
+    ignored: u64,
+}
+
+impl Signals {
+    /// `ignored` is what the caller had us ignore. Those are passed on too, since the job may handle them.
+    pub fn catch(ignored: u64) -> io::Result<Self> {
+        let mut caught = SelectAll::new();
+        for number in FATAL.into_iter().chain(HARMLESS).chain(libc::SIGRTMIN()..=libc::SIGRTMAX()) {
+            let mut source = signal(SignalKind::from_raw(number))?;
+            let numbers = stream::poll_fn(move |context| source.poll_recv(context)).map(move |()| number);
+            caught.push(numbers.boxed());
+        }
+        Ok(Self { caught, ignored })
+    }
+
+    pub async fn next(&mut self) -> i32 {
+        self.caught.next().await.expect("signal streams last as long as the runtime")
+    }
+
+    /// Waits for a signal that would have ended this process. For when there is no job to take it.
+    pub async fn next_fatal(&mut self) -> i32 {
+        loop {
+            let number = self.next().await;
+            if self.is_fatal(number) {
+                return number;
+            }
+            self.follow(number);
+        }
+    }
+
+    pub fn is_fatal(&self, number: i32) -> bool {
+        !HARMLESS.contains(&number) && !self.is_ignored(number)
+    }
+
+    /// Stops along with the job, so that a shell gets its terminal back after Ctrl-Z.
+    pub fn follow(&self, number: i32) {
+        if number == SIGTSTP && !self.is_ignored(number) {
+            _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::STOP);
+        }
+    }
+
+    fn is_ignored(&self, number: i32) -> bool {
+        self.ignored >> (number - 1) & 1 == 1
+    }
+}

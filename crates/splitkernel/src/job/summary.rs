@@ -1,0 +1,112 @@
+//! Tells a job's owner how it went, and what to ask for next time.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Resources};
+use sk_protocol::size::MIB;
+
+use super::syntax::JobName;
+use sk_protocol::size::ByteSize;
+
+/// A job that stalls for more of its time than this would gain from a larger cache.
+const TOLERABLE_STALL: f64 = 0.1;
+const SMALLEST_ADVICE_BYTES: u64 = 32 * MIB;
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Advice {
+    pub mem: ByteSize,
+    pub cache: ByteSize,
+}
+
+impl Advice {
+    pub fn of(job: &JobInfo) -> Option<Self> {
+        Some(Self::after(job.state, &job.resources, job.report.as_ref()?))
+    }
+
+    fn after(state: JobState, asked: &Resources, report: &JobReport) -> Self {
+        // A job that was killed for its size never showed its peak.
+        let needed = if state == JobState::OutOfMemory {
+            asked.memory.0 * 2
+        } else {
+            report.peak_memory_bytes * 5 / 4
+        };
+        // Stalls add up over threads.
+        let thread_seconds = report.wall_seconds * f64::from(asked.cpus);
+        let starved = report.misses > 0 && report.stall_seconds > TOLERABLE_STALL * thread_seconds;
+        let cache = report.peak_cache_bytes * if starved { 2 } else { 1 };
+        Self { mem: round_up(needed), cache: round_up(cache.min(needed)) }
+    }
+}
+
+/// To a size that prints exactly, and is at most a quarter larger.
+fn round_up(bytes: u64) -> ByteSize {
+    let bytes = bytes.max(SMALLEST_ADVICE_BYTES);
+    let step = bytes.next_power_of_two() / 8;
+    ByteSize(bytes.next_multiple_of(if bytes > 1024 * MIB { step.max(512 * MIB) } else { step }))
+}
+
+/// The state, and after it the reason or how the program ended.
+pub fn verdict(job: &JobInfo) -> String {
+    match explanation(job) {
+        Some(explanation) => format!("{}: {explanation}", job.state),
+        None => job.state.to_string(),
+    }
+}
+
+pub fn explanation(job: &JobInfo) -> Option<String> {
+    job.reason.clone().or(match job.exit {
+        None | Some(Exit::Code(0)) => None,
+        Some(Exit::Code(code)) => Some(format!("it exited with code {code}")),
+        Some(Exit::Signal(signal)) => Some(format!("it died of signal {signal}")),
+    })
+}
+
+pub fn describe(job: &JobInfo) -> String {
+    let headline = format!("job {} ({}) {}", JobName::of(job), job.name, verdict(job));
+    let Some((report, advice)) = job.report.as_ref().zip(Advice::of(job)) else { return headline };
+    format!(
+        "{headline}\n  ran for {:.1} s, and stalled on faults for {:.1} s\n  peak memory {}, peak cache {}\n  \
+         next time ask for --mem {} --cache {}",
+        report.wall_seconds,
+        report.stall_seconds,
+        ByteSize(report.peak_memory_bytes),
+        ByteSize(report.peak_cache_bytes),
+        advice.mem,
+        advice.cache
+    )
+}
+
+/// The `--report` file. It holds zeros if the job's node took the figures with it.
+pub fn write_report(path: &Path, report: Option<&JobReport>) -> Result<()> {
+    let json = serde_json::to_string_pretty(report.unwrap_or(&JobReport::default()))?;
+    std::fs::write(path, json + "\n")
+        .with_context(|| format!("cannot write the report to {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn advice(state: JobState, stall_seconds: f64) -> String {
+        let asked = Resources { cpus: 1, memory: ByteSize(4096 * MIB), cache: None, node: None };
+        let report = JobReport {
+            wall_seconds: 10.0,
+            peak_memory_bytes: 1000 * MIB,
+            peak_cache_bytes: 250 * MIB,
+            misses: 1,
+            stall_seconds,
+            ..JobReport::default()
+        };
+        let Advice { mem, cache } = Advice::after(state, &asked, &report);
+        format!("{mem} {cache}")
+    }
+
+    #[test]
+    fn advice_leaves_headroom_and_grows_what_was_too_small() {
+        assert_eq!(advice(JobState::Completed, 0.1), "1.5G 256M");
+        assert_eq!(advice(JobState::Completed, 5.0), "1.5G 512M");
+        assert_eq!(advice(JobState::OutOfMemory, 0.1), "8G 256M");
+    }
+}

@@ -1,0 +1,146 @@
+//! Values on the command line, written as `sbatch` takes them.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, bail, ensure};
+use sk_protocol::ids::JobId;
+use sk_protocol::job::{Array, JobInfo};
+use sk_protocol::size::{ByteSize, MIB};
+
+/// Only so that a slip of the finger fills no memory. The manager has its own, lower bound.
+const ARRAY_TASKS_MAX: usize = 1_000_000;
+
+/// A bare number counts megabytes, as under Slurm, unless it is so large that it must mean bytes.
+pub fn size(text: &str) -> Result<ByteSize> {
+    match text.parse::<u64>() {
+        Ok(megabytes) if megabytes < MIB => Ok(ByteSize(megabytes * MIB)),
+        _ => Ok(text.parse()?),
+    }
+}
+
+/// A time limit. Zero means none.
+pub fn seconds(text: &str) -> Result<u64> {
+    if ["unlimited", "infinite"].contains(&&*text.to_lowercase()) {
+        return Ok(0);
+    }
+    let (days, clock) = text.split_once('-').map_or((None, text), |(days, clock)| (Some(days), clock));
+    let parts: Vec<_> = days.into_iter().chain(clock.split(':')).collect();
+    let units: &[u64] = match (days, parts.len()) {
+        (Some(_), 2..=4) => &[86_400, 3600, 60, 1],
+        (None, 1 | 2) => &[60, 1],
+        (None, 3) => &[3600, 60, 1],
+        _ => &[],
+    };
+    let total =
+        parts.iter().zip(units).map(|(part, unit)| Some(u64::from(part.parse::<u32>().ok()?) * unit)).sum();
+    Option::filter(total, |_| !units.is_empty())
+        .context("write minutes, or a time such as 0:30, 2:00:00 or 1-12")
+}
+
+/// Such as `0-15`, `1,3,8-20:4` or `0-99%5`, where 5 may run at once.
+pub fn array(text: &str) -> Result<Array> {
+    let number =
+        |text: &str| text.parse::<u32>().ok().context("write indexes such as 0-15, 1,3,5 or 0-99:2%4");
+    let (ranges, running_max) =
+        text.split_once('%').map_or((text, None), |(ranges, most)| (ranges, Some(most)));
+    let mut indexes = Vec::new();
+    for range in ranges.split(',') {
+        let (range, step) = range.split_once(':').unwrap_or((range, "1"));
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        let (first, last, step) = (number(first)?, number(last)?, number(step)?);
+        ensure!(first <= last && step > 0, "a range must count upwards");
+        indexes.extend((first..=last).step_by(step as usize).take(ARRAY_TASKS_MAX));
+        ensure!(indexes.len() < ARRAY_TASKS_MAX, "that is too many tasks; split the array");
+    }
+    indexes.sort_unstable();
+    indexes.dedup();
+    let running_max = running_max.map(number).transpose()?;
+    ensure!(running_max != Some(0), "at least one task must be allowed to run");
+    Ok(Array { indexes, running_max })
+}
+
+/// The jobs that must succeed first.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Dependencies(pub Vec<JobId>);
+
+impl FromStr for Dependencies {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut jobs = Vec::new();
+        for condition in text.split(',') {
+            let Some(ids) = condition.strip_prefix("afterok:") else {
+                bail!("only afterok:ID[:ID…] is supported")
+            };
+            for id in ids.split(':') {
+                jobs.push(JobId(id.parse().ok().with_context(|| format!("`{id}` is not a job's id"))?));
+            }
+        }
+        Ok(Self(jobs))
+    }
+}
+
+/// A job's id, or as in `40_3` an array's id and the index of one of its tasks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct JobName {
+    pub id: JobId,
+    pub array_index: Option<u32>,
+}
+
+impl JobName {
+    pub fn of(job: &JobInfo) -> Self {
+        let id = job.array_task.map_or(job.attempt.job, |task| task.array);
+        Self { id, array_index: job.array_task.map(|task| task.index) }
+    }
+}
+
+impl FromStr for JobName {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (id, index) = text.split_once('_').map_or((text, None), |(id, index)| (id, Some(index)));
+        match (id.parse(), index.map(str::parse).transpose()) {
+            (Ok(id), Ok(array_index)) => Ok(Self { id: JobId(id), array_index }),
+            _ => bail!("write a job's id, such as 40, or for one task of an array 40_3"),
+        }
+    }
+}
+
+impl fmt::Display for JobName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.id)?;
+        self.array_index.map_or(Ok(()), |index| write!(f, "_{index}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_limits_read_as_under_slurm() {
+        let limits = [("5", 300), ("0:30", 30), ("2:00:01", 7201), ("1-2", 93_600), ("1-0:1:2", 86_462)];
+        for (text, expected) in limits {
+            assert_eq!(seconds(text).unwrap(), expected, "{text}");
+        }
+        assert!(["", "soon", "1:2:3:4", "-5", "1-"].iter().all(|text| seconds(text).is_err()));
+    }
+
+    #[test]
+    fn arrays_read_as_under_slurm() {
+        assert_eq!(array("7,0-8:4,4%2").unwrap(), Array { indexes: vec![0, 4, 7, 8], running_max: Some(2) });
+        assert!(["", "3-1", "1-5:0", "1%0", "0-4000000000"].iter().all(|text| array(text).is_err()));
+    }
+
+    #[test]
+    fn a_bare_size_is_megabytes_unless_that_would_be_a_terabyte() {
+        assert_eq!(size("512").unwrap(), size("536870912").unwrap());
+    }
+
+    #[test]
+    fn only_dependencies_on_success_are_taken() {
+        assert_eq!("afterok:1:2,afterok:5".parse::<Dependencies>().unwrap().0, [1, 2, 5].map(JobId));
+        assert!("afterany:1".parse::<Dependencies>().is_err());
+    }
+}
