@@ -30,6 +30,10 @@ pub enum Call {
     LockAll {
         flags: i32,
     },
+    CreateSegment {
+        key: i32,
+        bytes: u64,
+    },
     SetTidAddress(u64),
     SystemInformation(u64),
     /// Sends `SIGKILL` or `SIGSTOP`, which an agent cannot block.
@@ -121,6 +125,7 @@ impl Call {
             libc::SYS_fork => Self::Layout(Fork),
             libc::SYS_clone if a as i32 & CLONE_VM == 0 => Self::Layout(Fork),
             libc::SYS_mlockall => Self::LockAll { flags: a as i32 },
+            libc::SYS_shmget => Self::CreateSegment { key: a as i32, bytes: b },
             libc::SYS_set_tid_address => Self::SetTidAddress(a),
             libc::SYS_sysinfo => Self::SystemInformation(a),
             libc::SYS_kill | libc::SYS_tkill => Self::Kill { target: a as i32, signal: b as i32 },

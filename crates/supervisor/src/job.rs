@@ -34,6 +34,11 @@ impl Job {
         self.memory.cache_bytes() / 4
     }
 
+    /// The most that the job may have in System V segments, which cannot be paged.
+    pub fn segment_limit(&self) -> u64 {
+        self.memory.cache_bytes() / 2
+    }
+
     /// The largest writable mapping that is not refused out of hand.
     ///
     /// Linux refuses one larger than RAM and swap together. We are laxer, so that a job that asks for

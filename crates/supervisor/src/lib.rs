@@ -13,6 +13,7 @@ mod exit_words;
 mod filter;
 mod inject;
 mod job;
+mod kernel_shared;
 mod paged;
 mod procfs;
 mod restart;

@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
 
+use rustix::process::Rlimit;
+
 use crate::call::PAGE;
 
 /// One line of `/proc/PID/maps`.
@@ -94,14 +96,18 @@ pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
     Ok(is_in("SigIgn:")? || ignored_by_default && !is_in("SigCgt:")?)
 }
 
-/// The kernel's own shared memory that the task has touched.
-pub fn shared_resident_bytes(pid: i32) -> io::Result<u64> {
-    labelled(pid, "status", "RssShmem:")?.parse::<u64>().map(|kib| kib << 10).map_err(|_| malformed())
-}
+pub struct Limits(String);
 
-/// The soft limit, unless there is none.
-pub fn stack_limit(pid: i32) -> io::Result<Option<u64>> {
-    Ok(labelled(pid, "limits", "Max stack size")?.parse().ok())
+impl Limits {
+    pub fn of(pid: i32) -> io::Result<Self> {
+        read(pid, "limits").map(Self)
+    }
+
+    pub fn get(&self, name: &str) -> io::Result<Rlimit> {
+        let line = self.0.lines().find_map(|line| line.strip_prefix(name)).ok_or_else(malformed)?;
+        let mut values = line.split_ascii_whitespace().map(|value| value.parse().ok());
+        Ok(Rlimit { current: values.next().flatten(), maximum: values.next().flatten() })
+    }
 }
 
 /// The first word after `label`, on the line that starts with it.

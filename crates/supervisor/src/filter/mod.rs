@@ -84,7 +84,10 @@ fn process_rules() -> Rules {
         (SYS_mlockall, always(Trap)),
         (SYS_munlockall, always(Trap)),
         (SYS_memfd_create, always(Trap)),
-        (SYS_shmget, vec![(vec![argument(2).has_any(SHM_HUGETLB)], Refuse(ENOMEM))]),
+        (
+            SYS_shmget,
+            vec![(vec![argument(2).has_any(IPC_CREAT)], Trap), (vec![argument(0).is(IPC_PRIVATE)], Trap)],
+        ),
         (SYS_shmat, vec![(vec![argument(2).has_any(SHM_REMAP)], Trap)]),
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_prlimit64, prlimit),

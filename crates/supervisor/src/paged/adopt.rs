@@ -3,13 +3,14 @@
 use std::io;
 use std::os::fd::AsFd;
 
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::Pid;
 use sk_pager::{Fork, Space};
 use sk_sys::agent::{Agent, Area};
 use sk_sys::userfaultfd::Userfaultfd;
 
 use super::Paged;
 use super::layout::{Layout, Traits};
+use super::limits::Lifted;
 use super::unpaged::Unpaged;
 use crate::call::overlap;
 use crate::inject::Borrowed;
@@ -30,8 +31,10 @@ impl Paged {
     ///
     /// `is_fresh` says that the program has not yet run an instruction.
     pub fn adopt(job: &Job, thread: &mut Borrowed, is_fresh: bool) -> io::Result<Self> {
+        let limits = Lifted::new(thread.tracee().0)?;
         let area = thread.install_agent_code()?;
         let (agent, own_pid) = start_agent(job, thread, area)?;
+        drop(limits);
         let userfaultfd = agent.create_userfaultfd(job.userfaultfd_device.as_fd(), own_pid)?;
         let space = job.memory.adopt(Userfaultfd::from(userfaultfd), agent.clone())?;
         agent.anchor_userfaultfd()?;
@@ -76,6 +79,7 @@ impl Paged {
     /// Gives a forked child its agent, before its first instruction.
     pub fn inherit(job: &Job, thread: &mut Borrowed, bequest: Bequest) -> io::Result<Self> {
         let Bequest { space, area, layout, program_break, heap_bytes } = bequest;
+        let _limits = Lifted::new(thread.tracee().0)?;
         let (agent, own_pid) = start_agent(job, thread, area)?;
         agent.give_userfaultfd(space.userfaultfd(), own_pid)?;
         agent.anchor_userfaultfd()?;
@@ -96,9 +100,7 @@ impl Paged {
 fn start_agent(job: &Job, thread: &mut Borrowed, area: Area) -> io::Result<(Agent, i32)> {
     let own_pid = thread.create_agent(area)?;
     let agent = Agent::connect(thread.tracee().resolve(own_pid)?, area)?;
-    // It must not share what the program has imposed on that one thread, or on its own time.
-    let pid = Pid::from_raw(agent.pid());
-    let _ = rustix::thread::sched_setaffinity(pid, &job.cpu_set());
-    let _ = prlimit(pid, Resource::Cpu, Rlimit { current: None, maximum: None });
+    // That one thread may have tied itself to one CPU.
+    let _ = rustix::thread::sched_setaffinity(Pid::from_raw(agent.pid()), &job.cpu_set());
     Ok((agent, own_pid))
 }

@@ -4,6 +4,7 @@ mod adopt;
 mod calls;
 mod files;
 mod layout;
+mod limits;
 mod stack;
 mod unpaged;
 

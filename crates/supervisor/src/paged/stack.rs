@@ -28,7 +28,8 @@ impl Paged {
             lowest -= 1;
         }
         let floor = mappings[..lowest].last().map_or(0, |below| below.range.end + GUARD_GAP);
-        let limit = procfs::stack_limit(tracee.0).or_else(|_| procfs::stack_limit(self.agent.pid()))?;
+        let limit_of = |pid| procfs::Limits::of(pid)?.get("Max stack size");
+        let limit = limit_of(tracee.0).or_else(|_| limit_of(self.agent.pid()))?.current;
         let bytes = limit.unwrap_or(u64::MAX).min(job.machine.memory_bytes) / PAGE * PAGE;
         let bottom = end.saturating_sub(bytes).max(floor);
 

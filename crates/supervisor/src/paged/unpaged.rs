@@ -39,9 +39,7 @@ impl Unpaged {
     /// Whether another small shared mapping may stay in the kernel.
     pub fn admit_shared(&mut self, pid: i32, bytes: u64) -> io::Result<bool> {
         if self.shared_bytes + bytes > SHARED_BUDGET {
-            let mappings = procfs::mappings(pid)?;
-            let is_small_shared = |it: &&Mapping| it.shared && it.name.starts_with("/dev/zero");
-            self.shared_bytes = mappings.iter().filter(is_small_shared).map(Mapping::bytes).sum();
+            self.shared_bytes = small_shared_bytes(&procfs::mappings(pid)?);
         }
         let fits = self.shared_bytes + bytes <= SHARED_BUDGET;
         self.shared_bytes += if fits { bytes } else { 0 };
@@ -50,7 +48,7 @@ impl Unpaged {
 
     fn measure(&self, pid: i32) -> io::Result<u64> {
         let (mappings, pagemap) = (procfs::mappings(pid)?, Pagemap::open(pid)?);
-        let mut bytes = if self.is_forked { 0 } else { procfs::shared_resident_bytes(pid)? };
+        let mut bytes = if self.is_forked { 0 } else { small_shared_bytes(&mappings) };
         for (index, mapping) in mappings.iter().enumerate().filter(|(_, it)| it.is_private_file()) {
             // The loader writes relocations, then makes them read-only. They precede a library's data.
             let next = mappings.get(index + 1).filter(|next| next.inode == mapping.inode);
@@ -64,6 +62,10 @@ impl Unpaged {
         }
         Ok(bytes)
     }
+}
+
+fn small_shared_bytes(mappings: &[Mapping]) -> u64 {
+    mappings.iter().filter(|it| it.shared && it.name.starts_with("/dev/zero")).map(Mapping::bytes).sum()
 }
 
 impl Paged {

@@ -17,6 +17,7 @@ use self::patrol::Patrol;
 use crate::exit_words::ExitWords;
 use crate::inject::Stops;
 use crate::job::Job;
+use crate::kernel_shared::KernelShared;
 use crate::paged::{Bequest, Effect, Paged};
 use crate::restart::Restart;
 
@@ -28,6 +29,7 @@ pub struct Tracer {
     next_key: u64,
     /// New tasks that stopped before their parents told us of them.
     unclaimed: HashMap<Tracee, Unclaimed>,
+    kernel_shared: KernelShared,
     patrol: Patrol,
 }
 
@@ -121,6 +123,7 @@ impl Tracer {
             tasks: HashMap::new(),
             spaces: HashMap::new(),
             next_key: 0,
+            kernel_shared: KernelShared::default(),
             unclaimed: HashMap::new(),
         };
         let first = Tracee::seize(pid)?;

@@ -76,7 +76,8 @@ impl Tracer {
     }
 
     fn measure(&mut self, now: Instant) {
-        self.patrol.unpaged_bytes = 0;
+        let processes = self.tasks.iter().filter(|(id, task)| task.process == **id).map(|(id, _)| *id);
+        self.patrol.unpaged_bytes = self.kernel_shared.resident_bytes(now, processes);
         for space in self.spaces.values_mut() {
             match &mut space.memory {
                 Memory::Light(light) => {

@@ -21,7 +21,16 @@ impl Tracer {
         }
         let answer = match Call::decode(&registers) {
             // A file in /dev/shm can be neither sealed nor huge.
-            Call::Layout(LayoutCall::CreateMemfd { flags }) if flags & !libc::MFD_CLOEXEC != 0 => None,
+            Call::Layout(LayoutCall::CreateMemfd { flags })
+                if flags & !(libc::MFD_CLOEXEC | libc::MFD_EXEC) != 0 =>
+            {
+                self.kernel_shared.note_memfd();
+                None
+            }
+            Call::CreateSegment { key, bytes } => {
+                let fits = self.kernel_shared.admit_segment(tracee, key, bytes, self.job.segment_limit())?;
+                (!fits).then_some(-i64::from(libc::ENOMEM))
+            }
             Call::Layout(_) if self.space_of(tracee).turn.is_some() => {
                 self.space_of(tracee).waiting.push_back(tracee);
                 return Ok(());

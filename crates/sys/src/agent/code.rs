@@ -79,7 +79,7 @@ pub fn code() -> &'static [u8] {
 }
 
 // The thread clones a go-between, which clones the agent and exits. That makes the agent a child of
-// the job's pid 1, so the program never finds it with `waitpid`.
+// the job's pid 1, so the program never finds it with `waitpid`. A subreaper stops being one meanwhile.
 std::arch::global_asm!(
     r#"
     .pushsection .rodata.sk_agent_code, "a"
@@ -101,9 +101,16 @@ sk_agent_code_start:
     mov eax, {SYS_madvise}
     mov edx, {MADV_DONTFORK}
     syscall
+    mov eax, {SYS_prctl}
+    mov edi, {PR_GET_CHILD_SUBREAPER}
+    lea rsi, [rbx + {SCRATCH} + 8]
+    syscall
+    mov eax, {SYS_prctl}
+    mov edi, {PR_SET_CHILD_SUBREAPER}
+    xor esi, esi
+    syscall
     mov eax, {SYS_clone}
     mov edi, {CLONE_FLAGS}
-    xor esi, esi
     syscall
     test rax, rax
     js .Lsk_report
@@ -113,6 +120,13 @@ sk_agent_code_start:
     mov edx, {WAIT_ALL}
     xor r10d, r10d
     syscall
+    mov esi, [rbx + {SCRATCH} + 8]
+    test esi, esi
+    jz .Lsk_created
+    mov eax, {SYS_prctl}
+    mov edi, {PR_SET_CHILD_SUBREAPER}
+    syscall
+.Lsk_created:
     mov rax, [rbx + {SCRATCH}]
 .Lsk_report:
     mov rdi, rax
@@ -139,6 +153,7 @@ sk_agent_code_start:
     syscall
     test rax, rax
     js .Lsk_leave_result
+    mov qword ptr [rbx + {SCRATCH}], 0
     mov eax, {SYS_prctl}
     mov edi, {PR_SET_NAME}
     lea rsi, [rip + .Lsk_name]
@@ -218,6 +233,8 @@ sk_agent_code_end:
     CLOSE_RANGE_UNSHARE = const libc::CLOSE_RANGE_UNSHARE,
     AF_UNIX = const libc::AF_UNIX,
     SOCK_SEQPACKET = const libc::SOCK_SEQPACKET,
+    PR_GET_CHILD_SUBREAPER = const libc::PR_GET_CHILD_SUBREAPER,
+    PR_SET_CHILD_SUBREAPER = const libc::PR_SET_CHILD_SUBREAPER,
     PR_SET_NAME = const libc::PR_SET_NAME,
     SYS_mmap = const libc::SYS_mmap,
     SYS_madvise = const libc::SYS_madvise,

@@ -1,0 +1,50 @@
+//! Keeps a program's resource limits from applying to the creation of its agent.
+
+use std::io;
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::procfs;
+
+/// Each limit that an agent could meet, its name in `/proc`, and a value that is enough.
+const NEEDS: [(Resource, &str, Option<u64>); 6] = [
+    (Resource::Nofile, "Max open files", Some(16)),
+    (Resource::Nproc, "Max processes", Some(4096)),
+    (Resource::As, "Max address space", None),
+    (Resource::Data, "Max data size", None),
+    (Resource::Cpu, "Max cpu time", None),
+    (Resource::Fsize, "Max file size", None),
+];
+
+/// Raises a process's tight limits until dropped. An agent that is made meanwhile keeps the raised ones.
+pub struct Lifted {
+    pid: Option<Pid>,
+    former: Vec<(Resource, Rlimit)>,
+}
+
+impl Lifted {
+    pub fn new(pid: i32) -> io::Result<Self> {
+        let limits = procfs::Limits::of(pid)?;
+        let mut lifted = Self { pid: Pid::from_raw(pid), former: Vec::new() };
+        for (resource, name, enough) in NEEDS {
+            let is_tight =
+                |limit: &Option<u64>| limit.is_some_and(|limit| limit < enough.unwrap_or(u64::MAX));
+            let Rlimit { current, maximum } = limits.get(name)?;
+            if is_tight(&current) {
+                let raised =
+                    Rlimit { current: enough, maximum: if is_tight(&maximum) { enough } else { maximum } };
+                // If we may not, the limit may still be enough.
+                lifted.former.extend(prlimit(lifted.pid, resource, raised).map(|former| (resource, former)));
+            }
+        }
+        Ok(lifted)
+    }
+}
+
+impl Drop for Lifted {
+    fn drop(&mut self) {
+        for (resource, former) in self.former.drain(..) {
+            let _ = prlimit(self.pid, resource, former);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+// Signals that a program ignores interrupt nothing.
+#include "check.h"
+
+#include <sys/epoll.h>
+#include <sys/sem.h>
+#include <sys/uio.h>
+
+// Sends the caller an ignored signal every few milliseconds, until it exits.
+static void be_pestered(void) {
+    signal(SIGUSR1, SIG_IGN);
+    pid_t parent = getpid();
+    IN_CHILD(for (int i = 0; kill(parent, i % 2 ? SIGUSR1 : SIGCHLD) == 0; i++) usleep(2000));
+}
+
+// A wait that began afresh at each signal would never end.
+#define TIMES_OUT(seconds, condition)                                                                        \
+    do {                                                                                                     \
+        double start = now();                                                                                \
+        CHECK(condition);                                                                                    \
+        CHECK(now() - start >= (seconds));                                                                   \
+    } while (0)
+
+PROMISE(ignored_signals_neither_end_nor_prolong_a_wait) {
+    struct epoll_event event;
+    struct timespec tenth = {0, 100000000};
+    sigset_t set;
+    int epoll = epoll_create1(0), semaphore = semget(IPC_PRIVATE, 1, 0600);
+    sigemptyset(&set);
+    be_pestered();
+    TIMES_OUT(0.1, epoll_wait(epoll, &event, 1, 100) == 0);
+    TIMES_OUT(0.01, epoll_pwait(epoll, &event, 1, 10, &set) == 0);
+    TIMES_OUT(0.1, syscall(SYS_epoll_pwait2, epoll, &event, 1, &tenth, NULL, 0) == 0);
+    TIMES_OUT(0.1, sigtimedwait(&set, NULL, &tenth) == -1 && errno == EAGAIN);
+    TIMES_OUT(0.1, semtimedop(semaphore, &(struct sembuf){0, -1, 0}, 1, &tenth) == -1 && errno == EAGAIN);
+    TIMES_OUT(0.1, nanosleep(&tenth, NULL) == 0);
+    semctl(semaphore, 0, IPC_RMID);
+
+    int ends[2];
+    CHECK(pipe(ends) == 0 && epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &(struct epoll_event){.events = EPOLLIN}) == 0);
+    IN_CHILD(usleep(100000); CHECK(write(ends[1], "", 1) == 1));
+    CHECK(epoll_wait(epoll, &event, 1, -1) == 1);
+}
+
+static void do_nothing(int signal) { (void)signal; }
+
+PROMISE(a_handled_signal_still_interrupts) {
+    int ends[2];
+    CHECK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing}, NULL) == 0 && pipe(ends) == 0);
+    be_pestered();
+    ualarm(50000, 50000);
+    FAILS(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 1000000), EINTR);
+    CHECK(write(ends[1], map(MIB, 0), MIB) == fcntl(ends[1], F_GETPIPE_SZ));
+}
+
+PROMISE(ignored_signals_do_not_cut_a_write_short) {
+    char *data = map(2 * MIB, 0);
+    int ends[2];
+    fill(data, 2 * MIB, 1);
+    be_pestered();
+    CHECK(pipe(ends) == 0);
+    pid_t reader = IN_CHILD({
+        memset(data, 0, 2 * MIB);
+        for (long done = 0, got; done < 2 * MIB; done += got) {
+            usleep(3000);
+            CHECK((got = read(ends[0], data + done, 2 * MIB - done)) > 0);
+        }
+        CHECK(holds(data, 2 * MIB, 1));
+    });
+    struct iovec parts[] = {{data + MIB, MIB / 2}, {NULL, 0}, {data + MIB + MIB / 2, MIB / 2}};
+    CHECK(write(ends[1], data, MIB) == MIB && writev(ends[1], parts, 3) == MIB && status_of(reader) == 0);
+}

@@ -1,0 +1,125 @@
+#include "check.h"
+
+#include <time.h>
+
+#define CHURN_BYTES (32 * MIB)
+
+static struct {
+    const char *name;
+    void (*check)(void);
+} promises[100];
+static int promise_count;
+
+void add_promise(const char *name, void (*check)(void)) {
+    promises[promise_count].name = name;
+    promises[promise_count++].check = check;
+}
+
+int main(int count, char **arguments) {
+    for (int i = 0; i < promise_count; i++) {
+        if (count < 2) {
+            puts(promises[i].name);
+        } else if (strcmp(arguments[1], promises[i].name) == 0) {
+            promises[i].check();
+            return 0;
+        }
+    }
+    CHECK(count < 2);
+}
+
+void fail(const char *file, int line, const char *condition) {
+    dprintf(2, "%s:%d: %s does not hold (errno: %m)\n", file, line, condition);
+    _exit(1);
+}
+
+char *map(long bytes, int flags) {
+    char *start = mmap(NULL, bytes, READ_WRITE, MAP_ANONYMOUS | (flags & MAP_SHARED ? 0 : MAP_PRIVATE) | flags, -1, 0);
+    CHECK(start != MAP_FAILED);
+    return start;
+}
+
+static uint64_t word_at(long offset, long seed) {
+    uint64_t mixed = (offset + (seed << 40) + 1) * 0x9e3779b97f4a7c15;
+    return mixed ^ mixed >> 29;
+}
+
+void fill(void *start, long bytes, long seed) {
+    for (long at = 0; at < bytes; at += 8) *(uint64_t *)((char *)start + at) = word_at(at, seed);
+}
+
+bool holds_at(const void *start, long bytes, long seed, long offset) {
+    for (long at = 0; at < bytes; at += 8)
+        if (*(const uint64_t *)((const char *)start + at) != word_at(offset + at, seed)) return false;
+    return true;
+}
+
+bool holds(const void *start, long bytes, long seed) { return holds_at(start, bytes, seed, 0); }
+
+bool is_zero(const void *start, long bytes) {
+    for (long at = 0; at < bytes; at++)
+        if (((const char *)start)[at]) return false;
+    return true;
+}
+
+// From the page tables, because `mincore` would count the kernel's cache of a file.
+long resident_bytes(const void *start, long bytes) {
+    int pagemap = open("/proc/thread-self/pagemap", O_RDONLY);
+    long resident = 0;
+    for (long page = (long)start / PAGE; page * PAGE < (long)start + bytes; page++) {
+        uint64_t entry;
+        CHECK(pread(pagemap, &entry, 8, page * 8) == 8);
+        resident += entry >> 63 ? PAGE : 0;
+    }
+    close(pagemap);
+    return resident;
+}
+
+void churn(void) {
+    char *other = map(CHURN_BYTES, 0);
+    for (int round = 0; round < 2; round++)
+        for (long at = 0; at < CHURN_BYTES; at += PAGE) other[at]++;
+    munmap(other, CHURN_BYTES);
+}
+
+static void *keep_churning(void *unused) {
+    for (;;) churn();
+    return unused;
+}
+
+void churn_for_ever(void) { start_thread(keep_churning, NULL); }
+
+void evict(const void *start, long bytes) {
+    for (int rounds = 0; on_rack() && resident_bytes(start, bytes) > 0; rounds++) {
+        CHECK(rounds < 100);
+        churn();
+    }
+}
+
+bool on_rack(void) { return access("/rack", F_OK) == 0; }
+
+int filled_file(long bytes, long seed) {
+    char path[] = "/tmp/semantics-XXXXXX", *contents = map(bytes, 0);
+    int file = mkstemp(path);
+    fill(contents, bytes, seed);
+    CHECK(write(file, contents, bytes) == bytes && unlink(path) == 0);
+    munmap(contents, bytes);
+    return file;
+}
+
+int status_of(pid_t child) {
+    int status;
+    CHECK(waitpid(child, &status, 0) == child);
+    return status;
+}
+
+pthread_t start_thread(void *(*body)(void *), void *argument) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, body, argument) == 0);
+    return thread;
+}
+
+double now(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + time.tv_nsec / 1e9;
+}

@@ -1,0 +1,153 @@
+// Private memory, and the calls that reshape it.
+#include "check.h"
+
+#include <alloca.h>
+#include <sys/sysinfo.h>
+
+static void survives_eviction(void *start, long bytes) {
+    fill(start, bytes, 1);
+    // The first and last pages may share a page with something that is in use.
+    evict((char *)start + 16 * PAGE, bytes - 32 * PAGE);
+    CHECK(holds(start, bytes, 1));
+}
+
+static void *on_this_stack(void *bytes) {
+    survives_eviction(alloca((long)bytes), (long)bytes);
+    return NULL;
+}
+
+PROMISE(heap_mappings_and_stacks_are_all_paged) {
+    survives_eviction(sbrk(20 * MIB), 20 * MIB);
+    survives_eviction(map(20 * MIB, 0), 20 * MIB);
+    int zero = open("/dev/zero", O_RDONLY);
+    survives_eviction(mmap(NULL, 4 * MIB, READ_WRITE, MAP_PRIVATE, zero, 0), 4 * MIB);
+    on_this_stack((void *)(6 * MIB));
+    pthread_join(start_thread(on_this_stack, (void *)(6 * MIB)), NULL);
+}
+
+static long descend(long depth) {
+    volatile char frame[PAGE];
+    frame[0] = 1;
+    return depth == 0 ? 0 : descend(depth - 1) + frame[0];
+}
+
+PROMISE(the_main_stack_grows_to_its_limit_and_no_further) {
+    struct rlimit limit = {8 * MIB, RLIM_INFINITY}, no_core = {0, 0};
+    CHECK(setrlimit(RLIMIT_STACK, &limit) == 0 && setrlimit(RLIMIT_CORE, &no_core) == 0);
+    churn();
+    CHECK(descend(7 * MIB / PAGE) == 7 * MIB / PAGE);
+    CHECK(WTERMSIG(status_of(IN_CHILD(descend(9 * MIB / PAGE)))) == SIGSEGV);
+    limit.rlim_cur = 64 * MIB;
+    CHECK(setrlimit(RLIMIT_STACK, &limit) == 0);
+    on_this_stack((void *)(48 * MIB));
+}
+
+PROMISE(replaced_and_unmapped_pages_never_come_back) {
+    char *a = map(8 * MIB, 0);
+    fill(a, 8 * MIB, 1);
+    evict(a, 8 * MIB);
+    CHECK(mmap(a + MIB, MIB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == a + MIB);
+    CHECK(munmap(a + 3 * MIB, MIB) == 0);
+    CHECK(mmap(a + 3 * MIB, MIB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) == a + 3 * MIB);
+    CHECK(mmap(a + 5 * MIB, MIB, PROT_READ, MAP_PRIVATE | MAP_FIXED, filled_file(MIB, 2), 0) == a + 5 * MIB);
+    FAILS(mmap(a, MIB, PROT_READ, MAP_PRIVATE | MAP_FIXED, 999, 0), EBADF);
+    FAILS(munmap(a + 1, MIB), EINVAL);
+    churn();
+    CHECK(is_zero(a + MIB, MIB) && is_zero(a + 3 * MIB, MIB) && holds(a + 5 * MIB, MIB, 2));
+    for (long at = 0; at < 8 * MIB; at += 2 * MIB) CHECK(holds_at(a + at, MIB, 1, at));
+
+    char *heap = sbrk(8 * MIB);
+    fill(heap, 8 * MIB, 3);
+    evict(heap + PAGE, 7 * MIB);
+    CHECK(sbrk(-4 * MIB) != (void *)-1 && sbrk(4 * MIB) != (void *)-1);
+    CHECK(holds(heap, 4 * MIB, 3) && is_zero(heap + 4 * MIB + PAGE, 4 * MIB - PAGE));
+}
+
+PROMISE(mremap_carries_evicted_pages_along) {
+    char *a = map(8 * MIB, 0), *onto = map(32 * MIB, 0);
+    fill(a, 8 * MIB, 1);
+    fill(onto, 32 * MIB, 2);
+    evict(a, 8 * MIB);
+    CHECK(mremap(a, 8 * MIB, 12 * MIB, MREMAP_MAYMOVE | MREMAP_FIXED, onto) == onto);
+    CHECK(holds(onto, 8 * MIB, 1) && is_zero(onto + 8 * MIB, 4 * MIB));
+    CHECK(holds_at(onto + 12 * MIB, 20 * MIB, 2, 12 * MIB));
+
+    evict(onto, 12 * MIB);
+    CHECK(mremap(onto, 12 * MIB, 4 * MIB, 0) == onto && mremap(onto, 4 * MIB, 8 * MIB, 0) == onto);
+    CHECK(is_zero(onto + 4 * MIB, 4 * MIB));
+    FAILS(mremap(onto, 8 * MIB, 16 * MIB, 0), ENOMEM);
+    char *grown = mremap(onto, 8 * MIB, 64 * MIB, MREMAP_MAYMOVE);
+    char *last = mremap(grown, 64 * MIB, 64 * MIB, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+    CHECK(last != MAP_FAILED && holds(last, 4 * MIB, 1) && is_zero(grown, 8 * MIB));
+}
+
+PROMISE(advice_drops_exactly_what_it_names) {
+    char *a = map(8 * MIB, 0);
+    fill(a, 8 * MIB, 1);
+    evict(a, 8 * MIB);
+    CHECK(madvise(a + MIB, MIB, MADV_DONTNEED) == 0 && munmap(a + 4 * MIB, MIB) == 0);
+    FAILS(madvise(a + 3 * MIB, 3 * MIB, MADV_DONTNEED), ENOMEM);
+    CHECK(madvise(a + 6 * MIB, MIB, MADV_FREE) == 0);
+    fill(a + 6 * MIB, MIB, 2);
+    CHECK(madvise(a, MIB, MADV_POPULATE_WRITE) == 0 && madvise(a, MIB, MADV_PAGEOUT) == 0);
+    madvise(a, 4 * MIB, MADV_HUGEPAGE);
+    CHECK(is_zero(a + MIB, MIB) && is_zero(a + 3 * MIB, MIB) && is_zero(a + 5 * MIB, MIB));
+    CHECK(holds(a, MIB, 1) && holds_at(a + 2 * MIB, MIB, 1, 2 * MIB) && holds_at(a + 7 * MIB, MIB, 1, 7 * MIB));
+    evict(a + 6 * MIB, MIB);
+    CHECK(holds(a + 6 * MIB, MIB, 2));
+}
+
+PROMISE(protected_pages_and_generated_code_survive_eviction) {
+    char *a = map(4 * MIB, 0), *code = map(PAGE, 0);
+    fill(a, 4 * MIB, 1);
+    CHECK(mprotect(a, MIB, PROT_NONE) == 0 && mprotect(a + MIB, MIB, PROT_READ) == 0);
+    evict(a, 4 * MIB);
+    CHECK(holds_at(a + MIB, 3 * MIB, 1, MIB));
+    CHECK(WIFSIGNALED(status_of(IN_CHILD(setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}); a[MIB] = 1))));
+    CHECK(mprotect(a, MIB, PROT_READ) == 0 && holds(a, MIB, 1));
+    for (char answer = 1; answer < 3; answer++) {
+        CHECK(mprotect(code, PAGE, READ_WRITE) == 0);
+        memcpy(code, (char[]){0xb8, answer, 0, 0, 0, 0xc3}, 6); // mov eax, answer; ret
+        CHECK(mprotect(code, PAGE, PROT_READ | PROT_EXEC) == 0);
+        evict(code, PAGE);
+        CHECK(((int (*)(void))code)() == answer);
+    }
+}
+
+PROMISE(a_large_private_file_mapping_is_paged_and_leaves_its_file_alone) {
+    int file = filled_file(12 * MIB, 1);
+    char *a = mmap(NULL, 8 * MIB, READ_WRITE, MAP_PRIVATE, file, MIB);
+    fill(a + 2 * MIB, 4 * MIB, 2);
+    evict(a, 8 * MIB);
+    a = mremap(a, 8 * MIB, 10 * MIB, MREMAP_MAYMOVE);
+    CHECK(holds_at(a, 2 * MIB, 1, MIB) && holds(a + 2 * MIB, 4 * MIB, 2) && holds_at(a + 6 * MIB, 4 * MIB, 1, 7 * MIB));
+    FAILS(madvise(a, MIB, MADV_FREE), EINVAL);
+    CHECK(madvise(a, 10 * MIB, MADV_DONTNEED) == 0 && holds_at(a, 10 * MIB, 1, MIB));
+    CHECK(holds(mmap(NULL, 12 * MIB, PROT_READ, MAP_SHARED, file, 0), 12 * MIB, 1));
+}
+
+PROMISE(locked_pages_stay_local_until_unlocked) {
+    char *a = map(4 * MIB, 0);
+    fill(a, 4 * MIB, 1);
+    evict(a, 4 * MIB);
+    CHECK(mlock(a + MIB, MIB) == 0);
+    churn();
+    churn();
+    CHECK(resident_bytes(a + MIB, MIB) == MIB);
+    FAILS(madvise(a, 4 * MIB, MADV_DONTNEED), EINVAL);
+    CHECK(munlock(a, 4 * MIB) == 0);
+    evict(a, 4 * MIB);
+    CHECK(is_zero(a, MIB) && holds_at(a + MIB, 3 * MIB, 1, MIB));
+}
+
+PROMISE(shared_memory_is_shared_with_children) {
+    int memfd = memfd_create("test", MFD_CLOEXEC), zero = open("/dev/zero", O_RDWR);
+    CHECK(fcntl(memfd, F_GETFD) == FD_CLOEXEC && zero == memfd + 1 && ftruncate(memfd, 24 * MIB) == 0);
+    long sizes[] = {PAGE, 24 * MIB, 24 * MIB, 4 * MIB};
+    char *all[] = {map(sizes[0], MAP_SHARED), map(sizes[1], MAP_SHARED),
+                   mmap(NULL, sizes[2], READ_WRITE, MAP_SHARED, memfd, 0),
+                   mmap(NULL, sizes[3], READ_WRITE, MAP_SHARED, zero, 0)};
+    CHECK(dup(0) == zero + 1);
+    CHECK(status_of(IN_CHILD(for (int i = 0; i < 4; i++) fill(all[i], sizes[i], i))) == 0);
+    for (int i = 0; i < 4; i++) CHECK(holds(all[i], sizes[i], i));
+}

@@ -1,0 +1,100 @@
+// Promises that only the rack makes. They assume --cache 16M and --mem 1G.
+#include "check.h"
+
+#include <alloca.h>
+#include <sys/epoll.h>
+#include <sys/shm.h>
+#include <sys/sysinfo.h>
+
+PROMISE(mappings_and_forks_may_exceed_the_nodes_ram) {
+    char *a = map(900 * GIB, 0);
+    for (long at = 0; at < 900 * GIB; at += 30 * GIB) fill(a + at, PAGE, at / GIB);
+    churn();
+    CHECK(status_of(IN_CHILD(for (long at = 0; at < 900 * GIB; at += 30 * GIB) CHECK(holds(a + at, PAGE, at / GIB)))) == 0);
+    CHECK(mmap(NULL, 32768 * GIB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED);
+    FAILS(mmap(NULL, 8192 * GIB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), ENOMEM);
+}
+
+PROMISE(populating_and_locking_everything_stay_within_the_cache) {
+    CHECK(mlockall(MCL_CURRENT | MCL_FUTURE) == 0);
+    char *a = map(64 * MIB, MAP_POPULATE | MAP_LOCKED);
+    CHECK(resident_bytes(a, 64 * MIB) <= 16 * MIB);
+    CHECK(madvise(a, 64 * MIB, MADV_POPULATE_WRITE) == 0 && resident_bytes(a, 64 * MIB) <= 16 * MIB);
+}
+
+// Each grows only its stack, which takes no call, and then waits in a call that the kernel would not restart.
+PROMISE(small_processes_are_paged_once_they_crowd_the_cache) {
+    enum { CHILDREN = 24 };
+    volatile long *resident = (long *)map(PAGE, MAP_SHARED);
+    pid_t children[CHILDREN];
+    for (int i = 0; i < CHILDREN; i++) resident[i] = MIB;
+    for (int i = 0; i < CHILDREN; i++)
+        children[i] = IN_CHILD({
+            char *own = alloca(MIB);
+            fill(own, MIB, i);
+            for (int epoll = epoll_create1(0); resident[CHILDREN] == 0; resident[i] = resident_bytes(own, MIB))
+                CHECK(epoll_wait(epoll, &(struct epoll_event){0}, 1, 50) == 0);
+            CHECK(holds(own, MIB, i));
+        });
+    for (long total = GIB; total > 16 * MIB; usleep(10000))
+        for (int i = total = 0; i < CHILDREN; i++) total += resident[i];
+    resident[CHILDREN] = 1;
+    for (int i = 0; i < CHILDREN; i++) CHECK(status_of(children[i]) == 0);
+}
+
+PROMISE(sysinfo_shows_the_reservation) {
+    struct sysinfo *information = (struct sysinfo *)map(MIB, 0);
+    information->totalram = 1;
+    evict(information, PAGE);
+    CHECK(sysinfo(information) == 0 && information->totalram * information->mem_unit == GIB);
+    CHECK(information->freeram <= information->totalram && information->totalswap == 0);
+    FAILS(syscall(SYS_sysinfo, NULL), EFAULT);
+}
+
+PROMISE(signals_to_everyone_spare_the_agents) {
+    char *a = map(MIB, 0);
+    fill(a, MIB, 1);
+    evict(a, MIB);
+    pid_t child = IN_CHILD(pause());
+    CHECK(kill(-1, SIGSTOP) == 0 && kill(-1, SIGTSTP) == 0 && kill(-1, SIGKILL) == 0);
+    CHECK(WTERMSIG(status_of(child)) == SIGKILL);
+    kill(-1, SIGTERM);
+    for (pid_t other = getpid() + 1; other < child + 5; other++) kill(other, SIGKILL);
+    CHECK(holds(a, MIB, 1));
+    evict(a, MIB);
+}
+
+PROMISE(no_call_changes_memory_unseen) {
+    char *a = map(MIB, 0);
+    fill(a, MIB, 1);
+    evict(a, MIB);
+    long result = 91; // The 32-bit munmap.
+    __asm__ volatile("int $0x80" : "+a"(result) : "b"(0), "c"(0) : "memory", "r8", "r9", "r10", "r11");
+    CHECK(result == -ENOSYS);
+    FAILS(syscall(0x40000000 | SYS_munmap, a, MIB), ENOSYS);
+    FAILS(syscall(SYS_userfaultfd, 1), EPERM);
+    FAILS(syscall(SYS_io_uring_setup, 1, a), EPERM);
+    long own = syscall(SYS_pidfd_open, getpid(), 0);
+    FAILS(syscall(SYS_process_madvise, own, (long[]){(long)a, MIB}, 1, MADV_DONTNEED, 0), EINVAL);
+    pid_t child = syscall(SYS_clone, CLONE_UNTRACED | SIGCHLD, 0, 0, 0, 0);
+    if (child == 0) _exit(!holds(a, MIB, 1) || munmap(a, MIB) != 0);
+    CHECK(status_of(child) == 0 && holds(a, MIB, 1));
+}
+
+PROMISE(system_v_memory_is_shared_and_bounded) {
+    char *a = map(2 * MIB, 0);
+    fill(a, 2 * MIB, 1);
+    evict(a, 2 * MIB);
+    CHECK(shmat(shmget(IPC_PRIVATE, MIB, 0600), a, SHM_REMAP) == a && is_zero(a, MIB));
+    CHECK(status_of(IN_CHILD(fill(a, MIB, 2))) == 0 && holds(a, MIB, 2) && holds_at(a + MIB, MIB, 1, MIB));
+    FAILS(shmget(IPC_PRIVATE, 64 * MIB, 0600), ENOMEM);
+}
+
+// For tests that kill what pages it. It says so if it ever loads a wrong value.
+PROMISE(read_until_killed) {
+    char *a = map(64 * MIB, 0);
+    fill(a, 64 * MIB, 1);
+    dprintf(1, "reading\n");
+    for (long at = 0;; at = (at + 4099 * PAGE) % (64 * MIB))
+        if (!holds_at(a + at, 8, 1, at)) dprintf(1, "wrong\n"), _exit(1);
+}
