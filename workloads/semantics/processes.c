@@ -130,8 +130,8 @@ PROMISE(a_program_sees_no_extra_child_thread_signal_or_descriptor) {
 }
 
 PROMISE(tight_limits_do_not_keep_a_process_from_forking_or_growing) {
-    CHECK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){0, 0}) == 0);
-    CHECK(setrlimit(RLIMIT_AS, &(struct rlimit){200 * MIB, 200 * MIB}) == 0);
+    CHECK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){0, 100}) == 0);
+    CHECK(setrlimit(RLIMIT_AS, &(struct rlimit){200 * MIB, RLIM_INFINITY}) == 0);
     churn();
     CHECK(status_of(IN_CHILD(churn(); FAILS(dup(0), EMFILE))) == 0);
     FAILS(mmap(NULL, 200 * MIB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), ENOMEM);

@@ -31,10 +31,14 @@ impl Lifted {
                 |limit: &Option<u64>| limit.is_some_and(|limit| limit < enough.unwrap_or(u64::MAX));
             let Rlimit { current, maximum } = limits.get(name)?;
             if is_tight(&current) {
-                let raised =
-                    Rlimit { current: enough, maximum: if is_tight(&maximum) { enough } else { maximum } };
-                // If we may not, the limit may still be enough.
-                lifted.former.extend(prlimit(lifted.pid, resource, raised).map(|former| (resource, former)));
+                // Raising a hard limit takes a privilege that we may lack, and the limit may yet be enough.
+                let raise = |to| prlimit(lifted.pid, resource, Rlimit { current: to, maximum: to });
+                let former = if is_tight(&maximum) {
+                    raise(enough).or_else(|_| raise(maximum))
+                } else {
+                    raise(maximum)
+                };
+                lifted.former.extend(former.map(|former| (resource, former)));
             }
         }
         Ok(lifted)

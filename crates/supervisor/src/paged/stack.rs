@@ -4,7 +4,7 @@
 
 use std::io;
 
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use sk_sys::agent::Syscall;
 use sk_sys::ptrace::Tracee;
 
 use super::Paged;
@@ -29,17 +29,16 @@ impl Paged {
         }
         let floor = mappings[..lowest].last().map_or(0, |below| below.range.end + GUARD_GAP);
         let limit_of = |pid| procfs::Limits::of(pid)?.get("Max stack size");
-        let limit = limit_of(tracee.0).or_else(|_| limit_of(self.agent.pid()))?.current;
-        let bytes = limit.unwrap_or(u64::MAX).min(job.machine.memory_bytes) / PAGE * PAGE;
+        let limit = limit_of(tracee.0).or_else(|_| limit_of(self.agent.pid()))?;
+        let bytes = limit.current.unwrap_or(u64::MAX).min(job.machine.memory_bytes) / PAGE * PAGE;
         let bottom = end.saturating_sub(bytes).max(floor);
 
         let stack = &mut mappings[lowest].range;
         // The kernel checks the limit of the task that causes the growth.
-        let _ = prlimit(
-            Pid::from_raw(self.agent.pid()),
-            Resource::Stack,
-            Rlimit { current: limit, maximum: limit },
-        );
+        let limit = [limit.current, limit.maximum].map(|it| it.unwrap_or(libc::RLIM_INFINITY).to_ne_bytes());
+        let set_limit =
+            Syscall::new(libc::SYS_setrlimit, &[libc::RLIMIT_STACK.into(), self.agent.data_address()]);
+        self.agent.run(&[set_limit], limit.as_flattened())?;
         while stack.start > bottom {
             let next = stack.start.saturating_sub(STEP).max(bottom);
             // Any call that reads there will do. This one finds an empty path.

@@ -1,0 +1,135 @@
+//! Programs never notice: Linux's promises about memory and processes hold with a cache of 16 MiB.
+//!
+//! Each test runs the function of the same name in `workloads/semantics`.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use sk_testkit::procfs::{self, Signal};
+use sk_testkit::{Rack, Running, finish, wait_until};
+use tempfile::TempDir;
+
+const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/semantics");
+const OPTIONS: &str = "-c 2 --mem 1G --cache 16M";
+
+/// Compiles `main.c` with one more file.
+fn build(file: &str) -> (TempDir, PathBuf) {
+    let folder = TempDir::new().unwrap();
+    let program = folder.path().join(file);
+    let mut compile = Command::new("cc");
+    compile.current_dir(SOURCES).args(["-O1", "-pthread", "main.c", &format!("{file}.c"), "-o"]).arg(&program);
+    finish(compile.args((file == "segments").then_some("-static"))).succeeded();
+    (folder, program)
+}
+
+fn holds(file: &str, promise: &str) {
+    let (_folder, program) = build(file);
+    if file != "rack" {
+        // So that a failure on the rack is not the test's fault.
+        finish(Command::new(&program).arg(promise)).succeeded();
+    }
+    let rack = Rack::up("");
+    rack.run(OPTIONS, &[&rack.install(program), promise]).succeeded();
+}
+
+macro_rules! promises {
+    ($($file:ident: [$($promise:ident),* $(,)?]),* $(,)?) => {
+        $($(#[test] fn $promise() { holds(stringify!($file), stringify!($promise)) })*)*
+    };
+}
+
+promises! {
+    mappings: [
+        heap_mappings_and_stacks_are_all_paged,
+        the_main_stack_grows_to_its_limit_and_no_further,
+        replaced_and_unmapped_pages_never_come_back,
+        mremap_carries_evicted_pages_along,
+        advice_drops_exactly_what_it_names,
+        protected_pages_and_generated_code_survive_eviction,
+        a_large_private_file_mapping_is_paged_and_leaves_its_file_alone,
+        locked_pages_stay_local_until_unlocked,
+        shared_memory_is_shared_with_children,
+    ],
+    segments: [
+        large_bss_and_data_are_paged,
+    ],
+    kernel_access: [
+        system_calls_read_and_write_evicted_buffers,
+        direct_io_loses_nothing_while_its_buffers_are_evicted,
+        a_thread_can_be_joined_after_its_tid_word_is_evicted,
+        a_futex_wakes_after_its_word_is_evicted,
+        evicted_robust_mutexes_report_their_owners_death,
+        timers_deliver_signals_on_an_evicted_stack,
+    ],
+    processes: [
+        a_fork_is_a_snapshot_even_while_threads_write,
+        a_child_gets_what_advice_allows_and_keeps_it_when_its_parent_is_gone,
+        vfork_spawn_and_exec_from_any_thread_work,
+        a_process_killed_at_any_moment_harms_no_other,
+        a_program_sees_no_extra_child_thread_signal_or_descriptor,
+        tight_limits_do_not_keep_a_process_from_forking_or_growing,
+        stop_and_continue_work_on_a_paging_process,
+    ],
+    interruptions: [
+        ignored_signals_neither_end_nor_prolong_a_wait,
+        a_handled_signal_still_interrupts,
+        ignored_signals_do_not_cut_a_write_short,
+    ],
+    rack: [
+        mappings_and_forks_may_exceed_the_nodes_ram,
+        populating_and_locking_everything_stay_within_the_cache,
+        small_processes_are_paged_once_they_crowd_the_cache,
+        sysinfo_shows_the_reservation,
+        signals_to_everyone_spare_the_agents,
+        no_call_changes_memory_unseen,
+        system_v_memory_is_shared_and_bounded,
+    ],
+}
+
+#[test]
+fn locked_pages_may_exceed_the_cache_and_are_reported() {
+    let rack = Rack::up("");
+    let (job, report) = rack.run_with_report(OPTIONS, &["/usr/sbin/memtester", "6M", "1"]);
+    assert!(job.succeeded().contains("locked"));
+    assert!(report["peak_unpaged_bytes"].as_u64().unwrap() >= 5 << 20, "{report}");
+}
+
+/// A job that reads evicted pages for ever, its process, and its agent.
+fn start_reader(rack: &Rack) -> (Running, u32, u32) {
+    let mut job = rack.spawn(OPTIONS, &[&rack.install(build("rack").1), "read_until_killed"]);
+    assert_eq!(job.read_line(), "reading");
+    let named = |name: &str| {
+        let is_named = |pid: &u32| std::fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.trim() == name);
+        procfs::descendants(rack.pid("compute-0")).into_iter().find(is_named).unwrap()
+    };
+    (job, named("rack"), named("sk-agent"))
+}
+
+#[test]
+fn a_job_whose_agent_is_killed_is_killed_with_a_reason() {
+    let rack = Rack::up("--compute 1");
+    let (job, _, agent) = start_reader(&rack);
+    procfs::signal(agent, Signal::KILL);
+    let job = job.finish();
+    job.refusal();
+    assert_eq!(job.stdout, "");
+}
+
+/// The program writes straight to a pipe of ours, because its monitor would not pass on its last words.
+#[test]
+fn killing_the_monitor_and_the_agents_never_lets_a_program_read_zeros() {
+    let rack = Rack::up("--compute 1");
+    for _ in 0..3 {
+        let (job, program, agent) = start_reader(&rack);
+        let output = std::fs::File::open(format!("/proc/{program}/fd/1")).unwrap();
+        // Now nothing else reads that pipe, and the program is waiting for a page.
+        rack.freeze("compute-0");
+        procfs::signal(agent, Signal::KILL);
+        rack.kill("compute-0");
+        wait_until("the program is dead", || !procfs::is_alive(program));
+        assert_eq!(std::io::read_to_string(output).unwrap(), "");
+        assert!(!job.finish().status.success());
+        rack.start("compute-0");
+        rack.wait_for_state("compute-0", "up");
+    }
+}
