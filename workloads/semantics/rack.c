@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 #include <sys/shm.h>
 #include <sys/sysinfo.h>
+#include <sys/uio.h>
 
 PROMISE(mappings_and_forks_may_exceed_the_nodes_ram) {
     char *a = map(900 * GIB, 0);
@@ -90,11 +91,21 @@ PROMISE(system_v_memory_is_shared_and_bounded) {
     FAILS(shmget(IPC_PRIVATE, 64 * MIB, 0600), ENOMEM);
 }
 
-// For tests that kill what pages it. It says so if it ever loads a wrong value.
+// The next two are for tests that kill what pages a program.
+#define READ_START ((char *)0x10000000000)
+#define READ_BYTES (64 * MIB)
+
 PROMISE(read_until_killed) {
-    char *a = map(64 * MIB, 0);
-    fill(a, 64 * MIB, 1);
+    char *a = mmap(READ_START, READ_BYTES, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+    fill(a, READ_BYTES, 1);
     dprintf(1, "reading\n");
-    for (long at = 0;; at = (at + 4099 * PAGE) % (64 * MIB))
+    for (long at = 0;; at = (at + 4099 * PAGE) % READ_BYTES)
         if (!holds_at(a + at, 8, 1, at)) dprintf(1, "wrong\n"), _exit(1);
+}
+
+// Faults in that process's address space as its own threads do, but is not killed along with them.
+PROMISE(read_from_outside) {
+    struct iovec local = {map(READ_BYTES, 0), READ_BYTES}, remote = {READ_START, READ_BYTES};
+    long got = process_vm_readv(atoi(getenv("READER")), &local, 1, &remote, 1, 0);
+    CHECK(got > 0 && holds(local.iov_base, got, 1));
 }

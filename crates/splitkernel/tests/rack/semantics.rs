@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use sk_testkit::procfs::{self, Signal};
-use sk_testkit::{Rack, Running, finish, wait_until};
+use sk_testkit::{Rack, Running, finish, start, wait_until};
 use tempfile::TempDir;
 
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/semantics");
@@ -115,21 +115,24 @@ fn a_job_whose_agent_is_killed_is_killed_with_a_reason() {
     assert_eq!(job.stdout, "");
 }
 
-/// The program writes straight to a pipe of ours, because its monitor would not pass on its last words.
+/// The program itself dies with its tracer, but a moment after the last descriptor closes. To see into that
+/// moment, a process that is not killed waits for one of the same evicted pages.
 #[test]
-fn killing_the_monitor_and_the_agents_never_lets_a_program_read_zeros() {
+fn killing_the_monitor_and_the_agents_never_turns_an_evicted_page_into_zeros() {
     let rack = Rack::up("--compute 1");
-    for _ in 0..3 {
-        let (job, program, agent) = start_reader(&rack);
-        let output = std::fs::File::open(format!("/proc/{program}/fd/1")).unwrap();
-        // Now nothing else reads that pipe, and the program is waiting for a page.
-        rack.freeze("compute-0");
-        procfs::signal(agent, Signal::KILL);
-        rack.kill("compute-0");
-        wait_until("the program is dead", || !procfs::is_alive(program));
-        assert_eq!(std::io::read_to_string(output).unwrap(), "");
-        assert!(!job.finish().status.success());
-        rack.start("compute-0");
-        rack.wait_for_state("compute-0", "up");
-    }
+    let (job, program, agent) = start_reader(&rack);
+    rack.freeze("compute-0");
+    let (_folder, binary) = build("rack");
+    let mut outsider = start(Command::new(binary).arg("read_from_outside").env("READER", program.to_string()));
+    let place = format!("/proc/{}/wchan", outsider.pid());
+    let is_waiting = || std::fs::read_to_string(&place).is_ok_and(|place| place == "handle_userfault");
+    wait_until("the outsider waits for a page", is_waiting);
+
+    procfs::signal(agent, Signal::KILL);
+    rack.kill("compute-0");
+    wait_until("the program is dead", || !procfs::is_alive(program));
+    let job = job.finish();
+    assert!(!job.status.success() && job.stdout.is_empty(), "{job:?}");
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert!(outsider.is_running() && is_waiting(), "{:?}", outsider.finish());
 }
