@@ -18,6 +18,8 @@ mod transfer;
 mod warm;
 mod workloads;
 
+use std::process::ExitCode;
+
 use clap::Parser;
 
 #[derive(Parser)]
@@ -47,8 +49,8 @@ enum Benchmark {
     Day(day::Options),
 }
 
-fn main() -> anyhow::Result<()> {
-    match Benchmark::parse() {
+fn main() -> ExitCode {
+    let outcome = match Benchmark::parse() {
         Benchmark::Slowdown(options) => slowdown::run(options),
         Benchmark::Render(options) => render::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
@@ -60,5 +62,8 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Large(options) => large::run(options),
         Benchmark::Grow(options) => grow::run(options),
         Benchmark::Day(options) => day::run(options),
-    }
+    };
+    outcome
+        .inspect_err(|error| eprintln!("sk-bench: {error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }

@@ -21,6 +21,13 @@ pub fn descendants(pid: u32) -> Vec<u32> {
     found
 }
 
+/// Whether none of its threads is running.
+pub fn is_still(pid: u32) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads
+        .all(|thread| !fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") R ")))
+}
+
 /// One process for each address space among `pids`.
 pub fn address_spaces(pids: &[u32]) -> Vec<u32> {
     let mut spaces: Vec<u32> = Vec::new();
@@ -56,6 +63,8 @@ fn sum_of_fields(path: &str, names: [&str; 2]) -> u64 {
 #[derive(Clone, Copy, Default)]
 pub struct CpuSeconds {
     pub own: f64,
+    /// The part of `own` that was outside the kernel.
+    pub user: f64,
     /// Of the descendants that have been waited for.
     pub children: f64,
 }
@@ -67,6 +76,7 @@ pub fn cpu_seconds(pid: u32) -> CpuSeconds {
     let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(4);
     match fields.filter_map(|ticks| ticks.parse::<f64>().ok()).collect::<Vec<_>>()[..] {
         [user, system, child_user, child_system] => CpuSeconds {
+            user: user / TICKS_A_SECOND,
             own: (user + system) / TICKS_A_SECOND,
             children: (child_user + child_system) / TICKS_A_SECOND,
         },

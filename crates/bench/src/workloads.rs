@@ -9,8 +9,10 @@ use tempfile::TempDir;
 
 use crate::rack::{Rack, output_of};
 
-pub fn path(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name)
+/// In the working directory if that is a checkout, so that a copied binary works too.
+fn path(name: &str) -> PathBuf {
+    let here = Path::new("workloads").join(name);
+    if here.exists() { here } else { Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(here) }
 }
 
 /// Compiles the C files in the folder `name`, and gives the path by which the rack's jobs know the program.

@@ -83,17 +83,22 @@ impl Job {
     }
 
     pub fn run_natively(&self, conditions: &Conditions) -> Result<NativeTime> {
-        let (time, verdict) = self.run_here(conditions, &[])?;
+        let (time, verdict) = self.run_here(conditions, &[], || ())?;
         ensure!(verdict == Verdict::Right, "{} failed natively: {verdict}", self.name);
         Ok(time)
     }
 
     /// Runs on this machine's own kernel, started through the command `wrapper` if there is one.
-    pub fn run_here(&self, conditions: &Conditions, wrapper: &[String]) -> Result<(NativeTime, Verdict)> {
+    pub fn run_here(
+        &self,
+        conditions: &Conditions,
+        wrapper: &[String],
+        look: impl Fn(),
+    ) -> Result<(NativeTime, Verdict)> {
         let cpu_so_far = || procfs::cpu_seconds(std::process::id()).children;
         let before = cpu_so_far();
         let (seconds, verdict) =
-            self.time(&mut self.native_command(conditions, wrapper), conditions, |_, _| ())?;
+            self.time(&mut self.native_command(conditions, wrapper), conditions, |_, _| look())?;
         Ok((NativeTime { seconds, cpu_seconds: cpu_so_far() - before }, self.judge(verdict, &self.folder)))
     }
 

@@ -1,6 +1,6 @@
 //! Records which pages a native run touches, moment by moment, without changing the program.
 //!
-//! No access bits can be read, so after each moment the job is frozen and swapped out whole. What is resident
+//! No access bits can be read, so after each moment the job is stopped and swapped out whole. What is resident
 //! after the next moment is what it touched in between.
 
 use std::collections::{HashMap, HashSet};
@@ -10,14 +10,16 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustix::process::Signal;
 
 use super::Conditions;
 use super::job::Job;
 use super::results::{System, Verdict};
 use super::swap::SwappingGroup;
+use crate::procfs;
 
 /// Of the job's own CPU time, on all its threads together.
-const MOMENT_US: u64 = 25_000;
+const MOMENT_SECONDS: f64 = 0.025;
 const REGION_PAGES: usize = 512;
 // Bits of a pagemap entry; see the kernel's admin-guide/mm/pagemap.
 const PRESENT: u64 = 1 << 63;
@@ -41,24 +43,25 @@ pub fn record(job: &Job, conditions: &Conditions) -> Result<Trace> {
     rustix::thread::disable_transparent_huge_pages(true)?;
     let child = job.native_command(conditions, &group.wrapper()).spawn();
     rustix::thread::disable_transparent_huge_pages(false)?;
-    let (mut child, mut pages, mut trace, mut spent_us) = (child?, Pages::default(), Vec::new(), 0);
+    let (mut child, mut pages, mut trace) = (child?, Pages::default(), Vec::new());
+    let mut moment_began = HashMap::new();
     while child.try_wait()?.is_none() {
-        if group.figure("cpu.stat", "user_usec")? < spent_us + MOMENT_US {
-            sleep(Duration::from_millis(1));
+        sleep(Duration::from_millis(1));
+        let tree = [vec![child.id()], procfs::descendants(child.id())].concat();
+        let spent = |pid: &u32| procfs::cpu_seconds(*pid).user - moment_began.get(pid).unwrap_or(&0.0);
+        if tree.iter().map(spent).sum::<f64>() < MOMENT_SECONDS {
             continue;
         }
-        group.set("cgroup.freeze", "1")?;
-        while group.figure("cgroup.events", "frozen")? == 0 {
+        let pids = group.signal(Signal::STOP);
+        while !pids.iter().all(|&pid| procfs::is_still(pid)) {
             sleep(Duration::from_micros(200));
         }
-        let pids: Vec<u32> = group.get("cgroup.procs")?.lines().filter_map(|pid| pid.parse().ok()).collect();
         trace.push(pages.touched(&pids));
-        // This reports an error when it runs out of pages, which is what we want.
-        group.set("memory.reclaim", "1T swappiness=200").ok();
+        group.swap_everything_out();
         pages.stuck.clear();
         pages.stuck = pages.touched(&pids).iter().map(|touch| touch.page).collect();
-        spent_us = group.figure("cpu.stat", "user_usec")?;
-        group.set("cgroup.freeze", "0")?;
+        moment_began = pids.iter().map(|&pid| (pid, procfs::cpu_seconds(pid).user)).collect();
+        group.signal(Signal::CONT);
     }
     let exit = if child.wait()?.success() { Verdict::Right } else { Verdict::Failed("it was killed".into()) };
     let verdict = job.judge(exit, &job.folder);
