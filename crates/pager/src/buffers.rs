@@ -16,6 +16,10 @@ impl BufferPool {
         self.lent < geometry.buffers
     }
 
+    pub fn has_two(&self, geometry: &Geometry) -> bool {
+        self.lent + 1 < geometry.buffers
+    }
+
     pub fn lend(&mut self, geometry: &Geometry) -> Option<PageBuffer> {
         if !self.has_one(geometry) {
             return None;

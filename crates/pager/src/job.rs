@@ -1,12 +1,10 @@
 //! One job's memory.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::event::{EventfdFlags, epoll, eventfd};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use sk_memory_client::{JobPages, MemoryLost};
 use sk_protocol::job::{JobReport, VirtualNode};
@@ -14,11 +12,12 @@ use sk_protocol::page::{Salt, SpaceId};
 use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
 
+use crate::handler::Inbox;
 use crate::policy::Geometry;
 use crate::process::Process;
 use crate::state::{JobState, Operation, SpaceState, Waiter};
 use crate::table::{PAGE, PageTable};
-use crate::{Account, KillReason, Node, Space, evict, handler, worker};
+use crate::{Account, KillReason, Node, Space, evict, worker};
 
 /// A handle to a job's memory. The job has no threads in the pager until it has an adopted space.
 #[derive(Clone)]
@@ -39,16 +38,6 @@ pub struct Job {
     next_space: AtomicU64,
     killed: AtomicBool,
     on_kill: Box<dyn Fn(KillReason) + Send + Sync>,
-}
-
-/// Where a job's handlers wait: every space's userfaultfd, under the space's id, and `stop`.
-pub struct Inbox {
-    pub epoll: OwnedFd,
-    stop: OwnedFd,
-}
-
-impl Inbox {
-    pub const STOP: u64 = u64::MAX;
 }
 
 impl JobMemory {
@@ -164,7 +153,7 @@ impl JobMemory {
         drop(state);
         job.work.notify_all();
         if let Some(inbox) = &*job.inbox.lock() {
-            rustix::io::write(&inbox.stop, &1u64.to_ne_bytes()).expect("an eventfd can be written");
+            inbox.close();
         }
         job.node.cache.remove(job);
         job.pages.close();
@@ -190,31 +179,15 @@ impl Job {
     pub fn listen_to(self: &Arc<Self>, process: &Process) -> io::Result<()> {
         let mut slot = self.inbox.lock();
         if slot.is_none() {
-            let inbox = Inbox {
-                epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
-                stop: eventfd(0, EventfdFlags::CLOEXEC)?,
-            };
-            epoll::add(
-                &inbox.epoll,
-                &inbox.stop,
-                epoll::EventData::new_u64(Inbox::STOP),
-                epoll::EventFlags::IN,
-            )?;
-            handler::start(self, slot.insert(Arc::new(inbox)))?;
+            *slot = Some(Inbox::open(self)?);
             worker::start(self)?;
         }
-        let inbox = slot.as_ref().expect("it was just made");
-        Ok(epoll::add(
-            &inbox.epoll,
-            &process.uffd,
-            epoll::EventData::new_u64(process.id.0),
-            epoll::EventFlags::IN,
-        )?)
+        slot.as_ref().expect("it was just made").add(process)
     }
 
     pub fn stop_listening_to(&self, process: &Process) {
         if let Some(inbox) = &*self.inbox.lock() {
-            let _ = epoll::delete(&inbox.epoll, &process.uffd);
+            inbox.remove(process);
         }
     }
 
@@ -227,9 +200,7 @@ impl Job {
         let job = self.clone();
         let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
             if let Some(cpus) = job.cpus.get() {
-                let mut set = CpuSet::new();
-                cpus.iter().for_each(|&cpu| set.set(cpu));
-                let _ = sched_setaffinity(None, &set);
+                confine_to(cpus);
             }
             body(job);
         });
@@ -251,7 +222,10 @@ impl Job {
     pub fn settle_waking(&self, mut state: MutexGuard<JobState>, mut waiters: Vec<Waiter>) {
         state.record_peaks();
         if !state.waiting_for_room.is_empty() && state.room() >= state.geometry.batch as i64 {
-            waiters.append(&mut state.waiting_for_room);
+            for waiter in std::mem::take(&mut state.waiting_for_room) {
+                state.statistics.record_delay(waiter.thread, waiter.since.elapsed());
+                waiters.push(waiter);
+            }
         }
         waiters.iter().for_each(|waiter| state.statistics.record_stall(waiter.since.elapsed()));
         let has_work = worker::has_work(&state);
@@ -267,4 +241,11 @@ impl Job {
             self.kill(reason);
         }
     }
+}
+
+/// Keeps the calling thread on `cpus`.
+pub fn confine_to(cpus: &[usize]) {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|&cpu| set.set(cpu));
+    let _ = sched_setaffinity(None, &set);
 }

@@ -80,3 +80,47 @@ impl Node {
         }
     }
 }
+
+/// An experiment's setting, from the environment.
+fn tune(name: &'static str, default: u64) -> u64 {
+    thread_local!(static SEEN: std::cell::RefCell<Vec<(&'static str, u64)>> = const { std::cell::RefCell::new(Vec::new()) });
+    SEEN.with_borrow_mut(|seen| {
+        seen.iter().find(|(known, _)| *known == name).map(|(_, value)| *value).unwrap_or_else(|| {
+            let value =
+                std::env::var(format!("SK_{name}")).map_or(default, |text| text.parse().expect("a number"));
+            seen.push((name, value));
+            value
+        })
+    })
+}
+
+/// Records faults for experiments.
+fn trace(state: &mut state::JobState, waiter: &state::Waiter, fault: sk_sys::userfaultfd::Fault) {
+    use std::io::Write;
+    static START: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
+    static FILE: std::sync::LazyLock<Option<Mutex<std::io::BufWriter<std::fs::File>>>> =
+        std::sync::LazyLock::new(|| {
+            Some(Mutex::new(std::io::BufWriter::new(
+                std::fs::File::create(std::env::var("SK_TRACE").ok()?).ok()?,
+            )))
+        });
+    let (Some(file), Some(space)) = (&*FILE, state.spaces.get(&waiter.process.id)) else { return };
+    let (entry, now) = (space.table.entry(waiter.page), state.ledger.now);
+    let kind = match () {
+        _ if fault.protected => 'P',
+        _ if entry.has(table::Entry::BUSY) => 'B',
+        _ if entry.has(table::Entry::CACHED) => 'C',
+        _ if state.room() < 1 => 'R',
+        _ if entry.has(table::Entry::STORED) => 'M',
+        _ => 'Z',
+    };
+    let (time, space, page) = (START.elapsed().as_micros(), waiter.process.id, waiter.page);
+    let _ = writeln!(
+        file.lock(),
+        "{time} {space} {} {page} {kind} {} {} {}",
+        fault.thread,
+        now.0,
+        entry.age(now),
+        entry.heat()
+    );
+}

@@ -33,6 +33,7 @@ pub struct Inside {
     pub pagemap: Pagemap,
     /// Held while the end of the agent's staging area receives evicted pages.
     pub move_target: Mutex<()>,
+    pub staging_prepared: OnceLock<bool>,
 }
 
 impl Process {
@@ -42,7 +43,8 @@ impl Process {
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
         let (memory, pagemap) = (ProcessMemory::of(agent.pid()), Pagemap::open(agent.pid())?);
-        let inside = Inside { agent, memory, pagemap, move_target: Mutex::new(()) };
+        let inside =
+            Inside { agent, memory, pagemap, move_target: Mutex::new(()), staging_prepared: OnceLock::new() };
         self.inside.set(inside).map_err(|_| io::ErrorKind::AlreadyExists.into())
     }
 

@@ -1,6 +1,6 @@
 //! Everything about one job that its lock protects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -10,6 +10,7 @@ use sk_protocol::page::SpaceId;
 use crate::account::Usage;
 use crate::buffers::BufferPool;
 use crate::evict::{Outgoing, Sweep};
+use crate::fill::{Hint, Staging};
 use crate::policy::Geometry;
 use crate::process::Process;
 use crate::statistics::Statistics;
@@ -31,6 +32,8 @@ pub struct JobState {
     /// Evicted pages that two memory nodes do not hold yet.
     pub outgoing: Vec<Arc<Outgoing>>,
     pub sweep: Sweep,
+    /// Regions worth prefetching, oldest first.
+    pub hints: VecDeque<Hint>,
     /// Pages whose eviction has begun.
     pub leaving: u64,
     /// Cached pages that the last sweep found it could not evict.
@@ -47,6 +50,7 @@ pub struct SpaceState {
     pub process: Arc<Process>,
     pub table: PageTable,
     pub operations: Vec<Operation>,
+    pub staging: Staging,
     /// What a system call is changing.
     pub change: Option<Vec<Range<Page>>>,
     pub fork: ForkState,
@@ -79,6 +83,7 @@ pub enum ForkState {
 pub struct Waiter {
     pub process: Arc<Process>,
     pub page: Page,
+    pub thread: u32,
     pub since: Instant,
 }
 
@@ -94,6 +99,7 @@ impl JobState {
             eviction_buffers: BufferPool::default(),
             outgoing: Vec::new(),
             sweep: Sweep::default(),
+            hints: VecDeque::new(),
             leaving: 0,
             immovable: 0,
             waiting_for_room: Vec::new(),
@@ -127,6 +133,11 @@ impl JobState {
         self.room() + (self.leaving as i64) < self.geometry.headroom as i64
     }
 
+    /// Whether a prefetch would still leave a buffer and some room for faults.
+    pub fn may_prefetch(&self) -> bool {
+        self.room() >= 2 * self.geometry.batch as i64 && self.fill_buffers.has_two(&self.geometry)
+    }
+
     /// What this node holds for the job, or more if forked processes share pages that we have not checked.
     pub fn local_pages(&self) -> u64 {
         let buffers = self.fill_buffers.pages(&self.geometry) + self.eviction_buffers.pages(&self.geometry);
@@ -155,6 +166,7 @@ impl SpaceState {
             process,
             table,
             operations: Vec::new(),
+            staging: Staging::new(),
             change: None,
             fork: ForkState::None,
             pins: Vec::new(),

@@ -17,11 +17,37 @@ pub struct Statistics {
     pub fetched_pages: u64,
     pub written_pages: u64,
     pub stalled: Duration,
+    delay: Delay,
     /// Microseconds. Made at the first fault, which most short jobs never take.
     latencies: Option<Histogram<u64>>,
 }
 
+/// What a short cache has cost since it was last asked.
+#[derive(Default)]
+struct Delay {
+    stalled: Duration,
+    /// A bit for each thread that stalled, by its id.
+    threads: u64,
+    background: Duration,
+}
+
 impl Statistics {
+    /// A thread waited for something that a larger cache would have spared it.
+    pub fn record_delay(&mut self, thread: u32, stall: Duration) {
+        self.delay.stalled += stall;
+        self.delay.threads |= 1 << (thread % 64);
+    }
+
+    pub fn record_background_work(&mut self, time: Duration) {
+        self.delay.background += time;
+    }
+
+    /// Estimates how much later the job will end because of the paging since the last call.
+    pub fn take_delay(&mut self, cpus: u32) -> Duration {
+        let delay = std::mem::take(&mut self.delay);
+        delay.stalled / delay.threads.count_ones().clamp(1, cpus.max(1)) + delay.background / cpus.max(1)
+    }
+
     /// A thread waited this long, from when the pager read its fault until it was woken.
     pub fn record_stall(&mut self, stall: Duration) {
         self.stalled += stall;

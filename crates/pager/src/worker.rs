@@ -7,16 +7,26 @@ use parking_lot::MutexGuard;
 use sk_protocol::size::ByteSize;
 
 use crate::evict::{self, Aim};
+use crate::fill::{self, Filler};
 use crate::job::Job;
 use crate::state::JobState;
 use crate::table::PAGE;
 use crate::{KillReason, sharing};
+use sk_memory_client::Urgency;
 
 pub fn start(job: &Arc<Job>) -> io::Result<()> {
-    (0..job.cpu_count.clamp(1, 8)).try_for_each(|_| job.spawn("paging", |job| run(&job)))
+    (0..job.cpu_count.clamp(1, 8)).try_for_each(|_| {
+        job.spawn("paging", |job| {
+            job.node.with_reader(Urgency::Prefetch, |reader| run(&job, &mut Filler::new(&job, reader)))
+        })
+    })
 }
 
 pub fn has_work(state: &JobState) -> bool {
+    should_shrink(state) || (!state.hints.is_empty() && state.may_prefetch())
+}
+
+fn should_shrink(state: &JobState) -> bool {
     (state.needs_room() || may_be_outgrown(state)) && state.eviction_buffers.has_one(&state.geometry)
 }
 
@@ -28,17 +38,22 @@ pub fn out_of_memory(state: &JobState) -> KillReason {
     KillReason::OutOfMemory { limit: ByteSize(state.reserved * PAGE) }
 }
 
-fn run(job: &Arc<Job>) {
+fn run(job: &Arc<Job>, filler: &mut Filler) {
     let mut state = job.state.lock();
     while !state.closed {
-        if job.is_killed() || !has_work(&state) || !step(job, &mut state) {
+        let worked = !job.is_killed()
+            && (filler.prefetch(&mut state) || (should_shrink(&state) && shrink(job, &mut state)));
+        if !worked {
             job.work.wait(&mut state);
         }
     }
 }
 
-/// Does one piece of work, if any can be done now.
-fn step(job: &Arc<Job>, state: &mut MutexGuard<JobState>) -> bool {
+/// Takes one step towards fitting the cache and the reservation, if any can be taken now.
+fn shrink(job: &Arc<Job>, state: &mut MutexGuard<JobState>) -> bool {
+    if land_forgotten(job, state, state.geometry.limit / 4) {
+        return true;
+    }
     let outgrown = may_be_outgrown(state);
     // Pages that turn out to be shared make room at no cost to the job, so they come before any eviction.
     if state.sweep.census_under_way {
@@ -68,5 +83,15 @@ fn step(job: &Arc<Job>, state: &mut MutexGuard<JobState>) -> bool {
         (false, 0) => return false,
         (false, _) => Aim::Guessed,
     };
-    evict::one_batch(job, state, aim)
+    evict::one_batch(job, state, aim) || (state.leaving == 0 && land_forgotten(job, state, 0))
+}
+
+/// Lands a region that has been parked for `age` or longer, so that it can be evicted.
+fn land_forgotten(job: &Job, state: &mut MutexGuard<JobState>, age: u64) -> bool {
+    let forgotten = state.spaces.values().find_map(|space| {
+        let parked =
+            space.staging.parked.first().filter(|parked| parked.since.0 + age <= state.ledger.now.0)?;
+        Some((space.process.clone(), parked.operation.pages.clone()))
+    });
+    forgotten.is_some_and(|(process, pages)| fill::land_parked(job, state, &process, &pages))
 }

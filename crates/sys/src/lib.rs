@@ -17,3 +17,4 @@ pub mod process_memory;
 pub mod ptrace;
 pub mod seccomp;
 pub mod userfaultfd;
+pub mod idle_class;

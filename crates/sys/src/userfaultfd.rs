@@ -25,6 +25,7 @@ const FEATURE_EVENT_FORK: u64 = 1 << 1;
 const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_MOVE: u64 = 1 << 16;
+const COPY_WITHOUT_WAKING: u64 = 1;
 const MODE_MISSING: u64 = 1;
 const MODE_WRITE_PROTECT: u64 = 2;
 
@@ -98,9 +99,9 @@ impl Userfaultfd {
         self.control(REGISTER, &mut [range.start, range.end - range.start, MODE_WRITE_PROTECT, 0])
     }
 
-    /// Installs copies of `pages` at `address`, which must be missing and within one mapping.
-    pub fn install(&self, address: u64, pages: &[u8], wake: bool) -> Result<(), Incomplete> {
-        let mut copy = [address, pages.as_ptr() as u64, pages.len() as u64, u64::from(!wake), 0];
+    /// Installs copies of `pages` at `address`, which must be missing and within one mapping. Wakes nobody.
+    pub fn install(&self, address: u64, pages: &[u8]) -> Result<(), Incomplete> {
+        let mut copy = [address, pages.as_ptr() as u64, pages.len() as u64, COPY_WITHOUT_WAKING, 0];
         self.control(COPY, &mut copy)
             .map_err(|error| Incomplete { bytes: (copy[4] as i64).max(0) as usize, error })
     }

@@ -8,6 +8,7 @@ mod outgoing;
 mod sweep;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 pub use outgoing::Outgoing;
 use parking_lot::MutexGuard;
@@ -18,10 +19,11 @@ pub use sweep::{Aim, Sweep};
 
 use self::detach::Method;
 use crate::KillReason;
+use crate::fill;
 use crate::job::Job;
 use crate::process::Process;
 use crate::state::{JobState, Operation};
-use crate::table::{Entry, Extent, Origin, Page, REGION, runs};
+use crate::table::{ALL_PAGES, Entry, Extent, Origin, Page, REGION, runs};
 
 /// Busy pages of one extent.
 struct Batch {
@@ -52,7 +54,9 @@ pub fn one_batch(job: &Arc<Job>, state: &mut MutexGuard<JobState>, aim: Aim) -> 
         }
         return false;
     };
+    let began = Instant::now();
     run(job, state, batch);
+    state.statistics.record_background_work(began.elapsed());
     true
 }
 
@@ -64,8 +68,11 @@ pub fn flush(job: &Arc<Job>) {
         while let Some(space) = state.spaces.get(&id).filter(|space| !space.closing && !job.is_killed()) {
             let is_quiet =
                 space.operations.is_empty() && space.change.is_none() && space.takes_background_work();
-            if !is_quiet || !state.eviction_buffers.has_one(&state.geometry) {
-                job.progress.wait_for(&mut state, std::time::Duration::from_millis(10));
+            if !space.staging.parked.is_empty() {
+                let process = space.process.clone();
+                fill::land_parked(job, &mut state, &process, &ALL_PAGES);
+            } else if !is_quiet || !state.eviction_buffers.has_one(&state.geometry) {
+                job.progress.wait_for(&mut state, Duration::from_millis(10));
             } else if let Some(batch) = sweep::next_to_flush(&mut state, id, from) {
                 from = batch.operation.pages.end;
                 run(job, &mut state, batch);

@@ -38,6 +38,13 @@ impl PageSource for Outgoing {
     fn page(&self, index: usize) -> &[u8] {
         &self.buffer[self.pages[index].1 * PAGE_BYTES..][..PAGE_BYTES]
     }
+
+    fn run(&self, first: usize, limit: usize) -> &[u8] {
+        let start = self.pages[first].1;
+        let adjacent =
+            self.pages[first..first + limit].iter().zip(start..).take_while(|((_, slot), next)| slot == next);
+        &self.buffer[start * PAGE_BYTES..][..adjacent.count() * PAGE_BYTES]
+    }
 }
 
 pub fn acknowledged(job: &Job, outgoing: Arc<Outgoing>, result: Result<(), MemoryLost>) {

@@ -107,6 +107,19 @@ fn collect(
             if victims.is_empty() { continue } else { break }
         }
         let pins: Vec<_> = pins.iter().filter(|pin| !overlap(pin, &pages).is_empty()).collect();
+        if region.huge && pins.is_empty() && most == REGION {
+            // Part of a huge page cannot be freed, so it goes whole and alone, when its first page is due.
+            match (is_victim(region.entry(index * REGION)), victims.is_empty()) {
+                (true, true)
+                    if pages == region_pages(index)
+                        && pages.clone().all(|page| region.entry(page).is_settled()) =>
+                {
+                    return Some(pages.collect());
+                }
+                (true, false) => break,
+                _ => continue,
+            }
+        }
         for page in
             pages.filter(|&page| is_victim(region.entry(page)) && !pins.iter().any(|pin| pin.contains(&page)))
         {

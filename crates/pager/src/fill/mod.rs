@@ -1,53 +1,75 @@
-//! Serves faults.
+//! Serves faults, and fetches ahead of them.
 
 mod install;
 mod load;
 mod plan;
+mod staging;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::MutexGuard;
+pub use plan::Hint;
 use plan::{Fill, Plan};
 use sk_memory_client::Reader;
 use sk_sys::buffer::PageBuffer;
 use sk_sys::userfaultfd::Fault;
+use staging::Landing;
+pub use staging::{Parked, Staging};
 
 use crate::KillReason;
 use crate::job::Job;
 use crate::process::Process;
-use crate::state::{ForkState, Operation, Waiter};
-use crate::table::{Entry, PAGE, Page, addresses_of};
+use crate::state::{ForkState, JobState, Operation, Waiter};
+use crate::table::{Entry, PAGE, Page, addresses_of, overlap};
 
 /// Fills of up to this many pages need no buffer from the job's pool.
 const SMALL_FILL: u64 = 16;
 
-/// One thread's means of serving faults.
+/// One thread's means of filling pages.
 pub struct Filler<'a> {
     job: &'a Job,
     reader: &'a mut Reader,
     small: PageBuffer,
+    served: Option<(Arc<Process>, Range<Page>)>,
 }
 
 impl<'a> Filler<'a> {
     pub fn new(job: &'a Job, reader: &'a mut Reader) -> Self {
-        Self { job, reader, small: PageBuffer::new((SMALL_FILL * PAGE) as usize) }
+        Self { job, reader, small: PageBuffer::new((SMALL_FILL * PAGE) as usize), served: None }
     }
 
+    /// Serves a fault. Its thread may go on waiting until [`Filler::wake_served`].
+    ///
     /// `alone` says that the caller holds [`Process::forking`] exclusively.
     pub fn serve(&mut self, process: &Arc<Process>, fault: Fault, alone: bool) {
-        let waiter = Waiter { process: process.clone(), page: fault.address / PAGE, since: Instant::now() };
+        let waiter = Waiter {
+            process: process.clone(),
+            page: fault.address / PAGE,
+            thread: fault.thread,
+            since: Instant::now(),
+        };
         let mut state = self.job.state.lock();
+        crate::trace(&mut state, &waiter, fault);
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
             Plan::Fill(fill) => {
                 self.job.settle(state);
-                self.fill(fill, waiter);
+                self.fill(process, fill, Some(waiter));
+            }
+            Plan::Land(parked) => {
+                self.job.settle(state);
+                self.served = Some((process.clone(), parked.operation.pages.clone()));
+                land(self.job, process, parked, Some(waiter));
             }
             Plan::Unprotect(operation) => {
                 self.job.settle(state);
                 self.unprotect(&operation, waiter);
             }
-            Plan::Wait => state.space(process.id).0.waiting.push(waiter),
+            Plan::Wait => {
+                state.space(process.id).0.waiting.push(waiter);
+                self.job.settle(state);
+            }
             Plan::WaitForRoom => {
                 state.waiting_for_room.push(waiter);
                 self.job.settle(state);
@@ -63,61 +85,160 @@ impl<'a> Filler<'a> {
         }
     }
 
-    fn fill(&mut self, mut fill: Fill, waiter: Waiter) {
-        let process = &waiter.process;
+    /// Lets the thread of the last fault go on. It may take the caller's CPU, so the caller must hold nothing.
+    pub fn wake_served(&mut self) {
+        if let Some((process, pages)) = self.served.take() {
+            process.wake(&pages);
+        }
+    }
+
+    /// Fetches the next region that a stream is heading for, if there is one and it has room.
+    pub fn prefetch(&mut self, state: &mut MutexGuard<JobState>) -> bool {
+        let Some((process, fill)) = plan::for_hint(state) else { return false };
+        if crate::worker::has_work(state) {
+            self.job.work.notify_one();
+        }
+        MutexGuard::unlocked(state, || {
+            self.fill(&process, fill, None);
+            self.wake_served();
+        });
+        true
+    }
+
+    fn fill(&mut self, process: &Arc<Process>, mut fill: Fill, waiter: Option<Waiter>) {
+        let began = Instant::now();
         let mut buffer = fill.buffer.take();
         let space = buffer.as_deref_mut().unwrap_or(&mut self.small);
-        let loaded = load::load(self.job, self.reader, process.id, &fill, space);
-        let missing = match &loaded {
-            Ok((contents, _)) => install::install(process, &fill.pages, contents),
-            Err(_) => fill.pages.clone(),
+        let loaded = load::load(self.job, self.reader, process.id, &fill, space)
+            .map_err(|reason| self.job.kill(reason));
+        let fetched = loaded.map_or(0, |(_, fetched)| fetched);
+        let (staged, missing) = match loaded {
+            Ok((contents, _)) => {
+                let stage = |slot: &staging::Slot| {
+                    slot.fill(process.inside().expect("it has slots"), (!fill.is_blank()).then_some(contents))
+                };
+                match fill.slot.filter(stage) {
+                    Some(slot) => (Some(slot), Vec::new()),
+                    None => (None, install::install(process, &fill.pages, contents)),
+                }
+            }
+            Err(()) => (None, fill.pages.clone()),
         };
-        let fetched = loaded.map(|(_, fetched)| fetched).map_err(|reason| self.job.kill(reason));
 
         let mut state = self.job.state.lock();
-        state.statistics.misses += u64::from(fetched.is_ok_and(|pages| pages > 0));
-        state.statistics.fetched_pages += fetched.unwrap_or(0);
+        state.statistics.misses += u64::from(fetched > 0 && waiter.is_some());
+        state.statistics.fetched_pages += fetched;
+        match &waiter {
+            _ if fetched == 0 => {}
+            Some(waiter) => state.statistics.record_delay(waiter.thread, began.elapsed()),
+            None => state.statistics.record_background_work(began.elapsed()),
+        }
         if buffer.is_some() {
             state.fill_buffers.take_back(buffer);
         }
         let (space, ledger) = state.space(process.id);
-        space.table.update(&fill.pages, ledger, |entry| entry.without(Entry::BUSY));
-        space.table.update(&missing, ledger, |entry| entry.without(Entry::RESIDENCY));
-        if !missing.contains(&waiter.page) {
-            state.statistics.record_stall(waiter.since.elapsed());
-            self.job.finish(state, process.id, &fill.operation);
-        } else {
-            self.retry_later(state, &fill.operation, waiter);
+        if let Some(slot) = staged {
+            let parked = Parked { operation: fill.operation, slot, since: ledger.now };
+            let pages = &parked.operation.pages;
+            let is_awaited =
+                waiter.is_some() || space.waiting.iter().any(|waiter| pages.contains(&waiter.page));
+            if !is_awaited && space.takes_background_work() && !space.is_changing(pages) {
+                space.staging.parked.push(parked);
+                self.job.progress.notify_all();
+                return self.job.settle(state);
+            }
+            self.job.settle(state);
+            self.served = Some((process.clone(), pages.clone()));
+            return land(self.job, process, parked, waiter);
         }
+        fill.slot.into_iter().for_each(|slot| space.staging.give_back(slot, false));
+        if missing.len() < fill.pages.len() {
+            self.served = Some((process.clone(), fill.operation.pages.clone()));
+        }
+        conclude(self.job, state, process, &fill.operation, &fill.pages, &missing, waiter);
     }
 
     fn unprotect(&self, operation: &Operation, waiter: Waiter) {
-        let unprotect = |pages: &Range<Page>| waiter.process.uffd.unprotect(addresses_of(pages));
-        let result = unprotect(&operation.pages).or_else(|_| unprotect(&(waiter.page..waiter.page + 1)));
-        let mut state = self.job.state.lock();
-        if result.is_ok() {
-            state.statistics.record_stall(waiter.since.elapsed());
-            self.job.finish(state, waiter.process.id, operation);
-        } else {
-            self.retry_later(state, operation, waiter);
-        }
+        let process = waiter.process.clone();
+        let unprotect = |pages: &Range<Page>| process.uffd.unprotect(addresses_of(pages));
+        let page = waiter.page;
+        let failed = unprotect(&operation.pages).or_else(|_| unprotect(&(page..page + 1))).is_err();
+        end(self.job, self.job.state.lock(), &process, operation, Some(waiter), failed);
     }
+}
 
-    /// The kernel refuses us while it has an event to report, and it reports faults first. So a thread that is
-    /// woken before the fork or the change has ended could keep the event from ever being read.
-    fn retry_later(
-        &self,
-        mut state: parking_lot::MutexGuard<crate::state::JobState>,
-        operation: &Operation,
-        waiter: Waiter,
-    ) {
-        let space = state.space(waiter.process.id).0;
-        let mut waiters = space.end(operation);
-        waiters.push(waiter);
-        if space.change.is_some() || space.fork == ForkState::UnderWay || self.job.is_killed() {
+/// Lands the parked regions of `process` that overlap `pages`, so that others can work on them.
+pub fn land_parked(
+    job: &Job,
+    state: &mut MutexGuard<JobState>,
+    process: &Process,
+    pages: &Range<Page>,
+) -> bool {
+    let is_wanted = |parked: &Parked| !overlap(&parked.operation.pages, pages).is_empty();
+    let Some(parked) = state.spaces.get_mut(&process.id).and_then(|space| space.staging.unpark(is_wanted))
+    else {
+        return false;
+    };
+    let pages = parked.operation.pages.clone();
+    MutexGuard::unlocked(state, || {
+        land(job, process, parked, None);
+        process.wake(&pages);
+    });
+    true
+}
+
+fn land(job: &Job, process: &Process, parked: Parked, waiter: Option<Waiter>) {
+    let pages: Vec<Page> = parked.operation.pages.clone().collect();
+    let landing = parked.slot.land(process.inside().expect("it has slots"), &parked.operation.pages);
+    // The agent is dead, so the process is being killed.
+    let Landing { huge, missing } =
+        landing.unwrap_or_else(|_| Landing { huge: false, missing: pages.clone() });
+    let mut state = job.state.lock();
+    let (space, ledger) = state.space(process.id);
+    space.staging.give_back(parked.slot, huge || !missing.is_empty());
+    let now = ledger.now;
+    space.table.update(&pages, ledger, |entry| entry.stamped(now));
+    let region = space.table.region_mut(pages[0], ledger);
+    (region.huge, region.refuses_huge) = (huge, !missing.is_empty());
+    conclude(job, state, process, &parked.operation, &pages, &missing, waiter);
+}
+
+fn conclude(
+    job: &Job,
+    mut state: MutexGuard<JobState>,
+    process: &Process,
+    operation: &Operation,
+    pages: &[Page],
+    missing: &[Page],
+    waiter: Option<Waiter>,
+) {
+    let (space, ledger) = state.space(process.id);
+    space.table.update(pages, ledger, |entry| entry.without(Entry::BUSY));
+    space.table.update(missing, ledger, |entry| entry.without(Entry::RESIDENCY));
+    let failed = waiter.as_ref().is_some_and(|waiter| missing.contains(&waiter.page));
+    end(job, state, process, operation, waiter, failed);
+}
+
+fn end(
+    job: &Job,
+    mut state: MutexGuard<JobState>,
+    process: &Process,
+    operation: &Operation,
+    waiter: Option<Waiter>,
+    failed: bool,
+) {
+    let space = state.space(process.id).0;
+    let mut waiters = space.end(operation);
+    if failed {
+        waiters.extend(waiter);
+        // The kernel refuses us while it has an event to report, and it reports faults first. So a thread that
+        // is woken before the fork or the change has ended could keep the event from ever being read.
+        if space.change.is_some() || space.fork == ForkState::UnderWay || job.is_killed() {
             space.waiting.append(&mut waiters);
         }
-        self.job.progress.notify_all();
-        self.job.settle_waking(state, waiters);
+    } else if let Some(waiter) = waiter {
+        state.statistics.record_stall(waiter.since.elapsed());
     }
+    job.progress.notify_all();
+    job.settle_waking(state, waiters);
 }

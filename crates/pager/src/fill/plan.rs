@@ -7,17 +7,21 @@ use sk_protocol::page::{PageVersion, SpaceId};
 use sk_sys::buffer::PageBuffer;
 
 use super::SMALL_FILL;
+use super::staging::{Parked, Slot};
 use crate::evict::Outgoing;
 use crate::policy::readahead::{self, Miss, Stream};
 use crate::policy::replacement;
+use crate::process::Process;
 use crate::state::{ForkState, JobState, Operation, Waiter};
 use crate::table::{Entry, Extent, Inheritance, Origin, Page, REGION, overlap, region_pages};
 
 /// Stale reports of one fault come a few at a time. This many in a row mean that the page is really gone.
 const MOST_STALE_FAULTS: u32 = 10_000;
+const MOST_HINTS: usize = 32;
 
 pub enum Plan {
     Fill(Fill),
+    Land(Parked),
     Unprotect(Operation),
     /// An operation, a change or a fork is in the way.
     Wait,
@@ -39,6 +43,15 @@ pub struct Fill {
     /// Write-backs that may have one of those versions before the memory nodes do.
     pub outgoing: Vec<Arc<Outgoing>>,
     pub buffer: Option<PageBuffer>,
+    /// Where to stage it, if it is a whole region.
+    pub slot: Option<Slot>,
+}
+
+/// A region that a stream is heading for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hint {
+    space: SpaceId,
+    pages: Range<Page>,
 }
 
 pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: bool) -> Plan {
@@ -47,6 +60,11 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
     let entry = space.table.entry(page);
     let is_mapped = space.table.layout.at(page).is_some();
     let forking = space.fork == ForkState::UnderWay;
+    if entry.has(Entry::BUSY) && !protected {
+        let parked = space.staging.unpark(|parked| parked.operation.pages.contains(&page));
+        hint_beyond(state, id, page);
+        return parked.map_or(Plan::Wait, Plan::Land);
+    }
     if entry.has(Entry::BUSY)
         || space.is_changing(&(page..page + 1))
         || (!is_mapped && space.change.is_some())
@@ -76,14 +94,20 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
 
 fn missing(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan {
     let (geometry, room, serial) = (state.geometry, state.room(), state.statistics.faults);
+    let is_far_from_reservation = state.total_pages() < state.reserved / 4 * 3;
+    // If the cache has grown to hold the whole job, nothing fetched can be wasted.
+    let fits = state.total_pages() < geometry.limit;
     let has_buffer = state.fill_buffers.has_one(&geometry);
     let (space, ledger) = state.space(id);
     let region = space.table.region_mut(page, ledger);
     let (first_touch, mut history) = (!region.entry(page).has(Entry::STORED), region.misses);
-    let dense = history.record(serial, &geometry);
+    let dense = history.record(serial, &geometry) || (fits && !first_touch);
     let stream = Stream::at(&space.table, page, ledger.now, &geometry);
     let extent = space.table.layout.at(page).expect("the page is mapped");
-    let mut window = readahead::window(&Miss { page, extent, first_touch, stream, dense }, &geometry);
+    let is_roomy =
+        room > geometry.limit as i64 / 4 && ledger.cached() > 8 * REGION && is_far_from_reservation;
+    let mut window =
+        readahead::window(&Miss { page, extent, first_touch, stream, dense, is_roomy }, &geometry);
     if urgent || space.is_changing(&window) {
         window = page..page + 1;
     }
@@ -98,7 +122,46 @@ fn missing(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan 
     state.statistics.faults += 1;
     let (space, ledger) = state.space(id);
     space.table.region_mut(page, ledger).misses = history;
-    Plan::Fill(claim(state, id, pages, |other| other == page || !dense))
+    let fill = claim(state, id, pages, false, |other| other == page || !dense);
+    if stream.run >= REGION / 2 {
+        hint_beyond(state, id, page);
+    }
+    Plan::Fill(fill)
+}
+
+/// Suggests the regions that come after a fault, if it is part of a long stream.
+fn hint_beyond(state: &mut JobState, id: SpaceId, page: Page) {
+    let table = &state.spaces[&id].table;
+    let Some(extent) = table.layout.at(page) else { return };
+    for pages in readahead::regions_ahead(table, extent, page, state.ledger.now, &state.geometry) {
+        let hint = Hint { space: id, pages };
+        if !state.hints.contains(&hint) {
+            if state.hints.len() == MOST_HINTS {
+                state.hints.pop_front();
+            }
+            state.hints.push_back(hint);
+        }
+    }
+}
+
+/// Claims the oldest hint that is still of use.
+pub fn for_hint(state: &mut JobState) -> Option<(Arc<Process>, Fill)> {
+    while state.may_prefetch() {
+        let Hint { space: id, pages: window } = state.hints.pop_front()?;
+        let Some(space) = state.spaces.get(&id) else { continue };
+        let is_mapped =
+            space.table.layout.at(window.start).is_some_and(|extent| window.end <= extent.pages.end);
+        if !is_mapped || !space.takes_background_work() || space.is_changing(&window) {
+            continue;
+        }
+        let (process, pages) = (space.process.clone(), absent(state, id, &window));
+        let is_affordable =
+            state.total_pages() + 8 * REGION < state.reserved || needs_buffer(state, id, &pages);
+        if !pages.is_empty() && is_affordable {
+            return Some((process, claim(state, id, pages, true, |_| true)));
+        }
+    }
+    None
 }
 
 fn absent(state: &JobState, id: SpaceId, window: &Range<Page>) -> Vec<Page> {
@@ -119,7 +182,13 @@ fn needs_buffer(state: &JobState, id: SpaceId, pages: &[Page]) -> bool {
 }
 
 /// Gives `pages` their place in the cache. `is_wanted` tells those that will be used from the long shots.
-fn claim(state: &mut JobState, id: SpaceId, pages: Vec<Page>, is_wanted: impl Fn(Page) -> bool) -> Fill {
+fn claim(
+    state: &mut JobState,
+    id: SpaceId,
+    pages: Vec<Page>,
+    prefetching: bool,
+    is_wanted: impl Fn(Page) -> bool,
+) -> Fill {
     let geometry = state.geometry;
     let buffer =
         needs_buffer(state, id, &pages).then(|| state.fill_buffers.lend(&geometry).expect("one is free"));
@@ -135,9 +204,14 @@ fn claim(state: &mut JobState, id: SpaceId, pages: Vec<Page>, is_wanted: impl Fn
         let entry = replacement::refilled(region.entry(page), ledger.now, &geometry, is_wanted(page));
         region.set(page, entry.with(flags), ledger);
     }
+    let may_be_huge = pages.len() as u64 == REGION
+        && !region.refuses_huge
+        && space.process.features.can_move
+        && crate::tune("HUGE", 1) == 1;
+    let slot = may_be_huge.then(|| space.staging.take_slot(prefetching)).flatten();
     let operation = space.begin(span, false);
     let outgoing = state.outgoing.iter().filter(|batch| batch.may_have(&extent.numbers())).cloned().collect();
-    Fill { operation, extent, pages, versions, outgoing, buffer }
+    Fill { operation, extent, pages, versions, outgoing, buffer, slot }
 }
 
 /// A store to a protected page. Either it is shared and about to be copied, or an eviction left it so.

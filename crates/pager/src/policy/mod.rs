@@ -1,5 +1,6 @@
 //! What to fetch, what to evict and how much to cache. These decide speed, never correctness.
 
+pub mod appetite;
 mod geometry;
 pub mod readahead;
 pub mod replacement;

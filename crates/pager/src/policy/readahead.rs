@@ -13,6 +13,8 @@ use crate::table::{Entry, Extent, Page, PageTable, REGION, Tick, overlap, region
 const LONGEST_RUN: u64 = 4 * REGION;
 /// Filling this many untouched pages costs about as much as the fault that asks for one.
 const FIRST_TOUCH_PAGES: u64 = 16;
+/// While there is room, first touches in a mapping of this many pages get huge pages at once.
+const LARGE_MAPPING: u64 = 16 * REGION;
 /// By now a region's misses have cost about as much as fetching the whole of it would.
 const MISSES_BEFORE_WHOLE_REGION: u32 = 12;
 
@@ -87,6 +89,8 @@ pub struct Miss<'a> {
     pub stream: Stream,
     /// What [`MissHistory::record`] said.
     pub dense: bool,
+    /// The job is large, and has plenty of cache and reservation to spare.
+    pub is_roomy: bool,
 }
 
 /// The pages to fill along with the one that faulted. They lie in one region and one extent.
@@ -99,7 +103,7 @@ pub fn window(miss: &Miss, geometry: &Geometry) -> Range<Page> {
         _ => 2 * run,
     };
     let length = length.min(geometry.batch);
-    let window = if miss.dense {
+    let window = if miss.dense || (miss.first_touch && miss.is_roomy && miss.extent.len() >= LARGE_MAPPING) {
         aligned(geometry.batch)
     } else if miss.first_touch && length <= FIRST_TOUCH_PAGES {
         aligned(FIRST_TOUCH_PAGES)
@@ -111,4 +115,38 @@ pub fn window(miss: &Miss, geometry: &Geometry) -> Range<Page> {
         (page + 1).saturating_sub(length)..page + 1
     };
     overlap(&overlap(&window, &miss.extent.pages), &region_pages(page / REGION))
+}
+
+/// The parts of the regions beyond `page` that its stream has earned, nearest first.
+pub fn regions_ahead(
+    table: &PageTable,
+    extent: &Extent,
+    page: Page,
+    now: Tick,
+    geometry: &Geometry,
+) -> Vec<Range<Page>> {
+    let here = region_pages(page / REGION);
+    let run = |from, upwards| run_behind(table, from, upwards, now, geometry.limit / 4);
+    let (up, down) = (run(here.start, true), run(here.end - 1, false));
+    // Regions that were prefetched for this very stream look like a run from the other side, but are busy.
+    let is_ahead = |page: Page| table.entry(page).has(Entry::BUSY) || !table.entry(page).has(Entry::CACHED);
+    let upwards = match (is_ahead(here.end), is_ahead(here.start.saturating_sub(1))) {
+        (true, false) => true,
+        (false, true) => false,
+        _ => up >= down,
+    };
+    let depth = if geometry.batch < REGION {
+        0
+    } else {
+        ((if upwards { up } else { down }) / REGION).min(crate::tune("DEPTH", 4))
+    };
+    let index = |distance| {
+        if upwards { Some(page / REGION + distance) } else { (page / REGION).checked_sub(distance) }
+    };
+    (1..=depth)
+        .filter_map(index)
+        .filter(|index| table.regions.get(index).is_none_or(|region| region.cached() < REGION))
+        .map(|index| overlap(&region_pages(index), &extent.pages))
+        .filter(|pages| !pages.is_empty())
+        .collect()
 }

@@ -19,9 +19,7 @@ impl Space {
         if let Some(space) = state.spaces.get_mut(&self.id()) {
             assert!(space.change.replace(ranges.clone()).is_none(), "two changes at once");
         }
-        self.0.wait_while(&mut state, |space| {
-            ranges.iter().any(|pages| space.operations_on(pages).next().is_some())
-        });
+        ranges.iter().for_each(|pages| self.0.wait_for_quiet(&mut state, pages));
         Change(self.clone())
     }
 }
@@ -84,9 +82,7 @@ impl Change {
         if let Some(space) = state.spaces.get_mut(&self.0.id()) {
             space.change.get_or_insert_default().extend(ranges.iter().map(|&pages| pages.clone()));
         }
-        handle.wait_while(&mut state, |space| {
-            ranges.iter().any(|pages| space.operations_on(pages).next().is_some())
-        });
+        ranges.iter().for_each(|pages| handle.wait_for_quiet(&mut state, pages));
         let state = &mut *state;
         let Some(space) = state.spaces.get_mut(&self.0.id()) else { return T::default() };
         space.layout_published = false;

@@ -11,6 +11,7 @@ use crate::job::Job;
 use crate::process::Process;
 use crate::sharing;
 use crate::state::{ForkState, SpaceState};
+use crate::table::ALL_PAGES;
 
 /// While this lives and the child is unborn, the parent evicts nothing and fills one page at a time.
 pub struct Fork(Option<Space>);
@@ -23,7 +24,7 @@ impl Space {
         if let Some(space) = state.spaces.get_mut(&self.id()) {
             assert_eq!(std::mem::replace(&mut space.fork, ForkState::UnderWay), ForkState::None);
         }
-        self.0.wait_while(&mut state, |space| !space.operations.is_empty());
+        self.0.wait_for_quiet(&mut state, &ALL_PAGES);
         *forking = true;
         Fork(Some(self.clone()))
     }

@@ -12,10 +12,11 @@ pub use fork::{Fork, add_child};
 use parking_lot::MutexGuard;
 use sk_protocol::page::SpaceId;
 
+use crate::fill;
 use crate::job::Job;
 use crate::process::Process;
 use crate::state::{JobState, SpaceState};
-use crate::table::{Page, pages_of};
+use crate::table::{ALL_PAGES, Page, pages_of};
 
 /// Dropping the last clone closes the space.
 #[derive(Clone)]
@@ -70,11 +71,24 @@ impl Handle {
             .wait_while(state, |state| state.spaces.get(&self.process.id).is_some_and(&condition));
     }
 
+    /// Waits until no operation overlaps `pages`. The caller has stopped new ones from starting there.
+    fn wait_for_quiet(&self, state: &mut MutexGuard<JobState>, pages: &Range<Page>) {
+        while state
+            .spaces
+            .get(&self.process.id)
+            .is_some_and(|space| space.operations_on(pages).next().is_some())
+        {
+            if !fill::land_parked(&self.job, state, &self.process, pages) {
+                self.job.progress.wait(state);
+            }
+        }
+    }
+
     fn close(&self) {
         let mut state = self.job.state.lock();
         let Some(space) = state.spaces.get_mut(&self.process.id) else { return };
         space.closing = true;
-        self.wait_while(&mut state, |space| !space.operations.is_empty());
+        self.wait_for_quiet(&mut state, &ALL_PAGES);
         let Some(mut space) = state.spaces.remove(&self.process.id) else { return };
         space.table.release(&mut state.ledger);
         state.waiting_for_room.retain(|waiter| waiter.process.id != self.process.id);

@@ -8,6 +8,8 @@ mod layout;
 mod ledger;
 mod page_table;
 mod region;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 
@@ -23,6 +25,8 @@ pub type Page = u64;
 
 pub const PAGE: u64 = PAGE_BYTES as u64;
 pub const REGION: u64 = REGION_PAGES as u64;
+
+pub const ALL_PAGES: Range<Page> = 0..Page::MAX;
 
 pub fn pages_of(addresses: &Range<u64>) -> Range<Page> {
     addresses.start / PAGE..addresses.end.div_ceil(PAGE)

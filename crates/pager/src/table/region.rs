@@ -18,6 +18,8 @@ pub struct Region {
     shared: u16,
     /// The kernel has the region as one huge page, which leaves the cache whole.
     pub huge: bool,
+    /// The kernel would not take a huge page here, as when the region spans two of its mappings.
+    pub refuses_huge: bool,
     pub misses: MissHistory,
 }
 
@@ -35,6 +37,7 @@ impl Region {
             stored: 0,
             shared: 0,
             huge: false,
+            refuses_huge: false,
             misses: MissHistory::default(),
         }
     }

@@ -1,0 +1,168 @@
+//! Handlers that take the place of the idle loop.
+//!
+//! Each is pinned to one of the job's CPUs in the idle class. When a thread faults and sleeps, its own CPU goes
+//! straight to the poller, which fetches the page. The scheduler counts that CPU as idle, so it puts the woken
+//! thread back there. No other CPU is interrupted and none is halted.
+//!
+//! The price is that any other thread preempts a poller, for up to a second. So waking the thread is a poller's
+//! last act, and a sleeper promotes any poller that it finds held up in the middle of a fault.
+
+use std::io;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
+
+use sk_memory_client::Urgency;
+use sk_sys::idle_class;
+
+use super::{Inbox, Mail, serve};
+use crate::fill::Filler;
+use crate::job::{Job, confine_to};
+
+/// A gap this long between two polls means that another thread had the CPU, and it has probably just faulted.
+const PREEMPTED: Duration = Duration::from_micros(4);
+/// How long a poller leaves a fault to the poller whose CPU it came from.
+const COURTESY: Duration = Duration::from_micros(25);
+
+pub struct Pollers {
+    on: AtomicBool,
+    dismissed: AtomicBool,
+    started: AtomicBool,
+    pollers: Vec<Poller>,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Poller {
+    cpu: usize,
+    thread: OnceLock<Thread>,
+    id: AtomicI32,
+    /// Counts three to a fault: taking it, being done with it, and having woken its thread.
+    steps: AtomicU64,
+    steps_at_last_check: AtomicU64,
+    served: AtomicU32,
+    promoted: AtomicBool,
+}
+
+/// What the pollers did since they were last inspected.
+#[derive(Default)]
+pub struct Round {
+    pub served: u32,
+    pub rescued: u32,
+    pub busy: bool,
+}
+
+impl Pollers {
+    pub fn new(job: &Job) -> Self {
+        let pollers =
+            job.cpus.get().into_iter().flatten().map(|&cpu| Poller { cpu, ..Poller::default() }).collect();
+        Self { on: false.into(), dismissed: false.into(), started: false.into(), pollers }
+    }
+
+    pub fn are_on(&self) -> bool {
+        self.on.load(SeqCst)
+    }
+
+    pub fn turn_on(&self, job: &Arc<Job>, inbox: &Arc<Inbox>) -> io::Result<()> {
+        self.on.store(true, SeqCst);
+        if !self.started.swap(true, SeqCst) {
+            for index in 0..self.pollers.len() {
+                let inbox = inbox.clone();
+                job.spawn("poller", move |job| {
+                    job.node.with_reader(Urgency::Demand, |reader| {
+                        inbox.pollers.pollers[index].run(&job, &inbox, &mut Filler::new(&job, reader));
+                    });
+                })?;
+            }
+        }
+        self.unpark();
+        Ok(())
+    }
+
+    /// Nobody will watch the pollers now, so they finish what they are doing in the normal class.
+    pub fn turn_off(&self) {
+        self.on.store(false, SeqCst);
+        self.pollers.iter().for_each(Poller::promote);
+    }
+
+    pub fn dismiss(&self) {
+        self.dismissed.store(true, SeqCst);
+        self.unpark();
+    }
+
+    fn unpark(&self) {
+        self.pollers.iter().filter_map(|poller| poller.thread.get()).for_each(Thread::unpark);
+    }
+
+    /// Promotes each poller that is still in the step that it was in last time.
+    pub fn inspect(&self) -> Round {
+        let mut round = Round::default();
+        for poller in &self.pollers {
+            let steps = poller.steps.load(SeqCst);
+            let is_stuck = poller.steps_at_last_check.swap(steps, Relaxed) == steps && steps % 3 != 0;
+            if is_stuck && !poller.promoted.load(SeqCst) {
+                poller.promote();
+                // In the last step it has most likely just been preempted by the thread that it woke.
+                round.rescued += u32::from(steps % 3 == 1);
+            }
+            round.busy |= steps % 3 == 1;
+            round.served += poller.served.swap(0, Relaxed);
+        }
+        round
+    }
+}
+
+impl Poller {
+    fn promote(&self) {
+        match self.id.load(SeqCst) {
+            0 => {}
+            // In this order, it cannot end up believing that it is idle when it is not.
+            id => self.promoted.store(idle_class::set(id, false).is_ok(), SeqCst),
+        }
+    }
+
+    fn run(&self, job: &Arc<Job>, inbox: &Inbox, filler: &mut Filler) {
+        confine_to(&[self.cpu]);
+        self.thread.get_or_init(std::thread::current);
+        self.id.store(rustix::thread::gettid().as_raw_nonzero().get(), SeqCst);
+        while !inbox.pollers.dismissed.load(SeqCst) {
+            self.promoted.store(true, SeqCst);
+            self.poll(job, inbox, filler);
+            let _ = idle_class::set(0, false);
+            if !inbox.pollers.dismissed.load(SeqCst) {
+                std::thread::park();
+            }
+        }
+        self.id.store(0, SeqCst);
+    }
+
+    fn poll(&self, job: &Arc<Job>, inbox: &Inbox, filler: &mut Filler) {
+        let (mut last_poll, mut first_seen) = (Instant::now(), None);
+        while inbox.pollers.are_on() {
+            if self.promoted.load(Relaxed) && self.promoted.swap(false, SeqCst) {
+                let _ = idle_class::set(0, true);
+                continue;
+            }
+            let mail = inbox.check(false);
+            let now = Instant::now();
+            let was_preempted = now - std::mem::replace(&mut last_poll, now) > PREEMPTED;
+            match mail {
+                Some(Mail::Stop) => return,
+                Some(Mail::From(id)) if was_preempted || now - *first_seen.get_or_insert(now) > COURTESY => {
+                    first_seen = None;
+                    self.steps.fetch_add(1, SeqCst);
+                    // If polling has just ended, whoever ended it may have missed our last demotion.
+                    let served = inbox.pollers.are_on() && serve(job, id, filler);
+                    self.served.fetch_add(served.into(), Relaxed);
+                    self.steps.fetch_add(1, SeqCst);
+                    filler.wake_served();
+                    self.steps.fetch_add(1, SeqCst);
+                }
+                Some(Mail::From(_)) => std::hint::spin_loop(),
+                None => first_seen = None,
+            }
+        }
+    }
+}

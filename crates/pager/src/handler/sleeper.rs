@@ -1,0 +1,83 @@
+//! Handlers that sleep until a fault comes. They call in the pollers, and watch over them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sk_memory_client::Urgency;
+
+use super::{Inbox, Mail, serve};
+use crate::fill::Filler;
+use crate::job::Job;
+
+/// Polling starts when this many faults come with no gap as long as [`QUIET`].
+const BUSY_FAULTS: u32 = 16;
+const QUIET: Duration = Duration::from_millis(2);
+/// How often the pollers are checked, and so the longest that a preempted one holds up a fault.
+const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Polling ends after this many checks with no fault.
+const QUIET_CHECKS: u32 = 8;
+/// How long to stay with sleepers after finding the CPUs too busy to poll on.
+const CROWDED_PAUSE: Duration = Duration::from_millis(200);
+
+/// Holding this is what makes a sleeper the watcher. The others wait for it, out of the pollers' way.
+struct Pace {
+    recent_faults: u32,
+    last_fault: Instant,
+    crowded_until: Instant,
+}
+
+pub fn start(job: &Arc<Job>, inbox: &Arc<Inbox>) -> io::Result<()> {
+    let now = Instant::now();
+    let pace = Arc::new(Mutex::new(Pace { recent_faults: 0, last_fault: now, crowded_until: now }));
+    for _ in 0..job.cpu_count.max(2) {
+        let (inbox, pace) = (inbox.clone(), pace.clone());
+        job.spawn("faults", move |job| {
+            job.node.with_reader(Urgency::Demand, |reader| {
+                run(&job, &inbox, &pace, &mut Filler::new(&job, reader))
+            });
+        })?;
+    }
+    Ok(())
+}
+
+fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Filler) {
+    loop {
+        match inbox.check(true) {
+            Some(Mail::Stop) => return,
+            Some(Mail::From(id)) if serve(job, id, filler) => filler.wake_served(),
+            _ if inbox.pollers.are_on() => {}
+            _ => continue,
+        }
+        let mut pace = pace.lock();
+        let now = Instant::now();
+        pace.recent_faults = if now - pace.last_fault < QUIET { pace.recent_faults + 1 } else { 0 };
+        pace.last_fault = now;
+        if pace.recent_faults >= BUSY_FAULTS && now >= pace.crowded_until && crate::tune("POLL", 1) == 1 {
+            pace.recent_faults = 0;
+            if inbox.pollers.turn_on(job, inbox).is_err() || !watch(inbox) {
+                pace.crowded_until = Instant::now() + CROWDED_PAUSE;
+            }
+            inbox.pollers.turn_off();
+        }
+    }
+}
+
+/// Returns when the faults have died down (true), or when the pollers cannot get the CPU time (false).
+fn watch(inbox: &Inbox) -> bool {
+    let (mut quiet_checks, mut trouble) = (0, 0u32);
+    while quiet_checks < QUIET_CHECKS {
+        std::thread::sleep(WATCH_INTERVAL);
+        let round = inbox.pollers.inspect();
+        let is_neglected = round.served == 0 && inbox.check(false).is_some();
+        quiet_checks = if round.served == 0 && !round.busy { quiet_checks + 1 } else { 0 };
+        // Many faults served make up for one that was held up.
+        trouble += 8 * u32::from(is_neglected) + 2 * round.rescued;
+        trouble = trouble.saturating_sub(round.served.div_ceil(4));
+        if trouble >= 24 {
+            return false;
+        }
+    }
+    true
+}
