@@ -202,7 +202,10 @@ impl Attempt {
 
     fn outcome(&self, exit: anyhow::Result<Exit>, started: bool) -> Outcome {
         let id = self.job.node.attempt.job;
-        match (self.job.stop_reason(), exit) {
+        // Killing what a finished job left behind kills agents too, which the pager may take for a failure.
+        let ended_by_itself = exit.as_ref().is_ok_and(|exit| *exit != Exit::KILLED);
+        let stop = self.job.stop_reason().filter(|stop| !(ended_by_itself && stop.state == JobState::Failed));
+        match (stop, exit) {
             (Some(Stop { state, reason }), _) => Outcome::killed(state, reason),
             (None, Ok(exit)) => {
                 let state = if exit == Exit::Code(0) { JobState::Completed } else { JobState::Failed };

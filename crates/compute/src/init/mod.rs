@@ -17,7 +17,6 @@ use anyhow::Context;
 use nix::sys::signal::{SIGCHLD, SigSet};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags};
-use rustix::io::Errno;
 use rustix::process::{DumpableBehavior, Signal, WaitOptions};
 use sk_protocol::job::Exit;
 use sk_sys::launch::{close_others_on_exec, fork_single_threaded, reset_signals, send_signal};
@@ -89,6 +88,13 @@ fn start(monitor: &UnixStream) -> anyhow::Result<Init> {
     Ok(Init { first_process, go, deaths, outputs })
 }
 
+/// An agent has none of the job's files open, and takes two RCU grace periods to die.
+fn has_children_but_agents() -> io::Result<bool> {
+    let children = std::fs::read_to_string("/proc/1/task/1/children")?;
+    let name_of = |child| std::fs::read_to_string(format!("/proc/{child}/comm")).unwrap_or_default();
+    Ok(children.split_whitespace().any(|child| name_of(child).trim_end() != sk_sys::agent::NAME))
+}
+
 fn die_with_monitor() -> rustix::io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
 }
@@ -119,7 +125,9 @@ impl Init {
         };
         // As under Slurm, a job is over when its first process is.
         _ = send_signal(-1, libc::SIGKILL);
-        while !matches!(rustix::process::wait(any_child()), Err(Errno::CHILD)) {}
+        while has_children_but_agents()? {
+            _ = rustix::process::wait(any_child());
+        }
         self.outputs.finish(kill_reason.as_deref())?;
         Ok(exit)
     }

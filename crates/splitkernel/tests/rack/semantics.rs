@@ -17,7 +17,10 @@ fn build(file: &str) -> (TempDir, PathBuf) {
     let folder = TempDir::new().unwrap();
     let program = folder.path().join(file);
     let mut compile = Command::new("cc");
-    compile.current_dir(SOURCES).args(["-O1", "-pthread", "main.c", &format!("{file}.c"), "-o"]).arg(&program);
+    compile
+        .current_dir(SOURCES)
+        .args(["-O1", "-pthread", "main.c", &format!("{file}.c"), "-o"])
+        .arg(&program);
     finish(compile.args((file == "segments").then_some("-static"))).succeeded();
     (folder, program)
 }
@@ -99,7 +102,9 @@ fn start_reader(rack: &Rack) -> (Running, u32, u32) {
     let mut job = rack.spawn(OPTIONS, &[&rack.install(build("rack").1), "read_until_killed"]);
     assert_eq!(job.read_line(), "reading");
     let named = |name: &str| {
-        let is_named = |pid: &u32| std::fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.trim() == name);
+        let is_named = |pid: &u32| {
+            std::fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.trim() == name)
+        };
         procfs::descendants(rack.pid("compute-0")).into_iter().find(is_named).unwrap()
     };
     (job, named("rack"), named("sk-agent"))
@@ -123,7 +128,8 @@ fn killing_the_monitor_and_the_agents_never_turns_an_evicted_page_into_zeros() {
     let (job, program, agent) = start_reader(&rack);
     rack.freeze("compute-0");
     let (_folder, binary) = build("rack");
-    let mut outsider = start(Command::new(binary).arg("read_from_outside").env("READER", program.to_string()));
+    let mut outsider =
+        start(Command::new(binary).arg("read_from_outside").env("READER", program.to_string()));
     let place = format!("/proc/{}/wchan", outsider.pid());
     let is_waiting = || std::fs::read_to_string(&place).is_ok_and(|place| place == "handle_userfault");
     wait_until("the outsider waits for a page", is_waiting);

@@ -153,6 +153,10 @@ impl Tracer {
     }
 
     pub(super) fn kill_all_and_wait(&mut self) {
+        // It goes first, so that it cannot see a child die and exit as if nothing were wrong.
+        if self.tasks.contains_key(&self.first) {
+            kill(self.first.0, Signal::KILL);
+        }
         // A thread that is waiting on the pager must not be waiting on us.
         self.spaces.values_mut().for_each(|space| space.turn = None);
         let finish = |tracee: Tracee| {

@@ -23,6 +23,8 @@ use crate::restart::Restart;
 
 pub struct Tracer {
     job: Job,
+    /// The process whose status is the job's.
+    first: Tracee,
     stops: Stops,
     tasks: HashMap<Tracee, Task>,
     spaces: HashMap<SpaceKey, AddressSpace>,
@@ -31,6 +33,8 @@ pub struct Tracer {
     unclaimed: HashMap<Tracee, Unclaimed>,
     kernel_shared: KernelShared,
     patrol: Patrol,
+    /// The pager has missed a change, which is fatal even if the thread that made it is dead.
+    is_out_of_step: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -119,10 +123,12 @@ impl Tracer {
         let mut tracer = Self {
             patrol: Patrol::new(&job, paging_requests),
             job,
+            first: Tracee(pid),
             stops: Stops::new()?,
             tasks: HashMap::new(),
             spaces: HashMap::new(),
             next_key: 0,
+            is_out_of_step: false,
             kernel_shared: KernelShared::default(),
             unclaimed: HashMap::new(),
         };
@@ -172,7 +178,7 @@ impl Tracer {
 
     fn handle_unless_killed(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
         match self.handle(tracee, stop) {
-            Err(error) if !self.stops.was_killed(tracee) => Err(error),
+            Err(error) if self.is_out_of_step || !self.stops.was_killed(tracee) => Err(error),
             _ => Ok(()),
         }
     }
@@ -272,9 +278,8 @@ impl Tracer {
             return Ok(None);
         };
         if let Err(error) = paged.finish(job, tracee, effect, result) {
-            // The pager is out of step, which is fatal even if this thread is dead.
-            job.kill(format!("a change to its memory could not be followed: {error}"));
-            return Err(error);
+            self.is_out_of_step = true;
+            return Err(io::Error::other(format!("a change to its memory could not be followed: {error}")));
         }
         Ok(Some(registers))
     }

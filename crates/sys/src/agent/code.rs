@@ -67,6 +67,9 @@ impl Area {
 /// Its first argument is the agent's pid in the program's namespace, or a negated errno.
 pub const FINAL_CALL: i64 = libc::SYS_sysinfo;
 
+/// What an agent calls itself in `/proc/PID/comm`.
+pub const NAME: &str = "sk-agent";
+
 /// The bytes to put at [`Area::entry`].
 pub fn code() -> &'static [u8] {
     unsafe extern "C" {

@@ -16,7 +16,7 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Signal, pidfd_send_signal};
 
 use self::code::{ANY_RESULT, CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
-pub use self::code::{Area, FINAL_CALL, code};
+pub use self::code::{Area, FINAL_CALL, NAME, code};
 
 /// The agent's descriptors.
 const SOCKET: u64 = 0;
