@@ -30,6 +30,11 @@ impl Metrics {
         Self(Arc::new(Mutex::new(Registry::with_prefix_and_labels("splitkernel", labels.into_iter()))))
     }
 
+    /// For figures that belong to no one node.
+    pub fn for_rack() -> Self {
+        Self(Arc::new(Mutex::new(Registry::with_prefix("splitkernel"))))
+    }
+
     pub fn counter(&self, name: &str, help: &str) -> Counter {
         let counter = Counter::default();
         self.0.lock().register(name, help, counter.clone());
