@@ -67,6 +67,10 @@ impl Running {
         writeln!(self.child.stdin.as_ref().expect("its input is open"), "{line}").expect("it still reads");
     }
 
+    pub fn close_input(&mut self) {
+        drop(self.child.stdin.take());
+    }
+
     pub fn signal(&self, signal: Signal) {
         procfs::signal(self.pid(), signal);
     }
@@ -78,7 +82,7 @@ impl Running {
     /// Closes its input and waits for its end. The output is what `read_line` has not taken.
     #[track_caller]
     pub fn finish(mut self) -> Finished {
-        drop(self.child.stdin.take());
+        self.close_input();
         let mut stdout = String::new();
         loop {
             match self.lines.recv_timeout(PATIENCE) {

@@ -2,6 +2,8 @@
 //!
 //! Everything here panics with a message when it fails.
 
+mod account;
+mod arbitrary;
 mod job;
 pub mod procfs;
 mod rack;
@@ -9,6 +11,8 @@ pub mod stand_in;
 
 use std::time::{Duration, Instant};
 
+pub use account::Account;
+pub use arbitrary::Fuzzer;
 pub use job::{Finished, Running, finish, start};
 pub use rack::{Node, Rack, binary};
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::process::Pid;
@@ -59,6 +60,23 @@ pub fn private_bytes_together(pids: &[u32]) -> u64 {
     };
     let spaces = pids.iter().enumerate().filter(is_first_in_its_space);
     spaces.map(|(_, &pid)| bytes_in(pid, "smaps_rollup", &["Pss_Anon", "Pss_Shmem", "SwapPss"])).sum()
+}
+
+/// The addresses of the resident pages in a process's writable mappings.
+pub fn resident_pages(pid: u32) -> Vec<u64> {
+    const PAGE: u64 = 4096;
+    let pagemap = fs::File::open(format!("/proc/{pid}/pagemap")).unwrap();
+    let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+    let mut resident = Vec::new();
+    for (range, _) in maps.lines().filter_map(|line| line.split_once(" rw")) {
+        let (start, end) = range.split_once('-').unwrap();
+        let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).unwrap() / PAGE);
+        let mut entries = vec![0; (end - start) as usize * 8];
+        pagemap.read_exact_at(&mut entries, start * 8).unwrap();
+        let present = (start..end).zip(entries.chunks(8)).filter(|(_, entry)| entry[7] & 0x80 != 0);
+        resident.extend(present.map(|(page, _)| page * PAGE));
+    }
+    resident
 }
 
 /// User and system time of all threads.

@@ -3,6 +3,7 @@
 mod cancel;
 mod completions;
 mod credentials;
+mod dashboard;
 mod demo;
 mod doctor;
 mod down;
@@ -57,6 +58,8 @@ pub enum Command {
     Nodes(nodes::Arguments),
     /// Show the leader, and whether everything has all its copies
     Status(status::Arguments),
+    /// Serve a read-only web page, and Prometheus metrics at /metrics
+    Dashboard(dashboard::Arguments),
 
     // A real rack.
     /// Run one monitor in the foreground
@@ -95,6 +98,7 @@ impl Command {
             // State.
             Self::Nodes(arguments) => block_on(nodes::execute(rack, arguments))?,
             Self::Status(arguments) => block_on(status::execute(rack, arguments))?,
+            Self::Dashboard(arguments) => block_on(dashboard::execute(rack, arguments))?,
 
             // A real rack.
             Self::Node(arguments) => node::execute(rack, arguments)?,

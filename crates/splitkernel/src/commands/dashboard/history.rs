@@ -1,0 +1,126 @@
+//! What the page shows. The rack keeps no time series, so the dashboard samples it and remembers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::Serialize;
+use sk_membership::ManagerClient;
+use sk_protocol::compute::{Compute, LiveJob, Request, Response};
+use sk_protocol::ids::{JobId, Role};
+use sk_protocol::job::{JobInfo, JobState};
+use sk_protocol::manager::{JobFilter, RackStatus};
+use sk_transport::Endpoint;
+
+use super::clients::Clients;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A longer job's samples are thinned out, so that they always span all of it.
+const SAMPLES_A_JOB: usize = 512;
+const WAITING_JOBS_SHOWN: usize = 100;
+const ENDED_JOBS_KEPT: usize = 20;
+
+#[derive(Clone, Default, Serialize)]
+pub struct Overview {
+    status: Option<RackStatus>,
+    jobs: Vec<JobInfo>,
+    ended_jobs: VecDeque<JobInfo>,
+    /// Why the rest is out of date.
+    error: Option<String>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Sample {
+    seconds: f64,
+    memory_bytes: u64,
+    cached_bytes: u64,
+    faults: u64,
+    misses: u64,
+}
+
+#[derive(Default)]
+pub struct History {
+    overview: Mutex<Overview>,
+    samples: Mutex<BTreeMap<JobId, Vec<Sample>>>,
+}
+
+impl History {
+    pub fn start(manager: ManagerClient, endpoint: Endpoint) -> Arc<Self> {
+        let history = Arc::<Self>::default();
+        let (sampled, compute) = (history.clone(), Clients::new(endpoint));
+        tokio::spawn(async move {
+            loop {
+                let error = sampled.sample(&manager, &compute).await.err();
+                sampled.overview.lock().error = error.map(|error| error.to_string());
+                tokio::time::sleep(INTERVAL).await;
+            }
+        });
+        history
+    }
+
+    pub fn overview(&self) -> Overview {
+        self.overview.lock().clone()
+    }
+
+    pub fn samples(&self, job: JobId) -> Vec<Sample> {
+        self.samples.lock().get(&job).cloned().unwrap_or_default()
+    }
+
+    async fn sample(&self, manager: &ManagerClient, compute: &Clients<Compute>) -> Result<()> {
+        let status = manager.status().await?;
+        self.overview.lock().status = Some(status.clone());
+        let busy = status.nodes.iter().filter(|node| node.name.role == Role::Compute && node.jobs > 0);
+        for answer in compute.ask_all(busy.collect(), Request::LiveJobs).await {
+            if let Ok(Response::LiveJobs(jobs)) = answer {
+                jobs.iter().for_each(|job| self.record(job));
+            }
+        }
+
+        let active = manager.jobs(JobFilter { active_only: true, ..JobFilter::default() }).await?;
+        let mut kept: BTreeSet<_> = active.iter().map(|job| job.attempt.job).collect();
+        let Overview { jobs: before, mut ended_jobs, .. } = self.overview();
+        let gone = before.iter().map(|job| job.attempt.job).filter(|id| !kept.contains(id));
+        for id in gone.take(ENDED_JOBS_KEPT).collect::<Vec<_>>() {
+            if let Ok(job) = manager.job(id).await {
+                ended_jobs.push_front(job);
+            }
+        }
+        ended_jobs.truncate(ENDED_JOBS_KEPT);
+        kept.extend(ended_jobs.iter().map(|job| job.attempt.job));
+        self.samples.lock().retain(|id, _| kept.contains(id));
+
+        let (waiting, mut jobs): (Vec<_>, Vec<_>) =
+            active.into_iter().partition(|job| job.state == JobState::Pending);
+        jobs.extend(waiting.into_iter().take(WAITING_JOBS_SHOWN));
+        *self.overview.lock() = Overview { status: Some(status), jobs, ended_jobs, error: None };
+        Ok(())
+    }
+
+    fn record(&self, job: &LiveJob) {
+        let mut all = self.samples.lock();
+        let samples = all.entry(job.attempt.job).or_default();
+        let seconds = job.report.wall_seconds;
+        if samples.last().is_some_and(|last| last.seconds >= seconds) {
+            // The job was requeued, and its clock has started again.
+            samples.clear();
+        }
+        if samples.len() >= SAMPLES_A_JOB {
+            let (spacing, mut next) = (seconds / (SAMPLES_A_JOB / 2) as f64, 0.0);
+            samples.retain(|sample| {
+                let keep = sample.seconds >= next;
+                next = if keep { sample.seconds + spacing } else { next };
+                keep
+            });
+        }
+        let (faults, misses) = (job.report.faults, job.report.misses);
+        samples.push(Sample {
+            seconds,
+            memory_bytes: job.used_bytes,
+            cached_bytes: job.cached_bytes,
+            faults,
+            misses,
+        });
+    }
+}
