@@ -173,6 +173,9 @@ fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str>
         (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
             return Err("only the rack's administrator may drain a node");
         }
+        (Request::Submit { .. } | Request::Cancel { .. }, Peer::Node(_)) => {
+            return Err("a node's credential cannot submit or cancel jobs");
+        }
         (Request::Submit { spec, .. }, Peer::User(user)) => spec.user = user.clone(),
         (
             Request::Watch { uid, .. } | Request::Cancel { uid, .. } | Request::Jobs { uid, .. },

@@ -67,7 +67,7 @@ pub enum Limit {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
     pub name: String,
-    /// Believed only from nodes and administrators. A user's own credential overrides it.
+    /// Believed only from the administrator. A user's own credential overrides it.
     pub user: User,
     pub resources: Resources,
     pub time_limit_seconds: Option<u64>,

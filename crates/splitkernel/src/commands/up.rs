@@ -89,9 +89,7 @@ async fn start_and_wait(
     for &node in config.nodes.keys().filter(|node| !host.is_running(&node.to_string())) {
         started.push(host.start_node(config, node)?);
     }
-    if std::env::var_os("SPLITKERNEL_ONLY").is_none() {
-        started.extend(host.start_mount(config)?);
-    }
+    started.extend(host.start_mount(config)?);
 
     let manager = observer(config, &rack.connect()?.1);
     let deadline = Instant::now() + PATIENCE;
@@ -102,7 +100,7 @@ async fn start_and_wait(
             Ok(status) => obstacle(config, &status, is_new),
             Err(error) => Some(error.to_string()),
         };
-        let unmounted = std::env::var_os("SPLITKERNEL_ONLY").is_none() && !host.is_mounted()?;
+        let unmounted = !host.is_mounted()?;
         let Some(obstacle) = obstacle.or(unmounted.then(|| "its files are not mounted".into())) else {
             return Ok(());
         };
@@ -117,11 +115,7 @@ async fn start_and_wait(
 
 /// Why jobs cannot run yet. An old rack may have repairs to do, which jobs need not wait for.
 fn obstacle(config: &RackConfig, status: &RackStatus, is_new: bool) -> Option<String> {
-    let only = std::env::var("SPLITKERNEL_ONLY").ok();
-    let mut nodes = status.nodes.iter().filter(|node| {
-        config.nodes.contains_key(&node.name)
-            && only.as_ref().is_none_or(|only| only.contains(node.name.role.as_str()))
-    });
+    let mut nodes = status.nodes.iter().filter(|node| config.nodes.contains_key(&node.name));
     if let Some(late) = nodes.find(|node| matches!(node.state, NodeState::Down | NodeState::Joining)) {
         let note = late.note.as_ref().map(|note| format!(" ({note})")).unwrap_or_default();
         return Some(format!("{} is {}{note}", late.name, late.state));
@@ -129,5 +123,5 @@ fn obstacle(config: &RackConfig, status: &RackStatus, is_new: bool) -> Option<St
     let runs_jobs = config.nodes_of(Role::Compute).next().is_some();
     let is_ready =
         status.leader.is_some() && (status.admitting || !runs_jobs) && (status.fully_replicated || !is_new);
-    (!is_ready && only.is_none()).then(|| status.problems.join("; "))
+    (!is_ready).then(|| status.problems.join("; "))
 }

@@ -1,0 +1,98 @@
+//! The web page, in a real browser, and the metrics.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use sk_testkit::{Rack, Running, finish, start, wait_for, wait_until};
+
+/// Gives the server and its `host:port`.
+fn serve(rack: &Rack, options: &str) -> (Running, String) {
+    let mut server = start(&mut rack.command(&format!("dashboard --listen 127.0.0.1:0 {options}")));
+    let address = server.read_line().replace("http://", "").replace('/', "");
+    (server, address)
+}
+
+/// Gives the status code and the body.
+fn request(address: &str, line: &str, header: &str) -> (u16, String) {
+    let mut socket = TcpStream::connect(address).unwrap();
+    write!(socket, "{line} HTTP/1.0\r\n{header}\r\n\r\n").unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
+}
+
+/// The page's elements after its script has run.
+fn in_browser(url: &str) -> String {
+    let profile = tempfile::tempdir().unwrap();
+    let mut browser = Command::new(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()));
+    browser.args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"]);
+    browser.args(["--disable-background-networking", "--disable-component-update"]);
+    browser.args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]);
+    browser.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    browser.arg(format!("--user-data-dir={}", profile.path().display()));
+    let page = finish(browser.args(["--virtual-time-budget=500", "--dump-dom", url])).succeeded();
+    page.split_once("<script>").unwrap().0.into()
+}
+
+#[test]
+fn the_page_shows_nodes_repair_the_queue_and_a_jobs_history() {
+    let rack = Rack::up("--memory 2");
+    let (_server, address) = serve(&rack, "");
+    let churn = "import time\nheap = bytearray(b'x') * (96 << 20)\nwhile heap.count(b'x'): time.sleep(0.5)";
+    finish(rack.command("submit -J churn --cache 32M -- /usr/bin/python3 -c").arg(churn)).succeeded();
+    rack.cli("submit -J <img/src=x> --dependency afterok:1 -- true").succeeded();
+    wait_until("there are samples", || {
+        request(&address, "GET /jobs/1", "Host: localhost").1.matches("faults").count() > 2
+    });
+    rack.kill("memory-1");
+
+    let page = wait_for("the page shows the loss", || {
+        Some(in_browser(&format!("http://{address}/"))).filter(|page| page.contains("Some missing"))
+    });
+    for expected in
+        ["8 of 9", "storage-2", ">down<", ">RUNNING<", ">PENDING<", "Job 1, churn", "&lt;img/src=x&gt;"]
+    {
+        assert!(page.contains(expected), "no {expected} in {page}");
+    }
+    assert_eq!(page.matches("<polyline").count(), 4);
+}
+
+#[test]
+fn one_scrape_gives_prometheus_every_node() {
+    let rack = Rack::up("");
+    let (_server, address) = serve(&rack, "");
+    let (_, metrics) = request(&address, "GET /metrics", "Host: localhost");
+    assert!(metrics.contains("\nsplitkernel_rack_fully_replicated 1\n") && metrics.ends_with("# EOF\n"));
+    for node in rack.nodes() {
+        let up = format!("splitkernel_node_up{{node=\"{}\",role=\"{}\"}} 1\n", node.name, node.role);
+        assert!(metrics.contains(&up), "no {up} in {metrics}");
+    }
+    let series = metrics.lines().map(|line| line.rsplit_once(' ').unwrap().0);
+    assert_eq!(
+        series.collect::<BTreeSet<_>>().len(),
+        metrics.lines().count(),
+        "a line is repeated: {metrics}"
+    );
+}
+
+#[test]
+fn the_page_needs_a_token_or_stays_on_loopback() {
+    let rack = Rack::up("");
+    assert!(rack.cli("dashboard --listen 0.0.0.0:0").refusal().contains("--token-file"));
+    let (_open, address) = serve(&rack, "");
+    assert_eq!(request(&address, "GET /rack.json", "Host: rebound.example").0, 403);
+    assert_eq!(request(&address, "POST /rack.json", "Host: localhost").0, 405);
+
+    let (token, file) = ("0123456789abcdef", rack.dir().join("token"));
+    std::fs::write(&file, format!("{token}\n")).unwrap();
+    let (_guarded, address) = serve(&rack, &format!("--token-file {}", file.display()));
+    for path in ["/", "/rack.json", "/jobs/1", "/metrics"] {
+        let status = |query: &str, header: &str| request(&address, &format!("GET {path}{query}"), header).0;
+        assert_eq!(status("", "Host: localhost"), 401);
+        assert_eq!(status("?token=0123456789abcdeF", "Host: localhost"), 401);
+        assert_eq!(status(&format!("?token={token}"), "Host: rack.example"), 200);
+        assert_eq!(status("", &format!("Authorization: Bearer {token}")), 200);
+    }
+}

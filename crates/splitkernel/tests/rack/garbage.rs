@@ -1,0 +1,168 @@
+//! Noise, huge lengths, senseless requests and silence take nothing down.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sk_protocol::compute::{ATTACH_SERVICE, Attach, Compute, FromJob, ToJob};
+use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::manager::{self, ManagerRpc};
+use sk_protocol::memory::{self, MemoryRpc};
+use sk_protocol::storage::{Chunks, Names};
+use sk_testkit::{Fuzzer, PATIENCE, Rack};
+use sk_transport::{MetricsRpc, Payload, Peer, Rpc, Service};
+
+/// A request that is held or ignored has still been delivered.
+const BRIEFLY: Duration = Duration::from_millis(200);
+
+pub fn services_of(role: Role) -> Vec<Service> {
+    let consensus = Service::new("consensus");
+    let mut services = match role {
+        Role::Manager => vec![Service::of::<ManagerRpc>(), manager::HEARTBEATS, consensus],
+        Role::Compute => vec![Service::of::<Compute>(), ATTACH_SERVICE],
+        Role::Memory => {
+            vec![Service::of::<MemoryRpc>(), memory::CHANGES, memory::DEMAND_READS, memory::PREFETCH_READS]
+        }
+        Role::Storage => vec![Service::of::<Names>(), Service::of::<Chunks>(), consensus],
+    };
+    services.push(Service::of::<MetricsRpc>());
+    services
+}
+
+/// Runs `attack` beside a job, and checks that both the job and every node come through.
+fn survives(attack: impl FnOnce(&Rack)) {
+    let rack = Rack::up("--compute 2");
+    let pids = |rack: &Rack| rack.nodes().into_iter().map(|node| node.pid).collect::<Vec<_>>();
+    let before = pids(&rack);
+    let mut bystander = rack.spawn("", &["sh", "-c", "echo ready; cat > /rack/note; cat /rack/note"]);
+    bystander.read_line();
+    attack(&rack);
+    bystander.write_line("unharmed");
+    assert_eq!(bystander.finish().succeeded(), "unharmed\n");
+    assert_eq!(pids(&rack), before);
+    assert_eq!(rack.shell("", "cat /rack/note"), "unharmed\n");
+}
+
+#[test]
+fn strangers_who_send_noise_or_nothing_shut_nobody_out() {
+    let mut open_files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    open_files.current = open_files.maximum;
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, open_files).unwrap();
+    let mut fuzzer = Fuzzer::from_environment();
+    survives(|rack| {
+        for node in rack.nodes() {
+            for start in
+                [&b""[..], b"GET / HTTP/1.1\r\n\r\n", b"\x16\x03\x01\xff\xff", b"\x16\x03\x01\x00\x40\x01"]
+            {
+                let mut socket = TcpStream::connect(&node.address).unwrap();
+                let _ = socket.write_all(&[start, &fuzzer.noise(100_000)].concat());
+                let _ = socket.read_to_end(&mut Vec::new());
+            }
+        }
+        // More than a node lets shake hands at once.
+        let address = rack.node("compute-0").address;
+        let mut silent: Vec<_> = (0..1500).map(|_| TcpStream::connect(&address).unwrap()).collect();
+        assert_eq!(rack.shell("-w compute-0", "echo served"), "served\n");
+        for socket in &mut silent {
+            socket.set_read_timeout(Some(PATIENCE)).unwrap();
+            assert_eq!(socket.read(&mut [0]).unwrap(), 0, "a silent connection is closed in the end");
+        }
+    });
+}
+
+#[test]
+fn noise_and_huge_lengths_after_the_handshake_only_close_that_link() {
+    let mut fuzzer = Fuzzer::from_environment();
+    survives(|rack| {
+        let config = rack.config();
+        for peer in [Peer::Admin, Peer::Node(NodeName::new(Role::Compute, 1))] {
+            let endpoint = rack.endpoint(&peer);
+            for (&name, node) in config.nodes.iter().filter(|(name, _)| name.index == 0) {
+                for service in services_of(name.role) {
+                    for bytes in [vec![0xFF; 4096], fuzzer.noise(4096), fuzzer.noise(5)] {
+                        let link = endpoint.connect_blocking(name, &node.address, service, PATIENCE).unwrap();
+                        let mut link = link.into_sync().unwrap();
+                        let _ = link.write_all(&bytes);
+                        let _ = link.socket().shutdown(Shutdown::Write);
+                        link.socket().set_read_timeout(Some(BRIEFLY)).unwrap();
+                        let _ = link.read(&mut [0]);
+                    }
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn senseless_requests_from_a_user_take_nothing_down() {
+    let mut fuzzer = Fuzzer::from_environment();
+    survives(|rack| {
+        let (config, user) = (rack.config(), rack.account(61_002));
+        let (leader, compute) = (rack.leader().parse().unwrap(), NodeName::new(Role::Compute, 0));
+        let (endpoint, address) = (user.endpoint(), &config.nodes[&compute].address);
+        let manager = endpoint.client::<ManagerRpc>(leader, &config.nodes[&leader].address);
+        let node = endpoint.client::<Compute>(compute, address);
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            for _ in 0..100 {
+                let submissions = (0..20).map(|_| submission(&mut fuzzer)).collect::<Vec<_>>();
+                let requests = submissions.into_iter().chain((0..20).map(|_| fuzzer.value()));
+                futures::future::join_all(requests.map(|request| manager.call(request, BRIEFLY))).await;
+                let _ = node.call(fuzzer.value(), BRIEFLY).await;
+                let link = endpoint.connect(compute, address, ATTACH_SERVICE).await.unwrap();
+                let mut link = link.into_async().unwrap();
+                let _ = link.send(&fuzzer.value::<Attach>()).await;
+                let _ = link.send(&fuzzer.value::<ToJob>()).await;
+            }
+            let manager = sk_membership::ManagerClient::new(&endpoint, &config);
+            let active = manager::JobFilter { active_only: true, ..Default::default() };
+            for job in manager.jobs(active).await.unwrap() {
+                let _ = manager.cancel(job.attempt.job).await;
+            }
+        });
+    });
+}
+
+/// Chance alone would hardly ever get past admission, so half of these ask for something possible.
+fn submission(fuzzer: &mut Fuzzer) -> manager::Request {
+    let mut spec: sk_protocol::job::JobSpec = fuzzer.value();
+    if fuzzer.value() {
+        spec.resources.cpus = 1;
+        spec.resources.memory.0 = 64 << 20;
+        (spec.resources.cache, spec.resources.node, spec.after_ok) = (None, None, Vec::new());
+    }
+    manager::Request::Submit { token: fuzzer.value(), age: Duration::ZERO, spec }
+}
+
+fn fuzz_decoder<T: Serialize + DeserializeOwned>(fuzzer: &mut Fuzzer) {
+    for _ in 0..5000 {
+        let (encoded, payloads) = Payload::detach(|| postcard::to_stdvec(&fuzzer.value::<T>()));
+        let (mut bytes, payloads) = (encoded.unwrap(), bytes::Bytes::from(payloads.concat()));
+        let decodes =
+            |bytes: &[u8]| Payload::attach(payloads.clone(), || postcard::from_bytes::<T>(bytes)).is_ok();
+        assert!(decodes(&bytes), "{} cannot read itself", std::any::type_name::<T>());
+        for _ in 0..4 {
+            fuzzer.damage(&mut bytes);
+            decodes(&bytes);
+        }
+    }
+}
+
+fn fuzz_service<R: Rpc>(fuzzer: &mut Fuzzer) {
+    fuzz_decoder::<R::Request>(fuzzer);
+    fuzz_decoder::<R::Response>(fuzzer);
+}
+
+#[test]
+fn no_damaged_message_makes_its_decoder_panic() {
+    let fuzzer = &mut Fuzzer::from_environment();
+    fuzz_service::<ManagerRpc>(fuzzer);
+    fuzz_service::<Compute>(fuzzer);
+    fuzz_service::<MemoryRpc>(fuzzer);
+    fuzz_service::<Names>(fuzzer);
+    fuzz_service::<Chunks>(fuzzer);
+    fuzz_decoder::<(manager::Heartbeat, sk_protocol::view::RackView)>(fuzzer);
+    fuzz_decoder::<(Attach, ToJob, FromJob)>(fuzzer);
+    fuzz_decoder::<(memory::Hello, memory::Downstream, memory::Upstream)>(fuzzer);
+}

@@ -1,0 +1,188 @@
+//! What an operator does: install, configure, drain, restart and upgrade.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use sk_protocol::ids::{NodeName, Role};
+use sk_testkit::{PATIENCE, Rack, Running, binary, finish, procfs, start, wait_until};
+use sk_transport::{MetricsRpc, Peer};
+
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// Keeps rewriting and checking memory and fsynced files, until its input ends.
+const LOAD: &str = r#"
+import os, select, sys, zlib
+blocks = [bytearray(os.urandom(1 << 18)) for _ in range(384)]
+sums = [zlib.crc32(block) for block in blocks]
+saved, turn = {}, 0
+print("started", flush=True)
+while not select.select([sys.stdin], [], [], 0.02)[0]:
+    turn += 1
+    for index in range(turn * 8, turn * 8 + 8):
+        index %= len(blocks)
+        assert zlib.crc32(blocks[index]) == sums[index]
+        blocks[index][:] = os.urandom(1 << 18)
+        sums[index] = zlib.crc32(blocks[index])
+    with open(f"/rack/part-{turn % 50}", "wb") as file:
+        file.write(blocks[index])
+        os.fsync(file.fileno())
+        saved[file.name] = sums[index]
+assert sums == [zlib.crc32(block) for block in blocks]
+assert saved and all(zlib.crc32(open(name, "rb").read()) == sum for name, sum in saved.items())
+print("intact")
+"#;
+
+fn start_load(rack: &Rack) -> Running {
+    let mut load = rack.spawn("-w compute-0 --cache 32M", &["/usr/bin/python3", "-c", LOAD]);
+    assert_eq!(load.read_line(), "started");
+    load
+}
+
+#[test]
+fn nodes_can_be_restarted_one_at_a_time_under_load() {
+    let rack = Rack::up("--compute 2");
+    let load = start_load(&rack);
+    for node in rack.nodes().into_iter().filter(|node| node.name != "compute-0") {
+        rack.kill(&node.name);
+        rack.cli(&format!("start {}", node.name)).succeeded();
+        rack.wait_for_state(&node.name, "up");
+        rack.wait_until_replicated();
+    }
+    assert_eq!(load.finish().succeeded(), "intact\n");
+}
+
+#[test]
+fn a_drained_node_can_be_switched_off_with_no_job_disturbed() {
+    let rack = Rack::up("--memory 4 --storage 4");
+    let load = start_load(&rack);
+    for role in ["memory", "storage"] {
+        let (drained, crashed) = (format!("{role}-0"), format!("{role}-1"));
+        rack.cli(&format!("drain {drained}")).succeeded();
+        assert_eq!(rack.node(&drained).state, "drained");
+        // If the drained node still had a copy that mattered, losing another with it would show.
+        rack.kill(&drained);
+        rack.kill(&crashed);
+    }
+    assert_eq!(load.finish().succeeded(), "intact\n");
+}
+
+#[test]
+fn draining_a_compute_node_lets_its_jobs_finish_and_gives_it_no_more() {
+    let rack = Rack::up("--compute 2");
+    let load = start_load(&rack);
+    let mut drain = start(&mut rack.command("drain compute-0"));
+    rack.wait_for_state("compute-0", "draining");
+    let id = rack.cli("submit --parsable -w compute-0 -- true").succeeded();
+    rack.shell("", "true");
+    assert!(drain.is_running());
+    assert_eq!(load.finish().succeeded(), "intact\n");
+    assert!(drain.finish().succeeded().contains("may be switched off"));
+
+    assert!(rack.cli("jobs").succeeded().contains("PENDING"));
+    rack.cli("drain --undo compute-0").succeeded();
+    rack.cli(&format!("wait {id}")).succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_protocol_or_disk_format_is_refused_clearly() {
+    let rack = Rack::up("");
+    let node = NodeName::new(Role::Storage, 0);
+    let future = rack.endpoint(&Peer::Admin).speaking_version(999);
+    let refusal = future.client::<MetricsRpc>(node, rack.node("storage-0").address).call((), PATIENCE).await;
+    assert!(refusal.unwrap_err().to_string().contains("install the same release"));
+    wait_until("the node logs it too", || rack.log("storage-0").contains("protocol version 999"));
+    assert!(
+        rack.log("storage-0").lines().all(|line| serde_json::from_str::<serde_json::Value>(line).is_ok())
+    );
+
+    rack.kill("storage-0");
+    let mut label = rack.disk("storage-0").join("storage-0.format-1");
+    for (name, complaint) in
+        [("storage-0.format-9", "has format 9"), ("storage-1.format-1", "belongs to storage-1")]
+    {
+        fs::rename(&label, label.with_file_name(name)).unwrap();
+        label.set_file_name(name);
+        assert!(rack.cli("start storage-0").refusal().contains(complaint));
+    }
+}
+
+#[test]
+fn a_bad_rack_file_is_refused_with_what_to_fix() {
+    let rack = Rack::empty();
+    let example = fs::read_to_string(Path::new(REPOSITORY).join("packaging/rack.toml")).unwrap();
+    for (good, bad, complaint) in [
+        ("silence_ms", "silense_ms", "unknown field `silense_ms`"),
+        ("\"256M\"", "\"lots\"", "not a size"),
+        ("memory-2", "ram-2", "`ram-2` names no node"),
+        ("ram1:7102", "ram0:7102", "memory-0 and memory-1 both have"),
+        ("ram1:7102", "ram1", "host:port"),
+        ("[nodes]", "[nodes", "line "),
+    ] {
+        fs::write(rack.dir().join("rack.toml"), example.replace(good, bad)).unwrap();
+        for command in ["credentials", "node memory-0", "up"] {
+            let refused = rack.cli(command);
+            assert!(refused.refusal().contains(complaint), "{refused:?}");
+        }
+    }
+    assert_eq!(procfs::traces_of(rack.dir()), Vec::<String>::new());
+}
+
+/// Follows docs/operating.md, with a folder and a loopback address standing in for each machine.
+#[test]
+fn a_rack_runs_from_the_example_file_with_each_machine_holding_only_its_own_credential() {
+    let desk = Rack::empty();
+    let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+    let mut file = fs::read_to_string(Path::new(REPOSITORY).join("packaging/rack.toml")).unwrap();
+    for (number, host) in ["disk0", "disk1", "disk2", "cpu0", "ram0", "ram1", "ram2"].iter().enumerate() {
+        file = file.replace(host, &format!("{network}.{}", number + 1));
+    }
+    file = file.replace("/var/lib/splitkernel/", "").replace("240G", "2G").replace("16G", "256M");
+    fs::write(desk.dir().join("rack.toml"), &file).unwrap();
+    desk.cli("credentials").succeeded();
+
+    let start_machine = |node: &NodeName| {
+        let machine = desk.dir().join(node.to_string());
+        let credential = format!("credentials/{node}.pem");
+        fs::create_dir_all(machine.join("credentials")).unwrap();
+        fs::rename(desk.dir().join(&credential), machine.join(&credential)).unwrap();
+        fs::write(machine.join("rack.toml"), &file).unwrap();
+        start(desk.command(&format!("node {node}")).env("SPLITKERNEL_RACK", machine))
+    };
+    let _machines: Vec<_> = desk.config().nodes.keys().map(start_machine).collect();
+    wait_until("the rack admits jobs", || desk.cli("status --json").stdout.contains("\"admitting\": true"));
+    assert_eq!(
+        desk.shell("--cache 32M", "seq 2000000 | sort -rn -S 200M > /rack/down; head -1 /rack/down"),
+        "2000000\n"
+    );
+}
+
+#[test]
+fn doctor_passes_here_and_tells_an_unprivileged_user_what_to_change() {
+    let rack = Rack::empty();
+    assert!(rack.cli("doctor").succeeded().contains("can be a compute node"));
+    assert!(rack.json("doctor").as_array().unwrap().iter().any(|finding| finding["check"] == "userfaultfd"));
+    let unprivileged = rack.stranger(61_002);
+    let verdict = unprivileged.cli("doctor");
+    assert!(
+        verdict.refusal().contains("cannot be a compute node") && verdict.stdout.contains("run it as root")
+    );
+    unprivileged.cli("doctor storage").succeeded();
+}
+
+#[test]
+fn the_debian_package_holds_a_working_binary_units_and_completions() {
+    let folder = tempfile::tempdir().unwrap();
+    let check = r#"
+        dpkg-deb --extract "$("$0/scripts/package" .)" root
+        root/usr/bin/splitkernel --version
+        sed -i "s|=/usr/bin/|=$PWD/root/usr/bin/|" root/lib/systemd/system/*
+        systemd-analyze verify root/lib/systemd/system/* 2>&1
+        . root/usr/share/bash-completion/completions/splitkernel
+        COMP_WORDS=(splitkernel dra) COMP_CWORD=1
+        _splitkernel splitkernel dra splitkernel
+        echo "${COMPREPLY[@]}""#;
+    let mut bash = Command::new("bash");
+    bash.args(["-ec", check, REPOSITORY]).env("SPLITKERNEL_BINARY", binary()).current_dir(&folder);
+    assert_eq!(finish(&mut bash).succeeded(), format!("splitkernel {}\ndrain\n", env!("CARGO_PKG_VERSION")));
+}

@@ -1,0 +1,159 @@
+//! Unchanged programs give their native output with a quarter of their memory on the compute node.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use sk_testkit::{Rack, Running, procfs, start, wait_until};
+
+const MIB: u64 = 1 << 20;
+const PAGE: usize = 4096;
+const PYTHON: &str = "/opt/splitkernel-workloads/venv/bin/python";
+const PREPARE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/mix/prepare");
+
+/// Makes a job of the benchmark's mix, on new data.
+fn from_the_mix(job: &str, scale: f64) -> String {
+    format!("{PREPARE} {job} {} {scale} .", rand::random::<u32>())
+}
+
+fn highest_while_running(command: &mut Running, measure: impl Fn(u32) -> u64) -> u64 {
+    let mut highest = 0;
+    while command.is_running() {
+        highest = highest.max(measure(command.pid()));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    highest
+}
+
+/// `preparation` is a script that leaves a script `run` in its folder, which in turn writes `output`.
+fn gives_the_native_output(preparation: &str) {
+    let rack = Rack::up("");
+    let folder = tempfile::tempdir_in(rack.dir()).unwrap();
+    let in_folder = |script: &str| start(Command::new("sh").args(["-ec", script]).current_dir(&folder));
+    in_folder(&format!("{preparation}\ncp -r . {}/job", rack.files().display())).finish().succeeded();
+
+    let mut native = in_folder(". ./run");
+    let peak = highest_while_running(&mut native, procfs::private_bytes);
+    native.finish().succeeded();
+
+    let cpus = std::thread::available_parallelism().unwrap().get().min(4);
+    let options = format!("-c {cpus} --mem 4G --cache {} -D /rack/job", peak / 4);
+    let (job, report) = rack.run_with_report(&options, &["sh", "run"]);
+    job.succeeded();
+    let output = |dir: &Path| fs::read(dir.join("output")).unwrap();
+    assert!(!output(folder.path()).is_empty());
+    assert!(
+        output(&rack.files().join("job")) == output(folder.path()),
+        "the outputs differ after {preparation}"
+    );
+    let figure = |name: &str| report[name].as_u64().unwrap();
+    assert!(figure("peak_cache_bytes") <= peak / 4, "a quarter is {}: {report}", peak / 4);
+    assert!(figure("fetched_bytes") > peak / 4, "it hardly paged: {report}");
+}
+
+#[test]
+fn gnu_sort_gives_the_native_output() {
+    gives_the_native_output(&from_the_mix("sort", 0.25));
+}
+
+#[test]
+fn a_jvm_program_gives_the_native_output() {
+    gives_the_native_output(&from_the_mix("jvm", 0.1));
+}
+
+#[test]
+fn a_static_binary_gives_the_native_output() {
+    let source = PREPARE.replace("prepare", "programs/pagerank.c");
+    gives_the_native_output(&format!(
+        "{}\ncc -O2 -fopenmp -static -o pagerank {source}",
+        from_the_mix("pagerank", 0.2)
+    ));
+}
+
+#[test]
+fn a_pandas_job_gives_the_native_output() {
+    let job = "
+import pandas as pd
+sales = pd.read_parquet('sales.parquet').merge(pd.read_parquet('customers.parquet'), on='customer')
+sales.groupby(['city', 'day']).cents.agg(['sum', 'median', 'count']).to_csv('output')";
+    let data = from_the_mix("polars", 0.15);
+    gives_the_native_output(&format!("{data}\necho \"{job}\" > job.py\necho 'exec {PYTHON} job.py' > run"));
+}
+
+/// Fills 512 MiB with random pages that each start with a marker and their number, and checks them on request.
+const MARKED_PAGES: &str = r#"
+import hashlib, mmap, random, sys
+memory = mmap.mmap(-1, 512 << 20, flags=mmap.MAP_PRIVATE)
+digest = hashlib.sha1()
+for number in range(len(memory) // 4096):
+    page = b"marked page " + number.to_bytes(4, "little") + random.randbytes(4080)
+    memory.write(page)
+    digest.update(page)
+print("filled", flush=True)
+for _ in sys.stdin:
+    print(hashlib.sha1(memory).digest() == digest.digest(), flush=True)
+"#;
+const MARKED_BYTES: u64 = 512 * MIB;
+const CACHE_BYTES: u64 = 64 * MIB;
+
+fn marked_job(rack: &Rack) -> Running {
+    rack.spawn(&format!("--mem 768M --cache {CACHE_BYTES}"), &["/usr/bin/python3", "-c", MARKED_PAGES])
+}
+
+#[test]
+fn seen_from_outside_the_compute_node_stays_within_its_bound() {
+    let rack = Rack::up("");
+    let mut job = marked_job(&rack);
+    job.write_line("check\ncheck");
+    job.close_input();
+    let monitor = rack.pid("compute-0");
+    let highest = highest_while_running(&mut job, |_| {
+        let of_job = procfs::descendants(monitor).into_iter().map(procfs::private_bytes).max().unwrap_or(0);
+        assert!(of_job <= CACHE_BYTES, "the job has {of_job} bytes resident");
+        of_job + procfs::private_bytes(monitor)
+    });
+    assert_eq!(job.finish().succeeded(), "filled\nTrue\nTrue\n");
+    let bound = CACHE_BYTES + 64 * MIB + MARKED_BYTES / 200;
+    assert!(
+        (CACHE_BYTES / 4..=bound).contains(&highest),
+        "the node had {highest} bytes, and may have {bound}"
+    );
+}
+
+/// Reads a process's whole memory, and gives the numbers of the marked pages in it.
+fn marked_pages_in(pid: u32) -> BTreeSet<u32> {
+    let memory = File::open(format!("/proc/{pid}/mem")).unwrap();
+    let mut found = BTreeSet::new();
+    for page in procfs::resident_pages(pid) {
+        let mut start = [0; 16];
+        if memory.read_exact_at(&mut start, page).is_ok() && start.starts_with(b"marked page ") {
+            found.insert(u32::from_le_bytes(*start.last_chunk().unwrap()));
+        }
+    }
+    found
+}
+
+#[test]
+fn seen_from_outside_two_memory_nodes_hold_each_page_until_the_job_ends() {
+    let rack = Rack::up("--node-memory 1G");
+    let mut job = marked_job(&rack);
+    assert_eq!(job.read_line(), "filled");
+
+    let held = ["memory-0", "memory-1", "memory-2"].map(|node| marked_pages_in(rack.pid(node)));
+    let pages = MARKED_BYTES as usize / PAGE;
+    let copies = |page: &u32| held.iter().filter(|node| node.contains(page)).count();
+    let held_twice = (0..pages as u32).filter(|page| copies(page) >= 2).count();
+    assert!(
+        held_twice >= pages - CACHE_BYTES as usize / PAGE,
+        "only {held_twice} of {pages} have two copies"
+    );
+    assert!(held.iter().all(|node| node.len() > pages / 4), "they are not spread over all the nodes");
+
+    rack.kill("memory-0");
+    job.write_line("check");
+    assert_eq!(job.finish().succeeded(), "True\n");
+    wait_until("the memory is reclaimed", || rack.used_bytes("memory") == 0);
+}
