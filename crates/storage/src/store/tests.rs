@@ -1,1 +1,107 @@
+use std::os::unix::fs::FileExt;
 
+use sk_protocol::storage::{BLOCK_BYTES, SessionId};
+
+use super::*;
+
+const LENGTHS: [usize; 5] = [1, BLOCK_BYTES, PACKED_BYTES_MAX, PACKED_BYTES_MAX + 1, CHUNK_BYTES_MAX];
+
+fn chunk(sequence: usize, length: usize) -> (ChunkId, Blocks) {
+    let id = ChunkId { session: SessionId(1), sequence: sequence as u64 };
+    (id, Blocks::seal(id, (0..length).map(|at| (at / 3 + sequence) as u8).collect()))
+}
+
+async fn put(store: &ChunkStore, sequence: usize, length: usize) -> ChunkId {
+    let (id, blocks) = chunk(sequence, length);
+    store.put(id, blocks).await.unwrap();
+    id
+}
+
+fn overwrite(store: &ChunkStore, id: ChunkId, at: i64) {
+    let (path, offset) = store.find(id, store.index.lock().get(id).unwrap().place);
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"garbage", offset.strict_add_signed(at)).unwrap();
+}
+
+#[tokio::test]
+async fn chunks_of_every_size_survive_a_restart_and_can_be_read_in_part() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    for length in LENGTHS {
+        put(&store, length, length).await;
+    }
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    assert_eq!(store.used_bytes(), LENGTHS.iter().sum::<usize>() as u64);
+    for length in LENGTHS {
+        let (id, blocks) = chunk(length, length);
+        assert!(store.vouch(id).await);
+        assert_eq!(store.get(id, 0..u32::MAX).await, Ok(blocks));
+        let last = ((length - 1) / BLOCK_BYTES) as u32;
+        assert!(store.get(id, last..last + 1).await.unwrap().are_intact(id, last));
+    }
+}
+
+#[tokio::test]
+async fn a_torn_chunk_is_not_vouched_for_until_it_is_written_again() {
+    for length in [BLOCK_BYTES, CHUNK_BYTES_MAX] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = ChunkStore::open(folder.path(), None).unwrap();
+        let id = put(&store, 0, length).await;
+        overwrite(&store, id, 100);
+        let store = ChunkStore::open(folder.path(), None).unwrap();
+        assert!(!store.vouch(id).await && !store.has(id));
+        put(&store, 0, length).await;
+        let store = ChunkStore::open(folder.path(), None).unwrap();
+        assert_eq!(store.check(id).await, Ok(length as u32));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_header_costs_a_pack_only_that_chunk() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let ids = [put(&store, 0, 999).await, put(&store, 1, 999).await, put(&store, 2, 999).await];
+    overwrite(&store, ids[1], -20);
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    assert_eq!(ids.map(|id| store.has(id)), [true, false, true]);
+}
+
+#[tokio::test]
+async fn compaction_frees_the_space_of_deleted_small_chunks_and_keeps_the_rest() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let ids = futures::future::join_all((0..400).map(|sequence| put(&store, sequence, 100_000))).await;
+    put(&store, 400, 1).await;
+    for id in ids.iter().filter(|id| id.sequence % 10 != 0) {
+        store.delete(*id).await;
+    }
+    store.compact_packs().await;
+    let packs = fs::read_dir(folder.path().join("packs")).unwrap();
+    assert!(packs.map(|pack| pack.unwrap().metadata().unwrap().len()).sum::<u64>() < 14 << 20);
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    for id in ids.iter().step_by(10) {
+        assert_eq!(store.check(*id).await, Ok(100_000));
+    }
+}
+
+#[tokio::test]
+async fn a_chunk_that_was_vouched_for_escapes_the_sweep_under_way() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let ids = [put(&store, 0, 10).await, put(&store, 1, 10).await];
+    ids.into_iter().for_each(|id| store.condemn(id));
+    assert!(store.vouch(ids[0]).await);
+    for id in ids {
+        store.delete_condemned(id).await;
+    }
+    assert_eq!(ids.map(|id| store.has(id)), [true, false]);
+}
+
+#[tokio::test]
+async fn a_full_store_and_a_bad_checksum_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), Some(1000)).unwrap();
+    let (id, blocks) = chunk(0, 1001);
+    assert_eq!(store.put(id, blocks).await, Err(ChunkError::Full));
+    assert_eq!(store.put(id, chunk(1, 10).1).await, Err(ChunkError::Damaged));
+}
