@@ -7,3 +7,5 @@ mod operators;
 mod security;
 mod semantics;
 mod small_cache;
+mod storage;
+mod storage_sessions;

@@ -37,7 +37,13 @@ impl Rack {
 
     fn restart(&mut self, disk: Disk) -> Life {
         let (address, token) = (String::new(), self.next());
-        self.apply(Command::DiskStarted { disk, address, capacity_bytes: 1 << 30, token, configured: Vec::new() });
+        self.apply(Command::DiskStarted {
+            disk,
+            address,
+            capacity_bytes: 1 << 30,
+            token,
+            configured: Vec::new(),
+        });
         self.receipt(disk.0).life
     }
 
@@ -163,7 +169,8 @@ fn an_append_that_is_sent_again_is_made_once_even_across_a_snapshot() {
 fn a_fenced_node_commits_nothing_and_loses_its_locks_and_scratch() {
     let (mut rack, fenced, file) = Rack::with_file(3);
     let other = rack.open(compute(1, 1)).unwrap();
-    let scratch = rack.change(fenced, Change::MakeScratch { attempt: ATTEMPT, uid: 5, gid: 5 }).unwrap().inode;
+    let scratch =
+        rack.change(fenced, Change::MakeScratch { attempt: ATTEMPT, uid: 5, gid: 5 }).unwrap().inode;
     let folder = rack.create(fenced, scratch, "folder", FileKind::Directory);
     rack.create(fenced, folder, "file", FileKind::Regular);
     rack.change(fenced, lock(file, LockMode::Exclusive, 0, 9)).unwrap();
@@ -191,7 +198,9 @@ fn unlocking_the_middle_of_a_range_keeps_its_ends() {
     rack.change(holder, lock(file, LockMode::Shared, 20, 29)).unwrap();
     let mut can = |mode, first, last| rack.change(other, lock(file, mode, first, last)).is_ok();
     assert!(can(LockMode::Exclusive, 10, 19) && can(LockMode::Shared, 20, 29));
-    assert!(!can(LockMode::Shared, 9, 9) && !can(LockMode::Shared, 30, 30) && !can(LockMode::Exclusive, 20, 20));
+    assert!(
+        !can(LockMode::Shared, 9, 9) && !can(LockMode::Shared, 30, 30) && !can(LockMode::Exclusive, 20, 20)
+    );
 }
 
 #[test]
@@ -201,7 +210,8 @@ fn a_rewrite_does_not_undo_a_write_that_overtook_it() {
     rack.commit(file, 0, &old).unwrap();
     let read = rack.extents(file);
     let version = rack.commit(file, 40, &newer).unwrap().version;
-    let after = rack.change(session, Change::Rewrite { inode: file, old: read, chunk: rewritten.clone() }).unwrap();
+    let after =
+        rack.change(session, Change::Rewrite { inode: file, old: read, chunk: rewritten.clone() }).unwrap();
     assert_eq!(rack.pieces(file), [(0, 40, rewritten.id), (40, 50, newer.id), (50, 100, rewritten.id)]);
     assert_eq!((rack.extents(file)[2].chunk_offset, after.version, after.stored_bytes), (50, version, 100));
     assert!(rack.is_garbage(&old));
@@ -227,7 +237,10 @@ fn repair_cannot_count_on_a_copy_that_its_node_has_released_since() {
     let chunk = rack.store(session, 10, &[0, 1, 2]);
     rack.commit(file, 0, &chunk).unwrap();
     let late = Command::AddCopies { receipt: rack.receipt(3), retractions: 0, chunks: vec![chunk.id] };
-    assert_eq!(rack.apply(Command::ReleaseCopies(Disk(3), vec![chunk.id])), NamesReply::Chunks(vec![chunk.id]));
+    assert_eq!(
+        rack.apply(Command::ReleaseCopies(Disk(3), vec![chunk.id])),
+        NamesReply::Chunks(vec![chunk.id])
+    );
     assert_eq!(rack.names.apply(late), Err(FileError::NotDurable));
 }
 
@@ -243,14 +256,32 @@ fn any_change() -> impl Strategy<Value = Change> {
         NewChunk { id: ChunkId { session: SessionId(1), sequence }, length, receipts }
     });
     prop_oneof![
-        (parent(), name(), kind).prop_map(|(parent, name, kind)| Change::Create { parent, name, inode: NewInode::new(kind, 0, 0, 0) }),
+        (parent(), name(), kind).prop_map(|(parent, name, kind)| Change::Create {
+            parent,
+            name,
+            inode: NewInode::new(kind, 0, 0, 0)
+        }),
         (inode(), parent(), name()).prop_map(|(inode, parent, name)| Change::Link { inode, parent, name }),
         (parent(), name()).prop_map(|(parent, name)| Change::Unlink { parent, name }),
         (parent(), name()).prop_map(|(parent, name)| Change::RemoveDirectory { parent, name }),
-        (parent(), name(), parent(), name(), mode).prop_map(|(parent, name, new_parent, new_name, mode)| Change::Rename { parent, name, new_parent, new_name, mode }),
-        (inode(), offset(), chunk).prop_map(|(inode, offset, chunk)| commit(inode, CommitMode::Overwrite, offset, &chunk)),
-        (inode(), offset(), offset()).prop_map(|(inode, offset, length)| Change::Punch { inode, offset, length }),
-        (inode(), offset()).prop_map(|(inode, size)| Change::SetAttributes { inode, changes: AttributeChanges { size: Some(size), ..Default::default() } }),
+        (parent(), name(), parent(), name(), mode).prop_map(|(parent, name, new_parent, new_name, mode)| {
+            Change::Rename { parent, name, new_parent, new_name, mode }
+        }),
+        (inode(), offset(), chunk).prop_map(|(inode, offset, chunk)| commit(
+            inode,
+            CommitMode::Overwrite,
+            offset,
+            &chunk
+        )),
+        (inode(), offset(), offset()).prop_map(|(inode, offset, length)| Change::Punch {
+            inode,
+            offset,
+            length
+        }),
+        (inode(), offset()).prop_map(|(inode, size)| Change::SetAttributes {
+            inode,
+            changes: AttributeChanges { size: Some(size), ..Default::default() }
+        }),
     ]
 }
 

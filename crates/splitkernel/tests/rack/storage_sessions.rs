@@ -1,0 +1,134 @@
+//! What the storage nodes refuse, seen by a client that speaks their protocol.
+
+use std::time::Duration;
+
+use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName, Role};
+use sk_protocol::job::User;
+use sk_protocol::storage::*;
+use sk_storage_client::{Session, StorageClient, StoredChunk};
+use sk_testkit::{PATIENCE, Rack};
+use sk_transport::{Authority, Endpoint, Peer};
+
+use crate::storage::{storage_rack, wait_until_stored};
+
+const COMPUTE: NodeId = NodeId { name: NodeName::new(Role::Compute, 0), incarnation: Incarnation(1) };
+const LOCK: Lock =
+    Lock { family: LockFamily::Flock, owner: 1, pid: 1, mode: LockMode::Exclusive, first: 0, last: u64::MAX };
+const CHUNK_BYTES: u32 = 1000;
+
+fn client(rack: &Rack, peer: Peer) -> StorageClient {
+    let credential = Authority::load(&Authority::path(rack.dir())).unwrap().issue(&peer).unwrap();
+    StorageClient::new(Endpoint::new(&credential, rack.config().trusted_network).unwrap(), &rack.config())
+}
+
+async fn visitor(rack: &Rack) -> Session {
+    Session::open(&client(rack, Peer::Admin), SessionHolder::Visitor { description: "test".into() })
+        .await
+        .unwrap()
+}
+
+async fn create(session: &Session, parent: InodeId) -> InodeId {
+    session
+        .create(parent, "file".into(), NewInode::new(FileKind::Regular, 0o644, 0, 0))
+        .await
+        .unwrap()
+        .0
+        .inode
+}
+
+async fn store(session: &Session) -> StoredChunk {
+    session.store(vec![7; CHUNK_BYTES as usize].into()).await.unwrap()
+}
+
+async fn commit(session: &Session, file: InodeId, chunk: StoredChunk) -> Result<Attributes, FileError> {
+    let extent = Extent { offset: 0, length: CHUNK_BYTES, chunk: chunk.id(), chunk_offset: 0 };
+    session.commit(file, CommitMode::Append, vec![extent], &[chunk]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fenced_node_commits_nothing_and_its_locks_scratch_and_chunks_are_reclaimed() {
+    let rack = storage_rack(3);
+    let compute = client(&rack, Peer::Node(COMPUTE.name));
+    let session = Session::open(&compute, SessionHolder::Node(COMPUTE)).await.unwrap();
+    let attempt = AttemptId { job: JobId(1), attempt: 0 };
+    let scratch = session.change(Change::MakeScratch { attempt, uid: 0, gid: 0 }).await.unwrap().inode;
+    commit(&session, create(&session, scratch).await, store(&session).await).await.unwrap();
+    let file = create(&session, InodeId::FILES).await;
+    session.change(Change::SetLock { inode: file, lock: LOCK }).await.unwrap();
+    let uncommitted = store(&session).await;
+    wait_until_stored(&rack, 6 * u64::from(CHUNK_BYTES));
+
+    client(&rack, Peer::Node(NodeName::new(Role::Manager, 0))).fence(COMPUTE).await;
+    assert_eq!(commit(&session, file, uncommitted).await, Err(FileError::SessionEnded));
+    assert!(Session::open(&compute, SessionHolder::Node(COMPUTE)).await.is_err());
+    let locked = visitor(&rack).await.change(Change::SetLock { inode: file, lock: LOCK }).await;
+    assert_eq!(locked.unwrap().size, 0);
+    wait_until_stored(&rack, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mount_that_dies_loses_its_locks_after_the_grace_time() {
+    let rack = storage_rack(3);
+    rack.reconfigure(|config| config.grace_seconds = 5);
+    let (dying, waiting) = (visitor(&rack).await, visitor(&rack).await);
+    let inode = create(&dying, InodeId::FILES).await;
+    dying.change(Change::SetLock { inode, lock: LOCK }).await.unwrap();
+    dying.abort();
+    let take_lock = async {
+        while waiting.change(Change::SetLock { inode, lock: LOCK }).await.is_err() {
+            waiting.await_lock(inode, LOCK).await.unwrap();
+        }
+    };
+    tokio::time::timeout(PATIENCE, take_lock).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_chunk_whose_holders_lost_it_before_the_commit_is_made_durable_again_first() {
+    let rack = storage_rack(3);
+    let session = visitor(&rack).await;
+    let (file, chunk) = (create(&session, InodeId::FILES).await, store(&session).await);
+    wait_until_stored(&rack, 3 * u64::from(CHUNK_BYTES));
+    for node in ["storage-0", "storage-1"] {
+        rack.kill(node);
+        rack.wait_for_state(node, "down");
+        rack.wipe(node);
+        rack.start(node);
+        rack.wait_for_state(node, "up");
+        rack.wait_until_replicated();
+    }
+    commit(&session, file, chunk).await.unwrap();
+    rack.kill("storage-2");
+    let layout = session.layout(file, 0, 1).await.unwrap();
+    assert_eq!(session.read(&layout.chunks[0], 0..CHUNK_BYTES).await.unwrap(), vec![7; CHUNK_BYTES as usize]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_role_may_ask_only_for_what_it_needs_and_users_for_nothing() {
+    let rack = storage_rack(1);
+    let session = visitor(&rack).await;
+    let (file, stored) = (create(&session, InodeId::FILES).await, store(&session).await);
+    let chunk = stored.id();
+    commit(&session, file, stored).await.unwrap();
+    let get = ChunkRequest::Get { chunk, blocks: 0..1 };
+    let lookup = NamesRequest::Query(session.id(), Query::Attributes(file));
+    let patience = Duration::from_secs(30);
+
+    let user = client(&rack, Peer::User(User { uid: 1000, gid: 1000, groups: Vec::new() }));
+    assert!(user.ask_disk(Disk(0), get.clone(), patience).await.is_err());
+    assert_eq!(user.ask_once(Disk(0), NamesCall { request: lookup.clone(), relay: true }).await, None);
+
+    let memory = client(&rack, Peer::Node(NodeName::new(Role::Memory, 0)));
+    assert_eq!(memory.ask_disk(Disk(0), get, patience).await.unwrap_err(), ChunkError::Unauthorised);
+    assert_eq!(memory.ask(lookup).await, Err(FileError::NotPermitted));
+
+    let other = client(&rack, Peer::Node(NodeName::new(Role::Compute, 1)));
+    let delete = ChunkRequest::Delete(vec![chunk]);
+    assert_eq!(other.ask_disk(Disk(0), delete, patience).await.unwrap_err(), ChunkError::Unauthorised);
+    for request in [
+        NamesRequest::Fence(COMPUTE),
+        NamesRequest::OpenSession { holder: SessionHolder::Node(COMPUTE), token: 1 },
+        NamesRequest::Disk(Disk(0), DiskReport::Lost(vec![chunk])),
+    ] {
+        assert_eq!(other.ask(request).await, Err(FileError::NotPermitted));
+    }
+}
