@@ -15,8 +15,8 @@ use sk_transport::{Client, Endpoint};
 
 use crate::leader::Route;
 
-/// A node that failed or kept us waiting is asked last for this long.
-const SHUN: Duration = Duration::from_secs(2);
+const PROBE_PERIOD: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct StorageClient(pub(crate) Arc<Shared>);
@@ -28,24 +28,48 @@ pub(crate) struct Shared {
     pub route: Mutex<Route>,
     /// How long a read waits for copies that are out of reach.
     pub grace: Duration,
+    /// Since when every new chunk has met full disks.
+    pub full_since: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Node {
     address: String,
     pub names: Client<Names>,
     chunks: Client<Chunks>,
-    shunned_until: Mutex<Option<Instant>>,
+    health: Mutex<Health>,
     /// Copies still on their way to this node, though their writers have moved on.
     pub straggling_bytes: AtomicUsize,
 }
 
+/// A node that failed or kept us waiting is asked last, until it answers a probe.
+#[derive(Clone, Copy)]
+enum Health {
+    Well,
+    Shunned { probe_at: Instant },
+}
+
 impl Node {
     pub fn shun(&self) {
-        *self.shunned_until.lock() = Some(Instant::now() + SHUN);
+        let mut health = self.health.lock();
+        if matches!(*health, Health::Well) {
+            *health = Health::Shunned { probe_at: Instant::now() };
+        }
     }
 
-    pub fn is_shunned(&self) -> bool {
-        self.shunned_until.lock().is_some_and(|until| Instant::now() < until)
+    /// Probes go out only while somebody asks, so an idle client sends none.
+    fn is_shunned(self: Arc<Self>) -> bool {
+        let mut health = self.health.lock();
+        let Health::Shunned { probe_at } = &mut *health else { return false };
+        if Instant::now() >= *probe_at {
+            *probe_at = Instant::now() + PROBE_PERIOD;
+            let node = self.clone();
+            tokio::spawn(async move {
+                if let Ok(Ok(_)) = node.chunks.call(ChunkRequest::Probe, PROBE_TIMEOUT).await {
+                    *node.health.lock() = Health::Well;
+                }
+            });
+        }
+        true
     }
 }
 
@@ -58,6 +82,7 @@ impl StorageClient {
             nodes: RwLock::default(),
             map: RwLock::default(),
             route: Mutex::new(Route::direct(Disk(first))),
+            full_since: Mutex::default(),
             grace: Duration::from_secs(config.grace_seconds),
         }));
         for (name, node) in config.nodes_of(Role::Storage) {
@@ -96,7 +121,7 @@ impl StorageClient {
             address: address.into(),
             names: self.0.endpoint.client(disk.name(), address),
             chunks: self.0.endpoint.client(disk.name(), address),
-            shunned_until: Mutex::default(),
+            health: Mutex::new(Health::Well),
             straggling_bytes: AtomicUsize::default(),
         };
         self.0.nodes.write().insert(disk, Arc::new(node));

@@ -9,6 +9,7 @@ mod fetch;
 mod heartbeat;
 mod leader;
 mod session;
+mod spread;
 mod store;
 
 pub use client::StorageClient;

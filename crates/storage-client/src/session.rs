@@ -30,7 +30,7 @@ macro_rules! expect_reply {
     };
 }
 
-/// Each change is made exactly once, however often the leader changes on the way.
+/// Each change is made exactly once, however often the leader changes on the way. Dropping it closes it.
 #[derive(Clone)]
 pub struct Session(Arc<Shared>);
 
@@ -50,7 +50,12 @@ impl Session {
         let shared =
             Shared { id, client: client.clone(), ledger: Ledger::new(id), ended: watch::Sender::new(false) };
         let session = Self(Arc::new(shared));
-        tokio::spawn(Self::keep_alive(Arc::downgrade(&session.0)));
+        let (client, shared) = (client.clone(), Arc::downgrade(&session.0));
+        tokio::spawn(async move {
+            if Self::keep_alive(shared).await.is_ok() {
+                _ = client.ask(NamesRequest::CloseSession(id)).await;
+            }
+        });
         Ok(session)
     }
 
@@ -79,6 +84,9 @@ impl Session {
     }
 
     pub async fn change(&self, change: Change) -> Result<Attributes, FileError> {
+        if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
+            self.0.client.expect_room();
+        }
         let under_way = self.0.ledger.begin_change();
         let reply = self.ask(NamesRequest::Change(under_way.id, change)).await?;
         expect_reply!(reply, NamesReply::Attributes(attributes) => attributes)
@@ -259,18 +267,17 @@ impl Session {
         }
     }
 
-    async fn keep_alive(shared: Weak<Shared>) {
+    /// Succeeds when the last clone has been dropped.
+    async fn keep_alive(shared: Weak<Shared>) -> Result<(), FileError> {
         while let Some(session) = shared.upgrade().map(Self) {
             let heartbeat = session.0.ledger.heartbeat(session.0.client.map().version);
-            let Ok(NamesReply::Alive { orphans, map }) =
-                session.ask(NamesRequest::Heartbeat(heartbeat)).await
-            else {
-                return;
-            };
+            let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
+            let (orphans, map) = expect_reply!(reply, NamesReply::Alive { orphans, map } => (orphans, map))?;
             map.into_iter().for_each(|map| session.0.client.learn_map(map));
             let news = session.0.ledger.hear_of_orphans(orphans);
             drop(session);
             tokio::time::sleep(if news { HEARTBEAT_PERIOD_AFTER_NEWS } else { HEARTBEAT_PERIOD }).await;
         }
+        Ok(())
     }
 }

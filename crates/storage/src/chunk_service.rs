@@ -32,13 +32,15 @@ pub async fn answer(
     let receipt = monitor.receipt().ok_or(ChunkError::NotReady)?;
     match request {
         ChunkRequest::Put { chunk, blocks } => {
-            let length = blocks.data.len();
-            let stored = monitor.store.put(chunk, blocks).await;
-            monitor.doubts.add([chunk]);
-            stored?;
-            monitor.counters.written_bytes.inc_by(length as u64);
-            return Ok(ChunkReply::Stored(receipt));
+            return put(monitor, receipt, chunk, blocks).await.map(ChunkReply::Stored);
         }
+        ChunkRequest::Spread { chunk, blocks } => {
+            let own_copy = Box::pin(put(monitor.clone(), receipt, chunk, blocks.clone()));
+            return Ok(ChunkReply::Spread(
+                monitor.client.spread(chunk, blocks, (monitor.disk, own_copy)).await,
+            ));
+        }
+        ChunkRequest::Probe => {}
         ChunkRequest::Get { chunk, blocks } => {
             let blocks = monitor.store.get(chunk, blocks).await?;
             monitor.counters.read_bytes.inc_by(blocks.data.len() as u64);
@@ -59,6 +61,20 @@ pub async fn answer(
         ChunkRequest::SweepAll => monitor.doubts.add_all(),
     }
     Ok(ChunkReply::Done)
+}
+
+async fn put(
+    monitor: Arc<Monitor>,
+    receipt: Receipt,
+    chunk: ChunkId,
+    blocks: Blocks,
+) -> Result<Receipt, ChunkError> {
+    let length = blocks.data.len();
+    let stored = monitor.store.put(chunk, blocks).await;
+    monitor.doubts.add([chunk]);
+    stored?;
+    monitor.counters.written_bytes.inc_by(length as u64);
+    Ok(receipt)
 }
 
 async fn copy_all(

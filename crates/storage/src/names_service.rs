@@ -69,6 +69,9 @@ async fn lead(monitor: &Monitor, request: NamesRequest) -> Answer {
         NamesRequest::Query(session, query) => {
             return monitor.group.read(|names| names.query(session, query)).await;
         }
+        NamesRequest::Map => {
+            return Ok(Ok(NamesReply::Map(monitor.group.read_local(|names| names.catalog().map().clone()))));
+        }
         NamesRequest::Heartbeat(heartbeat) => return hear(monitor, heartbeat).await,
         NamesRequest::AwaitLock { session, inode, lock } => {
             return await_lock(monitor, session, inode, lock).await;

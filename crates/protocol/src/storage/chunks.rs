@@ -86,6 +86,11 @@ impl Rpc for Chunks {
 pub enum ChunkRequest {
     /// Answered with `Stored` once the whole chunk is on disk.
     Put { chunk: ChunkId, blocks: Blocks },
+    /// Like `Put`, but the node also passes the chunk on. Answered with `Spread` once two have it on disk,
+    /// or it has run out of nodes to ask.
+    Spread { chunk: ChunkId, blocks: Blocks },
+    /// Answered with `Done` if the node is serving.
+    Probe,
     /// Answered with `Blocks`, which the reader must check.
     Get { chunk: ChunkId, blocks: Range<u32> },
     /// The node fetches these from their holders, unless it has them already. Answered with `Copied`.
@@ -103,6 +108,7 @@ pub enum ChunkRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChunkReply {
     Stored(Receipt),
+    Spread(Vec<Receipt>),
     /// The chunks that are now on disk.
     Copied(Receipt, Vec<ChunkId>),
     Blocks(Blocks),

@@ -192,6 +192,8 @@ pub enum NamesRequest {
         inode: InodeId,
         lock: Lock,
     },
+    /// Asks for the [`DiskMap`].
+    Map,
     /// From a manager. Once answered, this incarnation and all before it have no session and can get none.
     Fence(NodeId),
     /// From a storage node, about its own disk.
@@ -256,6 +258,7 @@ pub enum NamesReply {
     Conflict(Option<Lock>),
     Location(ChunkLocation, DiskMap),
     Space(Space),
+    Map(DiskMap),
     Life(Life),
     Chunks(Vec<ChunkId>),
     Verdicts(Verdicts),

@@ -11,7 +11,7 @@ use sk_transport::{Authority, Endpoint, Peer};
 
 use crate::storage::{storage_rack, wait_until_stored};
 
-const COMPUTE: NodeId = NodeId { name: NodeName::new(Role::Compute, 0), incarnation: Incarnation(1) };
+const COMPUTE: NodeId = NodeId { name: NodeName::new(Role::Compute, 9), incarnation: Incarnation(1) };
 const LOCK: Lock =
     Lock { family: LockFamily::Flock, owner: 1, pid: 1, mode: LockMode::Exclusive, first: 0, last: u64::MAX };
 const CHUNK_BYTES: u32 = 1000;

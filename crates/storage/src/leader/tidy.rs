@@ -53,12 +53,12 @@ pub async fn run(monitor: &Monitor) {
 
 async fn tidy_all(monitor: &Monitor, files: Vec<InodeId>) {
     let holder = SessionHolder::Visitor { description: format!("{} rewriting files", monitor.context.name) };
-    let Ok(session) = Session::open(&monitor.client, holder).await.map(ClosedOnDrop) else { return };
+    let Ok(session) = Session::open(&monitor.client, holder).await else { return };
     for inode in files {
         let mut offset = 0;
         while let Some(group) = monitor.group.read_local(|names| names.next_to_rewrite(inode, offset)) {
             offset = group.last().expect("a group has extents").0.end();
-            match rewrite(&session.0, inode, group).await {
+            match rewrite(&session, inode, group).await {
                 Ok(()) | Err(FileError::ChunkGone) => {}
                 Err(error) => {
                     tracing::debug!(%inode, %error, "cannot rewrite a file");
@@ -93,14 +93,4 @@ async fn rewrite(
         return Err(FileError::ChunkGone);
     }
     session.rewrite(inode, &old, session.store(data.into()).await?).await
-}
-
-/// A session that lingers holds up the reclaiming of deleted files.
-struct ClosedOnDrop(Session);
-
-impl Drop for ClosedOnDrop {
-    fn drop(&mut self) {
-        let session = self.0.clone();
-        tokio::spawn(async move { session.close().await });
-    }
 }
