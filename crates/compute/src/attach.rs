@@ -83,10 +83,7 @@ pub async fn serve(
         _ = talk_to_run(writer, outbox, outcome) => {}
         () = carry => {}
     }
-    job.stop(
-        JobState::Cancelled,
-        format!("job {} was cancelled: its `run` command went away", job.node.attempt.job),
-    );
+    job.stop(JobState::Cancelled, "its `run` command went away".into());
 }
 
 async fn listen_to_run(

@@ -195,28 +195,22 @@ impl Attempt {
                 KillReason::Supervision(_) => JobState::Failed,
             };
             if let Some(job) = job.upgrade() {
-                job.stop(state, format!("job {} was killed: {reason}", job.node.attempt.job));
+                job.stop(state, reason.to_string());
             }
         })
     }
 
     fn outcome(&self, exit: anyhow::Result<Exit>, started: bool) -> Outcome {
-        let id = self.job.node.attempt.job;
-        // Killing what a finished job left behind kills agents too, which the pager may take for a failure.
-        let ended_by_itself = exit.as_ref().is_ok_and(|exit| *exit != Exit::KILLED);
-        let stop = self.job.stop_reason().filter(|stop| !(ended_by_itself && stop.state == JobState::Failed));
-        match (stop, exit) {
+        match (self.job.stop_reason(), exit) {
             (Some(Stop { state, reason }), _) => Outcome::killed(state, reason),
             (None, Ok(exit)) => {
                 let state = if exit == Exit::Code(0) { JobState::Completed } else { JobState::Failed };
                 Outcome { state, exit, reason: None, report: None }
             }
-            (None, Err(error)) if started => {
-                Outcome::killed(JobState::Failed, format!("job {id} was killed: {error:#}"))
-            }
+            (None, Err(error)) if started => Outcome::killed(JobState::Failed, format!("{error:#}")),
             (None, Err(error)) => Outcome {
                 exit: Exit::Code(125),
-                ..Outcome::killed(JobState::Failed, format!("job {id} could not start: {error:#}"))
+                ..Outcome::killed(JobState::Failed, format!("it could not start: {error:#}"))
             },
         }
     }

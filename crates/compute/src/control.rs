@@ -7,7 +7,8 @@
 //!    |   (starts to trace it)     |                              |
 //!    |-- Go --------------------->|----------------------------->| drops privileges, exec
 //!    |-- Signal, Kill ----------->|                              |
-//!    |<------------------- Ended -| (all others are gone) <------| exit
+//!    |<----------------- Exiting -|<-----------------------------| exit
+//!    |<------------------- Ended -| (all others are gone)
 //! ```
 
 use std::collections::BTreeMap;
@@ -61,6 +62,8 @@ pub enum ToInit {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromInit {
     Forked,
+    /// The first process has ended by itself, and the others are about to be killed.
+    Exiting,
     Ended(Exit),
     /// Pid 1 could not go on, and the job dies with it.
     Failed(String),

@@ -31,7 +31,13 @@ pub struct Job {
     pub supervisor: Mutex<Option<Arc<Supervisor>>>,
     /// Bounds the connections that the monitor makes for the job.
     pub relays: Arc<Semaphore>,
-    stop: watch::Sender<Option<Stop>>,
+    fate: watch::Sender<Fate>,
+}
+
+#[derive(Default)]
+struct Fate {
+    stop: Option<Stop>,
+    has_exited: bool,
 }
 
 pub struct Running {
@@ -55,22 +61,36 @@ impl Job {
             running: OnceLock::new(),
             supervisor: Mutex::default(),
             relays: Arc::new(Semaphore::new(RELAYS_MAX)),
-            stop: watch::Sender::new(None),
+            fate: watch::Sender::default(),
         }
     }
 
     /// The first reason stands. Any thread may call this.
     pub fn stop(&self, state: JobState, reason: String) {
-        self.stop.send_modify(|stop| _ = stop.get_or_insert(Stop { state, reason }));
+        self.fate.send_modify(|fate| {
+            if !(fate.has_exited && state == JobState::Failed) {
+                fate.stop.get_or_insert(Stop { state, reason });
+            }
+        });
+    }
+
+    /// The first process has ended by itself. Killing what it left behind kills the pager's agents too, which
+    /// is then no failure, even if the pager has been quicker to call it one.
+    pub fn note_exit(&self) {
+        self.fate.send_modify(|fate| {
+            fate.has_exited = true;
+            fate.stop.take_if(|stop| stop.state == JobState::Failed);
+        });
     }
 
     pub fn stop_reason(&self) -> Option<Stop> {
-        self.stop.borrow().clone()
+        self.fate.borrow().stop.clone()
     }
 
     pub async fn stopped(&self) -> Stop {
-        _ = self.stop.subscribe().wait_for(Option::is_some).await;
-        self.stop_reason().expect("a stop is never taken back")
+        let mut fate = self.fate.subscribe();
+        let stop = fate.wait_for(|fate| fate.stop.is_some()).await.ok().and_then(|fate| fate.stop.clone());
+        stop.expect("the sender is this job's own")
     }
 }
 

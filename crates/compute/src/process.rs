@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
-use sk_protocol::job::Exit;
+use sk_protocol::job::{Exit, obituary};
 use tokio::io::AsyncWriteExt;
 use tokio::io::unix::AsyncFd;
 use tokio::net::UnixStream;
@@ -46,7 +46,7 @@ impl InitProcess {
         match control::receive_from_init(&mut self.control).await.context("its pid 1 died")? {
             FromInit::Forked => {}
             FromInit::Failed(reason) => bail!(reason),
-            FromInit::Ended(_) => bail!("it ended before it began"),
+            FromInit::Exiting | FromInit::Ended(_) => bail!("it ended before it began"),
         }
         let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.pid()))?;
         children.trim().parse().context("its first process died")
@@ -60,24 +60,30 @@ impl InitProcess {
             while to_init.write_all(&control::encode(&message)).await.is_ok() {
                 message = tokio::select! {
                     Some(signal) = signals.recv() => ToInit::Signal(signal),
-                    stop = job.stopped(), if !matches!(message, ToInit::Kill(_)) => ToInit::Kill(stop.reason),
+                    stop = job.stopped(), if !matches!(message, ToInit::Kill(_)) => {
+                        ToInit::Kill(obituary(job.node.attempt.job, Exit::KILLED, &stop.reason))
+                    }
                     else => break,
                 };
             }
             std::future::pending().await
         };
-        let out_of_patience = async {
-            job.stopped().await;
-            tokio::time::sleep(KILL_PATIENCE).await;
-        };
-        tokio::select! {
-            last_word = control::receive_from_init(&mut from_init) => match last_word {
-                Ok(FromInit::Ended(exit)) => Ok(exit),
-                Ok(FromInit::Failed(reason)) => bail!(reason),
-                Ok(FromInit::Forked) | Err(_) => bail!("its pid 1 was killed on the compute node"),
-            },
-            () = out_of_patience => bail!("its pid 1 did not answer"),
-            never = forward => never,
+        tokio::pin!(forward);
+        loop {
+            let out_of_patience = async {
+                job.stopped().await;
+                tokio::time::sleep(KILL_PATIENCE).await;
+            };
+            tokio::select! {
+                message = control::receive_from_init(&mut from_init) => match message {
+                    Ok(FromInit::Exiting) => job.note_exit(),
+                    Ok(FromInit::Ended(exit)) => return Ok(exit),
+                    Ok(FromInit::Failed(reason)) => bail!(reason),
+                    Ok(FromInit::Forked) | Err(_) => bail!("its pid 1 was killed on the compute node"),
+                },
+                () = out_of_patience => bail!("its pid 1 did not answer"),
+                never = &mut forward => return never,
+            }
         }
     }
 

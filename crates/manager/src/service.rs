@@ -55,6 +55,7 @@ impl Manager {
             }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
             Request::Cancel { job, uid } => self.command(Command::Cancel { job, uid }, uid).await,
+            Request::CancelTask { job, uid } => self.command(Command::CancelTask { job, uid }, uid).await,
             Request::Jobs { filter, uid } => {
                 let page = self.group.read(|replicated| replicated.state.jobs(&filter, uid)).await?;
                 Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))
@@ -178,7 +179,10 @@ fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str>
         }
         (Request::Submit { spec, .. }, Peer::User(user)) => spec.user = user.clone(),
         (
-            Request::Watch { uid, .. } | Request::Cancel { uid, .. } | Request::Jobs { uid, .. },
+            Request::Watch { uid, .. }
+            | Request::Cancel { uid, .. }
+            | Request::CancelTask { uid, .. }
+            | Request::Jobs { uid, .. },
             Peer::User(user),
         ) => *uid = user.uid,
         _ => {}

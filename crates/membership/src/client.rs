@@ -83,6 +83,11 @@ impl ManagerClient {
         ask!(self, Request::Cancel { job, uid: self.uid }, Response::Done => ())
     }
 
+    /// Spares the rest of the array, also if this is its first task.
+    pub async fn cancel_task(&self, job: JobId) -> Result<(), ManagerError> {
+        ask!(self, Request::CancelTask { job, uid: self.uid }, Response::Done => ())
+    }
+
     pub async fn jobs(&self, mut filter: JobFilter) -> Result<Vec<JobInfo>, ManagerError> {
         let mut all = Vec::new();
         loop {

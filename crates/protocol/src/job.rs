@@ -163,6 +163,11 @@ pub struct Outcome {
     pub report: Option<JobReport>,
 }
 
+/// The one line that tells a job's owner why the rack ended it. Reasons are clauses, such as "it was cancelled".
+pub fn obituary(job: JobId, exit: Exit, reason: &str) -> String {
+    format!("job {job} {}: {reason}", if exit == Exit::KILLED { "was killed" } else { "failed" })
+}
+
 impl Outcome {
     pub fn killed(state: JobState, reason: impl Into<String>) -> Self {
         Self { state, exit: Exit::KILLED, reason: Some(reason.into()), report: None }

@@ -115,6 +115,11 @@ pub enum Request {
         job: JobId,
         uid: u32,
     },
+    /// Only this job, even if its id is also its array's.
+    CancelTask {
+        job: JobId,
+        uid: u32,
+    },
     Jobs {
         filter: JobFilter,
         uid: u32,

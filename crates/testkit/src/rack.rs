@@ -58,7 +58,11 @@ impl Rack {
 
     /// Only the folder, for tests of `up` itself.
     pub fn empty() -> Self {
-        let dir = tempfile::TempDir::with_prefix("sk-test-").unwrap().keep();
+        Self::empty_in(std::env::temp_dir())
+    }
+
+    pub fn empty_in(parent: impl AsRef<Path>) -> Self {
+        let dir = tempfile::TempDir::with_prefix_in("sk-test-", parent).unwrap().keep();
         fs::set_permissions(&dir, Permissions::from_mode(0o755)).unwrap();
         let mut janitor = Command::new("sh");
         janitor.args(["-c", JANITOR]).env("BINARY", binary()).env("SPLITKERNEL_RACK", &dir).process_group(0);

@@ -54,7 +54,7 @@ fn start(monitor: &UnixStream) -> anyhow::Result<Init> {
     // A monitor that died before this call is noticed by its closed socket.
     die_with_monitor()?;
     rustix::thread::set_name(c"job-init")?;
-    rustix::process::setsid()?;
+    leave_terminal()?;
     close_others_on_exec()?;
     reset_signals(1 << (libc::SIGPIPE - 1));
     let attached_streams = control::receive_streams(monitor)?;
@@ -95,6 +95,13 @@ fn has_children_but_agents() -> io::Result<bool> {
     Ok(children.split_whitespace().any(|child| name_of(child).trim_end() != sk_sys::agent::NAME))
 }
 
+/// A session of its own would do that too, but would put the job in another scheduler autogroup (sched(7))
+/// than the pager's threads, which share its CPUs and must be able to yield to it.
+fn leave_terminal() -> io::Result<()> {
+    rustix::process::setpgid(None, None)?;
+    sk_sys::launch::give_up_controlling_terminal()
+}
+
 fn die_with_monitor() -> rustix::io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
 }
@@ -123,6 +130,9 @@ impl Init {
             }
             self.outputs.copy()?;
         };
+        if exit != Exit::KILLED {
+            control::send(monitor, &FromInit::Exiting)?;
+        }
         // As under Slurm, a job is over when its first process is.
         _ = send_signal(-1, libc::SIGKILL);
         while has_children_but_agents()? {

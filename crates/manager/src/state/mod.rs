@@ -45,6 +45,10 @@ pub enum Command {
         job: JobId,
         uid: u32,
     },
+    CancelTask {
+        job: JobId,
+        uid: u32,
+    },
     /// Attempts that have run out of time.
     Overdue(Vec<AttemptId>),
     /// Queued attached jobs whose `run` command has gone.
@@ -98,6 +102,7 @@ impl RackState {
             Command::Ended { node, .. } if members.view.is_fenced(node) => {}
             Command::Ended { node, attempt, outcome } => queue.attempt_ended(now, node, attempt, outcome),
             Command::Cancel { job, uid } => queue.cancel(now, job, uid)?,
+            Command::CancelTask { job, uid } => queue.cancel_task(now, job, uid)?,
             Command::Overdue(attempts) => {
                 for attempt in attempts {
                     queue.stop_attempt(

@@ -248,15 +248,19 @@ impl Queue {
 
     pub(super) fn cancel(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
         self.find(id, uid)?;
+        self.tasks_of(id).into_iter().for_each(|task| _ = self.cancel_task(now, task, uid));
+        Ok(())
+    }
+
+    pub(super) fn cancel_task(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
+        self.find(id, uid)?;
         let reason = format!("it was cancelled by user {uid}");
-        for task in self.tasks_of(id) {
-            match self.jobs[&task] {
-                Job { state: JobState::Pending, .. } => {
-                    self.finish(now, task, Outcome::killed(JobState::Cancelled, &reason))
-                }
-                Job { attempt, .. } => {
-                    self.stop_attempt(AttemptId { job: task, attempt }, JobState::Cancelled, &reason)
-                }
+        match self.jobs[&id] {
+            Job { state: JobState::Pending, .. } => {
+                self.finish(now, id, Outcome::killed(JobState::Cancelled, &reason))
+            }
+            Job { attempt, .. } => {
+                self.stop_attempt(AttemptId { job: id, attempt }, JobState::Cancelled, &reason)
             }
         }
         Ok(())

@@ -24,13 +24,8 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 }
 
 async fn cancel(queue: &Queue, name: JobName) -> Result<()> {
-    let id = match name.array_index {
-        None => name.id,
-        Some(_) => queue.find(name).await?[0].attempt.job,
-    };
-    anyhow::ensure!(
-        name.array_index.is_none() || id != name.id,
-        "the first task of an array has the array's id, and cannot be cancelled alone; cancel {id} for all"
-    );
-    Ok(queue.manager.cancel(id).await?)
+    match name.array_index {
+        None => Ok(queue.manager.cancel(name.id).await?),
+        Some(_) => Ok(queue.manager.cancel_task(queue.find(name).await?[0].attempt.job).await?),
+    }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 use sk_protocol::compute::{Compute, Request, Response};
 use sk_protocol::ids::{AttemptId, Role};
-use sk_protocol::job::JobInfo;
+use sk_protocol::job::{JobInfo, obituary};
 use sk_protocol::view::MemberState;
 use sk_transport::Client;
 
@@ -37,7 +37,7 @@ pub struct Arguments {
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.impatient();
-    let mut reader = LogReader { queue: &queue, node: None };
+    let mut reader = LogReader { queue: &queue, node: None, last_piece: Bytes::new() };
     for job in queue.find(arguments.job).await? {
         match print_job(&mut reader, job, &arguments).await {
             Err(error)
@@ -90,9 +90,11 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
             break;
         }
     }
-    // A job that ran to its end on a live node has the reason in its log already.
-    if let Some(reason) = job.reason.filter(|_| job.report.is_none()) {
-        output::notice(reason);
+    // The job's pid 1 writes this line itself, if it gets the chance.
+    if let Some(line) = job.exit.zip(job.reason).map(|(exit, reason)| obituary(id, exit, &reason))
+        && !reader.last_piece.trim_ascii_end().ends_with(line.as_bytes())
+    {
+        output::notice(line);
     }
     Ok(())
 }
@@ -101,6 +103,7 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
 struct LogReader<'a> {
     queue: &'a Queue,
     node: Option<Client<Compute>>,
+    last_piece: Bytes,
 }
 
 impl LogReader<'_> {
@@ -112,6 +115,7 @@ impl LogReader<'_> {
             }
             io::stdout().write_all(&piece)?;
             *offset += piece.len() as u64;
+            self.last_piece = piece;
         }
     }
 

@@ -5,10 +5,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState};
+use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, obituary};
 use sk_sys::launch::die_of;
 
 use crate::job::signals::Signals;
+use crate::job::summary::ReportFile;
 use crate::job::{JobOptions, Queue, attached, summary};
 use crate::output;
 use crate::rack::Rack;
@@ -36,23 +37,20 @@ pub async fn execute(rack: &Rack, Arguments { options, command }: Arguments) -> 
     let program = options.program(rack, command);
     let mut signals = Signals::catch(program.ignored_signals)?;
     let mut queue = Queue::connect(rack)?;
-    if let Some(path) = &options.report {
-        // Better now than after hours of work.
-        summary::write_report(path, None)?;
-    }
+    let report = options.report.as_deref().map(ReportFile::create).transpose()?;
     let job = wait_for_node(&queue, options.spec(rack, &program)?, &mut signals).await?;
 
+    let id = job.attempt.job;
     // From here on, the manager's troubles are not the job's.
     queue.manager = queue.manager.on_wait(|_| ());
     let outcome = match job.state.has_ended() {
         true => attached::outcome_of(job),
         false => attached::follow(&queue, job, program, &mut signals).await,
     };
-    if let Some(Err(error)) = options.report.map(|path| summary::write_report(&path, outcome.report.as_ref()))
-    {
+    if let Some(Err(error)) = report.map(|file| file.write(outcome.report.as_ref())) {
         output::notice(format_args!("{error:#}"));
     }
-    if let Some(reason) = outcome.reason {
+    if let Some(reason) = outcome.reason.map(|reason| obituary(id, outcome.exit, &reason)) {
         // Standard error may be a full pipe whose reader waits for our end.
         _ = tokio::time::timeout(FAREWELL_PATIENCE, tokio::task::spawn_blocking(|| output::notice(reason)))
             .await;

@@ -64,7 +64,7 @@ pub async fn for_jobs(
         };
         let job = queue.until_ended(job, show).await?;
         all_succeeded &= job.state == JobState::Completed;
-        report.map(|path| summary::write_report(path, job.report.as_ref())).transpose()?;
+        report.map(|path| summary::ReportFile::create(path)?.write(job.report.as_ref())).transpose()?;
         progress.suspend(|| tell(&job))?;
     }
     Ok(if all_succeeded { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -74,9 +74,7 @@ pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut
         Some(ended) if ended.report.is_none() && ended.state != JobState::Cancelled => outcome_of(ended),
         _ => {
             let node = job.compute.map(|(node, _)| node.name.to_string()).unwrap_or_default();
-            let reason = format!(
-                "job {id} was lost: the link to {node} broke, and output may be missing; run it again"
-            );
+            let reason = format!("the link to {node} broke, and output may be missing; run it again");
             Outcome::killed(JobState::NodeFail, reason)
         }
     }
@@ -135,7 +133,7 @@ async fn converse(
     let outcome = this.outcome.take()?;
     Some(match delivered {
         Err(error) if [Exit::Code(0), Exit::Signal(libc::SIGPIPE)].contains(&outcome.exit) => {
-            let reason = Some(format!("the job's output could not be written: {error}"));
+            let reason = Some(format!("its output could not be written: {error}"));
             Outcome { exit: Exit::Code(1), reason, ..outcome }
         }
         _ => outcome,

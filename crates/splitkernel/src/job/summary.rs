@@ -1,14 +1,15 @@
 //! Tells a job's owner how it went, and what to ask for next time.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Resources};
-use sk_protocol::size::MIB;
+use sk_protocol::size::{ByteSize, MIB};
 
 use super::syntax::JobName;
-use sk_protocol::size::ByteSize;
 
 /// A job that stalls for more of its time than this would gain from a larger cache.
 const TOLERABLE_STALL: f64 = 0.1;
@@ -78,11 +79,19 @@ pub fn describe(job: &JobInfo) -> String {
     )
 }
 
-/// The `--report` file. It holds zeros if the job's node took the figures with it.
-pub fn write_report(path: &Path, report: Option<&JobReport>) -> Result<()> {
-    let json = serde_json::to_string_pretty(report.unwrap_or(&JobReport::default()))?;
-    std::fs::write(path, json + "\n")
-        .with_context(|| format!("cannot write the report to {}", path.display()))
+/// The `--report` file. It is made before the job runs, so that a bad path costs no hours of work.
+pub struct ReportFile(File);
+
+impl ReportFile {
+    pub fn create(path: &Path) -> Result<Self> {
+        File::create(path).map(Self).with_context(|| format!("cannot create the report {}", path.display()))
+    }
+
+    /// Writes zeros if the job's node took the figures with it.
+    pub fn write(mut self, report: Option<&JobReport>) -> Result<()> {
+        let json = serde_json::to_string_pretty(report.unwrap_or(&JobReport::default()))? + "\n";
+        self.0.write_all(json.as_bytes()).context("cannot write the report")
+    }
 }
 
 #[cfg(test)]

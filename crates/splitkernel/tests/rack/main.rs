@@ -1,11 +1,17 @@
 //! Tests that drive the real binary on running racks. They need root.
 
+mod attached;
+mod batch;
+mod compute_faults;
 mod dashboard;
 mod garbage;
+mod isolation;
 mod lifecycle;
 mod operators;
 mod security;
 mod semantics;
+mod shared_memory;
 mod small_cache;
 mod storage;
 mod storage_sessions;
+mod virtual_node;

@@ -1,0 +1,121 @@
+//! `run` stands in for its job: streams, signals and the manner of its death pass through.
+
+use std::io::Read;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use sk_testkit::{Finished, Rack, binary, finish, procfs, wait_for, wait_until};
+
+/// Runs a script on the host, in which `run` is `splitkernel run`.
+fn host_script(rack: &Rack, script: &str) -> Finished {
+    let mut bash = Command::new("bash");
+    bash.args(["-c", &format!(r#"run() {{ "$BINARY" run "$@"; }}; {script}"#)]).current_dir("/usr");
+    finish(bash.env("BINARY", binary()).env("SPLITKERNEL_RACK", rack.dir()))
+}
+
+#[test]
+fn run_ends_as_its_job_did() {
+    let rack = Rack::up("");
+    assert_eq!(rack.run("", &["sh", "-c", "exit 42"]).status.code(), Some(42));
+    for signal in [libc::SIGSEGV, libc::SIGTERM, libc::SIGKILL, libc::SIGPIPE, 40] {
+        let died = rack.run("", &["sh", "-c", &format!("kill -{signal} $$")]);
+        assert_eq!((died.status.signal(), &*died.stderr), (Some(signal), ""));
+    }
+    let could_not_start =
+        [("", "no-such-program", 127), ("", "/etc/passwd", 126), ("-D /nowhere", "true", 125)];
+    for (options, program, code) in could_not_start.into_iter().chain([("--mem 900T", "true", 125)]) {
+        let refused = rack.run(options, &[program]);
+        assert_eq!(refused.status.code(), Some(code), "{}", refused.refusal());
+    }
+    assert_eq!(rack.shell("", "sleep 1000 & echo the rest is killed"), "the rest is killed\n");
+    wait_until("no process is left", || procfs::descendants(rack.pid("compute-0")).is_empty());
+}
+
+#[test]
+fn a_job_inherits_what_a_child_would() {
+    let rack = Rack::up("");
+    let probe = r#"sh -c 'echo "$GREETING"; pwd; umask; ulimit -n; grep SigIgn /proc/self/status'"#;
+    let setting = "export GREETING=$'two\\nlines'; umask 027; ulimit -Sn 777; trap '' HUP";
+    let [native, on_rack] =
+        ["", "run --"].map(|run| host_script(&rack, &format!("{setting}; {run} {probe}")));
+    assert_eq!(on_rack.succeeded(), native.succeeded());
+    assert_eq!(rack.shell("", "ls /proc/self/fd"), "0\n1\n2\n3\n", "3 is the listing's own");
+
+    let script = r#"cd "$SPLITKERNEL_RACK"; run pwd; mkdir files/a; cd files/a; run pwd; run -D /etc pwd"#;
+    assert_eq!(host_script(&rack, script).succeeded(), "/tmp\n/rack/a\n/etc\n");
+}
+
+#[test]
+fn streams_lose_nothing_and_keep_their_order() {
+    let rack = Rack::up("");
+    let script =
+        "{ seq 3000000 | run -- tee /dev/stderr 2>&3 | (sleep 2; cksum) >&4; } 3>&1 | (sleep 1; cksum)";
+    let sums = host_script(&rack, &format!("exec 4>&1; {script}; seq 3000000 | cksum")).succeeded();
+    let sums: Vec<_> = sums.lines().collect();
+    assert_eq!(sums, [sums[0]; 3]);
+
+    let interleaved = "run -- sh -c 'for i in $(seq 500); do echo $i; echo $i >&2; done' 2>&1 | uniq | wc -l";
+    assert_eq!(host_script(&rack, interleaved).succeeded(), "500\n");
+}
+
+#[test]
+fn closed_and_full_streams_behave_as_pipes_do() {
+    let rack = Rack::up("");
+    assert_eq!(host_script(&rack, "run yes | head -1; echo ${PIPESTATUS[0]}").succeeded(), "y\n141\n");
+    assert_eq!(host_script(&rack, "yes | run -- head -1; echo ${PIPESTATUS[*]}").succeeded(), "y\n141 0\n");
+    assert!(host_script(&rack, "run echo lost > /dev/full").refusal().contains("No space left"));
+}
+
+#[test]
+fn signals_reach_the_job_even_behind_full_pipes() {
+    let rack = Rack::up("");
+    let mut job =
+        rack.spawn("", &["sh", "-c", "trap 'echo caught' USR1; echo ready; while :; do sleep 0.05; done"]);
+    assert_eq!(job.read_line(), "ready");
+    job.signal(Signal::USR1);
+    assert_eq!(job.read_line(), "caught");
+    job.signal(Signal::INT);
+    assert_eq!(job.finish().status.signal(), Some(libc::SIGINT));
+
+    let endless_input = std::fs::File::open("/dev/zero").unwrap();
+    let mut unread = rack.command("run -- cat").stdin(endless_input).stdout(Stdio::piped()).spawn().unwrap();
+    unread.stdout.as_mut().unwrap().read_exact(&mut [0; 1 << 20]).unwrap();
+    procfs::signal(unread.id(), Signal::TERM);
+    assert_eq!(wait_for("run dies", || unread.try_wait().unwrap()).signal(), Some(libc::SIGTERM));
+}
+
+#[test]
+fn a_job_and_its_run_command_do_not_outlive_each_other() {
+    let rack = Rack::up("");
+    let start = || {
+        let mut job = rack.spawn("", &["sh", "-c", "echo $SPLITKERNEL_JOB_ID; exec sleep 1000"]);
+        (job.read_line(), job)
+    };
+    let (id, job) = start();
+    job.signal(Signal::KILL);
+    wait_until("the job is cancelled", || rack.json(&format!("jobs {id}"))[0]["state"] == "CANCELLED");
+
+    let (id, job) = start();
+    rack.cli(&format!("cancel {id}")).succeeded();
+    let cancelled = job.finish();
+    assert!(cancelled.refusal().contains("cancelled"));
+    assert_eq!(cancelled.status.signal(), Some(libc::SIGKILL));
+    wait_until("no process is left", || procfs::descendants(rack.pid("compute-0")).is_empty());
+}
+
+#[test]
+fn a_jobs_files_are_visible_everywhere_once_its_exit_is() {
+    let rack = Rack::up("--compute 2");
+    // The mapping is never synced or unmapped, and its writer is killed along with the job.
+    let writer = "import mmap, os, sys
+file = os.open('/rack/note', os.O_RDWR | os.O_CREAT); os.ftruncate(file, 4)
+mapping = mmap.mmap(file, 4); os.close(file)
+read, write = os.pipe()
+if os.fork() == 0: mapping[:] = sys.argv[1].encode(); os.write(write, b'.'); os.read(os.pipe()[0], 1)
+os.read(read, 1); os._exit(0)";
+    for text in ["once", "more"] {
+        rack.run("-w compute-0", &["/usr/bin/python3", "-c", writer, text]).succeeded();
+        assert_eq!(rack.shell("-w compute-1", "cat /rack/note"), text);
+    }
+}

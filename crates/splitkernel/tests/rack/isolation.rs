@@ -1,0 +1,139 @@
+//! What a job can reach, tried from inside by an unprivileged user and by root.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use sk_testkit::{Rack, binary, finish, start};
+
+const MALLORY: u32 = 4001;
+const ALICE: u32 = 4002;
+
+/// A rack that both users have credentials for, with the binary where they and their jobs can run it.
+fn shared_rack() -> Rack {
+    let rack = Rack::up("");
+    rack.cli(&format!("credentials --user {MALLORY}:{MALLORY} --user {ALICE}:{ALICE}")).succeeded();
+    rack.install(binary());
+    rack
+}
+
+fn as_user(rack: &Rack, uid: u32, arguments: &str) -> Command {
+    let mut command = Command::new(rack.files().join("splitkernel"));
+    command.env("SPLITKERNEL_RACK", rack.dir()).env("PATH", "/rack:/usr/bin:/usr/sbin").current_dir("/");
+    command.args(arguments.split_whitespace()).uid(uid).gid(uid);
+    command
+}
+
+/// Runs each attack in a job, and gives those that worked.
+fn successful(mut run: Command, attacks: &[&str]) -> String {
+    let script = r#"for attack; do if sh -ec "$attack" >/dev/null 2>&1; then echo "$attack"; fi; done"#;
+    finish(run.args(["sh", "-c", script, "sh"]).args(attacks)).succeeded()
+}
+
+/// These must fail for every user, root too.
+const ATTACKS_ON_THE_NODE: [&str; 17] = [
+    "touch /planted",
+    "touch /etc/planted",
+    "touch /var/tmp/planted",
+    "touch /dev/planted",
+    "touch /run/splitkernel-job/planted",
+    "mount -o remount,rw /etc",
+    "mount -t tmpfs local /tmp",
+    "unshare --user --map-root-user --mount true",
+    "chroot /usr true",
+    "test -w /proc/sys/kernel/core_pattern",
+    "test -w /sys/kernel/mm/transparent_hugepage/enabled",
+    "mknod /tmp/memory c 1 5; head -c1 /tmp/memory",
+    "ls /dev/fuse /dev/userfaultfd",
+    "readlink /proc/1/fd/0",
+    "head -c1 /proc/1/environ",
+    "grep -l 'node[[:cntrl:]]compute' /proc/[0-9]*/cmdline",
+    "grep -rq 'PRIVATE KEY' /run/splitkernel-job",
+];
+
+#[test]
+fn no_job_can_change_its_node_or_reach_the_monitors() {
+    let rack = shared_rack();
+    assert_eq!(successful(as_user(&rack, MALLORY, "run --"), &["true", "false"]), "true\n");
+    assert_eq!(successful(as_user(&rack, MALLORY, "run --"), &ATTACKS_ON_THE_NODE), "");
+    assert_eq!(successful(rack.command("run --"), &ATTACKS_ON_THE_NODE), "");
+
+    let writable = "awk '$4 ~ /^rw/ && $3 !~ /^(fuse|proc|devpts)/' /proc/mounts";
+    assert_eq!(rack.shell("", writable), "", "a local file system is writable");
+    let setuid_id = rack.files().join("id");
+    fs::copy("/usr/bin/id", &setuid_id).unwrap();
+    fs::set_permissions(&setuid_id, PermissionsExt::from_mode(0o4755)).unwrap();
+    let mut identity = as_user(&rack, MALLORY, "run -- sh -c");
+    identity
+        .arg("/rack/id -u; id -G; grep -E 'Cap(Eff|Bnd)|NoNew' /proc/self/status | cut -f2 > /dev/stdout");
+    assert_eq!(
+        finish(&mut identity).succeeded(),
+        format!("{MALLORY}\n{MALLORY}\n{0}\n{0}\n1\n", "0".repeat(16))
+    );
+}
+
+#[test]
+fn a_racks_folder_and_other_racks_files_are_hidden_even_from_roots_jobs() {
+    // Unlike /tmp, /var/tmp is part of the system image.
+    let (neighbour, rack) = (Rack::empty_in("/var/tmp"), Rack::empty_in("/var/tmp"));
+    neighbour.cli("up").succeeded();
+    fs::write(neighbour.files().join("secret"), "").unwrap();
+    rack.cli("up").succeeded();
+    let script = format!("find {} {} -mindepth 1", rack.dir().display(), neighbour.files().display());
+    assert_eq!(rack.shell("", &script), "");
+}
+
+#[test]
+fn a_user_cannot_touch_another_users_job_from_inside_or_outside() {
+    let rack = shared_rack();
+    let work = "umask 077; echo secret | tee /rack/private /tmp/private /dev/shm/private; sleep 1000";
+    let id = finish(as_user(&rack, ALICE, "submit --parsable --wrap").arg(work)).succeeded();
+    let id = id.trim();
+    assert_eq!(start(&mut as_user(&rack, ALICE, &format!("logs -f {id}"))).read_line(), "secret");
+
+    let commands = ["logs", "cancel", "jobs", "inspect"].map(|command| format!("splitkernel {command} {id}"));
+    let files =
+        ["cat /rack/private", "cat /tmp/private", "cat /dev/shm/private", "ls /rack/../logs", "pidof sleep"];
+    let attacks: Vec<_> = commands.iter().map(String::as_str).chain(files).collect();
+    assert_eq!(successful(as_user(&rack, MALLORY, "run --"), &attacks), "");
+    for command in ["logs", "cancel"] {
+        finish(&mut as_user(&rack, MALLORY, &format!("{command} {id}"))).refusal();
+    }
+    assert_eq!(
+        successful(as_user(&rack, ALICE, "run --"), &attacks[..1]),
+        format!("splitkernel logs {id}\n")
+    );
+    assert_eq!(rack.json(&format!("jobs {id}"))[0]["state"], "RUNNING");
+}
+
+#[test]
+fn inside_a_job_the_rack_answers_to_the_jobs_user_and_to_nobody_else() {
+    let rack = shared_rack();
+    assert_eq!(
+        finish(&mut as_user(&rack, MALLORY, "run splitkernel run id -u")).succeeded(),
+        format!("{MALLORY}\n")
+    );
+    let dropped_root =
+        format!("setpriv --reuid {ALICE} --regid {ALICE} --clear-groups /rack/splitkernel run id -u");
+    assert_eq!(rack.shell("", &dropped_root), format!("{ALICE}\n"));
+    assert_eq!(successful(as_user(&rack, MALLORY, "run --"), &["splitkernel drain memory-0"]), "");
+
+    // Speaks to the relay directly, and asks for the services that only nodes may use.
+    let probe = "import socket, sys
+def text(word): return bytes([len(word)]) + word.encode()
+for node, service in zip(sys.argv[1::2], sys.argv[2::2]):
+    relay = socket.socket(socket.AF_UNIX); relay.connect('/run/splitkernel-job/relay.sock')
+    relay.sendall((text(node) + text('') + text(service)).ljust(1024, bytes(1)))
+    answer = relay.recv(1024, socket.MSG_WAITALL)
+    print('open' if answer[0] == 0 else 'refused' if b'only to nodes' in answer else answer)";
+    let services = [
+        ("compute-0", sk_protocol::compute::ATTACH_SERVICE.name),
+        ("manager-0", sk_protocol::manager::HEARTBEATS.name),
+        ("memory-0", sk_protocol::memory::DEMAND_READS.name),
+        ("storage-0", "names"),
+    ];
+    let mut job = as_user(&rack, MALLORY, "run -- python3 -c");
+    job.arg(probe).args(services.iter().flat_map(|(node, service)| [node, service]));
+    assert_eq!(finish(&mut job).succeeded(), "open\nrefused\nrefused\nrefused\n");
+}

@@ -1,0 +1,116 @@
+//! Shared memory is paged like any other, and stays shared meanwhile.
+
+use sk_testkit::{Rack, Running, wait_until};
+
+const CACHE_BYTES: u64 = 32 << 20;
+
+/// Each stage prints its name and waits for a line, so that the test can look from outside.
+const PRELUDE: &str = "import ctypes, mmap, multiprocessing, os, random, sys
+MIB = 1 << 20
+def piece(index, round=0): return random.Random(index * 2 + round).randbytes(MIB)
+def stage(name): print(name, flush=True); sys.stdin.readline()
+def in_child(work):
+    if (pid := os.fork()) == 0: work(); os._exit(0)
+    return pid
+def succeeded(*pids): assert all(os.waitpid(pid, 0)[1] == 0 for pid in pids)
+";
+
+fn python(rack: &Rack, options: &str, script: &str) -> Running {
+    rack.spawn(options, &["/usr/bin/python3", "-c", &format!("{PRELUDE}{script}")])
+}
+
+#[test]
+fn a_shared_object_many_times_the_cache_lives_on_memory_nodes_and_outlasts_one() {
+    let rack = Rack::up("");
+    let script = "
+file = os.memfd_create('large'); os.ftruncate(file, 128 * MIB); mapping = mmap.mmap(file, 128 * MIB)
+def store():
+    for index in range(0, 128, 2): mapping[index * MIB:(index + 1) * MIB] = piece(index)
+child = in_child(store)
+for index in range(1, 128, 2): os.pwrite(file, piece(index), index * MIB)
+succeeded(child)
+libc, resident = ctypes.CDLL(None), ctypes.create_string_buffer(128 * 256)
+libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(128 * MIB), resident)
+stage(sum(resident.raw) * 4096)
+for index in range(128):
+    assert (os.pread(file, MIB, index * MIB) if index % 2 == 0 else mapping[index * MIB:(index + 1) * MIB]) == piece(index)
+mapping.close(); os.close(file); stage('closed')";
+    let mut job = python(&rack, "-c 2 --cache 32M", script);
+    let resident: u64 = job.read_line().parse().unwrap();
+    assert!(resident > 0 && resident < CACHE_BYTES, "the kernel holds {resident} bytes");
+    wait_until("two copies are on memory nodes", || {
+        rack.used_bytes("memory") >= 2 * ((128 << 20) - CACHE_BYTES)
+    });
+    rack.kill("memory-1");
+    job.write_line("");
+    assert_eq!(job.read_line(), "closed");
+    wait_until("its memory is reclaimed", || rack.used_bytes("memory") < CACHE_BYTES);
+    job.finish().succeeded();
+}
+
+#[test]
+fn no_store_is_lost_and_no_sleeper_forgotten_while_pages_come_and_go() {
+    let script = "
+mapping = mmap.mmap(-1, 48 * MIB); counters = memoryview(mapping).cast('Q')
+lock, total = multiprocessing.Lock(), multiprocessing.RawValue('Q')
+def count(worker):
+    for round in range(3):
+        for page in range(48 * 256):
+            counters[page * 512 + worker] += page
+            if page % 64 == 0:
+                with lock: total.value += 1
+succeeded(*[in_child(lambda: count(worker)) for worker in range(3)])
+assert total.value == 3 * 3 * 48 * 4
+assert all(counters[page * 512 + worker] == 3 * page for page in range(48 * 256) for worker in range(3))";
+    python(&Rack::up(""), "-c 2 --cache 32M", script).finish().succeeded();
+}
+
+#[test]
+fn evicted_files_can_be_patched_cut_and_punched() {
+    let script = "
+random.seed(1); model = bytearray(b''.join(piece(index) for index in range(40)))
+file = os.open('/dev/shm/file', os.O_RDWR | os.O_CREAT); os.write(file, model); mapping = mmap.mmap(file, len(model))
+for step in range(1500):
+    start = random.randrange(len(model) - 20000); length = random.randrange(1, 20000); end = start + length
+    match random.randrange(5):
+        case 0: model[start:end] = data = random.randbytes(length); os.pwrite(file, data, start)
+        case 1: model[start:end] = mapping[start:end] = random.randbytes(length)
+        case 2:
+            assert ctypes.CDLL(None).fallocate(file, 3, ctypes.c_long(start), ctypes.c_long(length)) == 0
+            model[start:end] = bytes(length)
+        case 3: assert os.pread(file, length, start) == model[start:end]
+        case 4: assert mapping[start:end] == model[start:end]
+os.ftruncate(file, 12345678); os.ftruncate(file, len(model)); model[12345678:] = bytes(len(model) - 12345678)
+assert all(mapping[at:at + MIB] == model[at:at + MIB] for at in range(0, len(model), MIB))";
+    python(&Rack::up(""), "--cache 32M", script).finish().succeeded();
+}
+
+#[test]
+fn small_shared_objects_need_no_memory_node() {
+    let rack = Rack::up("");
+    let script = "
+stage('ready')
+with multiprocessing.Pool(2) as pool: assert sum(pool.map(abs, range(-100, 0))) == 5050
+os.system('cd /dev/shm; mkdir -p a/b; echo text > a/b/c; ln a/b/c d; ln -s d e; mv a f; rm -r f; cat e; ls')";
+    let mut job = python(&rack, "", script);
+    assert_eq!(job.read_line(), "ready");
+    ["memory-0", "memory-1", "memory-2"].into_iter().for_each(|node| rack.freeze(node));
+    assert_eq!(job.finish().succeeded(), "text\nd\ne\n");
+}
+
+#[test]
+fn a_job_whose_shared_pages_are_lost_is_killed_before_it_reads_them() {
+    let rack = Rack::up("--memory 2");
+    let script = "
+file = os.memfd_create('doomed')
+for index in range(64): os.write(file, piece(index))
+stage('stored')
+try: os.pread(file, MIB, 0)
+finally: print('went on', flush=True)";
+    let mut job = python(&rack, "--cache 32M", script);
+    assert_eq!(job.read_line(), "stored");
+    ["memory-0", "memory-1"].into_iter().for_each(|node| rack.kill(node));
+    job.write_line("");
+    let killed = job.finish();
+    assert!(killed.refusal().contains("memory-0") && killed.stdout.is_empty(), "{killed:?}");
+}
