@@ -1,5 +1,6 @@
 //! Benchmarks and long checks. Each is a subcommand with a module of its own, and checks every answer.
 
+mod churn;
 mod cleanup;
 mod cpus;
 mod day;
@@ -41,6 +42,8 @@ enum Benchmark {
     Storms(storm::many::Options),
     /// The same storms on 64 by 48 nodes, in a queueing model
     StormModel(storm::model::Options),
+    /// Thousands of new jobs a minute on 128 nodes, through a manager failover
+    Churn(churn::Options),
     /// One very large process: writing, forking, losing a memory node and reading back
     Large(large::Options),
     /// Adding memory and storage nodes under load
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         Benchmark::Storm(options) => storm::run(options),
         Benchmark::Storms(options) => storm::many::run(options),
         Benchmark::StormModel(options) => storm::model::run(options),
+        Benchmark::Churn(options) => churn::run(options),
         Benchmark::Large(options) => large::run(options),
         Benchmark::Grow(options) => grow::run(options),
         Benchmark::Day(options) => day::run(options),

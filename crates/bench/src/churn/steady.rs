@@ -1,0 +1,93 @@
+//! Jobs that arrive on a fixed schedule, however the rack keeps up.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+
+use super::{Options, json, leader, with_cores};
+use crate::rack::{Rack, output_of};
+use crate::stats::percentile;
+
+/// Four regions, and so up to eight memory nodes, behind a cache of half their size.
+const JOB: [&str; 4] = ["--mem", "32M", "--cache", "4M"];
+const JOB_MIB: &str = "8";
+const JOBS_IN_FLIGHT_MAX: usize = 2000;
+/// Jobs that are due this soon after the leader's death are also reported apart.
+const FAILOVER: Duration = Duration::from_secs(3);
+
+pub fn warm_up(rack: &Rack, program: &str, compute_nodes: usize) -> Result<()> {
+    for node in 0..compute_nodes {
+        let mut run = rack.command("run");
+        output_of(run.args(["--mem=256M", "--cache=8M", &format!("-wcompute-{node}"), "--", program, "128", "1"]))?;
+    }
+    Ok(())
+}
+
+/// Gives the moment at which the program's first line arrived.
+fn one_job(rack: &Rack, program: &str) -> Result<Instant> {
+    let seed = rand::random::<u64>().to_string();
+    let mut run = rack.command("run").args(JOB).args(["--", program, JOB_MIB, &seed]).stdout(Stdio::piped()).spawn()?;
+    let mut lines = BufReader::new(run.stdout.take().expect("it is piped")).lines();
+    let (first, started) = (lines.next().transpose()?, Instant::now());
+    let said = [first, lines.next().transpose()?].map(Option::unwrap_or_default);
+    let status = run.wait()?;
+    ensure!(status.success() && said == ["started", "right"], "a job ended with {status}, having said {said:?}");
+    Ok(started)
+}
+
+pub fn run(rack: &Rack, program: &str, options: &Options) -> Result<()> {
+    let jobs = options.rate * options.seconds / 60;
+    let gap = Duration::from_secs(60) / options.rate;
+    let first_id = last_job_id(rack)?;
+    let victim = rack.node(&leader(rack)?)?;
+    let begun = Instant::now();
+    let killed = begun + gap * jobs / 2;
+    let (starts, cores) = with_cores(rack, || {
+        thread::scope(|scope| {
+            let failover = scope.spawn(|| {
+                thread::sleep(killed.saturating_duration_since(Instant::now()));
+                victim.signal(Signal::KILL)?;
+                thread::sleep(FAILOVER);
+                output_of(rack.command("start").arg(victim.name.to_string()))
+            });
+            let (in_flight, launched) = mpsc::sync_channel(JOBS_IN_FLIGHT_MAX);
+            scope.spawn(move || {
+                let begun = Instant::now();
+                for due in (0..jobs).map(|number| begun + gap * number) {
+                    thread::sleep(due.saturating_duration_since(Instant::now()));
+                    if in_flight.send((due, scope.spawn(|| one_job(rack, program)))).is_err() {
+                        break;
+                    }
+                }
+            });
+            let ended = launched.into_iter().map(|(due, job)| Ok((due, job.join().expect("jobs do not panic")?)));
+            let starts = ended.collect::<Result<Vec<_>>>()?;
+            failover.join().expect("it does not panic").map(|_| starts)
+        })
+    })?;
+    let made = last_job_id(rack)? - first_id;
+    ensure!(made == u64::from(jobs), "{jobs} submissions made {made} jobs");
+
+    println!("{jobs} jobs at {} a minute, every one right; {cores}", options.rate);
+    let in_failover = |due: Instant| (killed - gap * 4..killed + FAILOVER).contains(&due);
+    let report = |what: &str, counts: &dyn Fn(Instant) -> bool| {
+        let waits = starts.iter().filter(|(due, _)| counts(*due)).map(|(due, started)| *started - *due);
+        let ms: Vec<_> = waits.map(|wait| wait.as_secs_f64() * 1e3).collect();
+        let [p50, p90, p99, max] = [0.5, 0.9, 0.99, 1.0].map(|fraction| percentile(&ms, fraction));
+        println!("  {what}: p50 {p50:.1} ms, p90 {p90:.1} ms, p99 {p99:.1} ms, max {max:.0} ms");
+    };
+    report("from being due to the first line of output", &|_| true);
+    report("in the three seconds after the leader's death", &in_failover);
+    report("at other times", &|due| !in_failover(due));
+    Ok(())
+}
+
+fn last_job_id(rack: &Rack) -> Result<u64> {
+    let jobs = json(rack, "jobs")?;
+    Ok(jobs.as_array().into_iter().flatten().filter_map(|job| job["id"].as_u64()).max().unwrap_or(0))
+}
