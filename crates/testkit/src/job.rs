@@ -95,6 +95,13 @@ impl Running {
         Finished { description: self.description.clone(), status, stdout, stderr: self.kill_for_stderr() }
     }
 
+    /// For a command that something else must end.
+    #[track_caller]
+    pub fn finish_without_closing_input(mut self) -> Finished {
+        let _input = self.child.stdin.take();
+        self.finish()
+    }
+
     fn kill_for_stderr(&mut self) -> String {
         let _ = self.child.kill();
         self.stderr.take().map(|reader| reader.join().unwrap()).unwrap_or_default()

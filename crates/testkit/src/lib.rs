@@ -5,6 +5,7 @@
 mod account;
 mod arbitrary;
 mod job;
+mod link;
 pub mod procfs;
 mod rack;
 pub mod stand_in;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 pub use account::Account;
 pub use arbitrary::Fuzzer;
 pub use job::{Finished, Running, finish, start};
+pub use link::CuttableLink;
 pub use rack::{Node, Rack, binary};
 
 /// How long a test waits for what must happen. It is no promise of speed, and allows for a busy host.

@@ -35,7 +35,10 @@ impl Ledger {
             if used.0 == 0 && status["reserved_bytes"] == 0 && status["fully_replicated"] == true {
                 break;
             }
-            ensure!(Instant::now() < deadline, "with no job left, {used} of pages are held, and the status is {status}");
+            ensure!(
+                Instant::now() < deadline,
+                "with no job left, {used} of pages are held, and the status is {status}"
+            );
             std::thread::sleep(Duration::from_millis(200));
         }
         let mut roles = BTreeMap::<_, Held>::new();
@@ -57,7 +60,9 @@ impl Ledger {
             for (when, ledger) in ledgers {
                 let Held { resident_bytes, descriptors, threads, children } = ledger.0[&role];
                 let resident = ByteSize(resident_bytes);
-                println!("  {role:8} {when:21} {resident:>7}, {descriptors:5} descriptors, {threads:4} threads, {children} children");
+                println!(
+                    "  {role:8} {when:21} {resident:>7}, {descriptors:5} descriptors, {threads:4} threads, {children} children"
+                );
             }
         }
     }

@@ -42,7 +42,9 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let Options { compute, memory, storage, .. } = options;
     let started = Instant::now();
-    let shape = format!("--compute {compute} --memory {memory} --storage {storage} --node-memory 1G --node-cache 256M");
+    let shape = format!(
+        "--compute {compute} --memory {memory} --storage {storage} --node-memory 1G --node-cache 256M"
+    );
     let rack = Rack::up(&options.rack, &shape)?;
     println!("{compute} + {memory} + {storage} nodes on one host, up in {:.1?}", started.elapsed());
     measure(&rack, &options).inspect_err(|_| rack.print_logs())
@@ -58,7 +60,11 @@ fn measure(rack: &Rack, options: &Options) -> Result<()> {
     let after_steady = Ledger::when_quiet(rack)?;
     saturate_with_an_array(rack, options.saturation_jobs)?;
     saturate_with_attached_jobs(rack, options.saturation_jobs)?;
-    Ledger::print([("before", &before), ("after the steady run", &after_steady), ("at the end", &Ledger::when_quiet(rack)?)]);
+    Ledger::print([
+        ("before", &before),
+        ("after the steady run", &after_steady),
+        ("at the end", &Ledger::when_quiet(rack)?),
+    ]);
     report_idle(rack)
 }
 
@@ -97,7 +103,8 @@ fn saturate_with_an_array(rack: &Rack, jobs: usize) -> Result<()> {
     let (seconds, cores) = with_cores(rack, || {
         let started = Instant::now();
         let array = format!("--array=1-{jobs}");
-        let id = output_of(rack.command("submit").args(SMALL_JOB).args(["--parsable", &array, "--", "true"]))?;
+        let id =
+            output_of(rack.command("submit").args(SMALL_JOB).args(["--parsable", &array, "--", "true"]))?;
         output_of(rack.command("wait").arg(id.trim()))?;
         Ok(started.elapsed().as_secs_f64())
     })?;
@@ -111,7 +118,8 @@ fn saturate_with_attached_jobs(rack: &Rack, jobs: usize) -> Result<()> {
         while let number = next.fetch_add(1, Ordering::Relaxed)
             && number < jobs
         {
-            let said = output_of(rack.command("run").args(SMALL_JOB).args(["--", "echo", &number.to_string()]))?;
+            let said =
+                output_of(rack.command("run").args(SMALL_JOB).args(["--", "echo", &number.to_string()]))?;
             ensure!(said.trim() == number.to_string(), "job {number} said {said:?}");
         }
         Ok(())
@@ -124,6 +132,9 @@ fn saturate_with_attached_jobs(rack: &Rack, jobs: usize) -> Result<()> {
         })?;
         Ok(started.elapsed().as_secs_f64())
     })?;
-    println!("saturation, `run` from {ATTACHED_CLIENTS} clients: {:.0} jobs/s; {cores}", jobs as f64 / seconds);
+    println!(
+        "saturation, `run` from {ATTACHED_CLIENTS} clients: {:.0} jobs/s; {cores}",
+        jobs as f64 / seconds
+    );
     Ok(())
 }

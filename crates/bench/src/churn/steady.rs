@@ -23,7 +23,15 @@ const FAILOVER: Duration = Duration::from_secs(3);
 pub fn warm_up(rack: &Rack, program: &str, compute_nodes: usize) -> Result<()> {
     for node in 0..compute_nodes {
         let mut run = rack.command("run");
-        output_of(run.args(["--mem=256M", "--cache=8M", &format!("-wcompute-{node}"), "--", program, "128", "1"]))?;
+        output_of(run.args([
+            "--mem=256M",
+            "--cache=8M",
+            &format!("-wcompute-{node}"),
+            "--",
+            program,
+            "128",
+            "1",
+        ]))?;
     }
     Ok(())
 }
@@ -31,12 +39,16 @@ pub fn warm_up(rack: &Rack, program: &str, compute_nodes: usize) -> Result<()> {
 /// Gives the moment at which the program's first line arrived.
 fn one_job(rack: &Rack, program: &str) -> Result<Instant> {
     let seed = rand::random::<u64>().to_string();
-    let mut run = rack.command("run").args(JOB).args(["--", program, JOB_MIB, &seed]).stdout(Stdio::piped()).spawn()?;
+    let mut run =
+        rack.command("run").args(JOB).args(["--", program, JOB_MIB, &seed]).stdout(Stdio::piped()).spawn()?;
     let mut lines = BufReader::new(run.stdout.take().expect("it is piped")).lines();
     let (first, started) = (lines.next().transpose()?, Instant::now());
     let said = [first, lines.next().transpose()?].map(Option::unwrap_or_default);
     let status = run.wait()?;
-    ensure!(status.success() && said == ["started", "right"], "a job ended with {status}, having said {said:?}");
+    ensure!(
+        status.success() && said == ["started", "right"],
+        "a job ended with {status}, having said {said:?}"
+    );
     Ok(started)
 }
 
@@ -65,7 +77,8 @@ pub fn run(rack: &Rack, program: &str, options: &Options) -> Result<()> {
                     }
                 }
             });
-            let ended = launched.into_iter().map(|(due, job)| Ok((due, job.join().expect("jobs do not panic")?)));
+            let ended =
+                launched.into_iter().map(|(due, job)| Ok((due, job.join().expect("jobs do not panic")?)));
             let starts = ended.collect::<Result<Vec<_>>>()?;
             failover.join().expect("it does not panic").map(|_| starts)
         })

@@ -3,10 +3,13 @@
 mod attached;
 mod batch;
 mod compute_faults;
+mod admission;
 mod dashboard;
+mod fencing;
 mod garbage;
 mod isolation;
 mod lifecycle;
+mod manager_loss;
 mod operators;
 mod security;
 mod semantics;

@@ -1,0 +1,139 @@
+//! Compute nodes die, freeze and are cut off, alone or together with leaders.
+
+use std::os::unix::process::ExitStatusExt;
+use std::time::{Duration, Instant};
+
+use sk_testkit::{CuttableLink, Rack, Running, wait_until};
+
+const PROMISE: Duration = Duration::from_secs(5);
+const SIGKILL: i32 = 9;
+
+/// Holds far more than its cache, and checks all of it for each line that it is sent.
+const HOARDER: &str = r#"
+import hashlib, os, sys
+data = os.urandom(48 << 20)
+digest = hashlib.md5(data).digest()
+for line in sys.stdin:
+    print(hashlib.md5(data).digest() == digest, flush=True)
+"#;
+
+fn start_hoarder(rack: &Rack, node: &str) -> Running {
+    let mut job = rack.spawn(&format!("-w {node} --mem 256M --cache 16M"), &["python3", "-c", HOARDER]);
+    assert_intact(&mut job);
+    job
+}
+
+#[track_caller]
+fn assert_intact(hoarder: &mut Running) {
+    hoarder.write_line("");
+    assert_eq!(hoarder.read_line(), "True");
+}
+
+fn names_leader(rack: &Rack) -> String {
+    sk_testkit::wait_for("the storage nodes have a leader", || {
+        let nodes = rack.json("nodes");
+        let leader = nodes.as_array()?.iter().find(|node| node["details"]["names_leader"] == 1)?;
+        leader["name"].as_str().map(String::from)
+    })
+}
+
+/// `compute-1` has a job whose parent is at a terminal, and one whose parent is a job on `compute-0`.
+fn check_parents_learn_in_time(with_leaders: bool, fail: fn(&Rack, &str), mend: fn(&Rack, &str)) {
+    let rack = Rack::up("--compute 2");
+    let binary = rack.install(sk_testkit::binary());
+    let mut bystander = start_hoarder(&rack, "compute-0");
+    let at_terminal = start_hoarder(&rack, "compute-1");
+    let script = format!("{binary} run -w compute-1 -- sh -c 'echo started; sleep 600'; echo $?");
+    let mut parent = rack.spawn("-w compute-0", &["sh", "-c", &script]);
+    assert_eq!(parent.read_line(), "started");
+    // The leaders go first, or they might finish the fence in their last moments.
+    let mut victims = if with_leaders { vec![rack.leader(), names_leader(&rack)] } else { Vec::new() };
+    victims.push("compute-1".into());
+
+    let failed = Instant::now();
+    victims.iter().for_each(|name| fail(&rack, name));
+    let at_terminal = at_terminal.finish_without_closing_input();
+    assert_eq!(parent.read_line(), (128 + SIGKILL).to_string());
+    let delay = failed.elapsed();
+    println!("both parents knew after {delay:?}");
+    assert!(delay < PROMISE, "the parents learnt only after {delay:?}");
+    assert_eq!(at_terminal.status.signal(), Some(SIGKILL));
+    assert!(at_terminal.refusal().contains("compute-1"));
+    assert_eq!(rack.json("jobs 2")[0]["state"], "NODE_FAIL");
+
+    assert_intact(&mut bystander);
+    bystander.finish().succeeded();
+    parent.finish().succeeded();
+    wait_until("the dead jobs' memory is reclaimed", || rack.used_bytes("memory") == 0);
+    victims.iter().for_each(|name| mend(&rack, name));
+    rack.wait_for_state("compute-1", "up");
+    assert_eq!(rack.shell("-w compute-1", "echo back"), "back\n");
+}
+
+#[test]
+fn parents_learn_of_a_crashed_compute_node_within_five_seconds() {
+    check_parents_learn_in_time(false, Rack::kill, Rack::start);
+}
+
+#[test]
+fn parents_learn_within_five_seconds_though_both_leaders_crash_too() {
+    check_parents_learn_in_time(true, Rack::kill, Rack::start);
+}
+
+#[test]
+fn parents_learn_within_five_seconds_though_both_leaders_freeze_too() {
+    check_parents_learn_in_time(true, Rack::freeze, Rack::resume);
+}
+
+#[test]
+fn a_job_outlives_the_leader_and_a_memory_node_failing_together() {
+    let rack = Rack::up("--memory 4");
+    let mut job = start_hoarder(&rack, "compute-0");
+    let leader = rack.leader();
+    rack.freeze(&leader);
+    rack.freeze("memory-0");
+    assert_intact(&mut job);
+    rack.wait_for_state("memory-0", "down");
+    rack.resume(&leader);
+    rack.wait_until_replicated();
+
+    rack.kill(&rack.leader());
+    rack.kill("memory-1");
+    assert_intact(&mut job);
+    job.finish().succeeded();
+}
+
+#[test]
+fn a_cut_between_a_compute_and_a_memory_node_hangs_no_job() {
+    let rack = Rack::up("");
+    let link = CuttableLink::new(&rack, "compute-0", "memory-0");
+    // Writes enter a chain at its oldest holder, so the link is needed only once the others are younger.
+    for other in ["memory-1", "memory-2"] {
+        rack.wait_until_replicated();
+        rack.kill(other);
+        rack.cli(&format!("start {other}")).succeeded();
+    }
+    let mut job = start_hoarder(&rack, "compute-0");
+    rack.wait_until_replicated();
+    link.cut();
+    assert_intact(&mut job);
+    let mut later = start_hoarder(&rack, "compute-0");
+    rack.wait_for_state("memory-0", "down");
+
+    link.heal();
+    rack.wait_for_state("memory-0", "up");
+    assert_intact(&mut job);
+    assert_intact(&mut later);
+}
+
+#[test]
+fn a_cut_between_two_memory_nodes_hangs_no_job() {
+    let rack = Rack::up("--memory 4");
+    let link = CuttableLink::new(&rack, "memory-1", "memory-0");
+    rack.wait_until_replicated();
+    link.cut();
+    let mut jobs = [(); 2].map(|()| start_hoarder(&rack, "compute-0"));
+    link.heal();
+    wait_until("every node is back", || rack.nodes().iter().all(|node| node.state == "up"));
+    jobs.iter_mut().for_each(assert_intact);
+}

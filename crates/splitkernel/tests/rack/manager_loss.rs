@@ -1,0 +1,153 @@
+//! The manager's replicas crash, freeze, and come back with old or empty disks.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+
+use sk_testkit::{Rack, Running, wait_until};
+
+const MANAGERS: [&str; 3] = ["manager-0", "manager-1", "manager-2"];
+
+/// Answers each line through a new process and a file, so that it needs the other monitors for every answer.
+fn start_echo(rack: &Rack) -> Running {
+    let script = "while read -r line; do echo $line > /tmp/line; sync /tmp/line; cat /tmp/line; done";
+    let mut job = rack.spawn("--mem 64M", &["sh", "-ec", script]);
+    assert_answers(&mut job);
+    job
+}
+
+#[track_caller]
+fn assert_answers(job: &mut Running) {
+    job.write_line("hello");
+    assert_eq!(job.read_line(), "hello");
+}
+
+fn job_count(rack: &Rack) -> u64 {
+    rack.json("jobs").as_array().unwrap().len() as u64
+}
+
+#[test]
+fn no_job_is_lost_or_started_twice_while_leaders_crash_and_freeze() {
+    let rack = Rack::up("--compute 2");
+    let mut bystander = start_echo(&rack);
+    let (submitted, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    // A second start would fail, because the folder would exist.
+    let client = |verb: &str| {
+        while !is_over.load(Ordering::Relaxed) {
+            let number = submitted.fetch_add(1, Ordering::Relaxed);
+            rack.cli(&format!("{verb} --mem 64M -- mkdir /rack/{number}")).succeeded();
+        }
+    };
+    let let_jobs_through = || {
+        let goal = submitted.load(Ordering::Relaxed) + 12;
+        wait_until("more jobs have run", || submitted.load(Ordering::Relaxed) > goal);
+    };
+    thread::scope(|scope| {
+        for verb in ["run", "run", "submit --wait", "submit --wait"] {
+            scope.spawn(move || client(verb));
+        }
+        let faults = scope.spawn(|| {
+            for freezes in [false, true, false] {
+                let_jobs_through();
+                let leader = rack.leader();
+                if freezes {
+                    rack.freeze(&leader)
+                } else {
+                    rack.kill(&leader)
+                }
+                let_jobs_through();
+                if freezes {
+                    rack.resume(&leader)
+                } else {
+                    rack.start(&leader)
+                }
+                rack.wait_until_replicated();
+            }
+        });
+        let outcome = faults.join();
+        is_over.store(true, Ordering::Relaxed);
+        outcome.unwrap();
+    });
+
+    assert_answers(&mut bystander);
+    assert_eq!(bystander.finish().stderr, "");
+    let submitted = submitted.into_inner();
+    assert_eq!(job_count(&rack), submitted + 1);
+    let made: BTreeSet<u64> = rack.shell("", "ls /rack").lines().map(|name| name.parse().unwrap()).collect();
+    assert_eq!(made, (0..submitted).collect());
+}
+
+#[test]
+fn without_a_quorum_running_jobs_go_on_and_new_ones_wait_with_a_reason() {
+    let rack = Rack::up("--compute 2");
+    let (mut ends_meanwhile, mut outlives) = (start_echo(&rack), start_echo(&rack));
+    let leader = rack.leader();
+    let follower = MANAGERS.into_iter().find(|name| *name != leader).unwrap();
+    rack.kill(follower);
+    rack.freeze(&leader);
+
+    let mut waiting = sk_testkit::start(
+        std::process::Command::new("sh")
+            .args(["-c", r#""$0" run -- echo admitted 2>&1"#])
+            .arg(sk_testkit::binary())
+            .env("SPLITKERNEL_RACK", rack.dir()),
+    );
+    let reason = waiting.read_line();
+    assert!(reason.contains("no leader"), "{reason}");
+    let status = rack.json("status");
+    assert!(status["leader"].is_null() && status["fully_replicated"] == false, "{status}");
+    assert_answers(&mut ends_meanwhile);
+    ends_meanwhile.finish().succeeded();
+
+    rack.resume(&leader);
+    assert!(waiting.finish().succeeded().ends_with("admitted\n"));
+    assert_answers(&mut outlives);
+    outlives.finish().succeeded();
+    wait_until("every job is known to have completed", || {
+        rack.json("jobs").as_array().unwrap().iter().all(|job| job["state"] == "COMPLETED")
+    });
+}
+
+#[test]
+fn running_jobs_and_the_queue_outlive_a_restart_of_all_replicas_with_an_old_or_empty_disk() {
+    let rack = Rack::up("");
+    let mut running = start_echo(&rack);
+    for wipes in [true, false] {
+        let victim = rack.leader();
+        rack.freeze(&victim);
+        rack.back_up(&victim);
+        rack.resume(&victim);
+        rack.cli("submit -d afterok:1 -- true").succeeded();
+        let jobs = job_count(&rack);
+
+        MANAGERS.iter().for_each(|name| rack.kill(name));
+        if wipes {
+            rack.wipe(&victim)
+        } else {
+            rack.restore(&victim)
+        }
+        MANAGERS.iter().for_each(|name| rack.start(name));
+        assert_eq!(job_count(&rack), jobs);
+        rack.wait_until_replicated();
+        assert_answers(&mut running);
+    }
+    running.finish().succeeded();
+    rack.cli("wait 1 2 3").succeeded();
+}
+
+#[test]
+fn restarted_replicas_wait_for_a_missing_one_until_the_operator_says_otherwise() {
+    let rack = Rack::up("");
+    rack.shell("", "true");
+    MANAGERS.iter().for_each(|name| rack.kill(name));
+    rack.start("manager-0");
+    rack.start("manager-1");
+    let advice = "`splitkernel recover --without manager-2`";
+    wait_until("the rack names the override", || rack.cli("status").stdout.contains(advice));
+    assert!(rack.json("status")["leader"].is_null());
+
+    rack.cli("recover --without manager-2").succeeded();
+    rack.shell("", "true");
+    assert_eq!(job_count(&rack), 2);
+    assert_eq!(rack.json("status")["fully_replicated"], false);
+}
