@@ -1,5 +1,6 @@
 //! What moving pages costs the compute node, with no pager or program in the way.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -24,6 +25,9 @@ pub struct Options {
     rack: RackOptions,
     #[arg(long, default_value = "512M")]
     size: ByteSize,
+    /// Fill pages from this file, such as a core dump, instead of with noise
+    #[arg(long, value_name = "FILE")]
+    contents: Option<std::path::PathBuf>,
     /// After one more that warms the memory nodes
     #[arg(long, default_value_t = 5)]
     rounds: u64,
@@ -44,9 +48,17 @@ pub fn run(options: Options) -> Result<()> {
 
     let page_count = size.0 / PAGE_BYTES as u64;
     let mut numbers: Vec<u64> = (0..page_count).collect();
-    let in_batches = |numbers: &[u64], pages: usize| -> Vec<Arc<Pages>> {
-        let sorted = |batch: &[u64]| batch.iter().copied().collect::<std::collections::BTreeSet<_>>();
-        numbers.chunks(pages).map(|batch| Pages::new(sorted(batch), 0)).collect()
+    let sample = options.contents.map(std::fs::read).transpose()?.unwrap_or_default();
+    let sample: Vec<&[u8]> = sample.chunks_exact(PAGE_BYTES).collect();
+    let pages = |numbers: BTreeSet<u64>| {
+        if sample.is_empty() {
+            return Pages::new(numbers, 0);
+        }
+        let contents: Vec<_> = numbers.iter().map(|&number| sample[number as usize % sample.len()]).collect();
+        Pages::of(numbers, contents.concat())
+    };
+    let in_batches = |numbers: &[u64], size: usize| -> Vec<Arc<Pages>> {
+        numbers.chunks(size).map(|batch| pages(batch.iter().copied().collect())).collect()
     };
     let dense = in_batches(&numbers, REGION_PAGES);
     numbers.shuffle(&mut rand::rng());

@@ -5,11 +5,12 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
+use sk_memory_link::WakeThreshold;
 use sk_protocol::ids::{AttemptId, Epoch, NodeId};
 use sk_protocol::memory::{ReadEntry, ReadRequest};
 use sk_protocol::page::{PAGE_BYTES, PageVersion};
 use sk_protocol::rpc::Service;
-use sk_transport::{CallError, SyncLink};
+use sk_transport::{CallError, SyncReader, SyncWriter};
 use zerocopy::IntoBytes;
 
 use crate::client::Shared;
@@ -18,7 +19,9 @@ const HEADER_BYTES: usize = size_of::<u64>();
 const SEND_PATIENCE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Line {
-    link: SyncLink,
+    reader: SyncReader,
+    writer: SyncWriter,
+    threshold: WakeThreshold,
     request: Vec<u8>,
     /// What is still to come of answers that nobody waits for any more.
     unwanted_bytes: usize,
@@ -38,7 +41,17 @@ impl Line {
         let link =
             sk_memory_link::tune(client.endpoint.connect_blocking(node.name, address, service, patience)?)?;
         let request = client.me.incarnation.0.to_le_bytes().to_vec();
-        Ok(Self { link, request, unwanted_bytes: 0, header: [0; _], expected_bytes: 0, received_bytes: 0 })
+        let ((reader, writer), threshold) = (link.split(), WakeThreshold::default());
+        Ok(Self {
+            reader,
+            writer,
+            threshold,
+            request,
+            unwanted_bytes: 0,
+            header: [0; _],
+            expected_bytes: 0,
+            received_bytes: 0,
+        })
     }
 
     /// Abandons the last request, if it is unfinished.
@@ -54,14 +67,14 @@ impl Line {
         let mut sent = 0;
         loop {
             let step = match &self.request[sent..] {
-                [] => self.link.flush().map(|()| None),
-                rest => self.link.write(rest).map(Some),
+                [] => self.writer.flush().map(|()| None),
+                rest => self.writer.write(rest).map(Some),
             };
             match step {
                 Ok(Some(length)) => sent += length,
                 Ok(None) => break,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    let writable = PollFd::new(&self.link, PollFlags::OUT);
+                    let writable = PollFd::new(&self.writer, PollFlags::OUT);
                     if !wait(&mut [writable], Instant::now() + SEND_PATIENCE) {
                         return Err(ErrorKind::TimedOut.into());
                     }
@@ -83,7 +96,7 @@ impl Line {
         while self.unwanted_bytes > 0 {
             let mut bin = [0; 16 * PAGE_BYTES];
             let length = self.unwanted_bytes.min(bin.len());
-            self.unwanted_bytes -= some(self.link.read(&mut bin[..length])?)?;
+            self.unwanted_bytes -= some(self.reader.read(&mut bin[..length])?)?;
         }
         Ok(())
     }
@@ -98,7 +111,7 @@ impl Line {
         let places = &places[offset / PAGE_BYTES..];
         let (start, last) = (places[0] * PAGE_BYTES + offset % PAGE_BYTES, places[places.len() - 1]);
         let length = if last - places[0] + 1 == places.len() {
-            self.link
+            self.reader
                 .read_vectored(&mut [header, IoSliceMut::new(&mut into[start..(last + 1) * PAGE_BYTES])])?
         } else {
             let (mut slices, mut rest, mut position) = (vec![header], &mut into[start..], start);
@@ -108,10 +121,16 @@ impl Line {
                 slices.push(IoSliceMut::new(&mut taken[from - position..]));
                 (rest, position) = (after, to);
             }
-            self.link.read_vectored(&mut slices)?
+            self.reader.read_vectored(&mut slices)?
         };
         self.received_bytes += some(length)?;
         Ok(())
+    }
+
+    /// Asks to be woken when the answer is complete, or a good part of a large one has come.
+    pub fn prepare_to_wait(&mut self) {
+        // If it fails, the socket has failed, and the next read will say so.
+        let _ = self.threshold.expect(&self.reader, self.expected_bytes - self.received_bytes);
     }
 
     pub fn pages_received(&self) -> usize {
@@ -126,7 +145,7 @@ impl Line {
 
 impl AsFd for Line {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.link.as_fd()
+        self.reader.as_fd()
     }
 }
 

@@ -226,11 +226,12 @@ impl Reader {
         }
     }
 
-    fn pause(&self, requests: &[Request]) {
+    fn pause(&mut self, requests: &[Request]) {
         let Some(latest) = requests.iter().map(|request| request.last_heard).max() else { return };
         if self.urgency == Urgency::Demand && latest.elapsed() < SPIN {
             return std::hint::spin_loop();
         }
+        requests.iter().for_each(|request| self.line(request.node).prepare_to_wait());
         let deadline = requests.iter().map(|request| request.last_heard + request.patience).min();
         let mut sockets: Vec<_> =
             requests.iter().map(|request| PollFd::new(&self.lines[&request.node], PollFlags::IN)).collect();

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, IoSliceMut, Read};
 use serde::de::DeserializeOwned;
 use sk_transport::SyncReader;
 
-use crate::Readiness;
+use crate::{Readiness, WakeThreshold};
 
 /// The largest messages are page tables, at 14 bytes a page.
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -21,11 +21,20 @@ pub struct Receiver {
     end: usize,
     /// TLS may hold bytes from the handshake, of which the socket's readiness says nothing.
     has_blocked: bool,
+    threshold: WakeThreshold,
 }
 
 impl Receiver {
     pub(crate) fn new(reader: SyncReader, readiness: Readiness) -> Self {
-        Self { reader, readiness, buffer: Vec::new(), start: 0, end: 0, has_blocked: false }
+        Self {
+            reader,
+            readiness,
+            buffer: Vec::new(),
+            start: 0,
+            end: 0,
+            has_blocked: false,
+            threshold: WakeThreshold::default(),
+        }
     }
 
     pub async fn message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
@@ -44,7 +53,7 @@ impl Receiver {
         self.start += buffered;
         IoSliceMut::advance_slices(&mut slices, buffered);
         while !slices.is_empty() {
-            let length = self.read(slices).await?;
+            let length = self.read(slices, slices.iter().map(|slice| slice.len()).sum()).await?;
             IoSliceMut::advance_slices(&mut slices, length);
         }
         Ok(())
@@ -62,20 +71,21 @@ impl Receiver {
             if length <= READ_AHEAD_BYTES {
                 buffer.shrink_to(READ_AHEAD_BYTES);
             }
-            self.end += self.read(&mut [IoSliceMut::new(&mut buffer[self.end..])]).await?;
+            self.end += self.read(&mut [IoSliceMut::new(&mut buffer[self.end..])], 1).await?;
             self.buffer = buffer;
         }
         self.start += length;
         Ok(&self.buffer[self.start - length..self.start])
     }
 
-    async fn read(&mut self, slices: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
+    async fn read(&mut self, slices: &mut [IoSliceMut<'_>], expected_bytes: usize) -> io::Result<usize> {
         let length = loop {
             if self.has_blocked {
                 let mut readable = self.readiness.readable().await?;
                 if let Ok(outcome) = readable.try_io(|_| self.reader.read_vectored(slices)) {
                     break outcome?;
                 }
+                self.threshold.expect(&self.reader, expected_bytes)?;
                 continue;
             }
             match self.reader.read_vectored(slices) {

@@ -17,4 +17,6 @@ pub mod probe;
 pub mod process_memory;
 pub mod ptrace;
 pub mod seccomp;
+pub mod socket;
+pub mod splice;
 pub mod userfaultfd;

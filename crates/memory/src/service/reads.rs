@@ -184,7 +184,8 @@ impl Server {
             return Err(ErrorKind::PermissionDenied.into());
         }
         self.monitor.read_bytes.inc_by((pages.len() * PAGE_BYTES) as u64);
-        Ok(Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames))
+        let p = Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames);
+        Ok(if sk_memory_link::trial("lend-reads") { p.lent() } else { p })
     }
 }
 
