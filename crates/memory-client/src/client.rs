@@ -11,7 +11,6 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, NodeId};
 use sk_protocol::memory::{Downstream, Upstream};
 use sk_protocol::page::Salt;
-use sk_protocol::rpc::Payload;
 use sk_protocol::size::ByteSize;
 use sk_transport::Endpoint;
 use tokio::runtime::Handle;
@@ -110,16 +109,9 @@ impl Shared {
     }
 
     fn queue(&self, Outgoing { to, change, entry, pages }: Outgoing<Part>) -> Arc<Sender> {
-        if sk_memory_link::trial("lz4") && !pages.is_empty() {
-            let part = entry.data.as_ref().expect("a write has data");
-            let packed: Vec<_> =
-                pages.iter().map(|&page| Payload::from(lz4_flex::compress(part.run(page, 1)))).collect();
-            self.dialer.queue(to, Parcel::of(&Downstream::Change(change)));
-            return self.dialer.queue(to, Parcel::of(&packed));
-        }
         let parcel =
             Parcel::of(&Downstream::Change(change)).with_pages(pages.len(), Selection { entry, pages });
-        self.dialer.queue(to, if sk_memory_link::trial("lend-writes") { parcel.lent() } else { parcel })
+        self.dialer.queue(to, parcel)
     }
 }
 

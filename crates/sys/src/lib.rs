@@ -18,5 +18,4 @@ pub mod process_memory;
 pub mod ptrace;
 pub mod seccomp;
 pub mod socket;
-pub mod splice;
 pub mod userfaultfd;

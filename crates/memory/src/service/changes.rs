@@ -61,9 +61,7 @@ async fn listen(monitor: &Monitor, from: Hello, receiver: &mut Receiver) -> io::
     loop {
         let message: Downstream = receiver.message().await?;
         let frames = match &message {
-            Downstream::Change(change) => {
-                receive_pages(monitor, change, from.node == change.job.owner, receiver).await?
-            }
+            Downstream::Change(change) => receive_pages(monitor, change, receiver).await?,
             _ => Vec::new(),
         };
         let caught_up = map_epoch.wait_for(|&epoch| epoch >= message.epoch());
@@ -87,7 +85,6 @@ async fn listen(monitor: &Monitor, from: Hello, receiver: &mut Receiver) -> io::
 async fn receive_pages(
     monitor: &Monitor,
     change: &Change,
-    is_first: bool,
     receiver: &mut Receiver,
 ) -> io::Result<Vec<SharedFrame>> {
     let pages = change.edit.pages();
@@ -95,18 +92,7 @@ async fn receive_pages(
         return Err(invalid("a write has too many pages"));
     }
     let mut frames = monitor.pool.allocate(pages.len())?;
-    if sk_memory_link::trial("lz4") && !pages.is_empty() {
-        let packed: Vec<sk_protocol::rpc::Payload> =
-            if is_first { receiver.message().await? } else { Vec::new() };
-        for (packed, frame) in packed.iter().zip(&mut frames) {
-            lz4_flex::decompress_into(packed, frame).map_err(io::Error::other)?;
-        }
-    }
-    if !(sk_memory_link::trial("lz4") && is_first) {
-        receiver
-            .pages(&mut frames.iter_mut().map(|frame| IoSliceMut::new(frame)).collect::<Vec<_>>())
-            .await?;
-    }
+    receiver.pages(&mut frames.iter_mut().map(|frame| IoSliceMut::new(frame)).collect::<Vec<_>>()).await?;
     if let Some((page, _)) = pages.iter().zip(&frames).find(|(page, frame)| !page.matches(change.salt, frame))
     {
         return Err(invalid(format!(

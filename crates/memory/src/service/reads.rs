@@ -184,8 +184,7 @@ impl Server {
             return Err(ErrorKind::PermissionDenied.into());
         }
         self.monitor.read_bytes.inc_by((pages.len() * PAGE_BYTES) as u64);
-        let p = Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames);
-        Ok(if sk_memory_link::trial("lend-reads") { p.lent() } else { p })
+        Ok(Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames))
     }
 }
 
