@@ -4,6 +4,7 @@ mod churn;
 mod cleanup;
 mod cpus;
 mod day;
+mod files;
 mod fuzz;
 mod grow;
 mod large;
@@ -46,6 +47,10 @@ enum Benchmark {
     Churn(churn::Options),
     /// One very large process: writing, forking, losing a memory node and reading back
     Large(large::Options),
+    /// Reading, writing, syncing and creating files, against this host's own disk and loopback
+    Files(files::Options),
+    #[command(hide = true, subcommand)]
+    FileLoad(files::Load),
     /// Adding memory and storage nodes under load
     Grow(grow::Options),
     /// Thousands of short real jobs while machines fail, against ordinary servers
@@ -64,6 +69,8 @@ fn main() -> ExitCode {
         Benchmark::StormModel(options) => storm::model::run(options),
         Benchmark::Churn(options) => churn::run(options),
         Benchmark::Large(options) => large::run(options),
+        Benchmark::Files(options) => files::run(options),
+        Benchmark::FileLoad(load) => load.run(),
         Benchmark::Grow(options) => grow::run(options),
         Benchmark::Day(options) => day::run(options),
     };

@@ -8,6 +8,7 @@ mod dashboard;
 mod fencing;
 mod garbage;
 mod isolation;
+mod files;
 mod lifecycle;
 mod manager_loss;
 mod operators;

@@ -1,0 +1,114 @@
+//! What programs see of files when something goes wrong.
+
+use sk_testkit::{Rack, procfs, wait_until};
+
+use super::Puppet;
+
+#[test]
+fn a_full_disk_gives_enospc_and_never_wrong_bytes() {
+    let rack = Rack::up("--node-disk 64M");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("block = urandom(1 << 20)");
+    for path in ["/rack/large", "/tmp/large"] {
+        job.run(&format!("f = open('{path}', O_CREAT | O_WRONLY)"));
+        assert_eq!(job.ask("[write(f, block) for _ in range(200)]; fsync(f)"), "ENOSPC");
+        job.ask("close(f)");
+        let is_a_prefix = format!("data = Path('{path}').read_bytes(); data == (block * 200)[:len(data)]");
+        assert!(["True", "EIO"].contains(&job.ask(&is_a_prefix).as_str()));
+        job.run(&format!("unlink('{path}')"));
+        wait_until("the space is free again", || {
+            job.ask("Path('small').write_bytes(block * 8)") != "ENOSPC"
+                && rack.used_bytes("storage") < 48 << 20
+        });
+    }
+}
+
+#[test]
+fn sqlite_is_intact_after_kills_in_the_middle_of_transactions() {
+    const TRANSFERS: &str = "
+import random, sqlite3
+db = sqlite3.connect('/rack/bank.db', timeout=60, isolation_level=None)
+db.execute('pragma cache_size = 8')  # Dirty pages reach the file before the commit.
+while True:
+    db.execute('begin immediate')
+    for sign in (1, -1):
+        db.execute('update accounts set money = money + ?, note = randomblob(500) where id % 4 = ?', (sign, random.randrange(4)))
+        print(sign, flush=True)
+    db.execute('commit')
+";
+    let rack = Rack::up("--compute 2");
+    let sql = |node: &str, sql: &str| {
+        let program = ["sqlite3", "-cmd", ".timeout 60000", "/rack/bank.db", sql];
+        rack.run(&format!("-w {node}"), &program).succeeded()
+    };
+    sql(
+        "compute-0",
+        "create table accounts(id integer primary key, money, note); create index by_note on accounts(note);
+         insert into accounts select value, 100, randomblob(500) from generate_series(1, 400)",
+    );
+    for (round, victim) in ["job", "compute-0", "storage-1", "job", "compute-0"].into_iter().enumerate() {
+        let mut job = rack.spawn("-w compute-0", &["python3", "-c", TRANSFERS]);
+        (0..3 + round).for_each(|_| drop(job.read_line()));
+        match victim {
+            "job" => procfs::signal(job.pid(), procfs::Signal::TERM),
+            "compute-0" => rack.kill(victim),
+            _ => {
+                rack.kill(victim);
+                (0..20).for_each(|_| drop(job.read_line()));
+                procfs::signal(job.pid(), procfs::Signal::TERM);
+            }
+        }
+        job.finish();
+        assert_eq!(
+            sql("compute-1", "pragma integrity_check; select sum(money) from accounts"),
+            "ok\n40000\n"
+        );
+        if victim != "job" {
+            rack.cli(&format!("start {victim}")).succeeded();
+        }
+    }
+}
+
+#[test]
+fn reads_and_writes_only_pause_when_a_storage_node_is_lost() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("data = urandom(48 << 20)");
+    for (node, freeze) in [("storage-0", false), ("storage-1", true), ("storage-2", false)] {
+        job.begin(&format!("Path('{node}').write_bytes(data) > 0"));
+        if freeze {
+            rack.freeze(node)
+        } else {
+            rack.kill(node)
+        }
+        assert_eq!(job.outcome(), "True");
+        assert_eq!(job.ask(&format!("Path('{node}').read_bytes() == data")), "True");
+        if freeze {
+            rack.resume(node)
+        } else {
+            rack.start(node)
+        }
+        rack.wait_for_state(node, "up");
+        rack.wait_until_replicated();
+    }
+}
+
+#[test]
+fn a_fenced_node_commits_nothing_and_opens_nothing_from_its_cache() {
+    let (rack, mut fenced, mut other) = Puppet::pair();
+    fenced.run(
+        "Path('cached').write_text('old'); Path('cached').read_text(); f = open('late', O_CREAT | O_WRONLY)",
+    );
+    fenced.run(
+        "import threading; late = threading.Timer(0.3, lambda: (write(f, b'late'), fsync(f))); late.start()",
+    );
+    rack.freeze("compute-0");
+    fenced.begin("Path('cached').read_text()");
+    rack.wait_for_state("compute-0", "down");
+    let ended = fenced.0.finish();
+    other.run("Path('cached').write_text('new')");
+    rack.resume("compute-0");
+    rack.wait_for_state("compute-0", "up");
+    assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""));
+    assert_eq!(rack.shell("-w compute-0", "cat /rack/cached /rack/late"), "new");
+}

@@ -1,0 +1,67 @@
+//! `flock` and `fcntl` locks between nodes.
+
+use super::Puppet;
+
+#[test]
+fn a_lock_revalidates_and_an_unlock_publishes() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    for lock in ["flock", "lockf"] {
+        // Each round reads what the other node left, and leaves a longer or shorter number.
+        let step = format!(
+            "{lock}(f, LOCK_EX), pwrite(f, text := b'%0*d' % (3 + i % 5, int(pread(f, fstat(f).st_size, 0)) + 1), 0), \
+             i % 2 and fstat(f).st_size == len(text) or ftruncate(f, len(text)), {lock}(f, LOCK_UN)"
+        );
+        first.run("Path('counter').write_text('0')");
+        for puppet in [&mut first, &mut second] {
+            puppet.begin(&format!("f = open('counter', O_RDWR); [({step}) for i in range(40)]; None"));
+        }
+        assert_eq!([first.outcome(), second.outcome()], ["None", "None"]);
+        assert_eq!(first.ask("int(Path('counter').read_text())"), "80", "{lock}");
+    }
+
+    first.run("Path('mapped').write_text('old')");
+    for puppet in [&mut first, &mut second] {
+        puppet.run("f = open('mapped', O_RDWR); m = mmap.mmap(f, 0); m[:]");
+    }
+    first.run("lockf(f, LOCK_EX); m[:] = b'new'; lockf(f, LOCK_UN)");
+    assert_eq!(second.ask("lockf(f, LOCK_SH); m[:]"), "b'new'");
+}
+
+#[test]
+fn locks_conflict_across_nodes_as_they_do_on_one() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    for puppet in [&mut first, &mut second] {
+        puppet.run("f = open('locked', O_CREAT | O_RDWR); flock(f, LOCK_SH)");
+    }
+    first.run("lockf(f, LOCK_EX, 10, 0)");
+    assert_eq!(second.ask("lockf(f, LOCK_SH | LOCK_NB, 1, 9)"), "EAGAIN");
+    second.run("lockf(f, LOCK_EX | LOCK_NB, 1, 10)");
+    let probe = "struct.unpack('hhqqi', fcntl(f, F_GETLK, struct.pack('hhqqi', F_RDLCK, 0, 5, 1, 0)))[2:4]";
+    assert_eq!(second.ask(probe), "(0, 10)");
+    assert_eq!(second.ask("flock(f, LOCK_EX | LOCK_NB)"), "EAGAIN");
+
+    // Closing any descriptor frees a process's record locks, but only the last one frees a `flock`.
+    first.run("close(dup(f))");
+    second.run("lockf(f, LOCK_EX | LOCK_NB, 10, 0)");
+    assert_eq!(second.ask("flock(f, LOCK_EX | LOCK_NB)"), "EAGAIN");
+    first.run("close(f)");
+    second.run("flock(f, LOCK_EX)");
+}
+
+#[test]
+fn waiting_for_a_lock_ends_with_a_signal_a_kill_or_the_holders_node() {
+    let (rack, mut holder, mut waiter) = Puppet::pair();
+    holder.run("f = open('locked', O_CREAT | O_RDWR); flock(f, LOCK_EX); lockf(f, LOCK_EX)");
+    waiter.run("f = open('locked', O_RDWR)");
+    for lock in ["flock", "lockf"] {
+        assert_eq!(waiter.ask(&format!("signal.setitimer(0, 0.2); {lock}(f, LOCK_EX)")), "EINTR");
+    }
+    assert_eq!(
+        waiter.ask("subprocess.call('timeout --foreground -s KILL 0.2 flock locked true'.split())"),
+        "137"
+    );
+
+    waiter.begin("flock(f, LOCK_EX); lockf(f, LOCK_EX)");
+    rack.kill("compute-0");
+    assert_eq!(waiter.outcome(), "None");
+}

@@ -1,0 +1,51 @@
+//! What programs may expect of `/rack` and `/tmp`. docs/files.md states it in words.
+
+mod cache;
+mod faults;
+mod locks;
+mod sharing;
+mod suites;
+
+use sk_testkit::{Rack, Running};
+
+/// A Python job that does as it is told, so that a test can interleave the steps of two nodes.
+struct Puppet(Running);
+
+impl Puppet {
+    #[track_caller]
+    fn on(rack: &Rack, node: &str) -> Self {
+        let program = ["python3", "-u", "-c", include_str!("puppet.py")];
+        let mut puppet = Self(rack.spawn(&format!("-w {node} -D /rack"), &program));
+        puppet.run("pass");
+        puppet
+    }
+
+    /// A rack with two compute nodes, and a puppet on each.
+    #[track_caller]
+    fn pair() -> (Rack, Self, Self) {
+        let rack = Rack::up("--compute 2");
+        let (first, second) = (Self::on(&rack, "compute-0"), Self::on(&rack, "compute-1"));
+        (rack, first, second)
+    }
+
+    fn begin(&mut self, line: &str) {
+        self.0.write_line(line);
+    }
+
+    /// The value of the line's last expression, or the name of the error that it raised.
+    #[track_caller]
+    fn outcome(&mut self) -> String {
+        self.0.read_line()
+    }
+
+    #[track_caller]
+    fn ask(&mut self, line: &str) -> String {
+        self.begin(line);
+        self.outcome()
+    }
+
+    #[track_caller]
+    fn run(&mut self, line: &str) {
+        assert_eq!(self.ask(&format!("{line}; None")), "None", "{line}");
+    }
+}

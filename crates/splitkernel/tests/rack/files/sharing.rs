@@ -1,0 +1,98 @@
+//! What one node sees of another's changes.
+
+use super::Puppet;
+
+#[test]
+fn the_next_open_sees_what_was_closed_or_fsynced_on_another_node() {
+    let (rack, mut writer, mut reader) = Puppet::pair();
+    for contents in ["first", "other", "longer than before", "x", ""] {
+        writer.run(&format!("Path('closed').write_text('{contents}')"));
+        assert_eq!(reader.ask("Path('closed').read_text()"), format!("'{contents}'"));
+        assert_eq!(std::fs::read_to_string(rack.files().join("closed")).unwrap(), contents);
+    }
+    writer.run("f = open('kept', O_CREAT | O_RDWR)");
+    for contents in ["one", "two", "three"] {
+        writer.run(&format!("pwrite(f, b'{contents}', 0); fsync(f)"));
+        assert_eq!(reader.ask("Path('kept').read_text()"), format!("'{contents}'"));
+    }
+    writer.run("m = mmap.mmap(f, 5); m[:2] = b'ag'; m.flush()");
+    assert_eq!(reader.ask("Path('kept').read_text()"), "'agree'");
+}
+
+#[test]
+fn names_sizes_and_permissions_are_seen_at_once_on_another_node() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    assert_eq!(second.ask("stat('a/file')"), "ENOENT");
+    first.run("mkdir('a'); Path('a/file').write_text('abc')");
+    assert_eq!(second.ask("stat('a/file').st_size, listdir('a')"), "(3, ['file'])");
+    first.run("rename('a', 'b'); truncate('b/file', 1); chmod('b/file', 0o600); link('b/file', 'hard')");
+    assert_eq!(second.ask("stat('a/file')"), "ENOENT");
+    assert_eq!(second.ask("s = stat('b/file'); s.st_size, s.st_nlink, oct(s.st_mode)"), "(1, 2, '0o100600')");
+    first.run("Path('new').write_text('replaced'); rename('new', 'b/file'); unlink('hard')");
+    assert_eq!(second.ask("Path('b/file').read_text(), path.exists('hard')"), "('replaced', False)");
+    assert_eq!(second.ask("seteuid(65534); open('b/file', O_WRONLY)"), "EACCES");
+}
+
+#[test]
+fn writers_to_different_bytes_of_a_page_never_undo_each_other() {
+    let (_rack, mut even, mut odd) = Puppet::pair();
+    for write in ["pwrite(f, byte, i)", "m.__setitem__(i, byte[0])"] {
+        // With a few bytes each gets an extent. With many, a mapping's pages are merged.
+        for length in [16, 8192] {
+            even.run(&format!("Path('page').write_bytes(b'.' * {length})"));
+            for (puppet, first, byte) in [(&mut even, 0, 'a'), (&mut odd, 1, 'b')] {
+                puppet.run(&format!("f = open('page', O_RDWR); m = mmap.mmap(f, 0); m[:]; byte = b'{byte}'"));
+                puppet.run(&format!("[{write} for i in range({first}, {length}, 2)]"));
+            }
+            even.run("fsync(f); m.close(); close(f)");
+            odd.run("fsync(f); m.close(); close(f)");
+            let check = format!("Path('page').read_bytes() == b'ab' * {}", length / 2);
+            assert_eq!([even.ask(&check), odd.ask(&check)], ["True", "True"], "{write}, {length} bytes");
+        }
+    }
+}
+
+#[test]
+fn appends_from_two_nodes_are_all_kept_whole_and_in_order() {
+    let (rack, mut first, mut second) = Puppet::pair();
+    for (puppet, name) in [(&mut first, 'a'), (&mut second, 'b')] {
+        puppet.run("f = open('log', O_CREAT | O_WRONLY | O_APPEND)");
+        puppet.begin(&format!(
+            "[(write(f, b'{name} %d\\n' % i), i % 20 or fsync(f)) for i in range(500)]; close(f)"
+        ));
+    }
+    assert_eq!([first.outcome(), second.outcome()], ["None", "None"]);
+    let log = std::fs::read_to_string(rack.files().join("log")).unwrap();
+    assert_eq!(log.lines().count(), 1000);
+    for name in ["a ", "b "] {
+        assert!(log.lines().filter_map(|line| line.strip_prefix(name)).eq((0..500).map(|i| i.to_string())));
+    }
+}
+
+#[test]
+fn a_file_unlinked_on_another_node_lives_until_it_is_closed() {
+    let (rack, mut holder, mut remover) = Puppet::pair();
+    remover.run("[Path(name).write_bytes(b'x' * (8 << 20)) for name in ('held', 'unheld')]");
+    holder.run("f = open('held', O_RDWR)");
+    let copies_of_one_file = 3 * (8 << 20);
+    sk_testkit::wait_until("both are stored", || rack.used_bytes("storage") >= 2 * copies_of_one_file);
+    remover.run("unlink('held'); unlink('unheld')");
+    sk_testkit::wait_until("one is reclaimed", || rack.used_bytes("storage") < copies_of_one_file * 3 / 2);
+    assert_eq!(holder.ask("pwrite(f, b'y', 1); fsync(f); pread(f, 3, 0), fstat(f).st_nlink"), "(b'xyx', 0)");
+    holder.run("close(f)");
+    sk_testkit::wait_until("the other is reclaimed", || rack.used_bytes("storage") < copies_of_one_file / 2);
+}
+
+#[test]
+fn sparse_files_and_programs_work_from_any_node() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run("f = open('sparse', O_CREAT | O_WRONLY); pwrite(f, b'end', 1 << 40); close(f)");
+    second.run("f = open('sparse', O_RDONLY)");
+    assert_eq!(second.ask("fstat(f).st_blocks, pread(f, 9, (1 << 40) - 1)"), r"(1, b'\x00end')");
+    assert_eq!(second.ask("lseek(f, 5, SEEK_DATA) >> 40, lseek(f, 5, SEEK_HOLE)"), "(1, 5)");
+    assert_eq!(second.ask("statvfs('.').f_bavail > 0"), "True");
+    for (program, status) in [("true", "0"), ("false", "1")] {
+        first.run(&format!("subprocess.check_call(['cp', '/bin/{program}', 'program'])"));
+        assert_eq!(second.ask("subprocess.call('./program')"), status);
+    }
+}
