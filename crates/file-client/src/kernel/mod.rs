@@ -161,6 +161,7 @@ impl Volume {
         work: impl FnOnce(Arc<Client>) -> Work,
         answer: impl FnOnce(Reply, T) + Send + 'static,
     ) {
+        sk_fuse::escort::leave();
         let work = work(self.client.clone());
         self.client.runtime.spawn(async move {
             match work.await {

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::*;
+use sk_fuse::escort;
 use sk_protocol::storage::{
     AttributeChanges, Change, FileError, FileKind, Lock, LockFamily, NAME_BYTES_MAX, NewInode,
 };
@@ -18,6 +19,7 @@ use crate::data::{Source, Write};
 use crate::directory::Cursor;
 use crate::names::ATTRIBUTE_LIFETIME;
 
+const SMALL_WRITE_BYTES: u32 = 128 << 10;
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// There is no fixed number of inodes, but programs want to see some free.
 const STATFS_FREE_INODES: u64 = 1 << 32;
@@ -218,7 +220,7 @@ impl Filesystem for Volume {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -244,7 +246,11 @@ impl Filesystem for Volume {
         let length = data.len() as u32;
         if !sync && mode.is_none() {
             match self.client.try_write(&file, write, data) {
-                Ok(true) => return reply.written(length),
+                Ok(true) => {
+                    reply.written(length);
+                    let is_small = source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
+                    return if is_small { escort::follow(request.pid()) } else { escort::leave() };
+                }
                 Ok(false) => {}
                 Err(error) => return fail(reply, error),
             }
