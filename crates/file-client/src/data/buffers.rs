@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use sk_sys::buffer::PageBuffer;
 use tokio::sync::Semaphore;
 
 /// A file starts with a small buffer, so that many small files fit at once.
@@ -21,14 +22,20 @@ pub struct Buffers {
 
 #[derive(Default)]
 struct Idle {
-    buffers: Vec<Vec<u8>>,
+    buffers: Vec<PageBuffer>,
     wanted_lately: bool,
 }
 
 /// Never grows. Its room is given back when it is dropped.
 pub struct Buffer {
-    bytes: Vec<u8>,
+    memory: Memory,
     home: Arc<Buffers>,
+}
+
+enum Memory {
+    Small(Vec<u8>),
+    /// With the length that is in use. The heap would keep it long after it was freed.
+    Large(PageBuffer, usize),
 }
 
 impl Buffers {
@@ -56,12 +63,15 @@ impl Buffers {
     }
 
     fn allocate(self: &Arc<Self>, bytes: usize) -> Buffer {
-        let capacity = capacity_for(bytes);
         let mut idle = self.idle.lock();
-        let reused = (capacity == LARGE_BYTES).then(|| idle.buffers.pop()).flatten();
-        idle.wanted_lately |= capacity == LARGE_BYTES;
-        idle.buffers.truncate(self.room.available_permits().div_ceil(LARGE_BYTES));
-        Buffer { bytes: reused.unwrap_or_else(|| Vec::with_capacity(capacity)), home: self.clone() }
+        let memory = if bytes <= SMALL_BYTES {
+            idle.buffers.truncate(self.room.available_permits().div_ceil(LARGE_BYTES));
+            Memory::Small(Vec::with_capacity(SMALL_BYTES))
+        } else {
+            idle.wanted_lately = true;
+            Memory::Large(idle.buffers.pop().unwrap_or_else(|| PageBuffer::new(LARGE_BYTES)), 0)
+        };
+        Buffer { memory, home: self.clone() }
     }
 
     /// Frees the idle buffers if none was wanted since the last call.
@@ -80,12 +90,21 @@ fn capacity_for(bytes: usize) -> usize {
 
 impl Buffer {
     pub fn capacity(&self) -> usize {
-        self.bytes.capacity()
+        match self.memory {
+            Memory::Small(_) => SMALL_BYTES,
+            Memory::Large(..) => LARGE_BYTES,
+        }
     }
 
     pub fn push(&mut self, data: &[u8]) {
         assert!(self.len() + data.len() <= self.capacity());
-        self.bytes.extend_from_slice(data);
+        match &mut self.memory {
+            Memory::Small(bytes) => bytes.extend_from_slice(data),
+            Memory::Large(pages, length) => {
+                pages[*length..][..data.len()].copy_from_slice(data);
+                *length += data.len();
+            }
+        }
     }
 }
 
@@ -93,7 +112,10 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.bytes
+        match &self.memory {
+            Memory::Small(bytes) => bytes,
+            Memory::Large(pages, length) => &pages[..*length],
+        }
     }
 }
 
@@ -106,9 +128,8 @@ impl AsRef<[u8]> for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         let capacity = self.capacity();
-        if capacity == LARGE_BYTES {
-            self.bytes.clear();
-            self.home.idle.lock().buffers.push(std::mem::take(&mut self.bytes));
+        if let Memory::Large(pages, _) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new())) {
+            self.home.idle.lock().buffers.push(pages);
         }
         self.home.room.add_permits(capacity);
     }

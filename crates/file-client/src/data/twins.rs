@@ -6,16 +6,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-const PAGE_BYTES: u64 = 4096;
+use super::slabs::{Slabs, Slot};
+
+const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 
 struct Twin {
-    bytes: Box<[u8; PAGE_BYTES as usize]>,
+    slot: Slot,
     stamp: u64,
 }
 
 #[derive(Default)]
 pub struct Twins {
     pages: BTreeMap<u64, Twin>,
+    memory: Slabs,
     clock: u64,
 }
 
@@ -30,12 +33,13 @@ fn parts(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize>,
 }
 
 impl Twins {
-    /// The kernel's pages now hold `data` here, and zeros after it in the last page.
+    /// The kernel's pages now hold `data` from this page boundary on, and zeros after it in the last page.
     pub fn fill(&mut self, offset: u64, data: &[u8]) {
         for (page, within, source) in parts(offset, data.len()) {
-            let mut bytes = Box::new([0; PAGE_BYTES as usize]);
-            bytes[within].copy_from_slice(&data[source]);
-            self.pages.insert(page, Twin { bytes, stamp: self.clock });
+            let slot = self.pages.get(&page).map_or_else(|| self.memory.allocate(), |twin| twin.slot);
+            self.memory[slot][within.end..].fill(0);
+            self.memory[slot][within].copy_from_slice(&data[source]);
+            self.pages.insert(page, Twin { slot, stamp: self.clock });
         }
     }
 
@@ -44,8 +48,8 @@ impl Twins {
         for (page, within, source) in parts(offset, data.len()) {
             if through_cache && within.len() == PAGE_BYTES as usize {
                 self.fill(page * PAGE_BYTES, &data[source]);
-            } else if let Some(twin) = self.pages.get_mut(&page) {
-                twin.bytes[within].copy_from_slice(&data[source]);
+            } else if let Some(twin) = self.pages.get(&page) {
+                self.memory[twin.slot][within].copy_from_slice(&data[source]);
             }
         }
     }
@@ -55,7 +59,7 @@ impl Twins {
         let mut before = Vec::with_capacity(data.len());
         for (page, within, source) in parts(offset, data.len()) {
             match self.pages.get(&page) {
-                Some(twin) => before.extend_from_slice(&twin.bytes[within]),
+                Some(twin) => before.extend_from_slice(&self.memory[twin.slot][within]),
                 None => before.extend(data[source].iter().map(|byte| !byte)),
             }
         }
@@ -64,9 +68,9 @@ impl Twins {
 
     /// Follows a truncation or a punched hole.
     pub fn zero(&mut self, range: Range<u64>) {
-        for (page, twin) in self.pages.range_mut(range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)) {
+        for (page, twin) in self.pages.range(range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)) {
             let place = |offset: u64| offset.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) as usize;
-            twin.bytes[place(range.start)..place(range.end)].fill(0);
+            self.memory[twin.slot][place(range.start)..place(range.end)].fill(0);
         }
     }
 
@@ -78,11 +82,13 @@ impl Twins {
 
     pub fn remove_older(&mut self, range: Range<u64>, clock: u64) {
         let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
-        self.pages.extract_if(pages, |_, twin| twin.stamp < clock).for_each(drop);
+        self.pages
+            .extract_if(pages, |_, twin| twin.stamp < clock)
+            .for_each(|(_, twin)| self.memory.free(twin.slot));
     }
 
     pub fn clear(&mut self) {
-        self.pages.clear();
+        *self = Self { clock: self.clock, ..Self::default() };
     }
 }
 

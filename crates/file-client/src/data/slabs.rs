@@ -1,0 +1,71 @@
+//! Memory for single pages that goes back to the kernel when they are freed, as the heap's would not.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
+
+use sk_protocol::page::PAGE_BYTES;
+use sk_sys::buffer::PageBuffer;
+
+const SLAB_PAGES: usize = u64::BITS as usize;
+
+#[derive(Clone, Copy)]
+pub struct Slot {
+    slab: u64,
+    page: usize,
+}
+
+struct Slab {
+    memory: PageBuffer,
+    used_bits: u64,
+}
+
+#[derive(Default)]
+pub struct Slabs {
+    slabs: BTreeMap<u64, Slab>,
+    with_room: BTreeSet<u64>,
+}
+
+impl Slabs {
+    /// From the newest slab that has room, so that old ones can empty. The page's contents are arbitrary.
+    pub fn allocate(&mut self) -> Slot {
+        let unused = || self.slabs.last_key_value().map_or(0, |(number, _)| number + 1);
+        let number = self.with_room.pop_last().unwrap_or_else(unused);
+        let new = || Slab { memory: PageBuffer::new(SLAB_PAGES * PAGE_BYTES), used_bits: 0 };
+        let slab = self.slabs.entry(number).or_insert_with(new);
+        let page = slab.used_bits.trailing_ones() as usize;
+        slab.used_bits |= 1 << page;
+        if slab.used_bits != u64::MAX {
+            self.with_room.insert(number);
+        }
+        Slot { slab: number, page }
+    }
+
+    pub fn free(&mut self, slot: Slot) {
+        let slab = self.slab_mut(slot);
+        slab.used_bits &= !(1 << slot.page);
+        if slab.used_bits == 0 {
+            self.slabs.remove(&slot.slab);
+            self.with_room.remove(&slot.slab);
+        } else {
+            self.with_room.insert(slot.slab);
+        }
+    }
+
+    fn slab_mut(&mut self, slot: Slot) -> &mut Slab {
+        self.slabs.get_mut(&slot.slab).expect("the slot is allocated")
+    }
+}
+
+impl Index<Slot> for Slabs {
+    type Output = [u8];
+
+    fn index(&self, slot: Slot) -> &[u8] {
+        &self.slabs[&slot.slab].memory[slot.page * PAGE_BYTES..][..PAGE_BYTES]
+    }
+}
+
+impl IndexMut<Slot> for Slabs {
+    fn index_mut(&mut self, slot: Slot) -> &mut [u8] {
+        &mut self.slab_mut(slot).memory[slot.page * PAGE_BYTES..][..PAGE_BYTES]
+    }
+}
