@@ -3,16 +3,20 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::OpenAccMode;
 use parking_lot::RwLock;
-use sk_protocol::storage::{Attributes, FileError, InodeId, Name, NewInode};
+use sk_protocol::storage::{FileError, InodeId};
 use sk_storage_client::Hold;
 
 use crate::client::{Client, Notifiers, Result};
 use crate::data::Layouts;
 use crate::node::{Node, Sharing};
+
+/// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
+/// `open` that races a rename over the file still gets the old one, as it would on Linux.
+const ORPHAN_LIFETIME_MIN: Duration = Duration::from_millis(150);
 
 pub struct OpenFile {
     pub id: u64,
@@ -67,7 +71,8 @@ impl Client {
         let layout = self.session.layout(inode, 0, Layouts::EXTENTS_AT_OPEN).await?;
         {
             let mut state = node.state.lock();
-            if layout.attributes.links == 0 && state.open_handles == 0 {
+            let held_in_time = state.open_handles > 0 || asked_at < state.linked_at + ORPHAN_LIFETIME_MIN;
+            if layout.attributes.links == 0 && !held_in_time {
                 // Our hold may have come too late. This has the kernel look the name up again.
                 return Err(FileError::InodeGone);
             }
@@ -78,22 +83,7 @@ impl Client {
         Ok(file)
     }
 
-    pub async fn create(
-        &self,
-        parent: InodeId,
-        name: Name,
-        inode: NewInode,
-        access: OpenAccMode,
-    ) -> Result<(Attributes, Arc<OpenFile>)> {
-        let (parent, sharing) = self.parent_for_change(parent).await?;
-        let asked_at = Instant::now();
-        let (attributes, hold) = self.session.create(parent, name, inode).await?;
-        let node = self.nodes.remember(attributes, sharing, asked_at);
-        node.state.lock().learn_empty(attributes, asked_at);
-        Ok((attributes, self.add_handle(node, access, hold)))
-    }
-
-    fn add_handle(&self, node: Arc<Node>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
+    pub fn add_handle(&self, node: Arc<Node>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
         let losses_at_open = match node.sharing {
             Sharing::Shared => node.state.lock().losses.count,
             Sharing::Scratch(_) => 0,

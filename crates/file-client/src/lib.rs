@@ -7,6 +7,7 @@
 
 mod budget;
 mod client;
+mod create;
 mod data;
 mod directory;
 mod handles;

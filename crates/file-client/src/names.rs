@@ -15,6 +15,8 @@ use crate::node::{Node, Sharing};
 
 /// How old the attributes of an open file may be. A path always gives current ones.
 pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+/// Nobody else can change scratch names and attributes.
+pub const SCRATCH_LIFETIME: Duration = Duration::from_secs(3600);
 
 impl Client {
     /// The directory as the storage monitors know it, or `None` for a scratch folder that is still unused.
@@ -53,7 +55,7 @@ impl Client {
     /// The attributes, if they can be given without asking, and how much longer they are good for.
     pub fn recent_attributes(&self, inode: InodeId) -> Option<(Attributes, Duration)> {
         if let Some(attributes) = self.scratch.attributes(inode) {
-            return Some((attributes, ATTRIBUTE_LIFETIME));
+            return Some((attributes, SCRATCH_LIFETIME));
         }
         let node = self.nodes.get(inode).ok()?;
         let (attributes, asked_at) = {
@@ -62,7 +64,8 @@ impl Client {
         };
         // Our own changes to a directory are not answered with its attributes.
         let trusted = attributes.kind != FileKind::Directory && !self.nodes.renamed_since(asked_at);
-        Some((attributes, ATTRIBUTE_LIFETIME.checked_sub(asked_at.elapsed()).filter(|_| trusted)?))
+        let lifetime = if node.is_shared() { ATTRIBUTE_LIFETIME } else { SCRATCH_LIFETIME };
+        Some((attributes, lifetime.checked_sub(asked_at.elapsed()).filter(|_| trusted)?))
     }
 
     pub async fn attributes(&self, inode: InodeId) -> Result<Attributes> {
@@ -115,7 +118,8 @@ impl Client {
         state.unsaved_times =
             Some((resolve(changes.accessed, old.accessed), resolve(modified, old.modified)));
         self.nodes.mark_unsettled(node);
-        let others = AttributeChanges { accessed: None, modified: None, ..changes };
+        let size = changes.size.filter(|&size| size != old.size || state.losses.last.is_some());
+        let others = AttributeChanges { accessed: None, modified: None, size, ..changes };
         (others == AttributeChanges::default()).then(|| state.visible_attributes())
     }
 

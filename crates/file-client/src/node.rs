@@ -35,6 +35,8 @@ pub struct State {
     /// The newest that the storage monitors have told us.
     pub attributes: Attributes,
     pub asked_at: Instant,
+    /// When we last asked and were told that the file has a name.
+    pub linked_at: Instant,
     /// The kernel's pages are no older than this version. `None` if they are in doubt.
     pub cached_version: Option<DataVersion>,
     pub has_cached_pages: bool,
@@ -70,6 +72,7 @@ impl Node {
         let state = State {
             attributes,
             asked_at,
+            linked_at: asked_at,
             cached_version: Some(attributes.version),
             has_cached_pages: false,
             layouts: Layouts::default(),
@@ -122,6 +125,9 @@ impl State {
             self.attributes = attributes;
         }
         self.asked_at = self.asked_at.max(asked_at);
+        if attributes.links > 0 {
+            self.linked_at = self.linked_at.max(asked_at);
+        }
     }
 
     pub fn size(&self) -> u64 {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use sk_protocol::storage::{ChunkId, Extent};
 
-use super::buffers::{Buffer, LARGE_BYTES};
+use super::buffers::{Buffer, LARGE_BYTES, Room};
 
 /// Reads scan the pieces, and a commit lists them.
 const PIECES_MAX: usize = 2048;
@@ -120,8 +120,9 @@ impl Batch<Buffer> {
         }
     }
 
-    pub fn freeze(self) -> Batch {
-        Batch { kind: self.kind, pieces: self.pieces, end: self.end, data: Bytes::from_owner(self.data) }
+    pub fn freeze(self) -> (Batch, Room) {
+        let (data, room) = self.data.freeze();
+        (Batch { kind: self.kind, pieces: self.pieces, end: self.end, data }, room)
     }
 }
 
@@ -166,7 +167,7 @@ mod tests {
                 batch.push(Stroke { offset: *offset, after: data, before: None });
                 expected[*offset as usize..][..data.len()].copy_from_slice(data);
             }
-            let batch = batch.freeze();
+            let (batch, _) = batch.freeze();
 
             let mut read = vec![0; 256 - start];
             batch.strokes(start as u64..256).for_each(|stroke| stroke.paint(&mut read, start as u64));

@@ -3,9 +3,10 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use sk_sys::buffer::PageBuffer;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A file starts with a small buffer, so that many small files fit at once.
 const SMALL_BYTES: usize = 64 << 10;
@@ -15,7 +16,7 @@ pub const LARGE_BYTES: usize = 2 << 20;
 pub struct Buffers {
     total_bytes: usize,
     /// A permit is a byte.
-    room: Semaphore,
+    room: Arc<Semaphore>,
     /// Large buffers are reused, because faulting in a new one costs more than filling it.
     idle: Mutex<Idle>,
 }
@@ -26,8 +27,12 @@ struct Idle {
     wanted_lately: bool,
 }
 
-/// Never grows. Its room is given back when it is dropped.
+/// A buffer's share of the bound.
+pub type Room = OwnedSemaphorePermit;
+
+/// Never grows.
 pub struct Buffer {
+    room: Option<Room>,
     memory: Memory,
     home: Arc<Buffers>,
 }
@@ -41,7 +46,7 @@ enum Memory {
 impl Buffers {
     pub fn new(total_bytes: u64) -> Arc<Self> {
         let total_bytes = total_bytes as usize;
-        Arc::new(Self { total_bytes, room: Semaphore::new(total_bytes), idle: Mutex::default() })
+        Arc::new(Self { total_bytes, room: Arc::new(Semaphore::new(total_bytes)), idle: Mutex::default() })
     }
 
     pub fn total_bytes(&self) -> usize {
@@ -53,25 +58,24 @@ impl Buffers {
     }
 
     pub fn try_take(self: &Arc<Self>, bytes: usize) -> Option<Buffer> {
-        self.room.try_acquire_many(capacity_for(bytes) as u32).ok()?.forget();
-        Some(self.allocate(bytes))
+        Some(self.allocate(self.room.clone().try_acquire_many_owned(capacity_for(bytes) as u32).ok()?))
     }
 
     pub async fn take(self: &Arc<Self>, bytes: usize) -> Buffer {
-        self.room.acquire_many(capacity_for(bytes) as u32).await.expect("it is never closed").forget();
-        self.allocate(bytes)
+        let room = self.room.clone().acquire_many_owned(capacity_for(bytes) as u32).await;
+        self.allocate(room.expect("it is never closed"))
     }
 
-    fn allocate(self: &Arc<Self>, bytes: usize) -> Buffer {
+    fn allocate(self: &Arc<Self>, room: Room) -> Buffer {
         let mut idle = self.idle.lock();
-        let memory = if bytes <= SMALL_BYTES {
-            idle.buffers.truncate(self.room.available_permits().div_ceil(LARGE_BYTES));
+        let memory = if room.num_permits() == SMALL_BYTES {
             Memory::Small(Vec::with_capacity(SMALL_BYTES))
         } else {
             idle.wanted_lately = true;
             Memory::Large(idle.buffers.pop().unwrap_or_else(|| PageBuffer::new(LARGE_BYTES)), 0)
         };
-        Buffer { memory, home: self.clone() }
+        idle.buffers.truncate(self.room.available_permits().div_ceil(LARGE_BYTES));
+        Buffer { room: Some(room), memory, home: self.clone() }
     }
 
     /// Frees the idle buffers if none was wanted since the last call.
@@ -94,6 +98,13 @@ impl Buffer {
             Memory::Small(_) => SMALL_BYTES,
             Memory::Large(..) => LARGE_BYTES,
         }
+    }
+
+    /// The room comes apart from the bytes, because the queue to a frozen node can hold those for as long as
+    /// it stays frozen. The storage client has its own bound for that.
+    pub fn freeze(mut self) -> (Bytes, Room) {
+        let room = self.room.take().expect("only this takes it");
+        (Bytes::from_owner(self), room)
     }
 
     pub fn push(&mut self, data: &[u8]) {
@@ -127,10 +138,8 @@ impl AsRef<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let capacity = self.capacity();
         if let Memory::Large(pages, _) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new())) {
             self.home.idle.lock().buffers.push(pages);
         }
-        self.home.room.add_permits(capacity);
     }
 }

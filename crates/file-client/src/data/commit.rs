@@ -19,7 +19,7 @@ impl Client {
     /// Sends the open batch on its way. One committer runs for as long as the file has sealed batches.
     pub fn seal(self: &Arc<Self>, node: &Arc<Node>, state: &mut State) {
         let Some((batch, _)) = state.pending.open.take() else { return };
-        let batch = batch.freeze();
+        let (batch, room) = batch.freeze();
         let upload = (batch.kind != BatchKind::Patch).then(|| {
             let (session, data) = (self.session.clone(), batch.data.clone());
             self.runtime.spawn(async move { session.store(data).await })
@@ -27,7 +27,7 @@ impl Client {
         if state.pending.sealed.is_empty() {
             self.runtime.spawn(self.clone().commit_sealed(node.clone()));
         }
-        state.pending.sealed.push_back(Sealed { batch, upload });
+        state.pending.sealed.push_back(Sealed { batch, upload, _room: room });
         state.pending.sealed_count += 1;
     }
 

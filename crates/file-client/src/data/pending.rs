@@ -9,7 +9,7 @@ use sk_storage_client::StoredChunk;
 use tokio::task::JoinHandle;
 
 use super::batch::{Batch, BatchKind, Stroke};
-use super::buffers::Buffer;
+use super::buffers::{Buffer, Room};
 use crate::client::Result;
 
 /// A batch that takes no more writes. It stays readable until it is committed.
@@ -17,6 +17,7 @@ pub(super) struct Sealed {
     pub batch: Batch,
     /// Taken by the committer. A patch has none.
     pub upload: Option<JoinHandle<Result<StoredChunk>>>,
+    pub _room: Room,
 }
 
 #[derive(Default)]

@@ -26,14 +26,13 @@ use crate::client::{Client, Result};
 use crate::directory::Cursor;
 use crate::handles::{Handles, OpenFile};
 use crate::locks::LockOutcome;
-use crate::names::ATTRIBUTE_LIFETIME;
+use crate::names::{ATTRIBUTE_LIFETIME, SCRATCH_LIFETIME};
 use crate::node::Sharing;
 use crate::scratch::directory;
 
 const THREADS: usize = 2;
 const REQUEST_BYTES_MAX: u32 = 1 << 20;
 const BACKGROUND_REQUESTS_MAX: u16 = 32;
-const SCRATCH_NAME_LIFETIME: Duration = Duration::from_secs(3600);
 /// From this protocol version on, the kernel drops cached pages after a direct write as well as before it.
 const COHERENT_DIRECT_WRITES: Version = Version(7, 46);
 
@@ -66,8 +65,12 @@ impl Root {
         convert::file_attr(self.number(attributes.inode), attributes)
     }
 
+    fn attribute_lifetime(self) -> Duration {
+        if self.is_scratch() { SCRATCH_LIFETIME } else { ATTRIBUTE_LIFETIME }
+    }
+
     fn name_lifetime(self) -> Duration {
-        if self.is_scratch() { SCRATCH_NAME_LIFETIME } else { Duration::ZERO }
+        if self.is_scratch() { SCRATCH_LIFETIME } else { Duration::ZERO }
     }
 }
 
@@ -187,7 +190,7 @@ impl Volume {
         let root = self.root;
         self.serve(reply, work, move |reply, attributes| {
             reply.entry_with_ttls(
-                &ATTRIBUTE_LIFETIME,
+                &root.attribute_lifetime(),
                 &root.name_lifetime(),
                 &root.attr(&attributes),
                 Generation(0),
@@ -202,7 +205,7 @@ impl Volume {
     ) {
         let root = self.root;
         self.serve(reply, work, move |reply, attributes| {
-            reply.attr(&ATTRIBUTE_LIFETIME, &root.attr(&attributes))
+            reply.attr(&root.attribute_lifetime(), &root.attr(&attributes))
         });
     }
 

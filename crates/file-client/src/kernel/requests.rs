@@ -10,14 +10,14 @@ use std::sync::Arc;
 use fuser::*;
 use sk_fuse::escort;
 use sk_protocol::storage::{
-    AttributeChanges, Change, FileError, FileKind, Lock, LockFamily, NAME_BYTES_MAX, NewInode,
+    AttributeChanges, Change, FileError, FileKind, InodeId, Lock, LockFamily, NAME_BYTES_MAX, NewInode,
 };
 
 use super::{Volume, convert, fail};
 use crate::client::Client;
 use crate::data::{Source, Write};
 use crate::directory::Cursor;
-use crate::names::ATTRIBUTE_LIFETIME;
+use crate::scratch::directory;
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
 const STATFS_BLOCK_BYTES: u32 = 4096;
@@ -41,7 +41,16 @@ impl Filesystem for Volume {
             return reply.error(Errno::ENAMETOOLONG);
         }
         let (parent, name) = (self.root.inode(parent), convert::name(name));
-        self.serve_entry(reply, async move |client| client.lookup(parent, &name).await);
+        let root = self.root;
+        let work = async move |client: Arc<Client>| match client.lookup(parent, &name).await {
+            // Inode 0 tells the kernel that it may remember the name's absence.
+            Err(FileError::NotFound) if root.is_scratch() && parent != root.0 => {
+                Ok(directory(InodeId(0), 0, Default::default()))
+            }
+            Err(FileError::InodeGone) => Err(FileError::NotFound),
+            outcome => outcome,
+        };
+        self.serve_entry(reply, work);
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, count: u64) {
@@ -173,17 +182,12 @@ impl Filesystem for Volume {
     ) {
         let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags.acc_mode()));
         let inode = convert::new_inode(FileKind::Regular, mode, owner);
-        let work = async move |client: Arc<Client>| {
-            match client.create(root.inode(parent), name, inode, flags.acc_mode()).await {
-                // Another node was quicker. The kernel starts again, and checks that file's permissions.
-                Err(FileError::Exists) if flags.0 & libc::O_EXCL == 0 => Err(FileError::InodeGone),
-                outcome => outcome,
-            }
-        };
+        let work =
+            async move |client: Arc<Client>| client.create(root.inode(parent), name, inode, flags).await;
         self.serve(reply, work, move |reply, (attributes, file)| {
             let (attr, handle) = (root.attr(&attributes), FileHandle(file.id));
             reply.created_with_ttls(
-                &ATTRIBUTE_LIFETIME,
+                &root.attribute_lifetime(),
                 &root.name_lifetime(),
                 &attr,
                 Generation(0),

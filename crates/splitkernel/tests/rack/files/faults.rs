@@ -1,5 +1,8 @@
 //! What programs see of files when something goes wrong.
 
+use std::fs::File;
+use std::time::Duration;
+
 use sk_testkit::{Rack, procfs, wait_until};
 
 use super::Puppet;
@@ -111,4 +114,26 @@ fn a_fenced_node_commits_nothing_and_opens_nothing_from_its_cache() {
     rack.wait_for_state("compute-0", "up");
     assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""));
     assert_eq!(rack.shell("-w compute-0", "cat /rack/cached /rack/late"), "new");
+}
+
+/// Dropping a cached page waits in the kernel for its read, which a killed client will never answer.
+#[test]
+fn a_killed_client_dies_completely_even_while_it_waits_for_its_own_mount() {
+    let rack = Rack::up("--compute 0");
+    let path = rack.files().join("file");
+    std::fs::write(&path, vec![1; 1 << 20]).unwrap();
+    let file = File::options().read(true).write(true).open(&path).unwrap();
+    file.lock().unwrap();
+
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| std::io::read_to_string(&file));
+        std::thread::sleep(Duration::from_millis(200));
+        let unlocker = scope.spawn(|| file.unlock());
+        std::thread::sleep(Duration::from_millis(200));
+        rack.kill("mount");
+        assert!(reader.join().unwrap().is_err() && unlocker.join().unwrap().is_err());
+    });
+    storage.iter().for_each(|node| rack.resume(node));
 }

@@ -96,3 +96,18 @@ fn sparse_files_and_programs_work_from_any_node() {
         assert_eq!(second.ask("subprocess.call('./program')"), status);
     }
 }
+
+#[test]
+fn an_open_that_races_another_nodes_rename_or_creation_never_fails() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run("Path('current').write_text('a')");
+    first.begin("while not path.exists('stop'): Path('next').write_text('ab'); rename('next', 'current')");
+    assert_eq!(second.ask("{Path('current').read_text()[0] for _ in range(300)}"), "{'a'}");
+    second.run("Path('stop').touch()");
+    assert_eq!(first.outcome(), "None");
+
+    for puppet in [&mut first, &mut second] {
+        puppet.begin("for _ in range(150): close(open('busy', O_CREAT | O_WRONLY | O_TRUNC)); Path('busy').unlink(True)");
+    }
+    assert_eq!([first.outcome(), second.outcome()], ["None", "None"]);
+}
