@@ -4,6 +4,7 @@ mod churn;
 mod cleanup;
 mod cpus;
 mod day;
+mod file_history;
 mod files;
 mod fuzz;
 mod grow;
@@ -37,6 +38,10 @@ enum Benchmark {
     Fuzz(fuzz::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
     Transfer(transfer::Options),
+    /// Records clients' reads and syncs while nodes fail and lose power, and checks that none is lost
+    FileHistory(file_history::Options),
+    #[command(hide = true)]
+    FileHistoryWorker(file_history::Worker),
     /// One compute node missing at random as fast as it can
     Storm(storm::Options),
     /// Many compute nodes missing at once, with a memory node slowed and then killed
@@ -62,6 +67,8 @@ fn main() -> ExitCode {
         Benchmark::Slowdown(options) => slowdown::run(options),
         Benchmark::Render(options) => render::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
+        Benchmark::FileHistory(options) => file_history::run(options),
+        Benchmark::FileHistoryWorker(worker) => worker.run(),
         Benchmark::Fuzz(options) => fuzz::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
         Benchmark::Storm(options) => storm::run(options),

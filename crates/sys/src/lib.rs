@@ -13,6 +13,7 @@ pub mod launch;
 pub mod lifeline;
 pub mod measuring;
 pub mod pagemap;
+pub mod power_cut;
 pub mod probe;
 pub mod process_memory;
 pub mod ptrace;

@@ -1,14 +1,14 @@
 //! Tests that drive the real binary on running racks. They need root.
 
+mod admission;
 mod attached;
 mod batch;
 mod compute_faults;
-mod admission;
 mod dashboard;
 mod fencing;
+mod files;
 mod garbage;
 mod isolation;
-mod files;
 mod lifecycle;
 mod manager_loss;
 mod operators;
