@@ -29,7 +29,7 @@ pub fn measure(
         reservation * 2,
     );
     let rack = Rack::up(&options.rack, &shape)?;
-    rack.upload(&job.folder, &job.name)?;
+    rack.upload(&job.folder, &job.name).inspect_err(|_| rack.print_logs())?;
     let nodes = rack.nodes()?;
     let (compute, victim) = (rack.node("compute-0")?, rack.node("memory-0")?);
 

@@ -54,6 +54,11 @@ fn cell(results: &Results, system: System, cache: Cache, jobs: &[&str]) -> Strin
     if slowdowns.iter().any(Vec::is_empty) {
         return "not run".into();
     }
+    if let [job] = jobs
+        && let Some(failures) = failures(&runs(job).collect::<Vec<_>>())
+    {
+        return failures;
+    }
     let any =
         |is: fn(&Verdict) -> bool| jobs.iter().flat_map(|job| runs(job)).any(|run| is(&run.measured.verdict));
     let at_least = if any(|verdict| *verdict == Verdict::TimedOut) { ">" } else { "" };
@@ -63,6 +68,14 @@ fn cell(results: &Results, system: System, cache: Cache, jobs: &[&str]) -> Strin
         mean => format!("{at_least}{mean:.2}"),
     };
     format!("{} ({}){over}", mean_of(median), mean_of(|runs| percentile(runs, 1.0)))
+}
+
+/// If some runs failed: how many, and how the best of the others went.
+fn failures(runs: &[&Run]) -> Option<String> {
+    let failed = runs.iter().filter(|run| run.slowdown().is_infinite()).count();
+    let right = runs.iter().filter(|run| run.measured.verdict == Verdict::Right);
+    let best = right.map(|run| run.slowdown()).min_by(f64::total_cmp).map(|best| format!(", best {best:.2}"));
+    (failed > 0).then(|| format!("{failed} of {} failed{}", runs.len(), best.unwrap_or_default()))
 }
 
 /// How much less the compute node held than plain Linux, when it chose each cache itself.
