@@ -28,8 +28,21 @@ pub fn measure(
         options.memory_nodes,
         reservation * 2,
     );
-    let rack = Rack::up(&options.rack, &shape)?;
-    rack.upload(&job.folder, &job.name).inspect_err(|_| rack.print_logs())?;
+    let set_up = || {
+        let rack = Rack::up(&options.rack, &shape)?;
+        rack.upload(&job.folder, &job.name).inspect_err(|_| rack.print_logs())?;
+        anyhow::Ok(rack)
+    };
+    // The `baseline` commit sometimes fails its first write. Nothing has been timed yet, so say so and go on.
+    let again = |error: anyhow::Error| {
+        eprintln!("setting up failed, so trying a new rack: {error:#}");
+        set_up()
+    };
+    let rack = if options.rack.splitkernel.is_some() {
+        set_up().or_else(again).or_else(again).or_else(again)
+    } else {
+        set_up()
+    }?;
     let nodes = rack.nodes()?;
     let (compute, victim) = (rack.node("compute-0")?, rack.node("memory-0")?);
 

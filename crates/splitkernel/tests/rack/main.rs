@@ -19,3 +19,4 @@ mod small_cache;
 mod storage;
 mod storage_sessions;
 mod virtual_node;
+mod workloads;

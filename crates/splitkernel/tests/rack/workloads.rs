@@ -1,0 +1,63 @@
+//! The fuzzer and the benchmark's real programs, with much of their memory evicted.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use sk_testkit::{Rack, finish};
+use tempfile::TempDir;
+
+fn workloads() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")
+}
+
+fn shell(folder: &Path, script: &str) {
+    finish(Command::new("sh").args(["-ec", script]).env("WORKLOADS", workloads()).current_dir(folder))
+        .succeeded();
+}
+
+#[test]
+fn random_mappings_forks_loads_and_stores_match_a_model() {
+    let built = TempDir::new().unwrap();
+    // Plain Linux comes first, so that a failure on the rack is not the model's fault.
+    shell(built.path(), "cc -O3 -pthread -o fuzz \"$WORKLOADS\"/fuzz/*.c; ./fuzz 1 12000 6");
+    let rack = Rack::up("");
+    let fuzz = rack.install(built.path().join("fuzz"));
+    let (finished, report) = rack.run_with_report("-c 2 --mem 4G --cache 16M", &[&fuzz, "1", "12000", "6"]);
+    assert_eq!(finished.succeeded(), "12000 operations passed\n");
+    assert!(report["fetched_bytes"].as_u64().unwrap() > 16 << 20, "it hardly paged: {report}");
+}
+
+fn gives_its_native_output(job: &str, cache: &str) {
+    let native = TempDir::new().unwrap();
+    shell(native.path(), &format!("\"$WORKLOADS\"/mix/prepare {job} 1 0.05 ."));
+    let rack = Rack::up("");
+    for file in fs::read_dir(native.path()).unwrap() {
+        rack.install(file.unwrap().path());
+    }
+    // OpenBLAS rounds differently on a different number of CPUs.
+    shell(
+        native.path(),
+        "taskset -c \"$(awk '/Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status)\" sh run",
+    );
+    let (finished, report) = rack.run_with_report(&format!("-c 1 --cache {cache} -D /rack"), &["sh", "run"]);
+    finished.succeeded();
+    let [expected, found] =
+        [native.path(), &rack.files()].map(|folder| fs::read(folder.join("output")).unwrap());
+    assert!(found == expected, "the outputs differ");
+    assert!(report["fetched_bytes"].as_u64().unwrap() > 0, "it never paged: {report}");
+}
+
+macro_rules! the_mix {
+    ($($job:ident: $cache:literal),*) => {
+        mod gives_its_native_output {
+            $(#[test] fn $job() { super::gives_its_native_output(stringify!($job), $cache) })*
+        }
+    };
+}
+
+// Each cache is well under what the job needs at this scale.
+the_mix! {
+    sort: "16M", polars: "40M", matmul: "20M", xz: "24M", duckdb: "64M", sqlite: "16M", pagerank: "16M",
+    jvm: "48M", pool: "24M"
+}
