@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 
 use self::plot::{Line, Point};
-use crate::slowdown::results::{Cache, Results, Run, System, Verdict};
+use crate::slowdown::results::{Cache, Floor, Results, Run, System, Verdict};
 use crate::slowdown::{MIX, table};
 use crate::stats::median;
 
@@ -43,7 +43,8 @@ pub fn run(options: Options) -> Result<()> {
         measured("baseline", "#8ab4f8", &baseline, System::Rack),
         measured("swap to zram", "#e37400", swapping, System::Zram),
         measured("swap to disk", "#b3261e", swapping, System::Disk),
-        floor(&[&results, &swap]),
+        floor("floor, on demand", "#188038", [&results, &swap], |floor| floor.slowdown),
+        floor("floor, prefetching", "#81c995", [&results, &swap], Floor::slowdown_without_misses),
     ];
     fs::write(options.document.with_file_name("slowdown.svg"), plot::draw(&MIX, &lines))?;
 
@@ -75,11 +76,19 @@ fn measured(name: &'static str, colour: &'static str, results: &Results, system:
     Line { name, colour, dashed: false, points }
 }
 
-fn floor(sources: &[&Results]) -> Line {
-    let points = points(|job, cache| {
-        Some((sources.iter().find_map(|results| results.floor(cache, job))?.slowdown, true))
-    });
-    Line { name: "floor", colour: "#188038", dashed: true, points }
+fn floor(
+    name: &'static str,
+    colour: &'static str,
+    sources: [&Results; 2],
+    slowdown: fn(&Floor) -> f64,
+) -> Line {
+    let find = |job: &str, cache| sources.iter().find_map(|results| results.floor(cache, job));
+    Line {
+        name,
+        colour,
+        dashed: true,
+        points: points(|job, cache| Some((slowdown(find(job, cache)?), true))),
+    }
 }
 
 /// `figure` gives a slowdown, and whether the job finished.

@@ -39,7 +39,7 @@ pub fn draw(jobs: &[&str], lines: &[Line]) -> String {
         ),
     ];
     for (number, line) in lines.iter().filter(|line| !line.points.is_empty()).enumerate() {
-        let left = 45.0 + 165.0 * number as f64;
+        let left = 45.0 + 140.0 * number as f64;
         svg.extend([
             stroke(line, &[(left, 18.0), (left + 28.0, 18.0)]),
             text(left + 34.0, 22.0, "start", line.name),

@@ -22,6 +22,15 @@ pub fn of(job: &Job, trace: &Trace, cache: Cache) -> Option<Floor> {
     Some(Floor { job: job.name.clone(), cache, misses, fetched_pages, written_pages, slowdown })
 }
 
+impl Floor {
+    /// If it also prefetched perfectly, and paid only to move the pages.
+    pub fn slowdown_without_misses(&self) -> f64 {
+        let moving = (self.fetched_pages + self.written_pages) as f64 * PAGE_SECONDS;
+        let share = if moving > 0.0 { moving / (moving + self.misses as f64 * MISS_SECONDS) } else { 0.0 };
+        1.0 + (self.slowdown - 1.0) * share
+    }
+}
+
 #[derive(Debug, Default, PartialEq)]
 struct Traffic {
     misses: u64,

@@ -170,6 +170,7 @@ pub struct Floor {
     pub misses: u64,
     pub fetched_pages: u64,
     pub written_pages: u64,
+    /// If it waited for each of those misses.
     pub slowdown: f64,
 }
 

@@ -100,12 +100,20 @@ fn kept_off(results: &Results) -> String {
 fn floors(results: &Results) -> String {
     let caches: BTreeSet<Cache> = results.floors.iter().map(|floor| floor.cache).collect();
     let mut rows = vec![
-        once("floor (misses, fetched)".into()).chain(caches.iter().rev().map(Cache::to_string)).collect(),
+        once("floor, prefetching / on demand (misses, fetched)".into())
+            .chain(caches.iter().rev().map(Cache::to_string))
+            .collect(),
     ];
     for job in MIX.into_iter().filter(|job| results.floors.iter().any(|floor| floor.job == *job)) {
         let cells = caches.iter().rev().map(|&cache| match results.floor(cache, job) {
             Some(floor) => {
-                format!("{:.2} ({}, {})", floor.slowdown, floor.misses, ByteSize(floor.fetched_pages * 4096))
+                format!(
+                    "{:.2} / {:.2} ({}, {})",
+                    floor.slowdown_without_misses(),
+                    floor.slowdown,
+                    floor.misses,
+                    ByteSize(floor.fetched_pages * 4096)
+                )
             }
             None => "not run".into(),
         });

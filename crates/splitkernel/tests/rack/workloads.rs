@@ -56,8 +56,8 @@ macro_rules! the_mix {
     };
 }
 
-// Each cache is well under what the job needs at this scale.
+// Each cache is under what the job needs at this scale.
 the_mix! {
-    sort: "16M", polars: "40M", matmul: "20M", xz: "24M", duckdb: "64M", sqlite: "16M", pagerank: "16M",
-    jvm: "48M", pool: "24M"
+    sort: "16M", polars: "40M", matmul: "20M", xz: "32M", duckdb: "64M", sqlite: "16M", pagerank: "16M",
+    jvm: "48M", pool: "40M"
 }
