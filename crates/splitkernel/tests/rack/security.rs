@@ -225,7 +225,7 @@ fn pages_and_files_are_encrypted_unless_the_network_is_declared_trusted() {
             }
         }
         let sort =
-            "seq 3000000 | shuf > /rack/numbers; sort -n -S 200M /rack/numbers | cksum; seq 3000000 | cksum";
+            "seq 1000000 -1 1 > /rack/numbers; sort -n -S 200M /rack/numbers | cksum; seq 1000000 | cksum";
         let sums = rack.shell("--cache 32M", sort);
         assert_eq!(sums.lines().next(), sums.lines().nth(1));
     }

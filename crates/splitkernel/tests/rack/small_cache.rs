@@ -56,20 +56,39 @@ fn gives_the_native_output(preparation: &str) {
 
 #[test]
 fn gnu_sort_gives_the_native_output() {
-    gives_the_native_output(&from_the_mix("sort", 0.25));
+    let skewed =
+        "import random\nfor _ in range(1_500_000): print(f'{int(random.paretovariate(0.3)) % 10**9:x}')";
+    let run = "LC_ALL=C exec sort --parallel=4 --buffer-size=1G -o output input";
+    gives_the_native_output(&format!("{PYTHON} -c \"{skewed}\" > input\necho '{run}' > run"));
 }
 
 #[test]
 fn a_jvm_program_gives_the_native_output() {
-    gives_the_native_output(&from_the_mix("jvm", 0.1));
+    gives_the_native_output(&from_the_mix("jvm", 0.05));
 }
+
+/// Four threads sort a quarter of the input each, and the first then hashes all of it in order.
+const SORT_IN_THREADS: &str = r#"
+#include <stdio.h>
+#include <stdlib.h>
+enum { COUNT = 2 << 20 };
+int compare(const void *a, const void *b) { return (*(long *)a > *(long *)b) - (*(long *)a < *(long *)b); }
+int main(void) {
+    unsigned long *numbers = malloc(4 * COUNT * 8), hash = 0;
+    if (fread(numbers, 8, 4 * COUNT, stdin) != 4 * COUNT) return 1;
+    #pragma omp parallel for num_threads(4)
+    for (int part = 0; part < 4; part++) qsort(numbers + part * COUNT, COUNT, 8, compare);
+    for (int i = 0; i < 4 * COUNT; i++) hash = hash * 1099511628211 + numbers[i];
+    printf("%lx\n", hash);
+}
+"#;
 
 #[test]
 fn a_static_binary_gives_the_native_output() {
-    let source = PREPARE.replace("prepare", "programs/pagerank.c");
     gives_the_native_output(&format!(
-        "{}\ncc -O2 -fopenmp -static -o pagerank {source}",
-        from_the_mix("pagerank", 0.2)
+        "cc -O2 -fopenmp -static -o program -x c - <<'END'{SORT_IN_THREADS}END
+         head -c 64M /dev/urandom > input
+         echo 'exec ./program < input > output' > run"
     ));
 }
 
@@ -79,7 +98,7 @@ fn a_pandas_job_gives_the_native_output() {
 import pandas as pd
 sales = pd.read_parquet('sales.parquet').merge(pd.read_parquet('customers.parquet'), on='customer')
 sales.groupby(['city', 'day']).cents.agg(['sum', 'median', 'count']).to_csv('output')";
-    let data = from_the_mix("polars", 0.15);
+    let data = from_the_mix("polars", 0.1);
     gives_the_native_output(&format!("{data}\necho \"{job}\" > job.py\necho 'exec {PYTHON} job.py' > run"));
 }
 

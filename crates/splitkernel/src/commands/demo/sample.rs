@@ -11,13 +11,13 @@ use nix::sys::resource::{UsageWho, getrusage};
 use rand::Rng;
 use sk_protocol::size::{ByteSize, KIB};
 
-pub const LINES: u64 = 2_000_000;
+pub const LINES: u64 = 3_000_000;
 pub const INPUT: &str = "visits.csv";
 pub const OUTPUT: &str = "sorted.csv";
 
 /// The same for both runs, limits included.
 pub fn program(cpus: usize) -> Vec<String> {
-    let line = format!("env LC_ALL=C sort --parallel={cpus} --buffer-size=1G -t, -k2,2 -o {OUTPUT} {INPUT}");
+    let line = format!("env LC_ALL=C sort --parallel={cpus} --buffer-size=1G -o {OUTPUT} {INPUT}");
     line.split(' ').map(String::from).collect()
 }
 
@@ -31,16 +31,10 @@ pub struct NativeRun {
 pub fn generate(dir: &Path) -> Result<ByteSize> {
     let mut log = BufWriter::new(File::create(dir.join(INPUT))?);
     let mut random = rand::rng();
-    for line in 0..LINES {
+    for _ in 0..LINES {
         // Few visitors make most of the visits.
-        let visitor = (random.random::<f64>().powi(3) * LINES as f64) as u64;
-        let (name, page) = (visitor.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 16, random.random::<u32>());
-        writeln!(
-            log,
-            "{},{name:012x},/page/{page:08x},{}",
-            1_700_000_000 + line,
-            random.random_range(200..90_000)
-        )?;
+        let visitor = (random.random::<f64>().powi(3) * LINES as f64) as u32;
+        writeln!(log, "{:08x},{}", visitor.wrapping_mul(0x9E37_79B1), random.random_range(200..90_000))?;
     }
     Ok(ByteSize(log.into_inner()?.metadata()?.len()))
 }
