@@ -6,11 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use sk_protocol::ids::{AttemptId, NodeId};
+use sk_protocol::ids::{AttemptId, JobId, NodeId};
 use sk_protocol::memory::{Change, Edit, JobKey, MAX_PAGES, Sequence, Step, Upstream};
 use sk_protocol::page::{Salt, SpaceId};
 use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
+
+/// Changes that belong to no job are logged under this name.
+const HOUSEKEEPING: AttemptId = AttemptId { job: JobId(u64::MAX), attempt: u32::MAX };
 
 /// `D` stands for a change's data. The log drops it when all the change's copies are in place.
 pub struct ChangeLog<D> {
@@ -59,7 +62,9 @@ pub struct Mark(Vec<(GroupId, Sequence)>);
 
 impl<D> ChangeLog<D> {
     pub fn new(me: NodeId, view: Arc<RackView>) -> Self {
-        Self { me, view, jobs: BTreeMap::new(), outgoing: Vec::new() }
+        let mut log = Self { me, view, jobs: BTreeMap::new(), outgoing: Vec::new() };
+        log.open(HOUSEKEEPING, Salt(0), 0);
+        log
     }
 
     pub fn open(&mut self, attempt: AttemptId, salt: Salt, reservation_bytes: u64) {
@@ -73,7 +78,12 @@ impl<D> ChangeLog<D> {
         assert!(edit.pages().len() <= MAX_PAGES);
         let Some(job) = self.jobs.get_mut(&attempt).filter(|job| !job.is_closed) else { return };
         let groups = job.groups_changed_by(attempt, &edit, self.view.placement.group_count());
-        let entry = Arc::new(Entry { edit, data });
+        self.append(attempt, groups, Arc::new(Entry { edit, data }));
+        self.forget_if_over(attempt);
+    }
+
+    fn append(&mut self, attempt: AttemptId, groups: BTreeSet<GroupId>, entry: Arc<Entry<D>>) {
+        let job = self.jobs.get_mut(&attempt).expect("only open jobs are appended to");
         let mut by_head = BTreeMap::<NodeId, Vec<Step>>::new();
         for group in groups {
             let log =
@@ -89,7 +99,6 @@ impl<D> ChangeLog<D> {
         for (head, steps) in by_head {
             self.outgoing.push(self.address(attempt, head, steps, &entry));
         }
-        self.forget_if_over(attempt);
     }
 
     pub fn handle(&mut self, from: NodeId, message: Upstream) {
@@ -108,6 +117,9 @@ impl<D> ChangeLog<D> {
         if view.epoch > self.view.epoch {
             let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
             self.resend(|id| view.placement.group(id).changed > known);
+            let lost = view.placement.iter().filter(|(_, group)| group.lost > known).map(|(id, _)| id);
+            let census = Entry { edit: Edit::KeepOnly { jobs: Vec::new() }, data: None };
+            self.append(HOUSEKEEPING, lost.collect(), Arc::new(census));
         }
     }
 
@@ -126,6 +138,10 @@ impl<D> ChangeLog<D> {
         self.jobs.get(&attempt).map_or(0, |job| job.unacknowledged)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.jobs.values().all(|job| job.unacknowledged == 0)
+    }
+
     pub fn mark(&self, attempt: AttemptId) -> Mark {
         let groups = self.jobs.get(&attempt).into_iter().flat_map(|job| &job.groups);
         Mark(groups.filter(|(_, log)| !log.waiting.is_empty()).map(|(&id, log)| (id, log.last)).collect())
@@ -141,12 +157,20 @@ impl<D> ChangeLog<D> {
     /// tables, without their contents.
     fn acknowledge(&mut self, attempt: AttemptId, steps: &[(GroupId, Sequence)]) {
         let Some(job) = self.jobs.get_mut(&attempt) else { return };
+        let mut past_holes = Vec::new();
         for (group, sequence) in steps {
             let Some(log) = job.groups.get_mut(group) else { continue };
             if let Ok(position) = log.waiting.binary_search_by_key(sequence, |(sequence, _)| *sequence) {
                 log.waiting.remove(position);
                 job.unacknowledged -= 1;
+                if position == 0 && log.waiting.front().is_some_and(|(next, _)| next.0 > sequence.0 + 1) {
+                    past_holes.push(*group);
+                }
             }
+        }
+        // Only an earlier chain can have made a hole. If that was lost, its heir is waiting for what is in it.
+        if !past_holes.is_empty() {
+            self.resend(|group| past_holes.contains(&group));
         }
         self.forget_if_over(attempt);
     }
@@ -187,6 +211,15 @@ impl<D> ChangeLog<D> {
             Edit::Write { spaces, .. } => {
                 Edit::Write { spaces: spaces.clone(), pages: pages.iter().map(|&index| all[index]).collect() }
             }
+            // Listed afresh for each sending, so that it spares every job whose changes have gone before it.
+            Edit::KeepOnly { .. } => Edit::KeepOnly {
+                jobs: self
+                    .jobs
+                    .iter()
+                    .filter(|(_, job)| !job.is_closed)
+                    .map(|(&attempt, _)| attempt)
+                    .collect(),
+            },
             other => other.clone(),
         };
         let JobLog { salt, reservation_bytes, .. } = self.jobs[&attempt];
@@ -235,6 +268,7 @@ impl<D> JobLog<D> {
             Edit::DropSpace { space } => {
                 self.spaces.remove(space).as_ref().map(groups_of).unwrap_or_default()
             }
+            Edit::KeepOnly { .. } => unreachable!("no job makes this change"),
             Edit::Close => {
                 self.groups.values_mut().for_each(|log| log.waiting.clear());
                 (self.is_closed, self.unacknowledged) = (true, 0);

@@ -122,6 +122,10 @@ pub enum Edit {
     },
     /// Frees everything, and needs no earlier change to have arrived.
     Close,
+    /// Frees all of the owner's other jobs. The heir to a lost group may have missed their end.
+    KeepOnly {
+        jobs: Vec<AttemptId>,
+    },
 }
 
 impl Edit {

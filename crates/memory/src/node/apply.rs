@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sk_protocol::ids::NodeId;
-use sk_protocol::memory::{Change, Downstream, Edit, Step, Upstream};
+use sk_protocol::memory::{Change, Downstream, Edit, JobKey, Step, Upstream};
 use sk_protocol::page::{PAGE_BYTES, PageVersion};
 use sk_protocol::placement::GroupId;
 
@@ -81,8 +81,12 @@ impl<F: Page> Node<F> {
     /// Returns whether the change has taken effect, now or earlier. If not, one before it is still missing.
     fn apply(&self, change: &Change, step: Step, runs: &[Run<F>]) -> bool {
         let mut shards = self.store.shards_mut(step.group);
-        if let Edit::Close = change.edit {
-            let _freed = shards.remove(&change.job);
+        let is_over = |job: &JobKey| match &change.edit {
+            Edit::KeepOnly { jobs } => job.owner == change.job.owner && !jobs.contains(&job.attempt),
+            _ => *job == change.job,
+        };
+        if let Edit::Close | Edit::KeepOnly { .. } = change.edit {
+            let _freed: Vec<_> = shards.extract_if(.., |job, _| is_over(job)).collect();
             drop(shards);
             return true;
         }
@@ -101,7 +105,7 @@ impl<F: Page> Node<F> {
                 Edit::Discard { space, pages } => shard.discard(*space, pages),
                 Edit::SetLayout { space, layout } => shard.set_layout(*space, layout.clone()),
                 Edit::DropSpace { space } => shard.drop_space(*space),
-                Edit::Close => unreachable!("handled above"),
+                Edit::Close | Edit::KeepOnly { .. } => unreachable!("handled above"),
             }
         }
         // Also for a repeat, whose pages we may know only from tables. Only current versions take contents.

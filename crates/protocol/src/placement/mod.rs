@@ -62,6 +62,8 @@ pub struct Group {
     pub failed: Vec<NodeName>,
     /// The nodes whose failure last left the group without any holder, if that has ever happened.
     pub lost_with: Vec<NodeName>,
+    /// When that was.
+    pub lost: Epoch,
 }
 
 impl Group {

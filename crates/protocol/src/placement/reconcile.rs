@@ -14,7 +14,7 @@ impl PlacementMap {
         let before = self.groups.clone();
         let mut rack = Rack::new(members);
         for group in &mut self.groups {
-            rack.remove_failed(group);
+            rack.remove_failed(group, epoch);
             rack.count(group);
         }
         for (id, group) in (0..).map(GroupId).zip(&mut self.groups) {
@@ -83,7 +83,7 @@ impl Rack {
         }
     }
 
-    fn remove_failed(&self, group: &mut Group) {
+    fn remove_failed(&self, group: &mut Group, epoch: Epoch) {
         // A suspected node keeps its place if no other has the pages: the last copy is never given up.
         let has_survivor = group.holders.iter().any(|&node| self.serves(node));
         let had_holders = !group.holders.is_empty();
@@ -99,7 +99,7 @@ impl Rack {
 
         if group.holders.is_empty() && had_holders {
             // Whoever has part of the group carries on, so that only the pages really gone are missed.
-            group.lost_with = std::mem::take(&mut group.failed);
+            (group.lost, group.lost_with) = (epoch, std::mem::take(&mut group.failed));
             let heir = group.incoming.take().filter(|&node| self.state(node) != MemberState::Fenced);
             group.holders.extend(heir.or(group.former.last().copied()));
             group.former.retain(|node| !group.holders.contains(node));
