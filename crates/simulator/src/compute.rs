@@ -1,0 +1,173 @@
+//! A compute machine: the real change log and search, driven by jobs that change and read at random.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use sk_memory_client::log::{ChangeLog, Outgoing};
+use sk_memory_client::search::{Next, Search};
+use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
+use sk_protocol::memory::{Downstream, Edit, JobKey};
+use sk_protocol::page::SpaceId;
+use sk_protocol::placement::GroupId;
+use sk_protocol::view::RackView;
+
+use crate::model::{Job, Page, SALT};
+use crate::world::{Checked, World};
+
+const MAX_JOBS: usize = 2;
+const WINDOW: usize = 24;
+
+pub struct ComputeMachine {
+    pub id: NodeId,
+    pub view: Arc<RackView>,
+    pub log: ChangeLog<Ticket>,
+    pub jobs: BTreeMap<AttemptId, Job>,
+    /// The writes that the log has let go of, which have yet to be checked.
+    pub released: Rc<RefCell<Vec<Write>>>,
+    read: Option<Read>,
+}
+
+pub struct Write {
+    pub job: JobKey,
+    pub pages: Vec<Page>,
+    pub map_epoch: Epoch,
+}
+
+pub struct Ticket {
+    write: Option<Write>,
+    released: Rc<RefCell<Vec<Write>>>,
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.released.borrow_mut().extend(self.write.take());
+    }
+}
+
+struct Read {
+    attempt: AttemptId,
+    space: SpaceId,
+    page: Page,
+    search: Search,
+}
+
+impl ComputeMachine {
+    pub fn new(id: NodeId, view: Arc<RackView>) -> Self {
+        let log = ChangeLog::new(id, view.clone());
+        Self { id, view, log, jobs: BTreeMap::new(), released: Rc::default(), read: None }
+    }
+
+    /// A page that has been changed since would be in the cache.
+    fn still_needs(&self, read: &Read) -> bool {
+        let space = self.jobs.get(&read.attempt).and_then(|job| job.spaces.get(&read.space));
+        let current = space.and_then(|space| space.pages.get(&read.page.version.number));
+        current.is_some_and(|page| Rc::ptr_eq(&page.is_evicted, &read.page.is_evicted))
+    }
+}
+
+impl World {
+    /// Does nothing if there is no such compute machine.
+    pub fn act_on_log(&mut self, name: NodeName, act: impl FnOnce(&mut ChangeLog<Ticket>)) {
+        let Some(machine) = self.compute.get_mut(&name) else { return };
+        act(&mut machine.log);
+        for Outgoing { to, change, entry, pages } in machine.log.take_outgoing() {
+            let all = entry.data.as_ref().and_then(|ticket| ticket.write.as_ref());
+            let frames =
+                pages.iter().map(|&index| all.expect("a write has data").pages[index].contents.clone());
+            self.network.forward(machine.id, to, Downstream::Change(change), frames.collect());
+        }
+    }
+
+    pub fn step_compute(&mut self, name: NodeName, takes_work: bool) -> Checked {
+        match self.rng.random_range(0..6) {
+            0 => match self.view_for(name) {
+                Some(view) if view.is_fenced(self.compute[&name].id) => self.stop(name),
+                Some(view) => {
+                    self.machine(name).view = view.clone();
+                    self.act_on_log(name, |log| log.follow(view));
+                }
+                None => {}
+            },
+            1 | 2 if takes_work => self.change_memory(name),
+            _ if takes_work => return self.read_memory(name),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn change_memory(&mut self, name: NodeName) {
+        let machine = self.compute.get_mut(&name).expect("it is running");
+        if machine.jobs.len() < MAX_JOBS {
+            let attempt = AttemptId { job: JobId(self.rng.random()), attempt: 0 };
+            machine.jobs.insert(attempt, Job::default());
+            return machine.log.open(attempt, SALT, u64::MAX);
+        }
+        let (&attempt, job) = machine.jobs.iter_mut().choose(&mut self.rng).expect("there are jobs");
+        let (edit, pages) = if self.rng.random_ratio(1, 40) {
+            machine.jobs.remove(&attempt);
+            (Edit::Close, Vec::new())
+        } else if machine.log.unacknowledged(attempt) < WINDOW {
+            job.change(&mut self.rng)
+        } else {
+            return;
+        };
+        let write = Write {
+            job: JobKey { attempt, owner: machine.id },
+            pages,
+            map_epoch: machine.view.placement.epoch,
+        };
+        let ticket = Ticket { write: Some(write), released: machine.released.clone() };
+        self.note("changes", format_args!("{name} {attempt:?} {edit:?}"));
+        self.act_on_log(name, |log| log.record(attempt, edit, Some(ticket)));
+    }
+
+    /// Asks one node, so that a search may outlast maps, repairs and faults.
+    fn read_memory(&mut self, name: NodeName) -> Checked {
+        let unfinished = self.machine(name).read.take().filter(|read| self.compute[&name].still_needs(read));
+        let Some(mut read) = unfinished.or_else(|| self.begin_read(name)) else { return Ok(()) };
+        let (owner, view) = (self.compute[&name].id, self.compute[&name].view.clone());
+        let (job, version) = (JobKey { attempt: read.attempt, owner }, read.page.version);
+        let region = version.number.region();
+        let group = GroupId::of(read.attempt, region, view.placement.group_count());
+        let node = match read.search.next(&view.placement, view.placement.group(group), 0, region, |_| false)
+        {
+            Next::Ask(node) => node,
+            Next::GiveUp(loss) => return self.check_loss(job, group, version, &loss),
+        };
+        if !self.connects(owner, node) || self.view_of(node.name).is_fenced(owner) {
+            read.search.silent(node);
+        } else {
+            let store = &self.memory[&node.name].store;
+            match store.read(job, &[version]).remove(0).filter(|frame| version.matches(SALT, frame)) {
+                Some(frame) if frame == read.page.contents => {
+                    self.count("reads with the right contents");
+                    return Ok(());
+                }
+                Some(_) => {
+                    return Err(format!("{name} read wrong contents of {version:?} from {}", node.name));
+                }
+                None => {
+                    let _ = store.read_checked(job, version);
+                    read.search.denied(0, node, self.view_of(node.name).placement.epoch);
+                }
+            }
+        }
+        self.machine(name).read = Some(read);
+        Ok(())
+    }
+
+    fn begin_read(&mut self, name: NodeName) -> Option<Read> {
+        let (&attempt, job) = self.compute[&name].jobs.iter().choose(&mut self.rng)?;
+        let (&space, contents) = job.spaces.iter().choose(&mut self.rng)?;
+        let page = contents.pages.values().filter(|page| page.is_evicted.get()).choose(&mut self.rng)?;
+        Some(Read { attempt, space, page: page.clone(), search: Search::default() })
+    }
+
+    fn machine(&mut self, name: NodeName) -> &mut ComputeMachine {
+        self.compute.get_mut(&name).expect("it is running")
+    }
+}

@@ -1,0 +1,111 @@
+//! Runs the shipped replication, repair and fencing logic on a virtual clock, under faults drawn from a seed.
+//!
+//! The manager's detector and state, the memory nodes and the compute nodes' change logs are the real ones.
+//! Sockets, threads and consensus are replaced by queues that a seeded generator delays, cuts and breaks.
+
+mod checks;
+mod compute;
+mod faults;
+mod manager;
+mod memory;
+mod model;
+mod network;
+mod world;
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use clap::Parser;
+
+use crate::world::World;
+
+/// How often each thing happened, to show that the seeds reach it.
+type Tally = BTreeMap<&'static str, u64>;
+
+thread_local! {
+    /// So that a broken assertion in the shipped code names its seed too.
+    static SEED: Cell<u64> = const { Cell::new(0) };
+}
+
+#[derive(Parser)]
+#[command(about = "Runs splitkernel's memory protocol under seeded faults")]
+struct Options {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 100_000)]
+    seeds: u64,
+    /// Run only this seed, and print what happens
+    #[arg(long, conflicts_with = "seeds")]
+    replay: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    std::panic::set_hook(Box::new(|panic| eprintln!("{}: {panic}", how_to_replay(SEED.get()))));
+    let outcome = match options.replay {
+        Some(seed) => run_seed(seed, true),
+        None => run_seeds(options.seeds),
+    };
+    match outcome {
+        Ok(tally) => {
+            tally.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+            ExitCode::SUCCESS
+        }
+        Err(failure) => {
+            eprintln!("{failure}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_seed(seed: u64, is_traced: bool) -> Result<Tally, String> {
+    SEED.set(seed);
+    World::new(seed, is_traced).run().map_err(|violation| format!("{}: {violation}", how_to_replay(seed)))
+}
+
+/// Stops at the first failure.
+fn run_seeds(count: u64) -> Result<Tally, String> {
+    let next = AtomicU64::new(0);
+    let work = || {
+        let mut total = Tally::new();
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < count
+        {
+            add(&mut total, run_seed(seed, false).inspect_err(|_| next.store(count, Ordering::Relaxed))?);
+        }
+        Ok::<_, String>(total)
+    };
+    std::thread::scope(|scope| {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        let mut total = Tally::new();
+        for worker in workers {
+            add(&mut total, worker.join().expect("a seed broke an assertion")?);
+        }
+        Ok(total)
+    })
+}
+
+fn add(total: &mut Tally, more: Tally) {
+    more.into_iter().for_each(|(what, count)| *total.entry(what).or_default() += count);
+}
+
+fn how_to_replay(seed: u64) -> String {
+    format!("seed {seed} failed (`cargo run --release -p sk-simulator -- --replay {seed}`)")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_sampled_fault_schedule_loses_revives_or_leaks_a_page() {
+        run_seeds(1000).unwrap();
+    }
+
+    #[test]
+    fn a_seed_replays_exactly() {
+        assert_eq!(run_seed(7, false), run_seed(7, false));
+    }
+}
