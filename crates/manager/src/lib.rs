@@ -30,6 +30,7 @@ use crate::replicated::{News, Replicated};
 
 struct Manager {
     name: NodeName,
+    started: Instant,
     config: Arc<RackConfig>,
     group: Group<Replicated>,
     news: Arc<News>,
@@ -46,6 +47,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let folder = context.data_dir().join("raft");
     let manager = Arc::new(Manager {
         name: context.name,
+        started: Instant::now(),
         config: context.config.clone(),
         group: Group::start(&context, &folder, Replicated::new(news.clone())).await?,
         news,

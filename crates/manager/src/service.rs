@@ -1,7 +1,7 @@
 //! Answers requests: checks who asks, then reads the state or proposes a command.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use sk_consensus::GroupError;
 use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
@@ -13,6 +13,9 @@ use tokio::time::timeout_at;
 
 use crate::Manager;
 use crate::state::{Application, Command, RackState, Reply, check_spec};
+
+/// A configured node that has never joined is waited for this long.
+const START_UP: Duration = Duration::from_secs(120);
 
 type Answer = Result<Response, GroupError>;
 
@@ -51,7 +54,7 @@ impl Manager {
                     return Ok(Response::Refused(refusal));
                 }
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
-                self.command(Command::Submit { token, age, spec, all_nodes_known }, uid).await
+                self.command(Command::Submit { token, age, spec: spec.into(), all_nodes_known }, uid).await
             }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
             Request::Cancel { job, uid } => self.command(Command::Cancel { job, uid }, uid).await,
@@ -99,7 +102,7 @@ impl Manager {
         let view = self.news.view.borrow();
         let mut needed =
             self.config.nodes.keys().filter(|name| matches!(name.role, Role::Compute | Role::Memory));
-        needed.all(|name| view.members.contains_key(name))
+        self.started.elapsed() > START_UP || needed.all(|name| view.members.contains_key(name))
     }
 
     /// Even a deposed leader has only committed orders, so they need no confirmation.

@@ -79,7 +79,9 @@ impl Survey<'_> {
             problems.push("no storage node is up".into());
         }
         let fully_replicated = problems.is_empty() && self.group.leader.is_some();
-        let hold = members.admission_hold();
+        let has_no_compute = members.usable(Role::Compute).next().is_none();
+        let hold =
+            members.admission_hold().or(has_no_compute.then_some("no compute node is up and taking jobs"));
         problems.extend(hold.map(|hold| format!("new jobs wait: {hold}")));
         RackStatus {
             leader: self.group.leader,
@@ -163,6 +165,9 @@ impl Survey<'_> {
             (Role::Manager, _) if node.state != NodeState::Up => Some(format!("{name} is {}", node.state)),
             (Role::Memory, None) if counted_on && members.view.placement.uses(name) => {
                 Some(format!("{name} is down"))
+            }
+            (Role::Memory, Some(status)) if node.state == NodeState::Up && !status.fully_replicated => {
+                Some(format!("{name}: {}", status.note.as_deref().unwrap_or("restoring copies")))
             }
             (Role::Storage, None) if counted_on => Some(format!("{name} is down")),
             (Role::Storage, Some(status))

@@ -13,9 +13,9 @@ use super::{Options, json, leader, with_cores};
 use crate::rack::{Rack, output_of};
 use crate::stats::percentile;
 
-/// Four regions, and so up to eight memory nodes, behind a cache of half their size.
-const JOB: [&str; 4] = ["--mem", "32M", "--cache", "4M"];
-const JOB_MIB: &str = "8";
+/// Two or three regions, and so about five memory nodes, behind a cache of half their size.
+const JOB: [&str; 4] = ["--mem", "32M", "--cache", "2M"];
+const JOB_MIB: &str = "4";
 const JOBS_IN_FLIGHT_MAX: usize = 2000;
 /// Jobs that are due this soon after the leader's death are also reported apart.
 const FAILOVER: Duration = Duration::from_secs(3);

@@ -4,7 +4,6 @@ use sk_protocol::ids::Role;
 use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::placement::COPIES;
 use sk_protocol::size::{ByteSize, MIB};
-use sk_protocol::view::MemberState;
 
 use super::Members;
 use super::capacity::{reservable_bytes, suits};
@@ -100,18 +99,13 @@ impl Members {
 
     /// Why no job at all may start now.
     pub fn admission_hold(&self) -> Option<&'static str> {
-        let serving_storage = self.of_role(Role::Storage).filter(|(node, member)| {
-            matches!(member.state, MemberState::Up | MemberState::Draining) && self.is_ready(node.name)
-        });
         let storage_needed = self.of_role(Role::Storage).count().clamp(1, STORAGE_NODES_MIN);
         if self.usable(Role::Memory).count() < COPIES {
             Some("fewer than two memory nodes are up, so a new job's memory could not have two copies")
         } else if !self.view.placement.fully_replicated() {
             Some("the memory nodes are restoring the second copy of every page")
-        } else if serving_storage.count() < storage_needed {
+        } else if self.serving(Role::Storage).count() < storage_needed {
             Some("too few storage nodes are up to save a new job's files")
-        } else if self.usable(Role::Compute).next().is_none() {
-            Some("no compute node is up and taking jobs")
         } else {
             None
         }

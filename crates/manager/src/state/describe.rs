@@ -145,14 +145,13 @@ impl RackState {
         if let Some(hold) = members.admission_hold() {
             return hold.into();
         }
-        let priority = if submission.spec.parent.is_some() { Priority::Child } else { Priority::Ordinary };
+        let priority = submission.priority();
         let mut rooms = queue.rooms(members);
-        rooms.retain(|room| room.suits(resources));
+        rooms.retain(|room| room.suits(resources, priority));
         let reservable = members.reservable_bytes();
         let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
         if rooms.is_empty() {
-            let node =
-                resources.node.map_or("a compute node large enough for it".into(), |node| node.to_string());
+            let node = resources.node.map_or("a suitable compute node".into(), |node| node.to_string());
             format!("it waits for {node} to be up and taking jobs")
         } else if resources.memory.0 > reservable {
             format!("too few memory nodes are up to protect {} of memory", resources.memory)

@@ -15,6 +15,9 @@ use super::capacity::two_copy_bytes;
 /// Enough that a delayed copy of an old application cannot fence the incarnation that came after it.
 const TOKENS_PER_NODE: usize = 8;
 const STORAGE_COPIES: usize = 3;
+/// Sums over all nodes must not overflow: a command that stopped one replica would stop them all, at every start.
+const CAPACITY_BYTES_MAX: u64 = 1 << 54;
+const CPUS_MAX: u32 = 1 << 14;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Application {
@@ -57,10 +60,15 @@ impl Members {
         members.map(|(&name, member)| (NodeId { name, incarnation: member.incarnation }, member))
     }
 
+    /// The nodes that are caught up and heard, whether or not they drain.
+    pub fn serving(&self, role: Role) -> impl Iterator<Item = (NodeId, &Member)> {
+        self.of_role(role)
+            .filter(|(node, member)| member.state != MemberState::Suspected && self.is_ready(node.name))
+    }
+
     /// The nodes that may be given new work.
     pub fn usable(&self, role: Role) -> impl Iterator<Item = (NodeId, &Member)> {
-        self.of_role(role)
-            .filter(|(node, member)| member.state == MemberState::Up && self.is_ready(node.name))
+        self.serving(role).filter(|(_, member)| member.state == MemberState::Up)
     }
 
     pub fn is_ready(&self, node: NodeName) -> bool {
@@ -71,6 +79,11 @@ impl Members {
         let Application { token, name, address, capacity_bytes, cpus } = application;
         if name.role == Role::Manager {
             return Err("the manager's replicas are fixed by the rack's file, and do not join".into());
+        }
+        if capacity_bytes > CAPACITY_BYTES_MAX || cpus > CPUS_MAX {
+            return Err(format!(
+                "{name} claims more capacity than any machine has; correct it in the rack's file"
+            ));
         }
         let tokens = self.tokens.entry(name).or_default();
         if let Some(&(_, incarnation)) = tokens.iter().find(|(known, _)| *known == token) {

@@ -3,6 +3,7 @@
 mod admission;
 mod capacity;
 mod describe;
+mod ending;
 mod members;
 mod queue;
 mod schedule;
@@ -33,7 +34,7 @@ pub enum Command {
     Submit {
         token: Token,
         age: Duration,
-        spec: JobSpec,
+        spec: Box<JobSpec>,
         all_nodes_known: bool,
     },
     Ended {
@@ -96,7 +97,7 @@ impl RackState {
                 if all_nodes_known {
                     admission::check_could_ever_fit(&spec.resources, members)?;
                 }
-                return queue.submit(now, token, spec).map(Reply::Submitted);
+                return queue.submit(now, token, *spec).map(Reply::Submitted);
             }
             // What a fenced node's job wrote may not have been saved, so its word on how the job ended is void.
             Command::Ended { node, .. } if members.view.is_fenced(node) => {}

@@ -1,23 +1,20 @@
-//! Every job's life, from its submission until it drops out of the history.
+//! The record of every job, and how jobs get into it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::ids::{JobId, NodeId, NodeName};
 use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
 
-use super::admission::{encoded_bytes, summary};
+use super::admission::encoded_bytes;
 use super::capacity::Share;
 
-pub const ACTIVE_JOBS_MAX: usize = 50_000;
 /// No one user may fill more than half of either bound.
-pub const ACTIVE_BYTES_MAX: usize = 64 << 20;
-pub const HISTORY_JOBS_MAX: usize = 20_000;
-pub const REQUEUES_MAX: u32 = 3;
-const REASON_BYTES_MAX: usize = 1024;
+const ACTIVE_JOBS_MAX: usize = 50_000;
+const ACTIVE_BYTES_MAX: usize = 64 << 20;
 /// A token this young cannot have been forgotten in practice, and replicas' clocks may differ by this much.
 const TOKEN_SLACK: Duration = Duration::from_secs(5);
 
@@ -33,13 +30,13 @@ pub struct Queue {
     pub(super) last_order: OrderNumber,
     pub(super) usage: BTreeMap<u32, Usage>,
     last_job: JobId,
-    tokens: BTreeMap<Token, JobId>,
+    pub(super) tokens: BTreeMap<Token, JobId>,
     /// Pairs of a job or array, and a submission that waits for it.
-    dependents: BTreeSet<(JobId, JobId)>,
+    pub(super) dependents: BTreeSet<(JobId, JobId)>,
     /// The submissions whose jobs have all ended, oldest first.
-    history: VecDeque<JobId>,
-    history_jobs: usize,
-    newest_forgotten: Timestamp,
+    pub(super) history: VecDeque<JobId>,
+    pub(super) history_jobs: usize,
+    pub(super) newest_forgotten: Timestamp,
     #[serde(skip)]
     pub touched: Touched,
 }
@@ -66,9 +63,9 @@ pub(super) struct Submission {
     pub awaited: BTreeSet<JobId>,
     /// The tasks that dependencies or the array's limit keep from being runnable.
     pub held: BTreeSet<JobId>,
-    token: Token,
-    unfinished: usize,
-    any_failed: bool,
+    pub token: Token,
+    pub unfinished: usize,
+    pub any_failed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,7 +109,7 @@ pub(super) struct Usage {
 }
 
 impl Submission {
-    fn priority(&self) -> Priority {
+    pub fn priority(&self) -> Priority {
         if self.spec.parent.is_some() { Priority::Child } else { Priority::Ordinary }
     }
 }
@@ -224,7 +221,7 @@ impl Queue {
     }
 
     /// `None` while that is still open.
-    fn has_succeeded(&self, id: JobId) -> Option<bool> {
+    pub(super) fn has_succeeded(&self, id: JobId) -> Option<bool> {
         match self.submissions.get(&id) {
             Some(submission) if submission.any_failed => Some(false),
             Some(submission) => (submission.unfinished == 0).then_some(true),
@@ -234,7 +231,7 @@ impl Queue {
         }
     }
 
-    fn release(&mut self, id: JobId) {
+    pub(super) fn release(&mut self, id: JobId) {
         let submission = self.submissions.get_mut(&id).expect("only ended submissions are forgotten");
         let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
         let most = array.and_then(|array| array.running_max).map_or(usize::MAX, |most| most as usize);
@@ -243,175 +240,6 @@ impl Queue {
             && let Some(task) = submission.held.pop_first()
         {
             self.runnable.insert((submission.priority(), task));
-        }
-    }
-
-    pub(super) fn cancel(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
-        self.find(id, uid)?;
-        self.tasks_of(id).into_iter().for_each(|task| _ = self.cancel_task(now, task, uid));
-        Ok(())
-    }
-
-    pub(super) fn cancel_task(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
-        self.find(id, uid)?;
-        let reason = format!("it was cancelled by user {uid}");
-        match self.jobs[&id] {
-            Job { state: JobState::Pending, .. } => {
-                self.finish(now, id, Outcome::killed(JobState::Cancelled, &reason))
-            }
-            Job { attempt, .. } => {
-                self.stop_attempt(AttemptId { job: id, attempt }, JobState::Cancelled, &reason)
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn abandon(&mut self, now: Timestamp, id: JobId) {
-        if self.jobs.get(&id).is_some_and(|job| job.state == JobState::Pending) {
-            self.finish(
-                now,
-                id,
-                Outcome::killed(JobState::Cancelled, "its `run` command stopped waiting for it"),
-            );
-        }
-    }
-
-    pub(super) fn stop_attempt(&mut self, attempt: AttemptId, state: JobState, reason: &str) {
-        let job = self.jobs.get_mut(&attempt.job);
-        let Some(job) = job.filter(|job| job.attempt == attempt.attempt && job.state == JobState::Running)
-        else {
-            return;
-        };
-        self.last_order.0 += 1;
-        job.state = JobState::Completing;
-        job.stop = Some(Stop { order: self.last_order, state, reason: reason.into() });
-        self.touched.jobs.push(attempt.job);
-        self.touched.nodes.extend(job.start.as_ref().map(|start| start.node.name));
-    }
-
-    pub(super) fn fail_jobs_on(&mut self, now: Timestamp, fenced: NodeId) {
-        for id in self.loads.get(&fenced.name).map(|load| load.jobs.clone()).unwrap_or_default() {
-            let job = &self.jobs[&id];
-            let node = job.start.as_ref().expect("it runs").node;
-            let outcome = match &job.stop {
-                Some(stop) => Outcome::killed(stop.state, &stop.reason),
-                None => Outcome::killed(
-                    JobState::NodeFail,
-                    format!(
-                        "its compute node, {}, crashed, froze or was cut off; run it again, or submit it with --requeue",
-                        node.name
-                    ),
-                ),
-            };
-            if node.incarnation <= fenced.incarnation {
-                self.attempt_ended(now, node, AttemptId { job: id, attempt: job.attempt }, outcome);
-            }
-        }
-    }
-
-    pub(super) fn attempt_ended(
-        &mut self,
-        now: Timestamp,
-        node: NodeId,
-        attempt: AttemptId,
-        mut outcome: Outcome,
-    ) {
-        let id = attempt.job;
-        let Some(job) =
-            self.jobs.get_mut(&id).filter(|job| job.attempt == attempt.attempt && !job.state.has_ended())
-        else {
-            return;
-        };
-        let Some(start) = job.start.as_ref().filter(|start| start.node == node) else { return };
-        let submission = &self.submissions[&job.submission];
-        let load = self.loads.get_mut(&node.name).expect("it runs there");
-        load.jobs.remove(&id);
-        load.taken = load.taken.minus(start.share);
-        self.reserved_bytes -= submission.spec.resources.memory.0;
-
-        if !outcome.state.has_ended() {
-            outcome.state = JobState::Failed;
-        }
-        if let Some(reason) = &mut outcome.reason {
-            reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
-        }
-        let may_requeue = submission.spec.batch.as_ref().is_some_and(|batch| batch.requeue);
-        if outcome.state == JobState::NodeFail
-            && may_requeue
-            && job.stop.is_none()
-            && job.attempt < REQUEUES_MAX
-        {
-            (job.state, job.start, job.end) = (JobState::Pending, None, Some((now, outcome)));
-            job.attempt += 1;
-            self.runnable.insert((submission.priority(), id));
-            self.touched.jobs.push(id);
-        } else {
-            self.finish(now, id, outcome);
-        }
-    }
-
-    /// Ends a job that holds no resources, and with it all that can now never start.
-    pub(super) fn finish(&mut self, now: Timestamp, id: JobId, outcome: Outcome) {
-        // A list, since a chain of dependencies may be longer than the stack is deep.
-        let mut ending = vec![(id, outcome)];
-        while let Some((id, outcome)) = ending.pop() {
-            let Some(submission) = self.record_end(now, id, outcome) else { continue };
-            for dependency in [id, submission] {
-                let Some(succeeded) = self.has_succeeded(dependency) else { continue };
-                let pairs = (dependency, JobId(0))..=(dependency, JobId(u64::MAX));
-                for (_, dependent) in self.dependents.extract_if(pairs, |_| true).collect::<Vec<_>>() {
-                    if succeeded {
-                        self.submissions.get_mut(&dependent).expect("it waits").awaited.remove(&dependency);
-                        self.release(dependent);
-                    } else {
-                        let reason = format!("job {dependency}, which it depends on, did not succeed");
-                        let outcome = Outcome::killed(JobState::Cancelled, reason);
-                        ending.extend(self.tasks_of(dependent).map(|task| (task, outcome.clone())));
-                    }
-                }
-            }
-        }
-    }
-
-    /// Returns the job's submission, unless the job had ended already.
-    fn record_end(&mut self, now: Timestamp, id: JobId, outcome: Outcome) -> Option<JobId> {
-        let job = self.jobs.get_mut(&id).filter(|job| !job.state.has_ended())?;
-        let first = job.submission;
-        let submission = self.submissions.get_mut(&first).expect("only ended submissions are forgotten");
-        let uid = submission.spec.user.uid;
-        let usage = self.usage.get_mut(&uid).expect("the job was charged");
-        usage.jobs -= 1;
-        submission.unfinished -= 1;
-        submission.any_failed |= outcome.state != JobState::Completed;
-        submission.held.remove(&id);
-        self.runnable.remove(&(submission.priority(), id));
-        (job.state, job.stop, job.end) = (outcome.state, None, Some((now, outcome)));
-        self.touched.jobs.push(id);
-
-        if submission.unfinished == 0 {
-            usage.bytes -= encoded_bytes(&submission.spec);
-            if usage.jobs == 0 {
-                self.usage.remove(&uid);
-            }
-            for dependency in std::mem::take(&mut submission.awaited) {
-                self.dependents.remove(&(dependency, first));
-            }
-            submission.spec = Arc::new(summary(&submission.spec));
-            self.history.push_back(first);
-            self.history_jobs += submission.tasks;
-        }
-        self.release(first);
-        Some(first)
-    }
-
-    pub(super) fn forget_old_jobs(&mut self) {
-        while self.history_jobs > HISTORY_JOBS_MAX {
-            let id = self.history.pop_front().expect("it has jobs");
-            self.tasks_of(id).for_each(|task| drop(self.jobs.remove(&task)));
-            let submission = self.submissions.remove(&id).expect("forgotten only here");
-            self.tokens.remove(&submission.token);
-            self.history_jobs -= submission.tasks;
-            self.newest_forgotten = self.newest_forgotten.max(submission.submitted);
         }
     }
 }

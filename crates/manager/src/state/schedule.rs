@@ -17,7 +17,7 @@ use super::queue::{Priority, Queue, Start};
 /// A pass gives up after this many jobs have had to wait for room, which bounds the cost of a long queue.
 const CLAIMS_MAX: usize = 64;
 
-/// A usable compute node, during one pass.
+/// A serving compute node, during one pass.
 pub(super) struct Room<'a> {
     pub node: NodeId,
     pub member: &'a Member,
@@ -26,8 +26,13 @@ pub(super) struct Room<'a> {
 }
 
 impl Room<'_> {
-    pub fn suits(&self, resources: &Resources) -> bool {
-        suits(resources, self.node.name, self.member)
+    /// A draining node still takes children, or their parents might never finish.
+    pub fn suits(&self, resources: &Resources, priority: Priority) -> bool {
+        (self.is_up() || priority == Priority::Child) && suits(resources, self.node.name, self.member)
+    }
+
+    fn is_up(&self) -> bool {
+        self.member.state == MemberState::Up
     }
 
     /// A child may overfill a node's CPUs, since its parent's are likely to be idle.
@@ -44,7 +49,7 @@ impl Queue {
                 self.loads.get(&node.name).map(|load| (load.taken, load.jobs.len())).unwrap_or_default();
             Room { node, member, free: Share::whole(member).minus(taken), jobs }
         };
-        members.usable(Role::Compute).map(room).collect()
+        members.serving(Role::Compute).map(room).collect()
     }
 
     pub(super) fn schedule(&mut self, now: Timestamp, members: &Members) {
@@ -77,9 +82,15 @@ impl Queue {
                 continue;
             }
             let resources = &self.spec_of(job).resources;
-            let suitable = rooms.iter_mut().filter(|room| room.suits(resources));
+            let suitable = rooms.iter_mut().filter(|room| room.suits(resources, priority));
             let best = suitable.max_by_key(|room| {
-                (room.fits(resources, priority), room.free.cpus, Reverse(room.jobs), Reverse(room.node))
+                (
+                    room.fits(resources, priority),
+                    room.is_up(),
+                    room.free.cpus,
+                    Reverse(room.jobs),
+                    Reverse(room.node),
+                )
             });
             // A job that needs nodes which are down claims nothing: no amount of waiting by others would help it.
             let Some(room) = best.filter(|_| resources.memory.0 <= reservable) else {
@@ -130,8 +141,8 @@ impl Queue {
             member.state == MemberState::Suspected
                 || (member.state == MemberState::Up && !members.is_ready(node.name))
         };
-        let has_a_node =
-            self.rooms(members).iter().any(|room| room.suits(&self.spec_of(&self.jobs[&oldest]).resources));
+        let resources = &self.spec_of(&self.jobs[&oldest]).resources;
+        let has_a_node = self.rooms(members).iter().any(|room| room.suits(resources, Priority::Child));
         (stuck && has_a_node && !nodes.any(is_returning)).then_some(oldest)
     }
 }

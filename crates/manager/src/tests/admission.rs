@@ -145,3 +145,12 @@ fn a_drain_that_would_lose_a_copy_is_refused() {
         assert!(matches!(rack.apply(Command::Drain { node: name(node), draining: true }), Reply::Refused(_)));
     }
 }
+
+#[test]
+fn a_job_on_a_draining_node_can_still_run_its_children() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let parent = rack.submit(attached(1, 1));
+    rack.apply(Command::Drain { node: name("compute-0"), draining: true });
+    let child = rack.submit(JobSpec { parent: Some(parent), ..attached(1, 1) });
+    assert_eq!(rack.state_of(child), Running);
+}

@@ -110,7 +110,12 @@ impl Rack {
 
     fn try_submit(&mut self, spec: JobSpec) -> Result<JobId, String> {
         let token = Token(rand::random());
-        match self.apply(Command::Submit { token, age: Duration::ZERO, spec, all_nodes_known: true }) {
+        match self.apply(Command::Submit {
+            token,
+            age: Duration::ZERO,
+            spec: spec.into(),
+            all_nodes_known: true,
+        }) {
             Reply::Submitted(job) => Ok(job),
             Reply::Refused(reason) => Err(reason),
             other => panic!("{other:?}"),

@@ -13,7 +13,7 @@ fn submission(token: u128, age_seconds: u64) -> Command {
     Command::Submit {
         token: Token(token),
         age: Duration::from_secs(age_seconds),
-        spec: attached(1, 1),
+        spec: attached(1, 1).into(),
         all_nodes_known: true,
     }
 }

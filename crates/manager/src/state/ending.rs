@@ -1,0 +1,184 @@
+//! How jobs are stopped, requeued, ended and at last forgotten.
+
+use std::sync::Arc;
+
+use sk_protocol::ids::{AttemptId, JobId, NodeId};
+use sk_protocol::job::{JobState, Outcome, Timestamp};
+
+use super::admission::{encoded_bytes, summary};
+use super::queue::{Job, Queue, Stop};
+
+const HISTORY_JOBS_MAX: usize = 20_000;
+const REQUEUES_MAX: u32 = 3;
+const REASON_BYTES_MAX: usize = 1024;
+
+impl Queue {
+    pub(super) fn cancel(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
+        self.find(id, uid)?;
+        self.tasks_of(id).for_each(|task| _ = self.cancel_task(now, task, uid));
+        Ok(())
+    }
+
+    pub(super) fn cancel_task(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
+        self.find(id, uid)?;
+        let reason = format!("it was cancelled by user {uid}");
+        match self.jobs[&id] {
+            Job { state: JobState::Pending, .. } => {
+                self.finish(now, id, Outcome::killed(JobState::Cancelled, &reason))
+            }
+            Job { attempt, .. } => {
+                self.stop_attempt(AttemptId { job: id, attempt }, JobState::Cancelled, &reason)
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn abandon(&mut self, now: Timestamp, id: JobId) {
+        if self.jobs.get(&id).is_some_and(|job| job.state == JobState::Pending) {
+            self.finish(
+                now,
+                id,
+                Outcome::killed(JobState::Cancelled, "its `run` command stopped waiting for it"),
+            );
+        }
+    }
+
+    pub(super) fn stop_attempt(&mut self, attempt: AttemptId, state: JobState, reason: &str) {
+        let job = self.jobs.get_mut(&attempt.job);
+        let Some(job) = job.filter(|job| job.attempt == attempt.attempt && job.state == JobState::Running)
+        else {
+            return;
+        };
+        self.last_order.0 += 1;
+        job.state = JobState::Completing;
+        job.stop = Some(Stop { order: self.last_order, state, reason: reason.into() });
+        self.touched.jobs.push(attempt.job);
+        self.touched.nodes.extend(job.start.as_ref().map(|start| start.node.name));
+    }
+
+    pub(super) fn fail_jobs_on(&mut self, now: Timestamp, fenced: NodeId) {
+        for id in self.loads.get(&fenced.name).map(|load| load.jobs.clone()).unwrap_or_default() {
+            let job = &self.jobs[&id];
+            let node = job.start.as_ref().expect("it runs").node;
+            let outcome = match &job.stop {
+                Some(stop) => Outcome::killed(stop.state, &stop.reason),
+                None => Outcome::killed(
+                    JobState::NodeFail,
+                    format!(
+                        "its compute node, {}, crashed, froze or was cut off; run it again, or submit it with --requeue",
+                        node.name
+                    ),
+                ),
+            };
+            if node.incarnation <= fenced.incarnation {
+                self.attempt_ended(now, node, AttemptId { job: id, attempt: job.attempt }, outcome);
+            }
+        }
+    }
+
+    pub(super) fn attempt_ended(
+        &mut self,
+        now: Timestamp,
+        node: NodeId,
+        attempt: AttemptId,
+        mut outcome: Outcome,
+    ) {
+        let id = attempt.job;
+        let Some(job) =
+            self.jobs.get_mut(&id).filter(|job| job.attempt == attempt.attempt && !job.state.has_ended())
+        else {
+            return;
+        };
+        let Some(start) = job.start.as_ref().filter(|start| start.node == node) else { return };
+        let submission = &self.submissions[&job.submission];
+        let load = self.loads.get_mut(&node.name).expect("it runs there");
+        load.jobs.remove(&id);
+        load.taken = load.taken.minus(start.share);
+        self.reserved_bytes -= submission.spec.resources.memory.0;
+
+        if !outcome.state.has_ended() {
+            outcome.state = JobState::Failed;
+        }
+        if let Some(reason) = &mut outcome.reason {
+            reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
+        }
+        let may_requeue = submission.spec.batch.as_ref().is_some_and(|batch| batch.requeue);
+        if outcome.state == JobState::NodeFail
+            && may_requeue
+            && job.stop.is_none()
+            && job.attempt < REQUEUES_MAX
+        {
+            (job.state, job.start, job.end) = (JobState::Pending, None, Some((now, outcome)));
+            job.attempt += 1;
+            self.runnable.insert((submission.priority(), id));
+            self.touched.jobs.push(id);
+        } else {
+            self.finish(now, id, outcome);
+        }
+    }
+
+    /// Ends a job that holds no resources, and with it all that can now never start.
+    pub(super) fn finish(&mut self, now: Timestamp, id: JobId, outcome: Outcome) {
+        // A list, since a chain of dependencies may be longer than the stack is deep.
+        let mut ending = vec![(id, outcome)];
+        while let Some((id, outcome)) = ending.pop() {
+            let Some(submission) = self.record_end(now, id, outcome) else { continue };
+            for dependency in [id, submission] {
+                let Some(succeeded) = self.has_succeeded(dependency) else { continue };
+                let pairs = (dependency, JobId(0))..=(dependency, JobId(u64::MAX));
+                for (_, dependent) in self.dependents.extract_if(pairs, |_| true).collect::<Vec<_>>() {
+                    if succeeded {
+                        self.submissions.get_mut(&dependent).expect("it waits").awaited.remove(&dependency);
+                        self.release(dependent);
+                    } else {
+                        let reason = format!("job {dependency}, which it depends on, did not succeed");
+                        let outcome = Outcome::killed(JobState::Cancelled, reason);
+                        ending.extend(self.tasks_of(dependent).map(|task| (task, outcome.clone())));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the job's submission, unless the job had ended already.
+    fn record_end(&mut self, now: Timestamp, id: JobId, outcome: Outcome) -> Option<JobId> {
+        let job = self.jobs.get_mut(&id).filter(|job| !job.state.has_ended())?;
+        let first = job.submission;
+        let submission = self.submissions.get_mut(&first).expect("only ended submissions are forgotten");
+        let uid = submission.spec.user.uid;
+        let usage = self.usage.get_mut(&uid).expect("the job was charged");
+        usage.jobs -= 1;
+        submission.unfinished -= 1;
+        submission.any_failed |= outcome.state != JobState::Completed;
+        submission.held.remove(&id);
+        self.runnable.remove(&(submission.priority(), id));
+        (job.state, job.stop, job.end) = (outcome.state, None, Some((now, outcome)));
+        self.touched.jobs.push(id);
+
+        if submission.unfinished == 0 {
+            usage.bytes -= encoded_bytes(&submission.spec);
+            if usage.jobs == 0 {
+                self.usage.remove(&uid);
+            }
+            for dependency in std::mem::take(&mut submission.awaited) {
+                self.dependents.remove(&(dependency, first));
+            }
+            submission.spec = Arc::new(summary(&submission.spec));
+            self.history.push_back(first);
+            self.history_jobs += submission.tasks;
+        }
+        self.release(first);
+        Some(first)
+    }
+
+    pub(super) fn forget_old_jobs(&mut self) {
+        while self.history_jobs > HISTORY_JOBS_MAX {
+            let id = self.history.pop_front().expect("it has jobs");
+            self.tasks_of(id).for_each(|task| drop(self.jobs.remove(&task)));
+            let submission = self.submissions.remove(&id).expect("forgotten only here");
+            self.tokens.remove(&submission.token);
+            self.history_jobs -= submission.tasks;
+            self.newest_forgotten = self.newest_forgotten.max(submission.submitted);
+        }
+    }
+}
