@@ -94,8 +94,9 @@ impl Client {
         if let Some(size) = changes.size {
             let mut state = node.state.lock();
             state.twins.zero(size..u64::MAX);
-            if size == 0 && !node.is_shared() {
-                state.losses.last = None;
+            if size == 0 {
+                state.losses.reported = state.losses.count;
+                state.losses.last.take_if(|_| !node.is_shared());
             }
         }
         Ok(node.learn(attributes, asked_at))

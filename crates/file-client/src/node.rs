@@ -8,7 +8,7 @@ use sk_protocol::storage::{Attributes, DataVersion, FileError, InodeId, Timestam
 use tokio::sync::watch;
 
 use crate::data::{Layouts, Pending, Twins};
-use crate::locks::LockOwner;
+use crate::locks::{Lease, LockOwner};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sharing {
@@ -29,6 +29,7 @@ pub struct Node {
     /// Held while the kernel's pages are dropped, so that a second open cannot pass the first.
     pub revalidating: tokio::sync::Mutex<()>,
     pub fetching_layout: tokio::sync::Mutex<()>,
+    pub lease: tokio::sync::Mutex<Lease>,
 }
 
 pub struct State {
@@ -59,11 +60,17 @@ pub struct State {
 pub struct Losses {
     pub count: u64,
     pub last: Option<FileError>,
+    /// Those that a `write` or `fsync` has reported. Programs often ignore what `close` says.
+    pub reported: u64,
 }
 
 impl Losses {
     pub fn since(&self, count: u64) -> Result<(), FileError> {
         self.last.filter(|_| self.count > count).map_or(Ok(()), Err)
+    }
+
+    pub fn report_since(&mut self, count: u64) -> Result<(), FileError> {
+        self.since(count).inspect_err(|_| self.reported = self.count)
     }
 }
 
@@ -94,6 +101,7 @@ impl Node {
             releases: watch::Sender::new(0),
             revalidating: Default::default(),
             fetching_layout: Default::default(),
+            lease: Default::default(),
         }
     }
 

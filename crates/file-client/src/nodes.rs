@@ -53,6 +53,11 @@ impl Nodes {
         current.then(|| table.remember(attributes, sharing, asked_at))
     }
 
+    /// Takes a reference like the kernel's, which `forget` gives back.
+    pub fn keep(&self, inode: InodeId) {
+        self.table.lock().entries.entry(inode).and_modify(|entry| entry.kernel_references += 1);
+    }
+
     /// Calls `at_last` if the kernel has no reference left.
     pub fn forget(&self, inode: InodeId, count: u64, at_last: impl FnOnce(&Node)) {
         let mut table = self.table.lock();

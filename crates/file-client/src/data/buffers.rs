@@ -123,10 +123,7 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        match &self.memory {
-            Memory::Small(bytes) => bytes,
-            Memory::Large(pages, length) => &pages[..*length],
-        }
+        self.memory.contents()
     }
 }
 
@@ -140,6 +137,37 @@ impl Drop for Buffer {
     fn drop(&mut self) {
         if let Memory::Large(pages, _) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new())) {
             self.home.idle.lock().buffers.push(pages);
+        }
+    }
+}
+
+/// A copy of a write that has to wait. The program or the kernel's limit on dirty pages waits with it.
+pub struct Parked(Memory);
+
+impl Parked {
+    pub fn new(data: &[u8]) -> Self {
+        if data.len() <= SMALL_BYTES {
+            return Self(Memory::Small(data.to_vec()));
+        }
+        let mut pages = PageBuffer::new(data.len());
+        pages.copy_from_slice(data);
+        Self(Memory::Large(pages, data.len()))
+    }
+}
+
+impl Deref for Parked {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.0.contents()
+    }
+}
+
+impl Memory {
+    fn contents(&self) -> &[u8] {
+        match self {
+            Self::Small(bytes) => bytes,
+            Self::Large(pages, length) => &pages[..*length],
         }
     }
 }

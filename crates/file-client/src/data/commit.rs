@@ -47,6 +47,13 @@ impl Client {
         file.node.state.lock().losses.since(file.losses_at_open)
     }
 
+    /// As on Linux, it also reports a loss from before the handle was opened that nobody has been told of.
+    pub async fn fsync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        self.commit_all(&file.node).await;
+        let losses = &mut file.node.state.lock().losses;
+        losses.report_since(file.losses_at_open.min(losses.reported))
+    }
+
     async fn commit_sealed(self: Arc<Self>, node: Arc<Node>) {
         loop {
             let outcome = self.commit_oldest(&node).await;
@@ -117,7 +124,7 @@ fn lose_pending(node: &Node, state: &mut State, error: FileError) {
     if error != FileError::SessionEnded {
         tracing::warn!(inode = %node.id, %error, "writes were lost; the program gets the error");
     }
-    state.losses = Losses { count: state.losses.count + 1, last: Some(error) };
+    state.losses = Losses { count: state.losses.count + 1, last: Some(error), ..state.losses };
 }
 
 impl State {

@@ -11,7 +11,7 @@ mod slabs;
 mod twins;
 mod write;
 
-pub use buffers::Buffers;
+pub use buffers::{Buffers, Parked};
 pub use layouts::Layouts;
 pub use pending::Pending;
 pub use read::Reader;

@@ -60,8 +60,10 @@ impl Client {
         if into_cache {
             state.has_cached_pages = true;
             let with_twins = state.mappable_handles > 0;
-            if let (Ok(contents), true) = (&contents, with_twins) {
-                state.twins.fill(range.start, &contents.concat());
+            match contents.as_deref() {
+                Ok([whole]) if with_twins => state.twins.fill(range.start, whole),
+                Ok(pieces) if with_twins => state.twins.fill(range.start, &pieces.concat()),
+                _ => {}
             }
             self.record_cached(node.id, range, with_twins);
         }

@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
+use parking_lot::Mutex;
 use sk_protocol::page::PAGE_BYTES;
 use sk_sys::buffer::PageBuffer;
 
 const SLAB_PAGES: usize = u64::BITS as usize;
+/// A stream frees slabs as fast as it fills them, and a new one costs a fault for each page.
+const SPARE_SLABS_MAX: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct Slot {
@@ -19,6 +22,8 @@ struct Slab {
     used_bits: u64,
 }
 
+static SPARE: Mutex<Vec<PageBuffer>> = Mutex::new(Vec::new());
+
 #[derive(Default)]
 pub struct Slabs {
     slabs: BTreeMap<u64, Slab>,
@@ -30,8 +35,8 @@ impl Slabs {
     pub fn allocate(&mut self) -> Slot {
         let unused = || self.slabs.last_key_value().map_or(0, |(number, _)| number + 1);
         let number = self.with_room.pop_last().unwrap_or_else(unused);
-        let new = || Slab { memory: PageBuffer::new(SLAB_PAGES * PAGE_BYTES), used_bits: 0 };
-        let slab = self.slabs.entry(number).or_insert_with(new);
+        let memory = || SPARE.lock().pop().unwrap_or_else(|| PageBuffer::new(SLAB_PAGES * PAGE_BYTES));
+        let slab = self.slabs.entry(number).or_insert_with(|| Slab { memory: memory(), used_bits: 0 });
         let page = slab.used_bits.trailing_ones() as usize;
         slab.used_bits |= 1 << page;
         if slab.used_bits != u64::MAX {
@@ -44,7 +49,10 @@ impl Slabs {
         let slab = self.slab_mut(slot);
         slab.used_bits &= !(1 << slot.page);
         if slab.used_bits == 0 {
-            self.slabs.remove(&slot.slab);
+            let (empty, mut spare) = (self.slabs.remove(&slot.slab), SPARE.lock());
+            if spare.len() < SPARE_SLABS_MAX {
+                spare.extend(empty.map(|slab| slab.memory));
+            }
             self.with_room.remove(&slot.slab);
         } else {
             self.with_room.insert(slot.slab);

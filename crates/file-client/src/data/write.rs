@@ -77,7 +77,7 @@ impl Client {
             state.has_cached_pages = true;
             self.record_cached(node.id, write.offset..write.offset + data.len() as u64, with_twins);
         }
-        state.losses.since(file.losses_at_open)?;
+        state.losses.report_since(file.losses_at_open)?;
 
         let (kind, offset) = match write.source {
             Source::WriteBack if node.is_shared() => (BatchKind::Patch, write.offset),

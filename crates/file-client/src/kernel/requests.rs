@@ -15,7 +15,7 @@ use sk_protocol::storage::{
 
 use super::{Volume, convert, fail};
 use crate::client::Client;
-use crate::data::{Source, Write};
+use crate::data::{Parked, Source, Write};
 use crate::directory::Cursor;
 use crate::scratch::directory;
 
@@ -259,7 +259,7 @@ impl Filesystem for Volume {
                 Err(error) => return fail(reply, error),
             }
         }
-        let data = data.to_vec();
+        let data = Parked::new(data);
         let work = async move |client: Arc<Client>| {
             if mode.is_some() {
                 client.set_attributes(file.node.id, AttributeChanges { mode, ..Default::default() }).await?;
@@ -299,7 +299,7 @@ impl Filesystem for Volume {
 
     fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let file = self.file(handle);
-        self.serve_empty(reply, async move |client| client.sync(&file).await);
+        self.serve_empty(reply, async move |client| client.fsync(&file).await);
     }
 
     fn fallocate(
@@ -412,7 +412,7 @@ impl Filesystem for Volume {
     ) {
         let (file, mode) = (self.file(handle), convert::lock_mode(lock_type));
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
-        let work = async move |client: Arc<Client>| client.session.test_lock(file.node.id, lock).await;
+        let work = async move |client: Arc<Client>| client.find_conflict(&file.node, lock).await;
         self.serve(reply, work, move |reply, conflict| match conflict {
             Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
             None => reply.locked(first, last, LockType::Unlock, 0),

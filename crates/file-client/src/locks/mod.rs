@@ -1,8 +1,11 @@
 //! Locks across nodes. Taking one revalidates the file, and giving one up publishes its writes first.
 
+mod lease;
+
 use std::sync::Arc;
 use std::time::Instant;
 
+pub use lease::Lease;
 use sk_protocol::storage::{Change, FileError, Lock, LockFamily, LockMode};
 use tokio::sync::Notify;
 
@@ -17,6 +20,8 @@ pub struct LockOwner {
     owner: u64,
     pub handle: u64,
     was_exclusive: bool,
+    /// False while all its locks were granted under a lease.
+    is_stored: bool,
 }
 
 impl LockOwner {
@@ -27,6 +32,10 @@ impl LockOwner {
     fn owns(&self, lock: &Lock) -> bool {
         self.family == lock.family && self.owner == lock.owner
     }
+}
+
+fn is_full_unlock(unlock: &Lock) -> bool {
+    unlock.first == 0 && unlock.last >= i64::MAX as u64
 }
 
 pub enum LockOutcome {
@@ -52,32 +61,66 @@ impl Client {
         if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
             self.publish_for(node, &lock).await;
         }
+        if self.lock_under_lease(file, lock).await? {
+            self.attributes(node.id).await?;
+        } else if let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await? {
+            return Ok(LockOutcome::Interrupted);
+        }
+        self.revalidate(node).await;
+        Ok(LockOutcome::Done)
+    }
+
+    async fn lock_under_lease(self: &Arc<Self>, file: &OpenFile, lock: Lock) -> Result<bool> {
+        let mut lease = file.node.lease.lock().await;
+        let granted =
+            lock.family == LockFamily::Record && self.grant_under_lease(&file.node, &mut lease, lock).await?;
+        if granted {
+            Self::note_owner(file, &lock, false);
+        }
+        Ok(granted)
+    }
+
+    async fn lock_at_storage(
+        &self,
+        file: &OpenFile,
+        lock: Lock,
+        interrupt: Option<&Notify>,
+    ) -> Result<LockOutcome> {
+        let node = &file.node;
         loop {
             let asked_at = Instant::now();
             match (self.session.change(Change::SetLock { inode: node.id, lock }).await, interrupt) {
                 (Ok(attributes), _) => {
                     node.learn(attributes, asked_at);
-                    break;
+                    Self::note_owner(file, &lock, true);
+                    return Ok(LockOutcome::Done);
                 }
                 (Err(FileError::Locked), Some(interrupt)) => tokio::select! {
                     biased;
                     () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
                     outcome = self.session.await_lock(node.id, lock) => outcome?,
                 },
+                (Err(FileError::Locked), None) if self.find_conflict(node, lock).await?.is_none() => {}
                 (Err(error), _) => return Err(error),
             }
         }
-        Self::note_owner(file, &lock);
-        self.revalidate(node).await;
-        Ok(LockOutcome::Done)
     }
 
-    fn note_owner(file: &OpenFile, lock: &Lock) {
+    fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {
         let owners = &mut file.node.state.lock().lock_owners;
-        let was_exclusive = lock.mode == LockMode::Exclusive
-            || owners.iter().any(|held| held.owns(lock) && held.was_exclusive);
-        owners.retain(|held| !held.owns(lock));
-        owners.push(LockOwner { family: lock.family, owner: lock.owner, handle: file.id, was_exclusive });
+        let Lock { family, owner, .. } = *lock;
+        let mut new = LockOwner {
+            family,
+            owner,
+            handle: file.id,
+            was_exclusive: lock.mode == LockMode::Exclusive,
+            is_stored,
+        };
+        for old in owners.extract_if(.., |held| held.owns(lock)) {
+            new.was_exclusive |= old.was_exclusive;
+            new.is_stored |= old.is_stored;
+        }
+        owners.push(new);
     }
 
     pub async fn unlock_where(
@@ -99,10 +142,21 @@ impl Client {
             return Ok(());
         }
         self.publish_for(node, &lock).await;
-        if lock.first == 0 && lock.last >= i64::MAX as u64 {
-            node.state.lock().lock_owners.retain(|held| !held.owns(&lock));
+        let mut lease = node.lease.lock().await;
+        if lease.is_crowded() {
+            self.end_lease(node, &mut lease).await?;
         }
-        self.session.change(Change::SetLock { inode: node.id, lock }).await.map(drop)
+        lease.note_unlock(lock);
+        let is_stored = {
+            let owners = &mut node.state.lock().lock_owners;
+            let is_stored = owners.iter().any(|held| held.owns(&lock) && held.is_stored);
+            owners.retain(|held| !(held.owns(&lock) && is_full_unlock(&lock)));
+            is_stored
+        };
+        if is_stored {
+            self.session.change(Change::SetLock { inode: node.id, lock }).await?;
+        }
+        Ok(())
     }
 
     async fn publish_for(self: &Arc<Self>, node: &Arc<Node>, lock: &Lock) {
