@@ -19,6 +19,8 @@ use super::body::{self, SECTOR_BYTES};
 use super::index::{Condition, Entry, Index, PackNumber, Place};
 
 const PACK_BYTES: u64 = 8 << 20;
+/// A pack grows by this many zeros at a time, because a sync that allocates nothing takes half as long.
+const GROWTH_BYTES: usize = 512 << 10;
 const BATCH_CHUNKS_MAX: usize = 256;
 const MAGIC: u32 = u32::from_le_bytes(*b"skch");
 /// Records begin at multiples of this, so that a scan finds the next one after damage.
@@ -138,6 +140,7 @@ struct OpenPack {
     number: PackNumber,
     file: File,
     end: u64,
+    file_bytes: u64,
 }
 
 impl Writer {
@@ -168,12 +171,17 @@ impl Writer {
         }
         // A later batch must not write to a sector of this one, which a power loss could then tear.
         buffer.resize(buffer.len().next_multiple_of(SECTOR_BYTES), 0);
-        pack.file.write_all_at(buffer, pack.end)?;
-        pack.file.sync_data()?;
+        let start = pack.end;
         pack.end += buffer.len() as u64;
+        if pack.end > pack.file_bytes {
+            buffer.resize(buffer.len() + GROWTH_BYTES, 0);
+            pack.file_bytes = start + buffer.len() as u64;
+        }
+        pack.file.write_all_at(buffer, start)?;
+        pack.file.sync_data()?;
 
         let mut index = self.index.lock();
-        index.packs.entry(pack.number).or_default().file_bytes = pack.end;
+        index.packs.entry(pack.number).or_default().file_bytes = pack.file_bytes;
         for (append, place) in batch.iter().zip(places) {
             match (append.from, index.get(append.id)) {
                 (None, _) => index
@@ -195,6 +203,6 @@ impl Writer {
         drop(index);
         let file = File::create_new(path(&self.folder, number))?;
         File::open(&self.folder)?.sync_all()?;
-        Ok(OpenPack { number, file, end: 0 })
+        Ok(OpenPack { number, file, end: 0, file_bytes: 0 })
     }
 }
