@@ -58,7 +58,8 @@ impl StorageClient {
     /// For a storage node that passes a chunk on while it writes its own copy. May give too few receipts.
     pub async fn spread(&self, chunk: ChunkId, blocks: Blocks, own_copy: (Disk, Attempt)) -> Vec<Receipt> {
         let copies = Copies::none(chunk, blocks.data.len());
-        self.offer(&copies, &ChunkRequest::Put { chunk, blocks }, Some(own_copy)).await;
+        let own_copy = Some(own_copy).filter(|(disk, _)| self.keeps_up(*disk));
+        self.offer(&copies, &ChunkRequest::Put { chunk, blocks }, own_copy).await;
         copies.receipts()
     }
 
@@ -82,8 +83,8 @@ impl StorageClient {
             let copies = copies.clone();
             attempt.map(move |outcome| (disk, outcome.map(|receipt| copies.add(receipt))))
         };
+        let mut waiting_for: Vec<_> = own_copy.iter().map(|(disk, _)| *disk).collect();
         let mut attempts: FuturesUnordered<_> = own_copy.into_iter().map(record).collect();
-        let mut waiting_for = Vec::new();
         let mut refusals = Vec::new();
         let mut hedges = 0;
         while copies.count() < map.durable_copies() {

@@ -1,7 +1,7 @@
 //! Refuses a disk that another version or another node wrote.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -12,31 +12,28 @@ use sk_protocol::ids::NodeName;
 /// 1: the first.
 const VERSION: u32 = 1;
 
+/// A label that is missing or damaged is written again. Checksums guard the data itself.
 pub fn claim(folder: &Path, name: NodeName) -> anyhow::Result<()> {
     let path = folder.join("format");
-    let ours = format!("{name} format {VERSION}");
-    match fs::read(&path) {
-        Ok(found) => {
-            let found = String::from_utf8_lossy(&found);
-            ensure!(
-                found.trim() == ours,
-                "{} says `{}`, but this is `{ours}`; run the version and node that wrote it, or empty the \
-                 folder and let the other storage nodes refill it",
-                path.display(),
-                found.trim().escape_debug(),
-            );
-            Ok(())
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            let draft = path.with_extension("new");
-            let write = || {
-                let mut file = File::create(&draft)?;
-                writeln!(file, "{ours}")?;
-                file.sync_all()?;
-                fs::rename(&draft, &path)
-            };
-            write().with_context(|| format!("cannot write {}", path.display()))
-        }
-        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    if let Some((owner, version)) = read_label(&path) {
+        ensure!(
+            (owner, version) == (name, VERSION),
+            "{} belongs to {owner} and has disk format {version}, but this is {name}, which reads format {VERSION}; \
+             run the version and node that wrote it, or empty it and let the other storage nodes refill it",
+            folder.display(),
+        );
+        return Ok(());
     }
+    let write = || {
+        let mut file = File::create(&path)?;
+        writeln!(file, "{name} format {VERSION}")?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn read_label(path: &Path) -> Option<(NodeName, u32)> {
+    let label = fs::read_to_string(path).ok()?;
+    let (owner, version) = label.trim().split_once(" format ")?;
+    Some((owner.parse().ok()?, version.parse().ok()?))
 }

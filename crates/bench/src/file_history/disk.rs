@@ -1,35 +1,42 @@
 //! Gives each storage node and manager a file system of its own, whose power can be cut.
 
 use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 
 use anyhow::Result;
 use sk_protocol::ids::Role;
 use sk_testkit::{Rack, wait_until};
 use tempfile::TempDir;
 
-use crate::cleanup::Cleanup;
 use crate::rack::output_of;
 
 /// Sparse.
 const IMAGE_BYTES: u64 = 2 << 30;
 
-/// Unmounts and deletes all that is in `$0`.
-const REMOVE: &str = r#"for disk in "$0"/*/; do umount --lazy "$disk"; done; rm -rf --one-file-system "$0""#;
+/// Waits for the end of its input, which comes however the check ends, and then removes all that is in `$0`.
+const JANITOR: &str = r#"read -r _; umount --lazy "$0"/*/; rm -rf --one-file-system "$0""#;
 
 pub struct Disks {
     folder: PathBuf,
     pub nodes: Vec<String>,
-    _remove: Cleanup,
+    janitor: Child,
+}
+
+impl Drop for Disks {
+    fn drop(&mut self) {
+        _ = self.janitor.wait();
+    }
 }
 
 impl Disks {
     pub fn new() -> Result<Self> {
         let folder = TempDir::with_prefix("sk-bench-disks-")?.keep();
-        let mut remove = Command::new("sh");
-        remove.args(["-c", REMOVE]).arg(&folder);
-        Ok(Self { folder, nodes: Vec::new(), _remove: Cleanup::new(move || drop(remove.output())) })
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", JANITOR]).arg(&folder).process_group(0);
+        let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        Ok(Self { folder, nodes: Vec::new(), janitor })
     }
 
     /// Restarts a new rack on these disks.

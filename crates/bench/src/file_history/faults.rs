@@ -3,11 +3,11 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use sk_protocol::ids::Role;
-use sk_testkit::{Rack, wait_for, wait_until};
+use sk_testkit::{PATIENCE, Rack, wait_for};
 
 use super::disk::Disks;
 
@@ -58,7 +58,7 @@ impl Fault {
             Fault::StorageReplaced => vec![choose(rack, Role::Storage, random)],
             Fault::AllPowerLost => Vec::new(),
         };
-        print!("{self:?} {victims:?}: ");
+        println!("{self:?} {victims:?}");
         match self {
             Fault::Node(_, mishap) | Fault::BothLeaders(mishap) => {
                 mishap.befall(&victims, absence, rack, disks)?
@@ -71,9 +71,16 @@ impl Fault {
             }
             Fault::AllPowerLost => cut_all_power(rack, disks)?,
         }
-        wait_until("every node is up", || rack.nodes().iter().all(|node| node.state == "up"));
-        rack.wait_until_replicated();
-        println!("whole again after {:.1?}", started.elapsed());
+        while rack.nodes().iter().any(|node| node.state != "up")
+            || rack.json("status")["fully_replicated"] != true
+        {
+            if started.elapsed() > PATIENCE {
+                print_warnings(rack);
+                bail!("the rack did not become whole again:\n{}", rack.cli("status").stdout);
+            }
+            sleep(Duration::from_millis(25));
+        }
+        println!("    whole again after {:.1?}", started.elapsed());
         Ok(())
     }
 }

@@ -49,14 +49,21 @@ pub fn run(options: Options) -> Result<()> {
         (0..CLIENTS).map(|id| Client::new(&rack, id, seats[id as usize % seats.len()].clone())).collect();
 
     let stop = AtomicBool::new(false);
-    std::thread::scope(|scope| {
+    let outcome = std::thread::scope(|scope| {
         for client in &clients {
             scope.spawn(|| client.work_until(&stop, seed));
         }
         let outcome = cause_trouble(&rack, &disks, &clients, options.rounds, seed);
         stop.store(true, Ordering::Relaxed);
         outcome
-    })?;
+    });
+    if outcome.is_err() {
+        report(&check::violations(
+            &clients.iter().flat_map(Client::history).collect::<Vec<_>>(),
+            &worker::read_log(&rack.files())?,
+        ));
+        return outcome;
+    }
 
     // The last word is the disks': everything is read once more after a power loss, with nothing cached.
     faults::cut_all_power(&rack, &disks)?;
@@ -67,13 +74,17 @@ pub fn run(options: Options) -> Result<()> {
     let history: Vec<_> = clients.iter().chain([&auditor]).flat_map(Client::history).collect();
     let violations = check::violations(&history, &worker::read_log(&cold_files)?);
     println!("{}", check::summary(&history));
-    violations.iter().take(20).for_each(|violation| println!("VIOLATION: {violation}"));
+    report(&violations);
     if !violations.is_empty() {
         faults::print_warnings(&rack);
     }
     ensure!(violations.is_empty(), "{} violations with seed {seed}", violations.len());
     println!("no violations in {} faults", options.rounds as usize * Fault::ALL.len() + 1);
     Ok(())
+}
+
+fn report(violations: &[String]) {
+    violations.iter().take(20).for_each(|violation| println!("VIOLATION: {violation}"));
 }
 
 fn cause_trouble(rack: &Rack, disks: &Disks, clients: &[Client], rounds: u32, seed: u64) -> Result<()> {

@@ -99,7 +99,9 @@ impl Names {
         let repeated =
             sessions.iter().find(|(_, session)| session.token == token && session.holder == holder);
         let id = repeated.map(|(id, _)| id).unwrap_or_else(|| {
-            sessions.last.0 += 1;
+            // By the clock, so that chunk ids stay unique even if an operator's override loses the latest sessions.
+            let milliseconds = now.seconds.max(0) as u64 * 1000 + u64::from(now.nanoseconds / 1_000_000);
+            sessions.last.0 = milliseconds.max(sessions.last.0 + 1);
             let session = Session {
                 holder,
                 token,

@@ -4,7 +4,7 @@ use sk_protocol::storage::*;
 
 use super::{Command, Names, Outcome, StateMachine};
 
-const NOW: Timestamp = Timestamp { seconds: 1, nanoseconds: 0 };
+const NOW: Timestamp = Timestamp { seconds: 0, nanoseconds: 0 };
 const ATTEMPT: AttemptId = AttemptId { job: JobId(7), attempt: 0 };
 
 fn compute(index: u16, incarnation: u64) -> NodeId {

@@ -12,6 +12,8 @@ use super::inode::{Body, Directory, Inode};
 use super::{Names, Outcome};
 
 const SET_GROUP_ID: u16 = 0o2000;
+/// Every member keeps all inodes in memory, and pauses to take a snapshot of them.
+const INODES_MAX: usize = 10_000_000;
 
 pub fn first_inodes() -> BTreeMap<InodeId, Inode> {
     let directory = |id, mode| {
@@ -67,6 +69,9 @@ impl Names {
         }
         if new.target.len() > SYMLINK_BYTES_MAX {
             return Err(FileError::NameTooLong);
+        }
+        if self.inodes.len() >= INODES_MAX {
+            return Err(FileError::NoSpace);
         }
         let folder = self.inode(parent)?.attributes;
         if folder.mode & SET_GROUP_ID != 0 {

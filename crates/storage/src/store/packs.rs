@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -179,6 +179,9 @@ impl Writer {
         }
         pack.file.write_all_at(buffer, start)?;
         pack.file.sync_data()?;
+        if pack.file.metadata()?.nlink() == 0 {
+            return Err(io::ErrorKind::NotFound.into());
+        }
 
         let mut index = self.index.lock();
         index.packs.entry(pack.number).or_default().file_bytes = pack.file_bytes;
