@@ -77,6 +77,28 @@ fn a_member_with_an_old_disk_does_not_acknowledge_a_deposed_leader() {
 }
 
 #[test]
+fn having_heard_of_a_later_term_a_member_refuses_the_deposed_leader() {
+    let mut cluster = Cluster::new(3);
+    let (deposed, one, other) = cluster.roles();
+    let old_disk = cluster.back_up(one);
+    cluster.cut(deposed, one);
+    cluster.cut(deposed, other);
+    cluster.commit(7);
+    cluster.switch_off(&[one, other]);
+    cluster.shelf.insert(one, old_disk);
+    cluster.heal();
+    cluster.cut(deposed, other);
+    cluster.start(other);
+    cluster.start(one);
+    wait_for("the census", || cluster.group(one).0.raft.get().map(drop));
+    sleep(A_WHILE);
+    assert!(cluster.clients.block_on(cluster.group(deposed).propose(&8)).is_err());
+
+    cluster.heal();
+    (0..3).for_each(|member| cluster.wait_until_it_has(member, 7));
+}
+
+#[test]
 fn two_wiped_members_never_found_a_new_group() {
     let mut cluster = Cluster::new(3);
     cluster.commit(7);
