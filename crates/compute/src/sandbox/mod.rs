@@ -1,6 +1,6 @@
 //! The mount namespace from which jobs are started.
 //!
-//! One thread lives in it, and the rest of the monitor stays outside. So its mounts vanish with the process
+//! A few threads live in it, and the rest of the monitor stays outside. So its mounts vanish with the process
 //! however that ends, and no other thread can wander into a file system that the monitor itself serves.
 //!
 //! ```text
@@ -21,9 +21,11 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::Context;
 use nix::sched::CloneFlags;
+use parking_lot::Mutex;
 use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
 use rustix::process::{Pid, PidfdFlags};
 use tokio::sync::{mpsc, oneshot};
@@ -34,6 +36,8 @@ pub const STORAGE_DIR: &str = "/tmp/storage";
 pub const SHARED_MEMORY_DIR: &str = "/tmp/shared-memory";
 pub const VIEW_DIR: &str = "/tmp/view";
 
+/// Starting a process holds a thread until the new one has been given a CPU, which on a busy node is slow.
+const THREADS: usize = 8;
 const WAITING_TASKS_MAX: usize = 256;
 
 /// Where a job's path is, before the job steps into the image.
@@ -44,7 +48,7 @@ pub fn in_image(path: impl AsRef<Path>) -> PathBuf {
 
 type Task = Box<dyn FnOnce() + Send>;
 
-/// The thread inside the namespace. It is the parent of every job's pid 1, and they die when it ends.
+/// The threads inside the namespace. They are the parents of the jobs' pid 1, which die when they end.
 pub struct Sandbox {
     tasks: mpsc::Sender<Task>,
 }
@@ -57,27 +61,32 @@ pub struct Spawned {
 
 impl Sandbox {
     pub async fn start() -> anyhow::Result<Self> {
-        let (tasks, mut waiting) = mpsc::channel::<Task>(WAITING_TASKS_MAX);
-        std::thread::Builder::new().name("sandbox".into()).spawn(move || {
-            while let Some(task) = waiting.blocking_recv() {
-                task();
-            }
-        })?;
+        let (tasks, waiting) = mpsc::channel::<Task>(WAITING_TASKS_MAX);
+        let waiting = Arc::new(Mutex::new(waiting));
+        start_thread(waiting.clone())?;
         let sandbox = Self { tasks };
         let entered = sandbox.inside(enter_namespace).await;
         entered.context("cannot make a mount namespace; a compute node must run as root")?;
+        sandbox.inside(move || (1..THREADS).try_for_each(|_| start_thread(waiting.clone()))).await?;
         Ok(sandbox)
     }
 
     pub async fn inside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (reply, result) = oneshot::channel();
         _ = self.tasks.send(Box::new(move || _ = reply.send(work()))).await;
-        result.await.expect("the sandbox thread lives as long as the monitor")
+        result.await.expect("the threads live as long as the monitor")
     }
 
     pub async fn spawn_init(&self, control: UnixStream) -> io::Result<Spawned> {
         self.inside(move || spawn_init(control)).await
     }
+}
+
+/// The new thread is in its caller's namespace.
+fn start_thread(waiting: Arc<Mutex<mpsc::Receiver<Task>>>) -> io::Result<()> {
+    let next_task = move || waiting.lock().blocking_recv();
+    let work = move || std::iter::from_fn(next_task).for_each(|task| task());
+    std::thread::Builder::new().name("sandbox".into()).spawn(work).map(drop)
 }
 
 fn enter_namespace() -> anyhow::Result<()> {
