@@ -127,14 +127,16 @@ impl Filesystem for Kernel {
     }
 
     fn lookup(&self, _: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let found = if folder == INodeNo::ROOT {
-            let number = name.to_str().and_then(|name| name.parse::<u32>().ok()).unwrap_or(0);
-            let root = INodeNo(u64::from(number) << LOCAL_INODE_BITS);
-            self.with(root, |state| entry(state, root))
-        } else {
-            self.with(folder, |state| state.tree.find(folder, name).and_then(|ino| entry(state, ino)))
-        };
-        reply_entry(reply, found);
+        if folder != INodeNo::ROOT {
+            return reply_entry(reply, self.with(folder, |state| state.tree.find(folder, name).and_then(|ino| entry(state, ino))));
+        }
+        // Jobs cannot see the root. There every inode goes by its number, even one that was unlinked.
+        let ino = INodeNo(name.to_str().and_then(|name| name.parse().ok()).unwrap_or(0));
+        match self.with(ino, |state| entry(state, ino)) {
+            // The kernel keeps no such name, which would keep the file alive.
+            Ok(node) if node.kind != FileType::Directory => reply.entry_with_ttls(&FOREVER, &Duration::ZERO, &node, Generation(0)),
+            found => reply_entry(reply, found),
+        }
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {

@@ -13,6 +13,7 @@
 
 mod contents;
 mod kernel;
+mod page_cache;
 mod tree;
 mod volume;
 
@@ -22,13 +23,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use fuser::INodeNo;
 use parking_lot::RwLock;
 use sk_fuse::{Mount, MountSettings};
 use sk_memory_client::MemoryClient;
 use sk_pager::JobMemory;
 
 use crate::kernel::Kernel;
+use crate::page_cache::PageCache;
 use crate::volume::Volume;
 
 /// An inode's number is its volume's, followed by this many bits that count within the volume.
@@ -41,6 +42,7 @@ const SETTINGS: MountSettings =
 type Volumes = Arc<RwLock<HashMap<u64, Arc<Volume>>>>;
 
 pub struct SharedMemory {
+    page_cache: Arc<PageCache>,
     mount: Mount,
     volumes: Volumes,
     client: MemoryClient,
@@ -51,16 +53,22 @@ impl SharedMemory {
     pub fn mount(directory: &Path, client: MemoryClient) -> io::Result<Self> {
         let volumes = Volumes::default();
         let mount = Mount::new(Kernel { volumes: volumes.clone() }, directory, &SETTINGS)?;
-        Ok(Self { mount, volumes, client, opened: AtomicU64::new(0) })
+        Ok(Self {
+            page_cache: Arc::new(PageCache::of(&mount)?),
+            mount,
+            volumes,
+            client,
+            opened: AtomicU64::new(0),
+        })
     }
 
     /// Costs no thread and no message until the job has stored a fair amount.
     pub fn open(&self, memory: JobMemory, size_bytes: u64) -> JobFolder {
         let number = self.opened.fetch_add(1, Ordering::Relaxed) % VOLUME_NUMBERS + 1;
-        let volume = Volume::new(number, memory, size_bytes, self.client.clone(), self.mount.notifier());
+        let volume = Volume::new(number, memory, size_bytes, self.client.clone(), self.page_cache.clone());
         assert!(self.volumes.write().insert(number, volume.clone()).is_none());
         JobFolder {
-            path: self.mount.directory().join(number.to_string()),
+            path: self.mount.directory().join(volume.root().0.to_string()),
             volume,
             volumes: self.volumes.clone(),
         }
@@ -89,7 +97,6 @@ impl Drop for JobFolder {
     fn drop(&mut self) {
         self.abandon();
         self.volumes.write().remove(&self.volume.number);
-        // This makes the kernel forget the folder's inodes, and their pages with them.
-        _ = self.volume.notifier.inval_entry(INodeNo::ROOT, self.volume.number.to_string().as_ref());
+        self.volume.page_cache.forget(self.volume.root());
     }
 }

@@ -20,3 +20,4 @@ pub mod ptrace;
 pub mod seccomp;
 pub mod socket;
 pub mod userfaultfd;
+pub mod write_back;

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Arc;
 
-use fuser::{Errno, FileAttr, INodeNo, Notifier};
+use fuser::{Errno, FileAttr, INodeNo};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use sk_memory_client::MemoryClient;
 use sk_pager::{Account, JobMemory, Usage};
@@ -22,6 +22,7 @@ use self::request::{Answer, Obstacle};
 pub use self::request::{DataRequest, Kind};
 use crate::LOCAL_INODE_BITS;
 use crate::contents::{Contents, Fetched, PAGE};
+use crate::page_cache::PageCache;
 use crate::tree::Tree;
 
 /// What a node or a name is charged, roughly what it takes here and in the kernel.
@@ -32,7 +33,7 @@ const SMALL_BYTES: u64 = 256 << 10;
 pub struct Volume {
     pub number: u64,
     pub size_bytes: u64,
-    pub notifier: Notifier,
+    pub page_cache: Arc<PageCache>,
     memory: JobMemory,
     client: MemoryClient,
     account: Account,
@@ -69,7 +70,7 @@ impl Volume {
         memory: JobMemory,
         size_bytes: u64,
         client: MemoryClient,
-        notifier: Notifier,
+        page_cache: Arc<PageCache>,
     ) -> Arc<Self> {
         let state = State {
             tree: Tree::new(INodeNo(number << LOCAL_INODE_BITS)),
@@ -86,7 +87,7 @@ impl Volume {
         Arc::new(Self {
             number,
             size_bytes,
-            notifier,
+            page_cache,
             memory,
             client,
             account,

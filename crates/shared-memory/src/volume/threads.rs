@@ -127,12 +127,8 @@ impl Volume {
             let victims = state.contents.blocks.begin_eviction(batch_pages);
             self.settle(&mut state);
             for victim in victims {
-                let (offset, length) =
-                    (victim.pages.start * PAGE, (victim.pages.end - victim.pages.start) * PAGE);
-                // This unmaps the pages and writes the dirty ones back. It fails only if the file is gone.
-                let drop_pages =
-                    || self.notifier.inval_inode(self.inode_of(victim.file), offset as i64, length as i64);
-                _ = MutexGuard::unlocked(&mut state, drop_pages);
+                let bytes = victim.pages.start * PAGE..victim.pages.end * PAGE;
+                MutexGuard::unlocked(&mut state, || self.page_cache.evict(self.inode_of(victim.file), bytes));
                 state.contents.blocks.end_eviction(&victim);
                 self.settle(&mut state);
             }

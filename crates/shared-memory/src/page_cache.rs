@@ -1,0 +1,37 @@
+//! Makes the kernel give up pages of our files.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsFd;
+
+use fuser::{INodeNo, Notifier};
+use rustix::fs::{Mode, OFlags};
+use sk_fuse::Mount;
+
+pub struct PageCache {
+    root: File,
+    notifier: Notifier,
+}
+
+impl PageCache {
+    pub fn of(mount: &Mount) -> io::Result<Self> {
+        Ok(Self { root: File::open(mount.directory())?, notifier: mount.notifier() })
+    }
+
+    /// Unmaps the pages, writes the dirty ones back, and drops them. It waits for our own answers to the
+    /// kernel, so hold no lock. A step fails only if the file is gone.
+    pub fn evict(&self, ino: INodeNo, bytes: Range<u64>) {
+        // Invalidating would write them back too, but with a round trip for each page.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOFOLLOW;
+        if let Ok(file) = rustix::fs::openat(&self.root, ino.0.to_string(), flags, Mode::empty()) {
+            _ = sk_sys::write_back::start(file.as_fd(), bytes.clone());
+        }
+        _ = self.notifier.inval_inode(ino, bytes.start as i64, (bytes.end - bytes.start) as i64);
+    }
+
+    /// Drops a job's folder, and with it all its inodes and their pages.
+    pub fn forget(&self, folder: INodeNo) {
+        _ = self.notifier.inval_entry(INodeNo::ROOT, folder.0.to_string().as_ref());
+    }
+}
