@@ -13,6 +13,7 @@ mod pages;
 mod procfs;
 mod rack;
 mod render;
+mod shared;
 mod slowdown;
 mod spawn;
 mod stats;
@@ -34,6 +35,8 @@ enum Benchmark {
     Render(render::Options),
     /// What a short process (fork, exec, exit) costs inside a job, against plain Linux
     Spawn(spawn::Options),
+    /// Shared memory many times the cache, against plain Linux
+    Shared(shared::Options),
     /// Random mapping, fork, load and store operations against a model, with a tiny cache
     Fuzz(fuzz::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         Benchmark::Spawn(options) => spawn::run(options),
         Benchmark::FileHistory(options) => file_history::run(options),
         Benchmark::FileHistoryWorker(worker) => worker.run(),
+        Benchmark::Shared(options) => shared::run(options),
         Benchmark::Fuzz(options) => fuzz::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
         Benchmark::Storm(options) => storm::run(options),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use sk_pager::{JobMemory, KillReason};
+use sk_pager::{JobMemory, KillReason, Usage};
 use sk_protocol::compute::Attach;
 use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
 use sk_shared_memory::JobFolder;
@@ -17,10 +17,13 @@ use tokio::sync::{mpsc, oneshot};
 use crate::attach::{self, ATTACH_PATIENCE, Pipes};
 use crate::control::{BatchOutput, Launch};
 use crate::jobs::{Job, Running, Stop, pid_namespace_of};
+use crate::logs;
 use crate::monitor::Monitor;
 use crate::process::InitProcess;
-use crate::program::{describe_job, expand_file_pattern, log_name};
+use crate::program::{describe_job, expand_file_pattern};
 
+/// The private memory of a job's pid 1, nearly all of it the relocated data of this binary.
+const INIT_BYTES: u64 = 768 << 10;
 const WAITING_SIGNALS_MAX: usize = 64;
 /// `run` hears of the end after the manager, so that `jobs` agrees with it. It does not depend on that.
 const MANAGER_PATIENCE: Duration = Duration::from_millis(250);
@@ -67,6 +70,7 @@ impl Attempt {
             _ = tell_manager.await;
         }
         _ = monitor.files.remove_scratch(attempt).await;
+        logs::prune_now_and_then(monitor, attempt.job).await;
     }
 
     fn batch_output(&self, batch: &Batch) -> BatchOutput {
@@ -74,7 +78,7 @@ impl Attempt {
         let expand =
             |pattern: &PathBuf| expand_file_pattern(pattern, attempt.job, &self.spec.name, self.array_task);
         BatchOutput {
-            log: self.monitor.mounts.logs().join(log_name(attempt)),
+            log: self.monitor.mounts.logs().join(logs::name_of(attempt)),
             output: batch.output.as_ref().map(expand),
             error: batch.error.as_ref().map(expand),
             append: attempt.attempt > 0,
@@ -104,6 +108,8 @@ impl Attempt {
         let cpus = monitor.cpus.lock().take(node.resources.cpus as usize);
         let memory = monitor.pager.admit(node, self.killer());
         memory.run_on(&cpus);
+        let init_account = memory.account();
+        init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
         let shared_memory = monitor.shared_memory.open(memory.clone(), node.resources.memory.0);
         monitor.files.create_scratch(node.attempt, &node.user);
         let (streams, batch) = match wiring {

@@ -9,6 +9,7 @@ mod control;
 mod cpus;
 mod init;
 mod jobs;
+mod logs;
 mod monitor;
 mod process;
 mod program;

@@ -6,11 +6,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::Mode;
 use rustix::process::Resource;
-use sk_protocol::ids::{AttemptId, JobId};
+use sk_protocol::ids::JobId;
 use sk_protocol::job::{ArrayTask, Limit, Program, VirtualNode};
-
-/// Logs are in folders of this many jobs.
-const JOBS_PER_LOG_FOLDER: u64 = 1000;
 
 pub const LIMITS: [(Limit, Resource); 5] = [
     (Limit::CoreSize, Resource::Core),
@@ -60,11 +57,6 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, name: &str, task:
 
 fn is_below_host_tmp(path: &Path) -> bool {
     ["/tmp", "/var/tmp", "/run"].iter().any(|tmp| path.starts_with(tmp)) && path != Path::new("/tmp")
-}
-
-/// Where an attempt's log is, below the storage nodes' folder of logs.
-pub fn log_name(attempt: AttemptId) -> PathBuf {
-    format!("{}/{}.{}", attempt.job.0 / JOBS_PER_LOG_FOLDER, attempt.job, attempt.attempt).into()
 }
 
 /// Fills in `sbatch`'s `%j`, `%x`, `%A`, `%a` and `%%`. A width, as in `%3a`, pads with zeros.

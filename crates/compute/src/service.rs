@@ -10,8 +10,8 @@ use sk_transport::Peer;
 use tokio::net::{UnixListener, UnixStream};
 
 use crate::jobs::Job;
+use crate::logs;
 use crate::monitor::{Monitor, STATUS_INTERVAL};
-use crate::program::log_name;
 
 const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
 const LOG_PIECE_BYTES: u32 = 1 << 20;
@@ -65,7 +65,7 @@ async fn read_log(
     attempt: AttemptId,
     offset: u64,
 ) -> Result<Response, String> {
-    match monitor.files.read_log(&log_name(attempt), offset, LOG_PIECE_BYTES).await {
+    match monitor.files.read_log(&logs::name_of(attempt), offset, LOG_PIECE_BYTES).await {
         Ok(Some((owner, _))) if !may_see(peer, owner) => {
             Err(format!("job {} is another user's", attempt.job))
         }

@@ -1,10 +1,12 @@
 //! Job memory that others hold on this node, charged to the same cache and reservation.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::job::Job;
+use crate::table::PAGE;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
@@ -18,11 +20,13 @@ pub struct Usage {
 pub struct Account {
     job: Arc<Job>,
     usage: Mutex<Usage>,
+    /// The holder pages this memory itself, so the report does not call it unpaged.
+    is_paged: bool,
 }
 
 impl Account {
-    pub(crate) fn new(job: Arc<Job>) -> Self {
-        Self { job, usage: Mutex::default() }
+    pub(crate) fn new(job: Arc<Job>, is_paged: bool) -> Self {
+        Self { job, usage: Mutex::default(), is_paged }
     }
 
     /// The pager makes room in the background, so a holder that grows fast should charge ahead.
@@ -33,7 +37,37 @@ impl Account {
             let mut state = self.job.state.lock();
             state.others.local_bytes = state.others.local_bytes - old.local_bytes + usage.local_bytes;
             state.others.total_bytes = state.others.total_bytes - old.total_bytes + usage.total_bytes;
+            if self.is_paged {
+                state.paged_by_others_bytes =
+                    state.paged_by_others_bytes - old.local_bytes + usage.local_bytes;
+            }
             self.job.settle(state);
+        }
+    }
+
+    /// A thread waited for the holder to fetch pages or, if it fetched none, to make room.
+    pub fn record_stall(&self, thread: u32, stall: Duration, fetched_bytes: u64) {
+        let statistics = &mut self.job.state.lock().statistics;
+        statistics.faults += 1;
+        statistics.misses += u64::from(fetched_bytes > 0);
+        statistics.fetched_pages += fetched_bytes / PAGE;
+        statistics.record_stall(stall);
+        statistics.record_delay(thread, stall);
+    }
+
+    pub fn record_write_back(&self, bytes: u64) {
+        self.job.state.lock().statistics.written_pages += bytes / PAGE;
+    }
+
+    /// Runs an eviction that would lose a write to a pinned page, unless the job may have such pages. None
+    /// are pinned until it is over.
+    pub fn unless_pinned(&self, evict: impl FnOnce()) {
+        let mut state = self.job.state.lock();
+        if !state.may_have_pinned_pages {
+            state.sweep.careless += 1;
+            MutexGuard::unlocked(&mut state, evict);
+            state.sweep.careless -= 1;
+            self.job.progress.notify_all();
         }
     }
 }

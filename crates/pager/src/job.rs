@@ -87,7 +87,12 @@ impl JobMemory {
     }
 
     pub fn account(&self) -> Account {
-        Account::new(self.0.clone())
+        Account::new(self.0.clone(), false)
+    }
+
+    /// For shared memory, which has a pager of its own.
+    pub fn paged_account(&self) -> Account {
+        Account::new(self.0.clone(), true)
     }
 
     /// Switches for good to a slower eviction that leaves pages alone while the kernel does I/O to them.

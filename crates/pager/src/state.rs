@@ -27,6 +27,8 @@ pub struct JobState {
     pub spaces: BTreeMap<SpaceId, SpaceState>,
     /// The sum of all accounts.
     pub others: Usage,
+    /// The part of what others hold here that they could evict.
+    pub paged_by_others_bytes: u64,
     pub fill_buffers: BufferPool,
     pub eviction_buffers: BufferPool,
     /// Evicted pages that two memory nodes do not hold yet.
@@ -95,6 +97,7 @@ impl JobState {
             ledger: Ledger::default(),
             spaces: BTreeMap::new(),
             others: Usage::default(),
+            paged_by_others_bytes: 0,
             fill_buffers: BufferPool::default(),
             eviction_buffers: BufferPool::default(),
             outgoing: Vec::new(),
@@ -152,7 +155,8 @@ impl JobState {
     pub fn record_peaks(&mut self) {
         let local = self.local_pages().saturating_sub(self.ledger.inherited);
         let total = self.total_pages().saturating_sub(self.ledger.inherited).min(self.reserved);
-        let unpaged = self.unpaged() + self.immovable;
+        let evictable = if self.may_have_pinned_pages { 0 } else { self.paged_by_others_bytes / PAGE };
+        let unpaged = self.unpaged() + self.immovable - evictable;
         let peaks = &mut self.statistics;
         peaks.peak_cached_pages = peaks.peak_cached_pages.max(local);
         peaks.peak_total_pages = peaks.peak_total_pages.max(total);

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
@@ -39,8 +39,9 @@ impl Kernel {
     }
 
     /// A request for a job that has gone is dropped, which answers it with an error.
-    fn submit(&self, ino: INodeNo, offset: u64, kind: Kind<&[u8]>) {
-        _ = self.volume(ino).map(|volume| volume.submit(DataRequest { ino, offset, kind }));
+    fn submit(&self, request: &Request, ino: INodeNo, offset: u64, kind: Kind<&[u8]>) {
+        let request = DataRequest { ino, offset, thread: request.pid(), since: Instant::now(), kind };
+        _ = self.volume(ino).map(|volume| volume.submit(request));
     }
 
     fn make(
@@ -150,13 +151,13 @@ impl Filesystem for Kernel {
         reply_attributes(reply, self.with(ino, |state| state.attributes(ino)));
     }
 
-    fn setattr(&self, _: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
+    fn setattr(&self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
         let changed = self.with(ino, |state| {
             apply(&changes, &mut state.tree.node(ino)?.attributes);
             state.attributes(ino)
         });
         match changes.size {
-            Some(size) => self.submit(ino, size, Kind::Resize(reply)),
+            Some(size) => self.submit(request, ino, size, Kind::Resize(reply)),
             None => reply_attributes(reply, changed),
         }
     }
@@ -220,21 +221,21 @@ impl Filesystem for Kernel {
         reply.opened(FileHandle(0), OPENED);
     }
 
-    fn read(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
+    fn read(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
         _: Option<LockOwner>, reply: ReplyData) {
-        self.submit(ino, offset, Kind::Read { length: length.into(), reply });
+        self.submit(request, ino, offset, Kind::Read { length: length.into(), reply });
     }
 
-    fn write(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], flags: WriteFlags,
+    fn write(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], flags: WriteFlags,
         _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
         let is_write_back = flags.contains(WriteFlags::FUSE_WRITE_CACHE);
-        self.submit(ino, offset, Kind::Write { data, is_write_back, reply });
+        self.submit(request, ino, offset, Kind::Write { data, is_write_back, reply });
     }
 
-    fn fallocate(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
+    fn fallocate(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
         reply: ReplyEmpty) {
         if mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
-            return self.submit(ino, offset, Kind::PunchHole { length, reply });
+            return self.submit(request, ino, offset, Kind::PunchHole { length, reply });
         }
         // The job's reservation already guarantees the room.
         reply_empty(reply, self.with(ino, |state| {

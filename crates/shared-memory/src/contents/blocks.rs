@@ -30,6 +30,7 @@ pub struct Blocks {
     /// Pages in the kernel's cache, the leaving ones included.
     pub cached_pages: u64,
     pub leaving_pages: u64,
+    pub stored_pages: u64,
     /// Pages that are stored or cached. A cached page may have been written to without our knowing yet.
     pub used_pages: u64,
 }
@@ -42,9 +43,9 @@ pub struct Victim {
 }
 
 impl Block {
-    fn counts(&self) -> [u64; 3] {
+    fn counts(&self) -> [u64; 4] {
         let cached = self.cached | self.leaving;
-        [cached, self.leaving, cached | self.stored].map(|bits| bits.count_ones().into())
+        [cached | self.stored, cached, self.leaving, self.stored].map(|bits| bits.count_ones().into())
     }
 }
 
@@ -158,11 +159,13 @@ impl Blocks {
         let result = edit(block);
         let after = block.counts();
         for (at, total) in
-            [&mut self.cached_pages, &mut self.leaving_pages, &mut self.used_pages].into_iter().enumerate()
+            [&mut self.used_pages, &mut self.cached_pages, &mut self.leaving_pages, &mut self.stored_pages]
+                .into_iter()
+                .enumerate()
         {
             *total = *total + after[at] - before[at];
         }
-        if after[2] == 0 && !block.is_in_line {
+        if after == [0; 4] && !block.is_in_line {
             self.blocks.remove(&key);
         }
         result

@@ -49,6 +49,8 @@ pub struct State {
     pub tree: Tree,
     pub contents: Contents,
     budget: Budget,
+    /// What counts against the reservation.
+    charged_bytes: u64,
     /// For the fetchers, which also try again what has waited.
     ready: VecDeque<DataRequest>,
     /// These wait for room. The kernel bounds them: one a thread, and a few write-backs.
@@ -76,6 +78,7 @@ impl Volume {
             tree: Tree::new(INodeNo(number << LOCAL_INODE_BITS)),
             contents: Contents::new(memory.salt()),
             budget: Budget::new(memory.cache_bytes(), 0),
+            charged_bytes: 0,
             ready: VecDeque::new(),
             waiting: Vec::new(),
             doomed: Vec::new(),
@@ -83,7 +86,7 @@ impl Volume {
             is_abandoned: false,
         };
         let (to_fetch, to_send, to_evict, fetching) = Default::default();
-        let (account, state) = (memory.account(), Mutex::new(state));
+        let (account, state) = (memory.paged_account(), Mutex::new(state));
         Arc::new(Self {
             number,
             size_bytes,
@@ -163,7 +166,12 @@ impl Volume {
         }
         let (names, blocks) = (state.tree.size() * NAME_BYTES, &state.contents.blocks);
         let local_bytes = names + blocks.cached_pages * PAGE + state.contents.buffered_bytes();
-        self.account.set(Usage { local_bytes, total_bytes: names + blocks.used_pages * PAGE });
+        let certain = names + blocks.stored_pages * PAGE;
+        // Cached pages of holes may have been written to, or only read ahead. That doubt must kill no job.
+        let used_by_others = self.memory.used_bytes().saturating_sub(state.charged_bytes);
+        let headroom = self.size_bytes.saturating_sub(used_by_others + certain);
+        state.charged_bytes = certain + ((blocks.used_pages - blocks.stored_pages) * PAGE).min(headroom / 2);
+        self.account.set(Usage { local_bytes, total_bytes: state.charged_bytes });
         if !state.has_threads {
             if local_bytes <= SMALL_BYTES {
                 return;
@@ -172,7 +180,7 @@ impl Volume {
             self.start_threads();
         }
         let others = self.memory.cached_bytes().saturating_sub(local_bytes);
-        state.budget = Budget::new(self.memory.cache_bytes(), others + names);
+        state.budget = Budget::new(self.memory.cache_bytes().min(self.size_bytes), others + names);
         state.budget.is_pinned = self.memory.may_have_pinned_pages();
 
         let mut waiting = take(&mut state.waiting);

@@ -1,6 +1,7 @@
 //! The kernel's requests that touch a file's bytes, and so may have to wait.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo, ReplyAttr, ReplyData, ReplyEmpty, ReplyWrite};
 
@@ -11,6 +12,9 @@ use crate::kernel::FOREVER;
 pub struct DataRequest<Data = Vec<u8>> {
     pub ino: INodeNo,
     pub offset: u64,
+    /// Who asked, and when.
+    pub thread: u32,
+    pub since: Instant,
     pub kind: Kind<Data>,
 }
 
@@ -157,6 +161,6 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
             Kind::Resize(reply) => Kind::Resize(reply),
             Kind::PunchHole { length, reply } => Kind::PunchHole { length, reply },
         };
-        DataRequest { ino: self.ino, offset: self.offset, kind }
+        DataRequest { ino: self.ino, offset: self.offset, thread: self.thread, since: self.since, kind }
     }
 }

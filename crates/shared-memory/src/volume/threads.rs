@@ -8,7 +8,7 @@ use sk_memory_client::{MemoryLost, PageSource, Reader, Urgency, WriteBatch};
 use sk_pager::KillReason;
 use sk_protocol::page::PAGE_BYTES;
 
-use super::request::{DataRequest, Obstacle};
+use super::request::{DataRequest, Kind, Obstacle};
 use super::{Volume, space_of};
 use crate::contents::{Fetched, Outgoing, PAGE, Release};
 
@@ -54,7 +54,16 @@ impl Volume {
             let _fetching = self.fetching.read();
             let mut state = self.state.lock();
             let versions = match request.attempt(&mut state, &fetched) {
-                Ok(answer) => return self.answer(state, request, answer),
+                Ok(answer) => {
+                    if !matches!(request.kind, Kind::Write { is_write_back: true, .. }) {
+                        self.account.record_stall(
+                            request.thread,
+                            request.since.elapsed(),
+                            fetched.bytes.len() as u64,
+                        );
+                    }
+                    return self.answer(state, request, answer);
+                }
                 Err(Obstacle::NoRoom) => return state.waiting.push(request),
                 Err(Obstacle::Missing(versions)) => versions,
             };
@@ -107,6 +116,7 @@ impl Volume {
             pages: outgoing.versions.clone(),
             data: outgoing.clone(),
         };
+        self.account.record_write_back(outgoing.pages.len() as u64 * PAGE);
         let volume = self.clone();
         let done = move |result: Result<(), MemoryLost>| match result {
             Ok(()) => volume.with_state(|state| state.contents.acknowledge(&outgoing)),
@@ -128,7 +138,8 @@ impl Volume {
             self.settle(&mut state);
             for victim in victims {
                 let bytes = victim.pages.start * PAGE..victim.pages.end * PAGE;
-                MutexGuard::unlocked(&mut state, || self.page_cache.evict(self.inode_of(victim.file), bytes));
+                let evict = || self.page_cache.evict(self.inode_of(victim.file), bytes);
+                MutexGuard::unlocked(&mut state, || self.account.unless_pinned(evict));
                 state.contents.blocks.end_eviction(&victim);
                 self.settle(&mut state);
             }

@@ -25,7 +25,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 
 async fn cancel(queue: &Queue, name: JobName) -> Result<()> {
     match name.array_index {
-        None => Ok(queue.manager.cancel(name.id).await?),
+        None => Ok(queue.while_rack_is_up(queue.manager.cancel(name.id)).await??),
         Some(_) => Ok(queue.manager.cancel_task(queue.find(name).await?[0].attempt.job).await?),
     }
 }

@@ -90,8 +90,8 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         );
     }
     if arguments.jobs.is_empty() {
-        jobs =
-            queue.manager.jobs(JobFilter { active_only: arguments.active, ..JobFilter::default() }).await?;
+        let filter = JobFilter { active_only: arguments.active, ..JobFilter::default() };
+        jobs = queue.while_rack_is_up(queue.manager.jobs(filter)).await??;
     }
     if arguments.json {
         output::print_json(&jobs.iter().map(Listing::of).collect::<Vec<_>>())

@@ -45,7 +45,7 @@ pub async fn execute(rack: &Rack, Arguments { options, command }: Arguments) -> 
     queue.manager = queue.manager.on_wait(|_| ());
     let outcome = match job.state.has_ended() {
         true => attached::outcome_of(job),
-        false => attached::follow(&queue, job, program, &mut signals).await,
+        false => attached::follow(&queue, job, program, &mut signals).await?,
     };
     if let Some(Err(error)) = report.map(|file| file.write(outcome.report.as_ref())) {
         output::notice(format_args!("{error:#}"));
@@ -63,7 +63,7 @@ pub async fn execute(rack: &Rack, Arguments { options, command }: Arguments) -> 
 
 async fn wait_for_node(queue: &Queue, spec: JobSpec, signals: &mut Signals) -> Result<JobInfo> {
     let mut job = tokio::select! {
-        job = queue.manager.submit(spec) => job?,
+        job = queue.submit(spec) => job?,
         signal = signals.next_fatal() => die_of(signal),
     };
     let quiet = tokio::time::sleep(QUIET_WAIT);

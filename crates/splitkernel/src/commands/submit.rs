@@ -62,7 +62,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     let batch = Some(Batch { program, output, error, requeue, array });
 
     let queue = Queue::connect(rack)?;
-    let id = queue.manager.submit(JobSpec { batch, parent: None, ..spec }).await?.attempt.job;
+    let id = queue.submit(JobSpec { batch, parent: None, ..spec }).await?.attempt.job;
     output::print(if arguments.parsable { id.to_string() } else { format!("Submitted batch job {id}") })?;
     if arguments.wait {
         let names = [JobName { id, array_index: None }];

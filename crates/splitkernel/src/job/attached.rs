@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, Result};
 use futures::FutureExt;
 use rustix::stdio::{stderr, stdout};
 use sk_compute::streams::Streams;
@@ -27,8 +28,8 @@ const LAST_WORDS_TICKS: u64 = 3;
 /// A dead node is fenced well within this. After it, the node lives and only our link to it is cut.
 const FENCE_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Follows a job that has been given a node to its end.
-pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut Signals) -> Outcome {
+/// Follows a job that has been given a node to its end. Fails only if the whole rack has gone.
+pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut Signals) -> Result<Outcome> {
     let manager_said_ended = Cell::new(false);
     let verdict = async {
         let ended = queue.until_ended(job.clone(), |_| ()).await;
@@ -55,8 +56,8 @@ pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut
         converse(link, signals, silence_ticks).await
     };
     tokio::select! {
-        outcome = node_will_not_tell => return outcome,
-        told = over_the_link => if let Some(outcome) = told { return outcome },
+        outcome = node_will_not_tell => return Ok(outcome),
+        told = over_the_link => if let Some(outcome) = told { return Ok(outcome) },
     }
 
     let id = job.attempt.job;
@@ -66,18 +67,20 @@ pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut
         std::future::pending().await
     };
     let ended = tokio::select! {
-        ended = verdict => ended,
+        ended = queue.while_rack_is_up(verdict) => {
+            ended.with_context(|| format!("the link to job {id} broke, and how it ended is unknown"))?
+        }
         signal = signals.next_fatal() => sk_sys::launch::die_of(signal),
         never = give_up => never,
     };
-    match ended {
+    Ok(match ended {
         Some(ended) if ended.report.is_none() && ended.state != JobState::Cancelled => outcome_of(ended),
         _ => {
             let node = job.compute.map(|(node, _)| node.name.to_string()).unwrap_or_default();
             let reason = format!("the link to {node} broke, and output may be missing; run it again");
             Outcome::killed(JobState::NodeFail, reason)
         }
-    }
+    })
 }
 
 pub fn outcome_of(job: JobInfo) -> Outcome {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 pub use options::JobOptions;
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
-use sk_protocol::job::{JobInfo, User};
+use sk_protocol::job::{JobInfo, JobSpec, User};
 use sk_protocol::manager::JobFilter;
 use sk_transport::Endpoint;
 
@@ -23,6 +23,9 @@ use crate::rack::Rack;
 
 /// How long a command that only asks waits for the manager to have a leader.
 const QUESTION_PATIENCE: Duration = Duration::from_secs(30);
+/// Long enough for every replica to be restarted.
+const SILENT_RACK_PATIENCE: Duration = Duration::from_secs(5);
+const RACK_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub fn caller() -> Result<User> {
     Ok(User {
@@ -54,9 +57,29 @@ impl Queue {
         Self { manager: self.manager.with_patience(QUESTION_PATIENCE).on_wait(|_| ()), ..self }
     }
 
+    /// Gives up on `work` if not one replica of the manager is left. A lost quorum is waited out.
+    pub async fn while_rack_is_up<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let any_replica = self.manager.clone().with_patience(SILENT_RACK_PATIENCE).on_wait(|_| ());
+        let rack_is_down = async {
+            loop {
+                tokio::time::sleep(RACK_CHECK_INTERVAL).await;
+                any_replica.view().await?;
+            }
+        };
+        tokio::select! {
+            done = work => Ok(done),
+            down = rack_is_down => down,
+        }
+    }
+
+    pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo> {
+        Ok(self.while_rack_is_up(self.manager.submit(spec)).await??)
+    }
+
     /// At least one job. An array's id stands for all its tasks.
     pub async fn find(&self, name: JobName) -> Result<Vec<JobInfo>> {
-        let mut jobs = self.manager.jobs(JobFilter { job: Some(name.id), ..JobFilter::default() }).await?;
+        let filter = JobFilter { job: Some(name.id), ..JobFilter::default() };
+        let mut jobs = self.while_rack_is_up(self.manager.jobs(filter)).await??;
         if let Some(index) = name.array_index {
             jobs.retain(|job| job.array_task.is_some_and(|task| task.index == index));
         }

@@ -119,3 +119,15 @@ os.read(read, 1); os._exit(0)";
         assert_eq!(rack.shell("-w compute-1", "cat /rack/note"), text);
     }
 }
+
+#[test]
+fn nothing_waits_for_ever_on_a_rack_that_is_down() {
+    let rack = Rack::up("");
+    let mut job = rack.spawn("", &["sh", "-c", "echo ready; sleep 1000"]);
+    assert_eq!(job.read_line(), "ready");
+    rack.cli("down").succeeded();
+    let late = rack.spawn("", &["true"]);
+    assert!(!job.finish().status.success());
+    let refused = late.finish();
+    assert!(refused.status.code() == Some(125) && refused.stderr.contains("rack is up"), "{refused:?}");
+}

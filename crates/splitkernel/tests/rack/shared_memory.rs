@@ -114,3 +114,23 @@ finally: print('went on', flush=True)";
     let killed = job.finish();
     assert!(killed.refusal().contains("memory-0") && killed.stdout.is_empty(), "{killed:?}");
 }
+
+#[test]
+fn only_the_pages_of_a_sparse_mapping_that_were_written_count_against_the_reservation() {
+    let script = "
+mapping = mmap.mmap(-1, 64 << 30); places = range(0, len(mapping), 32 * MIB)
+for place in places: mapping[place] = 1
+assert all(mapping[place] == 1 for place in places)";
+    python(&Rack::up(""), "--mem 64M", script).finish().succeeded();
+}
+
+#[test]
+fn direct_reads_into_shared_memory_are_not_lost_to_eviction() {
+    let script = "
+open('/rack/input', 'wb').writelines(piece(index) for index in range(48))
+mapping = mmap.mmap(-1, 48 * MIB); mapping.write(bytes([1]) * MIB * 8)
+file = os.open('/rack/input', os.O_RDONLY | os.O_DIRECT)
+assert os.preadv(file, [mapping], 0) == 48 * MIB
+assert all(mapping[index * MIB:(index + 1) * MIB] == piece(index) for index in range(48))";
+    python(&Rack::up(""), "-c 2 --cache 32M", script).finish().succeeded();
+}
