@@ -133,11 +133,7 @@ impl Filesystem for Kernel {
         }
         // Jobs cannot see the root. There every inode goes by its number, even one that was unlinked.
         let ino = INodeNo(name.to_str().and_then(|name| name.parse().ok()).unwrap_or(0));
-        match self.with(ino, |state| entry(state, ino)) {
-            // The kernel keeps no such name, which would keep the file alive.
-            Ok(node) if node.kind != FileType::Directory => reply.entry_with_ttls(&FOREVER, &Duration::ZERO, &node, Generation(0)),
-            found => reply_entry(reply, found),
-        }
+        reply_entry(reply, self.with(ino, |state| entry(state, ino)));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {

@@ -36,8 +36,9 @@ use crate::volume::Volume;
 const LOCAL_INODE_BITS: u32 = 34;
 const VOLUME_NUMBERS: u64 = (1 << (u64::BITS - LOCAL_INODE_BITS)) - 1;
 
+/// Reading further ahead made no scan faster, and random access several times slower.
 const SETTINGS: MountSettings =
-    MountSettings { name: "splitkernel-shm", threads: 4, read_ahead_bytes: 128 << 10, dirty_bytes: None };
+    MountSettings { name: "splitkernel-shm", threads: 4, read_ahead_bytes: 32 << 10, dirty_bytes: None };
 
 type Volumes = Arc<RwLock<HashMap<u64, Arc<Volume>>>>;
 
@@ -97,6 +98,6 @@ impl Drop for JobFolder {
     fn drop(&mut self) {
         self.abandon();
         self.volumes.write().remove(&self.volume.number);
-        self.volume.page_cache.forget(self.volume.root());
+        self.volume.page_cache.forget_name(self.volume.root());
     }
 }

@@ -26,12 +26,13 @@ impl PageCache {
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOFOLLOW;
         if let Ok(file) = rustix::fs::openat(&self.root, ino.0.to_string(), flags, Mode::empty()) {
             _ = sk_sys::write_back::start(file.as_fd(), bytes.clone());
+            self.forget_name(ino);
         }
         _ = self.notifier.inval_inode(ino, bytes.start as i64, (bytes.end - bytes.start) as i64);
     }
 
-    /// Drops a job's folder, and with it all its inodes and their pages.
-    pub fn forget(&self, folder: INodeNo) {
-        _ = self.notifier.inval_entry(INodeNo::ROOT, folder.0.to_string().as_ref());
+    /// An inode's name in the root keeps it alive. That of a job's folder keeps all its files and their pages.
+    pub fn forget_name(&self, ino: INodeNo) {
+        _ = self.notifier.inval_entry(INodeNo::ROOT, ino.0.to_string().as_ref());
     }
 }
