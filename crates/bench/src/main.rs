@@ -4,6 +4,7 @@ mod churn;
 mod cleanup;
 mod cpus;
 mod day;
+mod failover;
 mod file_history;
 mod files;
 mod fuzz;
@@ -45,6 +46,8 @@ enum Benchmark {
     FileHistory(file_history::Options),
     #[command(hide = true)]
     FileHistoryWorker(file_history::Worker),
+    /// A job's longest stall when a memory node crashes or goes silent, and the speed of the repair
+    Failover(failover::Options),
     /// One compute node missing at random as fast as it can
     Storm(storm::Options),
     /// Many compute nodes missing at once, with a memory node slowed and then killed
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Benchmark::Shared(options) => shared::run(options),
         Benchmark::Fuzz(options) => fuzz::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
+        Benchmark::Failover(options) => failover::run(options),
         Benchmark::Storm(options) => storm::run(options),
         Benchmark::Storms(options) => storm::many::run(options),
         Benchmark::StormModel(options) => storm::model::run(options),

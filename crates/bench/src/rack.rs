@@ -43,6 +43,8 @@ pub struct Node {
     pub pid: Option<u32>,
     pub address: String,
     pub used_bytes: u64,
+    #[serde(default)]
+    pub details: std::collections::BTreeMap<String, u64>,
 }
 
 impl Node {

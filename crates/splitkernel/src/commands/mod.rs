@@ -8,6 +8,7 @@ mod demo;
 mod doctor;
 mod down;
 mod drain;
+mod inspect;
 mod jobs;
 mod logs;
 mod mount;
@@ -52,6 +53,8 @@ pub enum Command {
     Cancel(cancel::Arguments),
     /// List your jobs, and why they wait or were killed
     Jobs(jobs::Arguments),
+    /// Show a running job's address spaces, as the memory nodes have them
+    Inspect(inspect::Arguments),
 
     // State.
     /// List the nodes, their states and their load
@@ -93,6 +96,7 @@ impl Command {
             Self::Wait(arguments) => return block_on(wait::execute(rack, arguments)),
             Self::Logs(arguments) => block_on(logs::execute(rack, arguments))?,
             Self::Cancel(arguments) => block_on(cancel::execute(rack, arguments))?,
+            Self::Inspect(arguments) => block_on(inspect::execute(rack, arguments))?,
             Self::Jobs(arguments) => block_on(jobs::execute(rack, arguments))?,
 
             // State.

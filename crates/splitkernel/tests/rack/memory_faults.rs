@@ -1,0 +1,184 @@
+//! Real jobs on a rack whose memory nodes crash, freeze and go bad.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
+
+use sk_testkit::{Rack, Running, procfs, wait_until};
+
+/// Never rests: it overwrites, discards, moves and forks, and checks every block before it changes it.
+/// It answers each line when it has been through all its memory once more.
+const CHURNER: &str = r#"
+import mmap, os, random, select, struct, sys
+BLOCK, COUNT = 128 << 10, 512
+noise = os.urandom(4080)
+def contents(index, version):
+    return (struct.pack('qq', index, version) + noise) * (BLOCK // 4096) if version else bytes(BLOCK)
+def check(index):
+    if memory[index * BLOCK:(index + 1) * BLOCK] != contents(index, versions[index]):
+        print('WRONG DATA in block', index, flush=True)
+        os._exit(1)
+def change(index):
+    check(index)
+    versions[index] = random.getrandbits(60) if random.random() < 0.9 else 0
+    if versions[index]: memory[index * BLOCK:(index + 1) * BLOCK] = contents(index, versions[index])
+    else: memory.madvise(mmap.MADV_DONTNEED, index * BLOCK, BLOCK)
+def churn(indexes):
+    child = os.fork()
+    for index in indexes: change(index)
+    if not child: os._exit(0)
+    assert os.waitpid(child, 0)[1] == 0
+    memory.resize(COUNT * BLOCK + random.randrange(2048) * 4096)
+memory, versions = mmap.mmap(-1, COUNT * BLOCK, flags=mmap.MAP_PRIVATE), [0] * COUNT
+while True:
+    churn(random.sample(range(COUNT), 64))
+    if select.select([0], [], [], 0)[0]:
+        if not os.read(0, 1): break
+        for index in range(COUNT): change(index)
+        print('right', flush=True)
+"#;
+
+/// Fills its memory with marked pages, and reads them all for each line that it is sent.
+const KEEPER: &str = r#"
+import hashlib, mmap, os, sys
+memory, digest = mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE), hashlib.md5()
+for number in range(len(memory) // 4096):
+    memory.write(b'kept page %06d' % number + os.urandom(4080))
+    digest.update(memory[number * 4096:(number + 1) * 4096])
+print('right', flush=True)
+for _ in sys.stdin:
+    print('right' if hashlib.md5(memory).digest() == digest.digest() else 'WRONG DATA', flush=True)
+"#;
+
+fn start(rack: &Rack, script: &str) -> Running {
+    rack.spawn("--mem 256M --cache 24M", &["python3", "-c", script])
+}
+
+fn start_keeper(rack: &Rack) -> Running {
+    let mut job = start(rack, KEEPER);
+    assert_eq!(job.read_line(), "right");
+    job
+}
+
+#[track_caller]
+fn assert_right(job: &mut Running) {
+    job.write_line("");
+    assert_eq!(job.read_line(), "right");
+}
+
+#[track_caller]
+fn assert_killed_for(mut job: Running, words: &[&str]) {
+    job.write_line("");
+    let killed = job.finish();
+    assert!(words.iter().all(|word| killed.refusal().contains(word)), "{killed:?}");
+    assert!(killed.status.signal() == Some(9) && killed.stdout.is_empty(), "{killed:?}");
+}
+
+fn wait_until_replaced(rack: &Rack, node: &str) {
+    wait_until("the loss is known", || rack.node(node).state != "up");
+    rack.wait_until_replicated();
+}
+
+fn detail(rack: &Rack, node: &str, name: &str) -> u64 {
+    let nodes = rack.json("nodes");
+    let node = nodes.as_array().unwrap().iter().find(|one| one["name"] == node).unwrap();
+    node["details"][name].as_u64().unwrap_or(0)
+}
+
+/// Flips a bit in each of these pages in a node's memory, and gives how many it found.
+fn corrupt(rack: &Rack, node: &str, numbers: std::ops::Range<u32>) -> usize {
+    let pid = rack.pid(node);
+    let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
+    let marks: Vec<String> = numbers.map(|number| format!("kept page {number:06}")).collect();
+    let flip = |&page: &u64| {
+        let mut start = [0; 17];
+        memory.read_exact_at(&mut start, page).is_ok()
+            && start.starts_with(b"kept page")
+            && marks.iter().any(|mark| start.starts_with(mark.as_bytes()))
+            && memory.write_all_at(&[start[16] ^ 1], page + 16).is_ok()
+    };
+    procfs::resident_pages(pid).into_iter().filter(flip).count()
+}
+
+#[test]
+fn a_job_that_writes_forks_and_unmaps_outlives_every_memory_node_in_turn() {
+    let rack = Rack::up("--memory 3");
+    let mut job = start(&rack, CHURNER);
+    for node in ["memory-0", "memory-1", "memory-2"] {
+        assert_right(&mut job);
+        rack.kill(node);
+        wait_until_replaced(&rack, node);
+        rack.start(node);
+        rack.wait_for_state(node, "up");
+    }
+    assert_right(&mut job);
+    job.finish().succeeded();
+    wait_until("the memory is reclaimed", || rack.used_bytes("memory") == 0);
+}
+
+#[test]
+fn a_woken_memory_node_revives_no_stale_page() {
+    let rack = Rack::up("--memory 2");
+    let mut job = start(&rack, CHURNER);
+    assert_right(&mut job);
+    rack.freeze("memory-0");
+    // Every page changes while it sleeps. Then it is left as the only one that has them.
+    assert_right(&mut job);
+    assert_eq!(rack.json("status")["fully_replicated"], false);
+    rack.resume("memory-0");
+    rack.wait_until_replicated();
+    rack.kill("memory-1");
+    assert_right(&mut job);
+    job.finish().succeeded();
+    wait_until("the memory is reclaimed", || rack.used_bytes("memory") == 0);
+}
+
+#[test]
+fn one_corrupt_copy_is_repaired_and_the_job_never_knows() {
+    let rack = Rack::up("--memory 2");
+    let mut job = start_keeper(&rack);
+    assert!(corrupt(&rack, "memory-0", 0..4096) >= 4096);
+    assert_right(&mut job);
+    wait_until("a page is repaired", || detail(&rack, "memory-0", "repaired_bytes") > 0);
+    assert_right(&mut job);
+    assert_eq!(job.finish().stderr, "");
+}
+
+#[test]
+fn two_corrupt_copies_kill_the_job_and_are_named() {
+    let rack = Rack::up("--memory 2");
+    let job = start_keeper(&rack);
+    assert!(corrupt(&rack, "memory-0", 700..701) > 0 && corrupt(&rack, "memory-1", 700..701) > 0);
+    assert_killed_for(job, &["memory-0", "memory-1", "corrupt"]);
+}
+
+#[test]
+fn losing_both_copies_kills_only_the_jobs_that_need_them() {
+    let rack = Rack::up("--memory 2");
+    let (needy, mut small) = (start_keeper(&rack), rack.spawn("--mem 64M", &["cat"]));
+    small.write_line("before");
+    assert_eq!(small.read_line(), "before");
+    ["memory-0", "memory-1"].into_iter().for_each(|node| rack.kill(node));
+    assert_killed_for(needy, &["memory-0", "memory-1"]);
+    small.write_line("after");
+    assert_eq!(small.finish().succeeded(), "after\n");
+    ["memory-0", "memory-1"].into_iter().for_each(|node| rack.start(node));
+    assert_right(&mut start_keeper(&rack));
+}
+
+#[test]
+fn a_job_waits_for_copies_that_may_be_alive_but_only_for_the_grace_time() {
+    let rack = Rack::up("--memory 2");
+    let nodes = ["memory-0", "memory-1"];
+    let mut job = start_keeper(&rack);
+    nodes.into_iter().for_each(|node| rack.freeze(node));
+    job.write_line("");
+    wait_until("both are suspected", || nodes.iter().all(|node| rack.node(node).state != "up"));
+    nodes.into_iter().for_each(|node| rack.resume(node));
+    assert_eq!(job.finish().succeeded(), "right\n");
+
+    rack.reconfigure(|config| config.grace_seconds = 2);
+    let job = start_keeper(&rack);
+    nodes.into_iter().for_each(|node| rack.freeze(node));
+    assert_killed_for(job, &nodes);
+}

@@ -1,0 +1,125 @@
+//! Real memory nodes, with the test itself as their compute node.
+
+use std::io::{Read, Write};
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
+
+use sk_memory_client::{JobPages, MemoryLost, Urgency};
+use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
+use sk_protocol::memory::{DEMAND_READS, JobKey, MemoryRpc, Query, ReadEntry, ReadRequest};
+use sk_protocol::page::{PAGE_BYTES, PageNumber, SpaceId};
+use sk_testkit::stand_in::{Pages, StandIn};
+use sk_testkit::{PATIENCE, Rack, wait_until};
+use zerocopy::IntoBytes;
+
+const PARENT: SpaceId = SpaceId(1);
+const CHILD: SpaceId = SpaceId(2);
+const PLENTY: u64 = 1 << 40;
+
+fn stand_in(rack: &Rack, name: &str) -> StandIn {
+    rack.kill(name);
+    StandIn::join(rack.dir(), name)
+}
+
+#[track_caller]
+fn wait_until_holding(rack: &Rack, job: &JobPages, pages: u64) {
+    job.flush().unwrap();
+    wait_until("each frame is held twice", || rack.used_bytes("memory") == 2 * pages * PAGE_BYTES as u64);
+}
+
+#[test]
+fn frames_are_shared_by_a_fork_and_freed_by_their_last_user() {
+    // Encrypted, since most other tests are not.
+    let rack = Rack::up("--encrypt");
+    let compute = stand_in(&rack, "compute-0");
+    let (job, mut reader) = (compute.open_job(1, PLENTY), compute.client.reader(Urgency::Demand));
+    let (old, new) = (Pages::new(0..3000, 1), Pages::new((0..3000).step_by(3), 2));
+    old.write(&job, PARENT);
+    job.fork(PARENT, CHILD);
+    wait_until_holding(&rack, &job, 3000);
+    new.write(&job, PARENT);
+    wait_until_holding(&rack, &job, 4000);
+    old.read_back(&mut reader, &job, CHILD).unwrap();
+    new.read_back(&mut reader, &job, PARENT).unwrap();
+    job.drop_space(CHILD);
+    job.discard(PARENT, PageNumber(100)..PageNumber(2900));
+    wait_until_holding(&rack, &job, 200);
+    assert!(old.read_back(&mut reader, &job, PARENT).is_err(), "a discarded page came back");
+    job.close();
+    wait_until_holding(&rack, &job, 0);
+}
+
+#[test]
+fn a_compute_node_reaches_only_its_own_jobs_and_only_until_it_is_fenced() {
+    let rack = Rack::up("--compute 2 --memory 2");
+    let (owner, intruder) = (stand_in(&rack, "compute-0"), stand_in(&rack, "compute-1"));
+    let (job, pages) = (owner.open_job(1, PLENTY), Pages::new([7], 1));
+    pages.write(&job, PARENT).recv().unwrap().unwrap();
+
+    let namesake = intruder.open_job(1, PLENTY);
+    assert!(pages.read_back(&mut intruder.client.reader(Urgency::Demand), &namesake, PARENT).is_err());
+    Pages::new([7], 2).write(&namesake, PARENT).recv().unwrap().unwrap();
+    namesake.close();
+    wait_until_holding(&rack, &namesake, 1);
+    let (node, attempt) = (NodeName::new(Role::Memory, 0), AttemptId { job: JobId(1), attempt: 0 });
+    let (address, key) =
+        (&rack.config().nodes[&node].address, JobKey { attempt, owner: owner.membership.id() });
+    let client = intruder.endpoint.client::<MemoryRpc>(node, address);
+    for query in [
+        Query::Pull { job: key, pages: pages.versions.clone() },
+        Query::Peek { job: key, space: PARENT, region: 0 },
+    ] {
+        assert!(intruder.runtime.block_on(async { client.call(query, PATIENCE).await }).unwrap().is_err());
+    }
+
+    let fetch_as_owner = || {
+        let mut link = owner.endpoint.connect_blocking(node, address, DEMAND_READS, PATIENCE)?.into_sync()?;
+        let (request, entry) = (ReadRequest::new(attempt, 1), ReadEntry::from(pages.versions[0]));
+        link.write_all(
+            &[&key.owner.incarnation.0.to_le_bytes(), request.as_bytes(), entry.as_bytes()].concat(),
+        )?;
+        let mut answer = [0; 8 + PAGE_BYTES];
+        link.read_exact(&mut answer).map(|()| answer[8..] == pages.contents)
+    };
+    assert!(fetch_as_owner().unwrap());
+    let _successor = owner.runtime.block_on(owner.membership.rejoin()).unwrap();
+    wait_until("the fenced node's memory is reclaimed", || rack.used_bytes("memory") == 0);
+    assert!(fetch_as_owner().is_err());
+    let late = Pages::new([8], 1).write(&job, PARENT);
+    assert_eq!(late.recv_timeout(Duration::from_millis(500)), Err(RecvTimeoutError::Timeout));
+}
+
+#[test]
+fn without_the_manager_reads_outlive_a_memory_node_and_writes_wait_for_a_second_copy() {
+    let rack = Rack::up("--memory 3");
+    let compute = stand_in(&rack, "compute-0");
+    let (job, mut reader) = (compute.open_job(1, PLENTY), compute.client.reader(Urgency::Demand));
+    let spread = || (0..200).map(|region| region * 512);
+    let managers = ["manager-0", "manager-1", "manager-2"];
+    managers.into_iter().for_each(|node| rack.freeze(node));
+    let (old, new) = (Pages::new(spread(), 1), Pages::new(spread(), 2));
+    old.write(&job, PARENT).recv().unwrap().unwrap();
+
+    rack.kill("memory-1");
+    old.read_back(&mut reader, &job, PARENT).unwrap();
+    let written = new.write(&job, PARENT);
+    assert_eq!(written.recv_timeout(Duration::from_secs(1)), Err(RecvTimeoutError::Timeout));
+    managers.into_iter().for_each(|node| rack.resume(node));
+    written.recv_timeout(PATIENCE).unwrap().unwrap();
+    new.read_back(&mut reader, &job, PARENT).unwrap();
+}
+
+#[test]
+fn a_full_node_refuses_only_the_job_that_is_over_its_reservation() {
+    let rack = Rack::up("--memory 2 --node-memory 64M");
+    let compute = stand_in(&rack, "compute-0");
+    let (greedy, modest) = (compute.open_job(1, 8 << 20), compute.open_job(2, 8 << 20));
+    let kept = Pages::new(0..1024, 1);
+    kept.write(&modest, PARENT);
+    let write =
+        |region: u64| Pages::new(region * 512..(region + 1) * 512, 1).write(&greedy, PARENT).recv().unwrap();
+    let refusal = (0..64).try_for_each(write).unwrap_err();
+    assert!(matches!(refusal, MemoryLost::OverReservation { .. }), "{refusal}");
+    wait_until_holding(&rack, &modest, 1024);
+    kept.read_back(&mut compute.client.reader(Urgency::Prefetch), &modest, PARENT).unwrap();
+}
