@@ -14,9 +14,10 @@ use sk_protocol::page::SpaceId;
 use crate::job::Job;
 use crate::process::Process;
 use crate::state::JobState;
-use crate::table::{Entry, Page, REGION, Region, addresses_of, region_pages};
+use crate::table::{Entry, Page, REGION, Region, addresses_of, region_pages, runs};
+use sk_sys::pagemap::PageEntry;
 
-/// Settles every inherited page that is not busy. Says whether there were any.
+/// Settles inherited pages until there is room. Says whether it settled any.
 pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
     if std::mem::replace(&mut state.sweep.census_under_way, true) {
         return false;
@@ -36,7 +37,18 @@ pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
             }
         }
     }
-    let settled = parts.into_iter().filter(|(id, pages)| count_part(job, state, *id, pages)).count();
+    // All sharers of a region come together, as a frame is saved only when two of them are protected.
+    let hand = state.sweep.census_hand;
+    parts.sort_by_key(|(_, pages)| (pages.start < hand, pages.start));
+    let mut settled = 0;
+    for sharers in parts.chunk_by(|(_, a), (_, b)| a.start == b.start) {
+        let geometry = state.geometry;
+        if state.room() >= (geometry.headroom + geometry.limit / 64) as i64 && state.total_pages() <= state.reserved {
+            break;
+        }
+        settled += sharers.iter().filter(|(id, pages)| count_part(job, state, *id, pages)).count();
+        state.sweep.census_hand = sharers[0].1.end;
+    }
     state.sweep.census_under_way = false;
     job.work.notify_all();
     settled > 0
@@ -72,12 +84,15 @@ fn count_part(job: &Job, state: &mut MutexGuard<JobState>, id: SpaceId, pages: &
 /// The frame of each page that is shared. Those pages are write-protected.
 fn shared_frames(process: &Process, pages: &Range<Page>) -> io::Result<Vec<Option<u32>>> {
     let pagemap = &process.inside().expect("it takes background work").pagemap;
-    if pagemap.entries(addresses_of(pages))?.iter().all(|entry| entry.shared_frame().is_none()) {
-        return Ok(Vec::new());
-    }
-    process.uffd.protect(addresses_of(pages))?;
+    let before = pagemap.entries(addresses_of(pages))?;
+    let shared = runs(pages.clone().zip(before).filter(|(_, entry)| entry.shared_frame().is_some()).map(|(page, _)| page));
+    let (Some(first), Some(last)) = (shared.first(), shared.last()) else { return Ok(Vec::new()) };
+    process.uffd.protect(addresses_of(&(first.start..last.end)))?;
     let entries = pagemap.entries(addresses_of(pages))?;
-    Ok(entries.iter().map(|entry| entry.shared_frame().and_then(|frame| frame.try_into().ok())).collect())
+    let frame = |(page, entry): (Page, PageEntry)| {
+        entry.shared_frame().filter(|_| (first.start..last.end).contains(&page)).and_then(|frame| frame.try_into().ok())
+    };
+    Ok(pages.clone().zip(entries).map(frame).collect())
 }
 
 /// Finds how many stored pages are distinct, as the memory nodes hold them.

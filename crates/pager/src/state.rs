@@ -12,9 +12,10 @@ use crate::buffers::BufferPool;
 use crate::evict::{Outgoing, Sweep};
 use crate::fill::{Hint, Staging};
 use crate::policy::Geometry;
+use crate::policy::readahead::Readahead;
 use crate::process::Process;
 use crate::statistics::Statistics;
-use crate::table::{Ledger, PAGE, Page, PageTable, overlap};
+use crate::table::{Ledger, PAGE, Page, PageTable, REGION, overlap};
 
 /// An agent's own code, stack and message pages.
 const AGENT_PAGES: u64 = 16;
@@ -53,6 +54,7 @@ pub struct SpaceState {
     pub table: PageTable,
     pub operations: Vec<Operation>,
     pub staging: Staging,
+    pub readahead: Readahead,
     /// What a system call is changing.
     pub change: Option<Vec<Range<Page>>>,
     pub fork: ForkState,
@@ -72,6 +74,12 @@ pub struct Operation {
     pub pages: Range<Page>,
     /// It sets or clears write protection, so no other such operation may overlap it.
     pub protects: bool,
+}
+
+impl Operation {
+    pub fn is_whole_fill(&self) -> bool {
+        !self.protects && self.pages.end - self.pages.start > REGION / 2
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,6 +179,7 @@ impl SpaceState {
             table,
             operations: Vec::new(),
             staging: Staging::new(),
+            readahead: Readahead::default(),
             change: None,
             fork: ForkState::None,
             pins: Vec::new(),

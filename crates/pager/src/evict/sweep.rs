@@ -23,6 +23,8 @@ pub struct Sweep {
     /// Evictions in progress that would lose a store to a pinned page.
     pub careless: u32,
     pub census_under_way: bool,
+    /// Where the last census stopped.
+    pub census_hand: Page,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use sk_sys::buffer::PageBuffer;
 use super::SMALL_FILL;
 use super::staging::{Parked, Slot};
 use crate::evict::Outgoing;
-use crate::policy::readahead::{self, Miss, Stream};
+use crate::policy::readahead::{Guess, Miss, Readahead};
 use crate::policy::replacement;
 use crate::process::Process;
 use crate::state::{ForkState, JobState, Operation, Waiter};
@@ -62,7 +62,10 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
     let forking = space.fork == ForkState::UnderWay;
     if entry.has(Entry::BUSY) && !protected {
         let parked = space.staging.unpark(|parked| parked.operation.pages.contains(&page));
-        hint_beyond(state, id, page);
+        if space.operations_on(&(page..page + 1)).any(|operation| operation.is_whole_fill()) {
+            let ahead = with_readahead(state, fault, Readahead::reached);
+            hint(state, id, ahead);
+        }
         return parked.map_or(Plan::Wait, Plan::Land);
     }
     if entry.has(Entry::BUSY)
@@ -87,54 +90,50 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
                 // Stacks grow with no system call.
                 space.table.layout.add(page..page + 1, Origin::Zero, Inheritance::Copy);
             }
-            missing(state, id, page, urgent)
+            missing(state, fault, urgent)
         }
     }
 }
 
-fn missing(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan {
-    let (geometry, room, serial) = (state.geometry, state.room(), state.statistics.faults);
-    let is_far_from_reservation = state.total_pages() < state.reserved / 4 * 3;
-    // If the cache has grown to hold the whole job, nothing fetched can be wasted.
-    let fits = state.total_pages() < geometry.limit;
-    let has_buffer = state.fill_buffers.has_one(&geometry);
-    let (space, ledger) = state.space(id);
-    let region = space.table.region_mut(page, ledger);
-    let (first_touch, mut history) = (!region.entry(page).has(Entry::STORED), region.misses);
-    let dense = history.record(serial, &geometry) || (fits && !first_touch);
-    let stream = Stream::at(&space.table, page, ledger.now, &geometry);
-    let extent = space.table.layout.at(page).expect("the page is mapped");
-    let is_roomy =
-        room > geometry.limit as i64 / 4 && ledger.cached() > 8 * REGION && is_far_from_reservation;
-    let mut window =
-        readahead::window(&Miss { page, extent, first_touch, stream, dense, is_roomy }, &geometry);
-    if urgent || space.is_changing(&window) {
-        window = page..page + 1;
-    }
-    let mut pages = absent(state, id, &window);
-    if !has_buffer && needs_buffer(state, id, &pages) {
-        let nearby = page / SMALL_FILL * SMALL_FILL..(page / SMALL_FILL + 1) * SMALL_FILL;
-        pages.retain(|page| nearby.contains(page));
-    }
-    if room < pages.len() as i64 && !urgent {
+fn missing(state: &mut JobState, fault: &Waiter, urgent: bool) -> Plan {
+    let (id, page) = (fault.process.id, fault.page);
+    if state.room() < state.geometry.batch as i64 && !urgent {
         return Plan::WaitForRoom;
     }
     state.statistics.faults += 1;
-    let (space, ledger) = state.space(id);
-    space.table.region_mut(page, ledger).misses = history;
-    let fill = claim(state, id, pages, false, |other| other == page || !dense);
-    if stream.run >= REGION / 2 {
-        hint_beyond(state, id, page);
+    let Guess { mut pages, is_confident, ahead } = with_readahead(state, fault, Readahead::guess);
+    if urgent || state.spaces[&id].is_changing(&(pages[0]..pages[pages.len() - 1] + 1)) {
+        pages = vec![page];
     }
-    Plan::Fill(fill)
+    if !state.fill_buffers.has_one(&state.geometry) && needs_buffer(state, id, &pages) {
+        let first = pages.partition_point(|&other| other < page).min(pages.len() - SMALL_FILL as usize);
+        pages = pages[first..][..SMALL_FILL as usize].to_vec();
+    }
+    hint(state, id, ahead);
+    Plan::Fill(claim(state, id, pages, false, |other| other == page || is_confident))
 }
 
-/// Suggests the regions that come after a fault, if it is part of a long stream.
-fn hint_beyond(state: &mut JobState, id: SpaceId, page: Page) {
-    let table = &state.spaces[&id].table;
-    let Some(extent) = table.layout.at(page) else { return };
-    for pages in readahead::regions_ahead(table, extent, page, state.ledger.now, &state.geometry) {
-        let hint = Hint { space: id, pages };
+fn with_readahead<T>(state: &mut JobState, fault: &Waiter, ask: impl FnOnce(&mut Readahead, &Miss) -> T) -> T {
+    let (geometry, serial, total) = (state.geometry, state.statistics.faults, state.total_pages());
+    let is_roomy = state.room() > geometry.limit as i64 / 2 && total > 8 * REGION && total < state.reserved / 4 * 3;
+    let (space, ledger) = state.space(fault.process.id);
+    let recent_in_region = space.table.region_mut(fault.page, ledger).misses.record(serial, &geometry);
+    let miss = Miss {
+        table: &space.table,
+        page: fault.page,
+        thread: fault.thread,
+        mapping: space.table.layout.at(fault.page).expect("the page is mapped").pages.clone(),
+        now: ledger.now,
+        geometry,
+        recent_in_region,
+        is_roomy,
+        fits: total < geometry.limit,
+    };
+    ask(&mut space.readahead, &miss)
+}
+
+fn hint(state: &mut JobState, space: SpaceId, ahead: Vec<Range<Page>>) {
+    for hint in ahead.into_iter().map(|pages| Hint { space, pages }) {
         if !state.hints.contains(&hint) {
             if state.hints.len() == MOST_HINTS {
                 state.hints.pop_front();
@@ -224,10 +223,11 @@ fn unprotect(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Pla
     let extent = space.table.layout.at(page).expect("a cached page is mapped");
     let whole = overlap(&region_pages(page / REGION), &extent.pages);
     let is_shared = |page| space.table.entry(page).has(Entry::SHARED);
-    let mut pages = if room > (geometry.limit / 16 + REGION) as i64 {
+    let mut pages = if room > (geometry.headroom + geometry.limit / 32 + REGION) as i64 {
         whole
     } else if is_shared(page) {
-        overlap(&(page / SMALL_FILL * SMALL_FILL..(page / SMALL_FILL + 1) * SMALL_FILL), &whole)
+        let pages = crate::tune("UNSHARE", 4);
+        overlap(&(page / pages * pages..(page / pages + 1) * pages), &whole)
     } else {
         let start =
             (whole.start..page).rfind(|&page| is_shared(page)).map_or(whole.start, |shared| shared + 1);

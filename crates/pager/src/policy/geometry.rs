@@ -21,8 +21,8 @@ impl Geometry {
         Self {
             limit,
             batch,
-            buffers: (limit / 32 / batch).clamp(3, 16),
-            headroom: (limit / 32).clamp(3 * batch, 32 * batch),
+            buffers: (limit / 32 / batch).clamp(4, 16),
+            headroom: (limit / 32).clamp(4 * batch, 32 * batch),
         }
     }
 

@@ -1,0 +1,117 @@
+//! Chooses what to fill at a fault.
+//!
+//! A page in a large fill costs a tenth of one that is missed alone, but a wrong guess also pushes out a page
+//! that was of use. So every kind of guess starts small, and grows only on evidence that its last one was used.
+
+mod density;
+mod runs;
+mod strides;
+
+use std::ops::Range;
+
+pub use density::MissHistory;
+
+use self::density::Gambles;
+use self::runs::Runs;
+use self::strides::Strides;
+use super::Geometry;
+use crate::table::{Entry, Page, PageTable, REGION, Tick, overlap, region_pages};
+
+/// Filling this many untouched pages costs about as much as the fault that asks for one.
+const FIRST_TOUCH_PAGES: u64 = 16;
+/// While there is room, first touches in a mapping of this many pages get huge pages at once.
+const LARGE_MAPPING: u64 = 16 * REGION;
+/// First touches in no particular order fill their whole region after this many.
+const FIRST_TOUCHES_BEFORE_WHOLE_REGION: u32 = 6;
+
+/// What has been learnt of one address space's habits.
+#[derive(Default)]
+pub struct Readahead {
+    runs: Runs,
+    strides: Strides,
+    gambles: Gambles,
+}
+
+pub struct Miss<'a> {
+    pub table: &'a PageTable,
+    pub page: Page,
+    pub thread: u32,
+    /// The pages of the extent that faulted.
+    pub mapping: Range<Page>,
+    pub now: Tick,
+    pub geometry: Geometry,
+    /// What [`MissHistory::record`] said.
+    pub recent_in_region: u32,
+    /// The job is large, and has plenty of cache and reservation to spare.
+    pub is_roomy: bool,
+    /// The cache has grown to hold the whole job, so nothing fetched can be wasted.
+    pub fits: bool,
+}
+
+pub struct Guess {
+    /// Ascending absent pages of one region and one extent, the one that faulted among them.
+    pub pages: Vec<Page>,
+    /// The others are expected to be used, and not merely worth the risk.
+    pub is_confident: bool,
+    /// Parts of further regions to fetch in the background, nearest first.
+    pub ahead: Vec<Range<Page>>,
+}
+
+impl Readahead {
+    pub fn guess(&mut self, miss: &Miss) -> Guess {
+        let is_first_touch = !miss.table.entry(miss.page).has(Entry::STORED);
+        let whole = miss.aligned(miss.geometry.batch);
+        let least = match is_first_touch {
+            true if miss.is_roomy && miss.mapping.end - miss.mapping.start >= LARGE_MAPPING => whole.clone(),
+            true if miss.recent_in_region >= FIRST_TOUCHES_BEFORE_WHOLE_REGION => whole.clone(),
+            true => miss.aligned(FIRST_TOUCH_PAGES),
+            false if miss.fits => whole.clone(),
+            false => miss.page..miss.page + 1,
+        };
+        let confident = |pages, ahead| Guess { pages, is_confident: true, ahead };
+        self.gambles.settle(miss);
+        if crate::tune("FIXED", 0) > 0 {
+            return confident(miss.absent(miss.aligned(crate::tune("FIXED", 0).min(miss.geometry.batch))), Vec::new());
+        }
+        if let Some((window, ahead)) = self.runs.follow(miss, &least) {
+            return confident(miss.absent(window), ahead);
+        }
+        if is_first_touch || miss.fits {
+            return confident(miss.absent(least), Vec::new());
+        }
+        if let Some(pages) = self.strides.follow(miss).filter(|_| crate::tune("STRIDE", 1) == 1) {
+            return confident(pages, Vec::new());
+        }
+        match self.gambles.place(miss, whole).filter(|_| crate::tune("GAMBLE", 1) == 1) {
+            Some(pages) => Guess { pages, is_confident: false, ahead: Vec::new() },
+            None => confident(vec![miss.page], Vec::new()),
+        }
+    }
+
+    /// A fault reached a region that was being prefetched. Returns what to prefetch next.
+    pub fn reached(&mut self, miss: &Miss) -> Vec<Range<Page>> {
+        self.runs.follow(miss, &miss.aligned(miss.geometry.batch)).map(|(_, ahead)| ahead).unwrap_or_default()
+    }
+}
+
+impl Miss<'_> {
+    /// The pages that one fill may cover.
+    fn bounds(&self) -> Range<Page> {
+        overlap(&region_pages(self.page / REGION), &self.mapping)
+    }
+
+    fn aligned(&self, pages: u64) -> Range<Page> {
+        overlap(&(self.page / pages * pages..(self.page / pages + 1) * pages), &self.mapping)
+    }
+
+    /// Those of `pages`, all within [`Miss::bounds`], that are not cached.
+    fn absent(&self, pages: impl IntoIterator<Item = Page>) -> Vec<Page> {
+        let region = self.table.regions.get(&(self.page / REGION));
+        pages.into_iter().filter(|&page| region.is_none_or(|region| !region.entry(page).has(Entry::CACHED))).collect()
+    }
+
+    /// Whether so little has been filled since `then` that what was filled then should still be cached.
+    fn is_soon_after(&self, then: Tick) -> bool {
+        self.now.0 - then.0 <= self.geometry.limit / 4
+    }
+}
