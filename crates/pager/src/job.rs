@@ -162,6 +162,7 @@ impl JobMemory {
         }
         job.node.cache.remove(job);
         job.pages.close();
+        crate::print_times();
     }
 }
 
@@ -226,9 +227,11 @@ impl Job {
 
     pub fn settle_waking(&self, mut state: MutexGuard<JobState>, mut waiters: Vec<Waiter>) {
         state.record_peaks();
+        waiters.iter().for_each(|waiter| crate::spent("wait busy", 0, waiter.since));
         if !state.waiting_for_room.is_empty() && state.room() >= state.geometry.batch as i64 {
             for waiter in std::mem::take(&mut state.waiting_for_room) {
                 state.statistics.record_delay(waiter.thread, waiter.since.elapsed());
+                crate::spent("wait room", 0, waiter.since);
                 waiters.push(waiter);
             }
         }

@@ -124,3 +124,25 @@ fn trace(state: &mut state::JobState, waiter: &state::Waiter, fault: sk_sys::use
         entry.heat()
     );
 }
+
+static TIMES: Mutex<std::collections::BTreeMap<&str, (u64, u64, std::time::Duration)>> =
+    Mutex::new(std::collections::BTreeMap::new());
+
+/// Adds up where the time goes, for experiments.
+fn spent(name: &'static str, pages: usize, since: std::time::Instant) {
+    if tune("TIMES", 0) == 1 {
+        let mut times = TIMES.lock();
+        let entry = times.entry(name).or_default();
+        *entry = (entry.0 + 1, entry.1 + pages as u64, entry.2 + since.elapsed());
+    }
+}
+
+fn print_times() {
+    for (name, (count, pages, time)) in std::mem::take(&mut *TIMES.lock()) {
+        eprintln!(
+            "TIME {name:16} n {count:8} pages {pages:8} {:7.2} s {:6.0} us each",
+            time.as_secs_f64(),
+            time.as_micros() as f64 / count as f64
+        );
+    }
+}

@@ -43,7 +43,9 @@ pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
     let mut settled = 0;
     for sharers in parts.chunk_by(|(_, a), (_, b)| a.start == b.start) {
         let geometry = state.geometry;
-        if state.room() >= (geometry.headroom + geometry.limit / 64) as i64 && state.total_pages() <= state.reserved {
+        if state.room() >= (geometry.headroom + geometry.limit / 64) as i64
+            && state.total_pages() <= state.reserved
+        {
             break;
         }
         settled += sharers.iter().filter(|(id, pages)| count_part(job, state, *id, pages)).count();
@@ -85,12 +87,17 @@ fn count_part(job: &Job, state: &mut MutexGuard<JobState>, id: SpaceId, pages: &
 fn shared_frames(process: &Process, pages: &Range<Page>) -> io::Result<Vec<Option<u32>>> {
     let pagemap = &process.inside().expect("it takes background work").pagemap;
     let before = pagemap.entries(addresses_of(pages))?;
-    let shared = runs(pages.clone().zip(before).filter(|(_, entry)| entry.shared_frame().is_some()).map(|(page, _)| page));
+    let shared = runs(
+        pages.clone().zip(before).filter(|(_, entry)| entry.shared_frame().is_some()).map(|(page, _)| page),
+    );
     let (Some(first), Some(last)) = (shared.first(), shared.last()) else { return Ok(Vec::new()) };
     process.uffd.protect(addresses_of(&(first.start..last.end)))?;
     let entries = pagemap.entries(addresses_of(pages))?;
     let frame = |(page, entry): (Page, PageEntry)| {
-        entry.shared_frame().filter(|_| (first.start..last.end).contains(&page)).and_then(|frame| frame.try_into().ok())
+        entry
+            .shared_frame()
+            .filter(|_| (first.start..last.end).contains(&page))
+            .and_then(|frame| frame.try_into().ok())
     };
     Ok(pages.clone().zip(entries).map(frame).collect())
 }

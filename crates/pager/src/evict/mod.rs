@@ -93,6 +93,7 @@ fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
         job.work.notify_one();
     }
     MutexGuard::unlocked(state, || {
+        let began = Instant::now();
         let taken = detach::detach(&batch, &mut buffer).unwrap_or_else(|error| {
             // We cannot tell which pages are gone, so the job's memory is unknown.
             if !job.state.lock().space(batch.process.id).0.closing {
@@ -100,6 +101,9 @@ fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
             }
             vec![false; batch.pages.len()]
         });
+        let is_dense = batch.operation.pages.end - batch.operation.pages.start == batch.pages.len() as u64;
+        crate::spent(if is_dense { "detach dense" } else { "detach sparse" }, batch.pages.len(), began);
+        let began = Instant::now();
         let contents = buffer.chunks(PAGE_BYTES);
         let fates = batch.pages.iter().zip(taken).zip(contents).map(|((&page, taken), contents)| {
             if !taken {
@@ -111,7 +115,10 @@ fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
             }
         });
         let fates: Vec<Fate> = fates.collect();
+        crate::spent("hash", batch.pages.len(), began);
+        let began = Instant::now();
         write_back(job, &batch, &fates, buffer);
+        crate::spent("write", 0, began);
     });
 }
 
@@ -137,8 +144,14 @@ fn write_back(job: &Arc<Job>, batch: &Batch, fates: &[Fate], buffer: PageBuffer)
     }
     if let Some(outgoing) = outgoing {
         let write = WriteBatch { spaces: vec![id], pages: outgoing.versions(), data: outgoing.clone() };
-        let owner = job.clone();
-        job.pages.write(write, Box::new(move |result| outgoing::acknowledged(&owner, outgoing, result)));
+        let (owner, began, count) = (job.clone(), Instant::now(), write.pages.len());
+        job.pages.write(
+            write,
+            Box::new(move |result| {
+                crate::spent("ack", count, began);
+                outgoing::acknowledged(&owner, outgoing, result)
+            }),
+        );
     }
     job.finish(job.state.lock(), id, &batch.operation);
 }

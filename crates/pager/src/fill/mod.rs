@@ -112,6 +112,15 @@ impl<'a> Filler<'a> {
         let loaded = load::load(self.job, self.reader, process.id, &fill, space)
             .map_err(|reason| self.job.kill(reason));
         let fetched = loaded.map_or(0, |(_, fetched)| fetched);
+        let class = match (waiter.is_some(), fill.pages.len(), fill.slot) {
+            (true, 1..=2, _) => ["load one", "install one"],
+            (true, _, None) => ["load many", "install many"],
+            (true, _, _) => ["load huge", "stage"],
+            (false, _, None) => ["pre load many", "pre install"],
+            (false, _, _) => ["pre load huge", "pre stage"],
+        };
+        crate::spent(class[0], fetched as usize, began);
+        let loaded_at = Instant::now();
         let (staged, missing) = match loaded {
             Ok((contents, _)) => {
                 let stage = |slot: &staging::Slot| {
@@ -125,6 +134,7 @@ impl<'a> Filler<'a> {
             Err(()) => (None, fill.pages.clone()),
         };
 
+        crate::spent(class[1], fill.pages.len(), loaded_at);
         let mut state = self.job.state.lock();
         state.statistics.misses += u64::from(fetched > 0 && waiter.is_some());
         state.statistics.fetched_pages += fetched;
@@ -189,7 +199,13 @@ pub fn land_parked(
 
 fn land(job: &Job, process: &Process, parked: Parked, waiter: Option<Waiter>) {
     let pages: Vec<Page> = parked.operation.pages.clone().collect();
+    let began = Instant::now();
     let landing = parked.slot.land(process.inside().expect("it has slots"), &parked.operation.pages);
+    crate::spent(
+        if landing.as_ref().is_ok_and(|landing| landing.huge) { "land" } else { "land badly" },
+        0,
+        began,
+    );
     // The agent is dead, so the process is being killed.
     let Landing { huge, missing } =
         landing.unwrap_or_else(|_| Landing { huge: false, missing: pages.clone() });

@@ -10,7 +10,7 @@ use super::SMALL_FILL;
 use super::staging::{Parked, Slot};
 use crate::evict::Outgoing;
 use crate::policy::readahead::{Guess, Miss, Readahead};
-use crate::policy::replacement;
+use crate::policy::replacement::{self, Reason};
 use crate::process::Process;
 use crate::state::{ForkState, JobState, Operation, Waiter};
 use crate::table::{Entry, Extent, Inheritance, Origin, Page, REGION, overlap, region_pages};
@@ -101,7 +101,7 @@ fn missing(state: &mut JobState, fault: &Waiter, urgent: bool) -> Plan {
         return Plan::WaitForRoom;
     }
     state.statistics.faults += 1;
-    let Guess { mut pages, is_confident, ahead } = with_readahead(state, fault, Readahead::guess);
+    let Guess { mut pages, reason, ahead } = with_readahead(state, fault, Readahead::guess);
     if urgent || state.spaces[&id].is_changing(&(pages[0]..pages[pages.len() - 1] + 1)) {
         pages = vec![page];
     }
@@ -110,12 +110,24 @@ fn missing(state: &mut JobState, fault: &Waiter, urgent: bool) -> Plan {
         pages = pages[first..][..SMALL_FILL as usize].to_vec();
     }
     hint(state, id, ahead);
-    Plan::Fill(claim(state, id, pages, false, |other| other == page || is_confident))
+    let is_small = pages.len() <= 2;
+    Plan::Fill(claim(
+        state,
+        id,
+        pages,
+        false,
+        |other| if other == page && is_small { Reason::Miss } else { reason },
+    ))
 }
 
-fn with_readahead<T>(state: &mut JobState, fault: &Waiter, ask: impl FnOnce(&mut Readahead, &Miss) -> T) -> T {
+fn with_readahead<T>(
+    state: &mut JobState,
+    fault: &Waiter,
+    ask: impl FnOnce(&mut Readahead, &Miss) -> T,
+) -> T {
     let (geometry, serial, total) = (state.geometry, state.statistics.faults, state.total_pages());
-    let is_roomy = state.room() > geometry.limit as i64 / 2 && total > 8 * REGION && total < state.reserved / 4 * 3;
+    let is_roomy =
+        state.room() > geometry.limit as i64 / 2 && total > 8 * REGION && total < state.reserved / 4 * 3;
     let (space, ledger) = state.space(fault.process.id);
     let recent_in_region = space.table.region_mut(fault.page, ledger).misses.record(serial, &geometry);
     let miss = Miss {
@@ -157,7 +169,7 @@ pub fn for_hint(state: &mut JobState) -> Option<(Arc<Process>, Fill)> {
         let is_affordable =
             state.total_pages() + 8 * REGION < state.reserved || needs_buffer(state, id, &pages);
         if !pages.is_empty() && is_affordable {
-            return Some((process, claim(state, id, pages, true, |_| true)));
+            return Some((process, claim(state, id, pages, true, |_| Reason::Pattern)));
         }
     }
     None
@@ -180,13 +192,13 @@ fn needs_buffer(state: &JobState, id: SpaceId, pages: &[Page]) -> bool {
     }
 }
 
-/// Gives `pages` their place in the cache. `is_wanted` tells those that will be used from the long shots.
+/// Gives `pages` their place in the cache.
 fn claim(
     state: &mut JobState,
     id: SpaceId,
     pages: Vec<Page>,
     prefetching: bool,
-    is_wanted: impl Fn(Page) -> bool,
+    reason: impl Fn(Page) -> Reason,
 ) -> Fill {
     let geometry = state.geometry;
     let buffer =
@@ -200,7 +212,7 @@ fn claim(
     let mut versions = Vec::with_capacity(pages.len());
     for &page in &pages {
         versions.push(region.digest(page).map(|digest| PageVersion { number: extent.number(page), digest }));
-        let entry = replacement::refilled(region.entry(page), ledger.now, &geometry, is_wanted(page));
+        let entry = replacement::refilled(region.entry(page), page, ledger.now, &geometry, reason(page));
         region.set(page, entry.with(flags), ledger);
     }
     let may_be_huge = pages.len() as u64 == REGION

@@ -70,10 +70,13 @@ impl Inbox {
     }
 }
 
+fn process_of(job: &Job, id: SpaceId) -> Option<Arc<Process>> {
+    job.state.lock().spaces.get(&id).map(|space| space.process.clone())
+}
+
 /// Deals with one event of a space. Says whether there was one.
-fn serve(job: &Arc<Job>, id: SpaceId, filler: &mut Filler) -> bool {
-    let process = job.state.lock().spaces.get(&id).map(|space| space.process.clone());
-    process.map_or(Ok(false), |process| serve_one(job, &process, filler)).unwrap_or_else(|error| {
+fn serve(job: &Arc<Job>, process: &Arc<Process>, filler: &mut Filler) -> bool {
+    serve_one(job, process, filler).unwrap_or_else(|error| {
         job.kill(KillReason::Supervision(format!("its page faults could not be read: {error}")));
         false
     })

@@ -10,21 +10,22 @@
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use sk_memory_client::Urgency;
 use sk_sys::idle_class;
 
-use super::{Inbox, Mail, serve};
+use super::{Inbox, Mail, process_of, serve};
 use crate::fill::Filler;
 use crate::job::{Job, confine_to};
+use crate::process::Process;
 
 /// A gap this long between two polls means that another thread had the CPU, and it has probably just faulted.
 const PREEMPTED: Duration = Duration::from_micros(4);
 /// How long a poller leaves a fault to the poller whose CPU it came from.
-const COURTESY: Duration = Duration::from_micros(25);
+const COURTESY: Duration = Duration::from_micros(15);
 
 pub struct Pollers {
     on: AtomicBool,
@@ -87,6 +88,10 @@ impl Pollers {
         self.pollers.iter().for_each(Poller::promote);
     }
 
+    fn steps(&self) -> u64 {
+        self.pollers.iter().map(|poller| poller.steps.load(Relaxed).div_ceil(3)).sum()
+    }
+
     pub fn dismiss(&self) {
         self.dismissed.store(true, SeqCst);
         self.unpark();
@@ -105,6 +110,7 @@ impl Pollers {
             if is_stuck && !poller.promoted.load(SeqCst) {
                 poller.promote();
                 // In the last step it has most likely just been preempted by the thread that it woke.
+                crate::spent(if steps % 3 == 1 { "rescue" } else { "rescue late" }, 0, Instant::now());
                 round.rescued += u32::from(steps % 3 == 1);
             }
             round.busy |= steps % 3 == 1;
@@ -139,30 +145,65 @@ impl Poller {
     }
 
     fn poll(&self, job: &Arc<Job>, inbox: &Inbox, filler: &mut Filler) {
-        let (mut last_poll, mut first_seen) = (Instant::now(), None);
+        let mut last_served: Weak<Process> = Weak::new();
+        let mut clock = Instant::now();
+        // How many faults had been taken when one was last seen waiting.
+        let mut seen_waiting = None;
         while inbox.pollers.are_on() {
             if self.promoted.load(Relaxed) && self.promoted.swap(false, SeqCst) {
                 let _ = idle_class::set(0, true);
                 continue;
             }
-            let mail = inbox.check(false);
-            let now = Instant::now();
-            let was_preempted = now - std::mem::replace(&mut last_poll, now) > PREEMPTED;
-            match mail {
+            let was_preempted = spin(&mut clock);
+            // The thread that has just given up this CPU is most likely the one that we last woke.
+            if was_preempted && self.serve(job, inbox, filler, || last_served.upgrade()) {
+                continue;
+            }
+            match inbox.check(false) {
                 Some(Mail::Stop) => return,
-                Some(Mail::From(id)) if was_preempted || now - *first_seen.get_or_insert(now) > COURTESY => {
-                    first_seen = None;
-                    self.steps.fetch_add(1, SeqCst);
-                    // If polling has just ended, whoever ended it may have missed our last demotion.
-                    let served = inbox.pollers.are_on() && serve(job, id, filler);
-                    self.served.fetch_add(served.into(), Relaxed);
-                    self.steps.fetch_add(1, SeqCst);
-                    filler.wake_served();
-                    self.steps.fetch_add(1, SeqCst);
+                Some(Mail::From(id)) => {
+                    let taken = Some(inbox.pollers.steps());
+                    if was_preempted || std::mem::replace(&mut seen_waiting, taken) == taken {
+                        let find =
+                            || process_of(job, id).inspect(|process| last_served = Arc::downgrade(process));
+                        self.serve(job, inbox, filler, find);
+                    }
                 }
-                Some(Mail::From(_)) => std::hint::spin_loop(),
-                None => first_seen = None,
+                None => seen_waiting = None,
             }
         }
+    }
+
+    fn serve(
+        &self,
+        job: &Arc<Job>,
+        inbox: &Inbox,
+        filler: &mut Filler,
+        find: impl FnOnce() -> Option<Arc<Process>>,
+    ) -> bool {
+        self.steps.fetch_add(1, SeqCst);
+        // If polling has just ended, whoever ended it may have missed our last demotion.
+        let served = inbox.pollers.are_on() && find().is_some_and(|process| serve(job, &process, filler));
+        self.served.fetch_add(served.into(), Relaxed);
+        self.steps.fetch_add(1, SeqCst);
+        filler.wake_served();
+        self.steps.fetch_add(1, SeqCst);
+        served
+    }
+}
+
+/// Watches the clock for up to [`COURTESY`], and says whether it jumped. Polling the kernel all that time would
+/// contend for the very locks that a faulting thread needs.
+fn spin(clock: &mut Instant) -> bool {
+    let deadline = *clock + COURTESY;
+    loop {
+        let before = std::mem::replace(clock, Instant::now());
+        if *clock - before > PREEMPTED {
+            return true;
+        }
+        if *clock > deadline {
+            return false;
+        }
+        std::hint::spin_loop();
     }
 }

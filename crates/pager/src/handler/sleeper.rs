@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sk_memory_client::Urgency;
 
-use super::{Inbox, Mail, serve};
+use super::{Inbox, Mail, process_of, serve};
 use crate::fill::Filler;
 use crate::job::Job;
 
@@ -46,7 +46,11 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
     loop {
         match inbox.check(true) {
             Some(Mail::Stop) => return,
-            Some(Mail::From(id)) if serve(job, id, filler) => filler.wake_served(),
+            Some(Mail::From(id))
+                if process_of(job, id).is_some_and(|process| serve(job, &process, filler)) =>
+            {
+                filler.wake_served()
+            }
             _ if inbox.pollers.are_on() => {}
             _ => continue,
         }
@@ -57,6 +61,7 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
         if pace.recent_faults >= BUSY_FAULTS && now >= pace.crowded_until && crate::tune("POLL", 1) == 1 {
             pace.recent_faults = 0;
             if inbox.pollers.turn_on(job, inbox).is_err() || !watch(inbox) {
+                crate::spent("crowded", 0, now);
                 pace.crowded_until = Instant::now() + CROWDED_PAUSE;
             }
             inbox.pollers.turn_off();

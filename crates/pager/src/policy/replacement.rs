@@ -5,7 +5,7 @@
 //! part of the cache and the hot pages keep the rest.
 
 use super::Geometry;
-use crate::table::{Entry, PageTable, Tick};
+use crate::table::{Entry, Page, PageTable, REGION, Tick};
 
 /// Pages younger than this stay, so that an instruction that needs several can always get them all.
 pub const YOUNGEST_VICTIM: u64 = 128;
@@ -13,18 +13,43 @@ const SAMPLES: u64 = 256;
 /// The share of the cache that may be evicted at any time. A larger one makes denser, cheaper batches.
 const ELIGIBLE_SHARE: usize = 8;
 
+/// The heat of the part of a loop that is kept.
+const KEPT: u32 = 6;
+
+/// Why a page is filled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// It alone was missed.
+    Miss,
+    /// A scan or a walk is about to pass over it.
+    Pattern,
+    Gamble,
+}
+
 /// The entry of a page that comes back into the cache.
-pub fn refilled(entry: Entry, now: Tick, geometry: &Geometry, wanted: bool) -> Entry {
-    let heat = if !entry.has(Entry::STORED) {
-        0
-    } else if wanted {
-        let earned = (2 * geometry.limit / entry.age(now).max(1)).max(1).ilog2().min(Entry::HOTTEST);
-        (entry.heat() + earned).div_ceil(2).min(entry.heat() + 2)
-            - u32::from(earned == 0 && entry.heat() == 1)
-    } else {
-        entry.heat().saturating_sub(1)
+pub fn refilled(entry: Entry, page: Page, now: Tick, geometry: &Geometry, reason: Reason) -> Entry {
+    let (heat, absence) = (entry.heat(), entry.age(now));
+    let reason = if reason == Reason::Pattern && crate::tune("LOOP", 1) == 0 { Reason::Miss } else { reason };
+    let heat = match reason {
+        _ if !entry.has(Entry::STORED) || crate::tune("HEAT", 1) == 0 => 0,
+        Reason::Miss => {
+            let earned =
+                (crate::tune("EARN", 2) * geometry.limit / absence.max(1)).max(1).ilog2().min(Entry::HOTTEST);
+            if earned > heat { (heat + earned).div_ceil(2).min(heat + 2) } else { (heat + earned) / 2 }
+        }
+        Reason::Pattern if heat > 0 && is_kept(page, absence, geometry) => KEPT,
+        Reason::Pattern => 1,
+        Reason::Gamble => heat.saturating_sub(1),
     };
     entry.with_heat(heat).stamped(now)
+}
+
+/// A loop that is larger than the cache gets no hit at all from keeping the newest pages. So from its second
+/// time round a fixed choice of its regions is kept, a little fewer than would fit, and the rest pass through.
+/// How long the page was away is by how much the loop exceeds the cache.
+fn is_kept(page: Page, absence: u64, geometry: &Geometry) -> bool {
+    let lot = (page / REGION).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 54;
+    lot * (geometry.limit + 2 * absence) < 1024 * geometry.limit
 }
 
 /// How ready a page is to leave, or `None` if it may not.
@@ -50,5 +75,5 @@ pub fn threshold<'a>(tables: impl Iterator<Item = &'a PageTable>, cached: u64, n
         skip -= region.cached();
     }
     samples.sort_unstable_by(|a, b| b.cmp(a));
-    samples.get(samples.len() / ELIGIBLE_SHARE).copied().unwrap_or(0)
+    samples.get(samples.len() / crate::tune("ELIGIBLE", ELIGIBLE_SHARE as u64) as usize).copied().unwrap_or(0)
 }

@@ -15,6 +15,7 @@ use self::density::Gambles;
 use self::runs::Runs;
 use self::strides::Strides;
 use super::Geometry;
+use super::replacement::Reason;
 use crate::table::{Entry, Page, PageTable, REGION, Tick, overlap, region_pages};
 
 /// Filling this many untouched pages costs about as much as the fault that asks for one.
@@ -51,8 +52,7 @@ pub struct Miss<'a> {
 pub struct Guess {
     /// Ascending absent pages of one region and one extent, the one that faulted among them.
     pub pages: Vec<Page>,
-    /// The others are expected to be used, and not merely worth the risk.
-    pub is_confident: bool,
+    pub reason: Reason,
     /// Parts of further regions to fetch in the background, nearest first.
     pub ahead: Vec<Range<Page>>,
 }
@@ -68,10 +68,11 @@ impl Readahead {
             false if miss.fits => whole.clone(),
             false => miss.page..miss.page + 1,
         };
-        let confident = |pages, ahead| Guess { pages, is_confident: true, ahead };
+        let confident = |pages, ahead| Guess { pages, reason: Reason::Pattern, ahead };
         self.gambles.settle(miss);
         if crate::tune("FIXED", 0) > 0 {
-            return confident(miss.absent(miss.aligned(crate::tune("FIXED", 0).min(miss.geometry.batch))), Vec::new());
+            let pages = miss.absent(miss.aligned(crate::tune("FIXED", 0).min(miss.geometry.batch)));
+            return Guess { pages, reason: Reason::Miss, ahead: Vec::new() };
         }
         if let Some((window, ahead)) = self.runs.follow(miss, &least) {
             return confident(miss.absent(window), ahead);
@@ -83,8 +84,8 @@ impl Readahead {
             return confident(pages, Vec::new());
         }
         match self.gambles.place(miss, whole).filter(|_| crate::tune("GAMBLE", 1) == 1) {
-            Some(pages) => Guess { pages, is_confident: false, ahead: Vec::new() },
-            None => confident(vec![miss.page], Vec::new()),
+            Some(pages) => Guess { pages, reason: Reason::Gamble, ahead: Vec::new() },
+            None => Guess { pages: vec![miss.page], reason: Reason::Miss, ahead: Vec::new() },
         }
     }
 
@@ -107,7 +108,10 @@ impl Miss<'_> {
     /// Those of `pages`, all within [`Miss::bounds`], that are not cached.
     fn absent(&self, pages: impl IntoIterator<Item = Page>) -> Vec<Page> {
         let region = self.table.regions.get(&(self.page / REGION));
-        pages.into_iter().filter(|&page| region.is_none_or(|region| !region.entry(page).has(Entry::CACHED))).collect()
+        pages
+            .into_iter()
+            .filter(|&page| region.is_none_or(|region| !region.entry(page).has(Entry::CACHED)))
+            .collect()
     }
 
     /// Whether so little has been filled since `then` that what was filled then should still be cached.

@@ -50,8 +50,14 @@ impl Runs {
             }
             self.by_frontier.insert(frontier, Stream { upwards, run, seen: miss.now });
         }
-        let depth = if batch < REGION { 0 } else { (run / REGION).saturating_sub(1).min(crate::tune("DEPTH", DEPTH)) };
-        let index = |distance| if upwards { Some(page / REGION + distance) } else { (page / REGION).checked_sub(distance) };
+        let depth = if batch < REGION {
+            0
+        } else {
+            (run / REGION).saturating_sub(1).min(crate::tune("DEPTH", DEPTH))
+        };
+        let index = |distance| {
+            if upwards { Some(page / REGION + distance) } else { (page / REGION).checked_sub(distance) }
+        };
         let ahead = (1..=depth)
             .filter_map(index)
             .filter(|index| miss.table.regions.get(index).is_none_or(|region| region.cached() < REGION))
@@ -64,8 +70,11 @@ impl Runs {
         let page = miss.page;
         let below = self.by_frontier.range(..=page).next_back().filter(|(_, stream)| stream.upwards);
         let above = self.by_frontier.range(page..).next().filter(|(_, stream)| !stream.upwards);
-        let is_near = |&(&frontier, stream): &(&Page, &Stream)| frontier.abs_diff(page) <= (stream.run / 4).min(REGION - 1);
-        let (&frontier, _) = below.into_iter().chain(above).filter(is_near).max_by_key(|(_, stream)| stream.run)?;
+        let is_near = |&(&frontier, stream): &(&Page, &Stream)| {
+            frontier.abs_diff(page) <= (stream.run / 4).min(REGION - 1)
+        };
+        let (&frontier, _) =
+            below.into_iter().chain(above).filter(is_near).max_by_key(|(_, stream)| stream.run)?;
         let mut stream = self.by_frontier.remove(&frontier)?;
         // Threads that share a scan overshoot its frontier. So do random misses, which this soon rules out.
         if frontier.abs_diff(page) > 2 {
@@ -89,7 +98,8 @@ fn start(miss: &Miss) -> Option<Stream> {
         let entry = page.map_or(Entry::default(), |page| miss.table.entry(page));
         entry.has(Entry::CACHED) && entry.age(miss.now) <= miss.geometry.limit / 8
     };
-    let leads_here = |step: i64| (1..=2).all(|distance| is_fresh(miss.page.checked_add_signed(-step * distance)));
+    let leads_here =
+        |step: i64| (1..=2).all(|distance| is_fresh(miss.page.checked_add_signed(-step * distance)));
     let upwards = [true, false].into_iter().find(|&upwards| leads_here(if upwards { 1 } else { -1 }))?;
     let run = if miss.table.entry(miss.page).has(Entry::STORED) { 2 } else { 32 };
     Some(Stream { upwards, run, seen: miss.now })

@@ -9,7 +9,9 @@ const MOST_THREADS: usize = 64;
 const WALKS_PER_THREAD: usize = 4;
 const LONGEST_STRIDE: u64 = REGION / 4;
 /// How far from its line a miss may be and still belong to a walk, in pages.
-const TOLERANCE: f64 = 1.75;
+const TOLERANCE: f64 = 1.25;
+/// Beyond this a walk shifts sideways rather than widens. Each row of a wider column is a run of its own.
+const WIDEST: f64 = 1.5;
 
 #[derive(Default)]
 pub struct Strides {
@@ -66,7 +68,8 @@ impl Walk {
         let step = ((distance - (self.low + self.high) / 2.0) / self.stride).round();
         let offset = distance - step * self.stride;
         // Rows that are already cached give no miss, so a long walk may skip some.
-        let is_in_reach = step >= 0.0 && (self.reached - 64.0..=self.reached + 4.0 + self.reached.min(64.0)).contains(&step);
+        let is_in_reach = step >= 0.0
+            && (self.reached - 64.0..=self.reached + 4.0 + self.reached.min(64.0)).contains(&step);
         if !is_in_reach || !(self.low - TOLERANCE..=self.high + TOLERANCE).contains(&offset) {
             return None;
         }
@@ -75,7 +78,8 @@ impl Walk {
             step + step.min(64.0)
         } else {
             // We fetched this row and still missed, so the column is wider than we thought.
-            (self.low, self.high) = (self.low.min(offset), self.high.max(offset));
+            self.low = self.low.clamp(offset - WIDEST, offset);
+            self.high = self.high.clamp(offset, offset + WIDEST);
             self.reached
         };
         let (bounds, mut pages) = (miss.bounds(), vec![miss.page]);
@@ -84,7 +88,10 @@ impl Walk {
             let row = (middle + self.low).round() as Page..=(middle + self.high).round() as Page;
             let room = miss.geometry.batch as usize - pages.len();
             pages.extend(row.clone().filter(|page| bounds.contains(page)).take(room));
-            if !bounds.contains(row.start()) || !bounds.contains(row.end()) || pages.len() as u64 == miss.geometry.batch {
+            if !bounds.contains(row.start())
+                || !bounds.contains(row.end())
+                || pages.len() as u64 == miss.geometry.batch
+            {
                 break;
             }
             self.reached = self.reached.max(step);
