@@ -208,6 +208,10 @@ impl Job {
             if let Some(cpus) = job.cpus.get() {
                 confine_to(cpus);
             }
+            let _ = rustix::process::setpriority_process(
+                Some(rustix::thread::gettid()),
+                -(crate::tune("NICE", 10) as i32),
+            );
             body(job);
         });
         thread.map(drop)

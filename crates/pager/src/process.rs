@@ -9,10 +9,15 @@ use sk_protocol::page::SpaceId;
 use sk_sys::agent::{Agent, Syscall};
 use sk_sys::pagemap::Pagemap;
 use sk_sys::process_memory::ProcessMemory;
+use sk_sys::scheduling;
 use sk_sys::userfaultfd::{Features, Userfaultfd};
+use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use crate::table::{Page, addresses_of};
+
+/// Threads of the job wait for its agent, which should not in turn wait for the others.
+const AGENT_SLICE: Duration = Duration::from_micros(400);
 
 pub struct Process {
     pub id: SpaceId,
@@ -42,6 +47,9 @@ impl Process {
     }
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
+        if crate::tune("SLICE", 1) == 1 {
+            let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
+        }
         let (memory, pagemap) = (ProcessMemory::of(agent.pid()), Pagemap::open(agent.pid())?);
         let inside =
             Inside { agent, memory, pagemap, move_target: Mutex::new(()), staging_prepared: OnceLock::new() };

@@ -7,7 +7,7 @@ pub mod alarm;
 pub mod buffer;
 pub mod descriptors;
 pub mod frames;
-pub mod idle_class;
+pub mod scheduling;
 pub mod kcmp;
 pub mod launch;
 pub mod lifeline;

@@ -109,17 +109,19 @@ fn collect(
             if victims.is_empty() { continue } else { break }
         }
         let pins: Vec<_> = pins.iter().filter(|pin| !overlap(pin, &pages).is_empty()).collect();
-        if region.huge && pins.is_empty() && most == REGION {
-            // Part of a huge page cannot be freed, so it goes whole and alone, when its first page is due.
-            match (is_victim(region.entry(index * REGION)), victims.is_empty()) {
-                (true, true)
-                    if pages == region_pages(index)
-                        && pages.clone().all(|page| region.entry(page).is_settled()) =>
-                {
-                    return Some(pages.collect());
-                }
+        if region.whole
+            && pins.is_empty()
+            && most == REGION
+            && pages == region_pages(index)
+            && is_one_extent(space, &pages)
+        {
+            // It goes alone, when its typical page is due.
+            let is_due =
+                region.typical().is_some_and(is_victim) && space.operations_on(&pages).next().is_none();
+            match (is_due, victims.is_empty()) {
+                (true, true) => return Some(pages.filter(|&page| region.entry(page).is_settled()).collect()),
                 (true, false) => break,
-                _ => continue,
+                (false, _) => continue,
             }
         }
         for page in
@@ -142,6 +144,10 @@ fn collect(
         }
     }
     (!victims.is_empty()).then_some(victims)
+}
+
+fn is_one_extent(space: &SpaceState, pages: &Range<Page>) -> bool {
+    space.table.layout.at(pages.start).is_some_and(|extent| pages.end <= extent.pages.end)
 }
 
 fn claim(state: &mut JobState, id: SpaceId, pages: Vec<Page>, mut method: Method) -> Batch {

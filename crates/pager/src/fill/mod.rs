@@ -215,7 +215,7 @@ fn land(job: &Job, process: &Process, parked: Parked, waiter: Option<Waiter>) {
     let now = ledger.now;
     space.table.update(&pages, ledger, |entry| entry.stamped(now));
     let region = space.table.region_mut(pages[0], ledger);
-    (region.huge, region.refuses_huge) = (huge, !missing.is_empty());
+    region.refuses_huge = !missing.is_empty();
     conclude(job, state, process, &parked.operation, &pages, &missing, waiter);
 }
 

@@ -129,7 +129,8 @@ fn with_readahead<T>(
     let is_roomy =
         state.room() > geometry.limit as i64 / 2 && total > 8 * REGION && total < state.reserved / 4 * 3;
     let (space, ledger) = state.space(fault.process.id);
-    let recent_in_region = space.table.region_mut(fault.page, ledger).misses.record(serial, &geometry);
+    let region = space.table.region_mut(fault.page, ledger);
+    let recent_in_region = region.misses.record(serial, region.cached() == 0, &geometry);
     let miss = Miss {
         table: &space.table,
         page: fault.page,
@@ -214,6 +215,15 @@ fn claim(
         versions.push(region.digest(page).map(|digest| PageVersion { number: extent.number(page), digest }));
         let entry = replacement::refilled(region.entry(page), page, ledger.now, &geometry, reason(page));
         region.set(page, entry.with(flags), ledger);
+    }
+    if pages.len() as u64 > REGION / 2
+        && region.cached() > REGION - REGION / 16
+        && crate::tune("WHOLE", 1) == 1
+        || pages.len() as u64 == REGION
+    {
+        region.unite(pages[pages.len() / 2], ledger);
+    } else if region.cached() == pages.len() as u64 {
+        region.whole = false;
     }
     let may_be_huge = pages.len() as u64 == REGION
         && !region.refuses_huge

@@ -15,7 +15,7 @@ use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use sk_memory_client::Urgency;
-use sk_sys::idle_class;
+use sk_sys::scheduling;
 
 use super::{Inbox, Mail, process_of, serve};
 use crate::fill::Filler;
@@ -125,7 +125,7 @@ impl Poller {
         match self.id.load(SeqCst) {
             0 => {}
             // In this order, it cannot end up believing that it is idle when it is not.
-            id => self.promoted.store(idle_class::set(id, false).is_ok(), SeqCst),
+            id => self.promoted.store(scheduling::set_idle(id, false).is_ok(), SeqCst),
         }
     }
 
@@ -136,7 +136,7 @@ impl Poller {
         while !inbox.pollers.dismissed.load(SeqCst) {
             self.promoted.store(true, SeqCst);
             self.poll(job, inbox, filler);
-            let _ = idle_class::set(0, false);
+            let _ = scheduling::set_idle(0, false);
             if !inbox.pollers.dismissed.load(SeqCst) {
                 std::thread::park();
             }
@@ -151,7 +151,7 @@ impl Poller {
         let mut seen_waiting = None;
         while inbox.pollers.are_on() {
             if self.promoted.load(Relaxed) && self.promoted.swap(false, SeqCst) {
-                let _ = idle_class::set(0, true);
+                let _ = scheduling::set_idle(0, true);
                 continue;
             }
             let was_preempted = spin(&mut clock);

@@ -14,7 +14,7 @@ const SAMPLES: u64 = 256;
 const ELIGIBLE_SHARE: usize = 8;
 
 /// The heat of the part of a loop that is kept.
-const KEPT: u32 = 6;
+const KEPT: u32 = 5;
 
 /// Why a page is filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,16 +30,14 @@ pub enum Reason {
 pub fn refilled(entry: Entry, page: Page, now: Tick, geometry: &Geometry, reason: Reason) -> Entry {
     let (heat, absence) = (entry.heat(), entry.age(now));
     let reason = if reason == Reason::Pattern && crate::tune("LOOP", 1) == 0 { Reason::Miss } else { reason };
+    let earned =
+        (crate::tune("EARN", 2) * geometry.limit / absence.max(1)).max(1).ilog2().min(Entry::HOTTEST);
+    let averaged = if earned > heat { (heat + earned).div_ceil(2) } else { (heat + earned) / 2 };
     let heat = match reason {
         _ if !entry.has(Entry::STORED) || crate::tune("HEAT", 1) == 0 => 0,
-        Reason::Miss => {
-            let earned =
-                (crate::tune("EARN", 2) * geometry.limit / absence.max(1)).max(1).ilog2().min(Entry::HOTTEST);
-            if earned > heat { (heat + earned).div_ceil(2).min(heat + 2) } else { (heat + earned) / 2 }
-        }
+        Reason::Miss | Reason::Gamble => averaged.min(heat + crate::tune("STEP", 3) as u32),
         Reason::Pattern if heat > 0 && is_kept(page, absence, geometry) => KEPT,
         Reason::Pattern => 1,
-        Reason::Gamble => heat.saturating_sub(1),
     };
     entry.with_heat(heat).stamped(now)
 }

@@ -84,15 +84,15 @@ impl PageTable {
         let target = |page: Page| to + (page - from.start);
         for page in self.select(from, |entry| entry.has(Entry::CACHED | Entry::STORED)) {
             let source = self.region_mut(page, ledger);
-            let (entry, digest, frame, huge) =
-                (source.entry(page), source.digest(page), source.frame(page), source.huge);
+            let (entry, digest, frame, whole) =
+                (source.entry(page), source.digest(page), source.frame(page), source.whole);
             let region = self.region_mut(target(page), ledger);
             region.set_digest(target(page), digest, ledger);
             region.set(target(page), entry.without(Entry::SHARED), ledger);
             if let Some(frame) = frame {
                 region.share(target(page), frame, ledger);
             }
-            region.huge = huge && region.cached() == REGION;
+            region.whole |= whole;
         }
         let _still_in_use = self.forget(from, ledger);
         for mut extent in self.layout.remove(from) {

@@ -16,8 +16,8 @@ pub struct Region {
     cached: u16,
     stored: u16,
     shared: u16,
-    /// The kernel has the region as one huge page, which leaves the cache whole.
-    pub huge: bool,
+    /// It was last filled in bulk. So it leaves the cache in one piece, and can come back as a huge page.
+    pub whole: bool,
     /// The kernel would not take a huge page here, as when the region spans two of its mappings.
     pub refuses_huge: bool,
     pub misses: MissHistory,
@@ -36,7 +36,7 @@ impl Region {
             cached: 0,
             stored: 0,
             shared: 0,
-            huge: false,
+            whole: false,
             refuses_huge: false,
             misses: MissHistory::default(),
         }
@@ -48,6 +48,12 @@ impl Region {
 
     pub fn entries(&self) -> &[Entry; REGION_PAGES] {
         &self.entries
+    }
+
+    /// The entry of a cached page. Those of a whole region nearly all have the same age and heat.
+    pub fn typical(&self) -> Option<Entry> {
+        let (low, high) = self.entries.split_at(REGION_PAGES / 2);
+        high.iter().chain(low).copied().find(|entry| entry.has(Entry::CACHED))
     }
 
     pub fn cached(&self) -> u64 {
@@ -97,7 +103,6 @@ impl Region {
         count(&mut self.cached, Entry::CACHED);
         count(&mut self.stored, Entry::STORED);
         count(&mut self.shared, Entry::SHARED);
-        self.huge &= new.has(Entry::CACHED);
         if self.shared == 0 {
             self.frames = None;
         }
@@ -127,6 +132,15 @@ impl Region {
         self.frames.get_or_insert_with(|| Box::new([0; REGION_PAGES]))[slot(page)] = frame;
     }
 
+    /// Makes the region whole, with the age and heat of `model`.
+    pub fn unite(&mut self, model: Page, ledger: &mut Ledger) {
+        let heat = self.entry(model).heat();
+        for entry in self.entries.iter_mut().filter(|entry| entry.has(Entry::CACHED)) {
+            *entry = entry.with_heat(heat).stamped(ledger.now);
+        }
+        self.whole = true;
+    }
+
     pub fn clear(&mut self, page: Page, ledger: &mut Ledger) {
         self.set_digest(page, None, ledger);
         self.set(page, Entry::default(), ledger);
@@ -134,7 +148,7 @@ impl Region {
 
     /// The child's copy of this region.
     pub fn fork(&mut self, ledger: &mut Ledger) -> Region {
-        let mut child = Region { digests: self.digests.clone(), huge: self.huge, ..Region::new() };
+        let mut child = Region { digests: self.digests.clone(), whole: self.whole, ..Region::new() };
         if self.cached == 0 {
             // Most of a large process is like this, so it is worth not visiting each page.
             *child.entries = *self.entries;
@@ -154,7 +168,6 @@ impl Region {
                 child.share(page, frame, ledger);
             }
         }
-        child.huge = self.huge;
         ledger.duplicates_gained(self.stored());
         child
     }

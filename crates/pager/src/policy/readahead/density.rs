@@ -10,14 +10,15 @@ use super::{Geometry, Miss};
 use crate::table::{Page, REGION, Tick};
 
 /// A gamble is considered at these counts of a region's recent misses, each with its own credit.
+/// The first is only for regions that were whole when they left.
 const LEVELS: [u32; 3] = [1, 4, 16];
 const PROBES: usize = 2;
 /// With this reward, gambles break even when two in five of their pages are used.
 const PROBE_REWARD: f32 = 1.25;
 /// Success at one level suggests that it would have paid to gamble sooner.
-const SOONER_REWARD: f32 = 0.05;
+const SOONER_REWARD: f32 = 0.1;
 /// Habits change, so every miss earns a little.
-const MISS_REWARD: [f32; 3] = [0.0, 1.0 / 16384.0, 1.0 / 2048.0];
+const MISS_REWARD: [f32; 3] = [1.0 / 4096.0, 1.0 / 16384.0, 1.0 / 2048.0];
 const MOST_CREDIT: f32 = 24.0;
 /// With this much credit a gamble goes without probes, at a discount, so that it can be a huge page.
 const TRUSTED: f32 = 16.0;
@@ -32,9 +33,12 @@ pub struct MissHistory {
 
 impl MissHistory {
     /// Records the job's fault number `serial`. Only a third of a cacheful of regions can keep up the pace.
-    pub fn record(&mut self, serial: u64, geometry: &Geometry) -> u32 {
+    pub fn record(&mut self, serial: u64, is_absent: bool, geometry: &Geometry) -> u32 {
         let longest_gap = (geometry.limit / REGION / 3).max(1);
-        if serial - self.since > u64::from(self.count + 1) * longest_gap || self.count == LEVELS[2] {
+        if is_absent
+            || serial - self.since > u64::from(self.count + 1) * longest_gap
+            || self.count == LEVELS[2]
+        {
             *self = Self { count: 0, since: serial };
         }
         self.count += 1;
@@ -55,7 +59,7 @@ struct Probe {
 
 impl Default for Gambles {
     fn default() -> Self {
-        Self { credit: [0.0, 2.0, 8.0], probes: VecDeque::new() }
+        Self { credit: [4.0, 2.0, 8.0], probes: VecDeque::new() }
     }
 }
 
@@ -78,7 +82,8 @@ impl Gambles {
     /// The pages of `window` to fetch, if the miss is worth a gamble.
     pub fn place(&mut self, miss: &Miss, window: Range<Page>) -> Option<Vec<Page>> {
         let level = LEVELS.iter().position(|&count| count == miss.recent_in_region)?;
-        if self.credit[level] < 1.0 {
+        let was_whole = miss.table.regions.get(&(miss.page / REGION)).is_some_and(|region| region.whole);
+        if self.credit[level] < 1.0 || (level == 0 && !was_whole) {
             return None;
         }
         let mut pages = miss.absent(window);
@@ -86,7 +91,7 @@ impl Gambles {
             return None;
         }
         if self.credit[level] > TRUSTED && pages.len() as u64 == REGION {
-            self.credit[level] -= 0.5;
+            self.credit[level] -= 0.25;
             return Some(pages);
         }
         self.credit[level] -= 1.0;

@@ -101,7 +101,14 @@ fn start(miss: &Miss) -> Option<Stream> {
     let leads_here =
         |step: i64| (1..=2).all(|distance| is_fresh(miss.page.checked_add_signed(-step * distance)));
     let upwards = [true, false].into_iter().find(|&upwards| leads_here(if upwards { 1 } else { -1 }))?;
-    let run = if miss.table.entry(miss.page).has(Entry::STORED) { 2 } else { 32 };
+    // A stream that comes out of one whole region and into another has most likely been going for a while.
+    let is_whole = |page: Page| miss.table.regions.get(&(page / REGION)).is_some_and(|region| region.whole);
+    let behind = if upwards { miss.page - 1 } else { miss.page + 1 };
+    let run = match miss.table.entry(miss.page).has(Entry::STORED) {
+        _ if behind / REGION != miss.page / REGION && is_whole(behind) => REGION / 2,
+        true => 2,
+        false => 32,
+    };
     Some(Stream { upwards, run, seen: miss.now })
 }
 

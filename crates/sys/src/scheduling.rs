@@ -1,0 +1,28 @@
+//! Which thread gets a contended CPU.
+
+use std::io;
+use std::time::Duration;
+
+/// Puts one of our threads in the idle class, or back in the normal one.
+///
+/// The scheduler treats a CPU that runs only such threads as idle, and preempts them at once.
+pub fn set_idle(thread: i32, idle: bool) -> io::Result<()> {
+    let policy = if idle { libc::SCHED_IDLE } else { libc::SCHED_OTHER };
+    let priority = 0i32;
+    // SAFETY: the kernel reads one `sched_param`, which is a single int.
+    match unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread, policy, &raw const priority) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Gives a thread a short time slice. Since Linux 6.12 it then runs soon after waking, but gets no more time.
+pub fn set_slice(thread: i32, slice: Duration) -> io::Result<()> {
+    const KEEP_POLICY: u64 = 0x08;
+    let attributes: [u64; 6] = [48, KEEP_POLICY, 0, slice.as_nanos() as u64, 0, 0];
+    // SAFETY: the kernel reads one `sched_attr`, whose first field says that it has these 48 bytes.
+    match unsafe { libc::syscall(libc::SYS_sched_setattr, thread, attributes.as_ptr(), 0) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
