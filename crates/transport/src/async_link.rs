@@ -55,14 +55,11 @@ pub struct AsyncWriter {
 }
 
 impl AsyncLink {
-    pub(crate) fn new(socket: Arc<TcpStream>, link: SyncLink) -> io::Result<Self> {
+    pub(crate) fn new(socket: Arc<TcpStream>, frames: FrameReader, link: SyncLink) -> io::Result<Self> {
         let readiness = Arc::new(readiness(socket)?);
         let (reader, writer) = link.split();
         let bytes = ByteReader { readiness: readiness.clone(), half: reader, is_new: true };
-        Ok(Self {
-            reader: AsyncReader { bytes, frames: FrameReader::default() },
-            writer: AsyncWriter { readiness, half: writer },
-        })
+        Ok(Self { reader: AsyncReader { bytes, frames }, writer: AsyncWriter { readiness, half: writer } })
     }
 
     /// The connection closes when both halves are dropped.

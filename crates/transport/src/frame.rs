@@ -7,11 +7,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sk_protocol::rpc::Payload;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::OwnedSemaphorePermit;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::allowance::Allowance;
+
 /// The largest message, payloads included.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
+/// However small a message is, handling it is reckoned to take this much memory.
+const SMALLEST_CHARGE_BYTES: usize = 16 << 10;
 /// Small frames are read ahead in one system call; larger ones go straight to their own buffer.
 const READ_AHEAD_BYTES: usize = 4096;
 
@@ -28,6 +33,10 @@ impl Header {
     fn body_bytes(&self) -> usize {
         self.message_bytes.get() as usize + self.payload_bytes.get() as usize
     }
+
+    fn charge(&self) -> u32 {
+        self.body_bytes().max(SMALLEST_CHARGE_BYTES) as u32
+    }
 }
 
 pub(crate) struct Frame {
@@ -35,6 +44,8 @@ pub(crate) struct Frame {
     message: Bytes,
     /// A received frame has all its payloads in one piece.
     payloads: Vec<Bytes>,
+    /// What a received frame has drawn on its sender's allowance.
+    pub drawn: Option<OwnedSemaphorePermit>,
 }
 
 fn check_size(bytes: usize) -> io::Result<()> {
@@ -59,7 +70,7 @@ impl Frame {
             message_bytes: (message.len() as u32).into(),
             payload_bytes: (payload_bytes as u32).into(),
         };
-        Ok(Self { header, message, payloads })
+        Ok(Self { header, message, payloads, drawn: None })
     }
 
     pub fn decode<T: DeserializeOwned>(mut self) -> io::Result<T> {
@@ -71,8 +82,9 @@ impl Frame {
         self.header.call.get()
     }
 
-    pub fn size(&self) -> usize {
-        self.header.body_bytes()
+    /// The memory that handling it is reckoned to take.
+    pub fn charge(&self) -> u32 {
+        self.header.charge()
     }
 
     pub async fn write_all(frames: &[Frame], writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
@@ -91,8 +103,8 @@ impl Frame {
 }
 
 /// Keeps a partly read frame between calls, so that reading can be cancelled.
-#[derive(Default)]
 pub(crate) struct FrameReader {
+    allowance: Option<Allowance>,
     ahead: Vec<u8>,
     partial: Option<PartialFrame>,
 }
@@ -101,15 +113,25 @@ struct PartialFrame {
     header: Header,
     body: Vec<u8>,
     filled: usize,
+    drawn: Option<OwnedSemaphorePermit>,
 }
 
 impl FrameReader {
+    pub fn new(allowance: Option<Allowance>) -> Self {
+        Self { allowance, ahead: Vec::new(), partial: None }
+    }
+
     pub async fn next(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Frame>> {
         loop {
             if let Some(done) = self.partial.take_if(|partial| partial.filled == partial.body.len()) {
                 let mut payloads = Bytes::from(done.body);
                 let message = payloads.split_to(done.header.message_bytes.get() as usize);
-                return Ok(Some(Frame { header: done.header, message, payloads: vec![payloads] }));
+                return Ok(Some(Frame {
+                    header: done.header,
+                    message,
+                    payloads: vec![payloads],
+                    drawn: done.drawn,
+                }));
             } else if let Some(partial) = &mut self.partial {
                 match reader.read(&mut partial.body[partial.filled..]).await? {
                     0 => return Err(ErrorKind::UnexpectedEof.into()),
@@ -117,11 +139,15 @@ impl FrameReader {
                 }
             } else if let Ok((header, rest)) = Header::read_from_prefix(&self.ahead) {
                 check_size(header.body_bytes())?;
+                let drawn = match &self.allowance {
+                    Some(allowance) => Some(allowance.draw(header.charge()).await),
+                    None => None,
+                };
                 let mut body = vec![0; header.body_bytes()];
                 let filled = rest.len().min(body.len());
                 body[..filled].copy_from_slice(&rest[..filled]);
                 self.ahead.drain(..size_of::<Header>() + filled);
-                self.partial = Some(PartialFrame { header, body, filled });
+                self.partial = Some(PartialFrame { header, body, filled, drawn });
             } else {
                 self.ahead.reserve_exact(READ_AHEAD_BYTES - self.ahead.len());
                 if reader.read_buf(&mut self.ahead).await? == 0 {

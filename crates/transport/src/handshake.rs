@@ -208,8 +208,8 @@ impl Caller {
         Ok(Self { greeter, peer, hello })
     }
 
-    pub fn reject(mut self, reason: String) -> io::Result<()> {
-        self.greeter.queue(&Answer::Rejected(reason))?;
+    pub fn reject(mut self, reason: &str) -> io::Result<()> {
+        self.greeter.queue(&Answer::Rejected(reason.into()))?;
         self.greeter.flush()
     }
 

@@ -3,6 +3,7 @@
 //! Every connection starts with mutual TLS against the rack's own authority, then names a protocol
 //! version and a service. It goes on as a raw [`Link`], or as multiplexed calls through a [`Client`].
 
+mod allowance;
 mod async_link;
 mod client;
 mod context;

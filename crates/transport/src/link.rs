@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use rustls::Connection;
 
 use crate::AsyncLink;
+use crate::allowance::Allowance;
+use crate::frame::FrameReader;
 
 /// The most ciphertext that one half of a link holds.
 const TLS_BUFFER_BYTES: usize = 64 * 1024;
@@ -18,11 +20,13 @@ const TLS_BUFFER_BYTES: usize = 64 * 1024;
 pub struct Link {
     socket: Arc<TcpStream>,
     tls: Option<Arc<Mutex<Connection>>>,
+    /// Set on links that a user has made to this node.
+    pub(crate) allowance: Option<Allowance>,
 }
 
 impl Link {
     pub(crate) fn new(socket: TcpStream, tls: Option<Connection>) -> Self {
-        Self { socket: Arc::new(socket), tls: tls.map(|tls| Arc::new(Mutex::new(tls))) }
+        Self { socket: Arc::new(socket), tls: tls.map(|tls| Arc::new(Mutex::new(tls))), allowance: None }
     }
 
     /// The link starts out blocking.
@@ -32,8 +36,8 @@ impl Link {
     }
 
     /// Binds the link to the current tokio runtime.
-    pub fn into_async(self) -> io::Result<AsyncLink> {
-        AsyncLink::new(self.socket.clone(), self.into_halves())
+    pub fn into_async(mut self) -> io::Result<AsyncLink> {
+        AsyncLink::new(self.socket.clone(), FrameReader::new(self.allowance.take()), self.into_halves())
     }
 
     fn into_halves(self) -> SyncLink {

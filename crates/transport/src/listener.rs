@@ -4,13 +4,15 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sk_protocol::rpc::{Rpc, Service};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
+use crate::allowance::Allowances;
 use crate::endpoint::CONNECT_TIMEOUT;
 use crate::handshake::Caller;
 use crate::{CallError, Endpoint, Link, Peer, server};
@@ -22,8 +24,11 @@ const QUEUED_LINKS: usize = 64;
 /// A node binds its port before all its services have started. Early callers wait this long.
 const SERVICE_START_WAIT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+/// Strangers must not be able to fill the disk with our log.
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
-type Services = HashMap<&'static str, (Service, mpsc::Sender<(Peer, Link)>)>;
+type Offer = (Service, mpsc::Sender<(Peer, Link)>);
+type Services = HashMap<&'static str, Offer>;
 
 /// The port stays open until [`Listener::close`], or the end of the runtime that bound it.
 #[derive(Clone)]
@@ -43,7 +48,9 @@ impl Listener {
         let port = socket.listen(BACKLOG)?;
         let address = port.local_addr()?;
         let (services, offered) = watch::channel(Services::new());
-        let acceptor = tokio::spawn(accept_forever(port, endpoint.clone(), offered)).abort_handle();
+        let (allowances, last_logged) = Default::default();
+        let door = Door { endpoint: endpoint.clone(), services: offered, allowances, last_logged };
+        let acceptor = tokio::spawn(accept_forever(port, Arc::new(door))).abort_handle();
         Ok(Self { address, services, acceptor })
     }
 
@@ -87,7 +94,7 @@ impl Listener {
     }
 }
 
-async fn accept_forever(port: TcpListener, endpoint: Endpoint, services: watch::Receiver<Services>) {
+async fn accept_forever(port: TcpListener, door: Arc<Door>) {
     let mut handshakes = VecDeque::<AbortHandle>::new();
     loop {
         let accepted = port.accept().await;
@@ -101,34 +108,56 @@ async fn accept_forever(port: TcpListener, endpoint: Endpoint, services: watch::
             tokio::time::sleep(ACCEPT_RETRY).await;
             continue;
         };
-        let admission =
-            tokio::time::timeout(CONNECT_TIMEOUT, admit(socket, endpoint.clone(), services.clone()));
-        let task = tokio::spawn(async move {
-            if let Ok(Err(CallError::Rejected(cause))) = admission.await {
-                tracing::warn!(%from, cause, "refused a connection");
-            }
-        });
-        handshakes.push_back(task.abort_handle());
+        handshakes.push_back(tokio::spawn(door.clone().greet(socket, from)).abort_handle());
     }
 }
 
-async fn admit(
-    socket: TcpStream,
+/// What the handshakes on one port share.
+struct Door {
     endpoint: Endpoint,
-    mut services: watch::Receiver<Services>,
-) -> Result<(), CallError> {
-    let caller = Caller::authenticate(&endpoint, socket.into_std()?).await?;
-    let name = caller.hello.service.clone();
-    let offered = services.wait_for(|services| services.contains_key(name.as_str()));
-    drop(tokio::time::timeout(SERVICE_START_WAIT, offered).await);
-    let offer = services.borrow().get(name.as_str()).cloned().filter(|(_, links)| !links.is_closed());
-    let Some((service, links)) = offer else {
-        return Ok(caller.reject(format!("does not offer the service `{name}` now"))?);
-    };
-    if matches!(caller.peer, Peer::User(_)) && !service.open_to_users {
-        return Ok(caller.reject(format!("offers the service `{name}` only to nodes and the administrator"))?);
+    services: watch::Receiver<Services>,
+    allowances: Allowances,
+    last_logged: Mutex<Option<Instant>>,
+}
+
+impl Door {
+    async fn greet(self: Arc<Self>, socket: TcpStream, from: SocketAddr) {
+        let outcome = tokio::time::timeout(CONNECT_TIMEOUT, self.admit(socket)).await;
+        let Ok(Err(CallError::Rejected(cause))) = outcome else { return };
+        let mut last_logged = self.last_logged.lock();
+        if last_logged.is_none_or(|last| last.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            *last_logged = Some(Instant::now());
+            tracing::warn!(%from, cause, "refused a connection");
+        }
     }
-    let in_clear = caller.hello.in_clear && service.bulk && endpoint.trusted_network;
-    let _ = links.send(caller.welcome(in_clear).await?).await;
-    Ok(())
+
+    async fn admit(&self, socket: TcpStream) -> Result<(), CallError> {
+        let caller = Caller::authenticate(&self.endpoint, socket.into_std()?).await?;
+        let name = caller.hello.service.clone();
+        let Some((service, links)) = self.find(&name).await else {
+            return Ok(caller.reject("does not offer that service now")?);
+        };
+        let allowance = match &caller.peer {
+            Peer::User(_) if !service.open_to_users => {
+                return Ok(caller.reject("offers that service only to nodes and the administrator")?);
+            }
+            Peer::User(user) => match self.allowances.for_link(user.uid) {
+                None => return Ok(caller.reject("has too many connections or requests of yours already")?),
+                allowance => allowance,
+            },
+            Peer::Node(_) | Peer::Admin => None,
+        };
+        let in_clear = caller.hello.in_clear && service.bulk && self.endpoint.trusted_network;
+        let (peer, mut link) = caller.welcome(in_clear).await?;
+        link.allowance = allowance;
+        let _ = links.send((peer, link)).await;
+        Ok(())
+    }
+
+    async fn find(&self, name: &str) -> Option<Offer> {
+        let mut services = self.services.clone();
+        let offered = services.wait_for(|services| services.contains_key(name));
+        let offer = tokio::time::timeout(SERVICE_START_WAIT, offered).await.ok()?.ok()?[name].clone();
+        Some(offer).filter(|(_, links)| !links.is_closed())
+    }
 }

@@ -9,9 +9,6 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::frame::{Frame, MAX_FRAME_BYTES};
 use crate::{Link, Peer};
 
-/// Each call takes its request's size out of the connection's budget, and at least this much.
-/// That allows 4,096 small calls at once, which long polls need.
-const SMALLEST_CHARGE_BYTES: usize = MAX_FRAME_BYTES / 4096;
 const QUEUED_RESPONSES: usize = 32;
 
 pub(crate) async fn answer_calls<R, H, F>(peer: Peer, link: Link, handler: Arc<H>) -> io::Result<()>
@@ -22,13 +19,13 @@ where
 {
     let (mut reader, mut writer) = link.into_async()?.split();
     let (responses, mut queue) = mpsc::channel(QUEUED_RESPONSES);
+    // Room for the largest request, or for the 4,096 small ones that long polls need.
     let budget = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
     let receive = async {
-        while let Some(frame) = reader.receive_frame().await? {
+        while let Some(mut frame) = reader.receive_frame().await? {
             // A client that does not read its responses gets no more work done.
             drop(responses.reserve().await);
-            let charge = frame.size().max(SMALLEST_CHARGE_BYTES) as u32;
-            let charge = budget.clone().acquire_many_owned(charge).await;
+            let charge = (budget.clone().acquire_many_owned(frame.charge()).await, frame.drawn.take());
             let call = frame.call();
             let response = handler(peer.clone(), frame.decode()?);
             let responses = responses.clone();

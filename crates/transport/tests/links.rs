@@ -139,3 +139,22 @@ async fn a_dead_node_is_told_from_a_silent_one_and_found_again() {
         rack.endpoint(&Peer::Admin, true).client::<WhoAmI>(SERVER, frozen.local_addr().unwrap().to_string());
     assert_eq!(client.call((), Duration::from_millis(50)).await, Err(CallError::TimedOut));
 }
+
+#[tokio::test]
+async fn a_user_who_hoards_a_nodes_memory_shuts_only_themselves_out() {
+    let rack = Fixture::new(true);
+    let [greedy, modest] =
+        [1000, 1001].map(|uid| rack.endpoint(&Peer::User(User { uid, gid: 0, groups: vec![] }), true));
+    let largest_frame = [[0; 8], (sk_transport::MAX_FRAME_BYTES as u64).to_le_bytes()].concat();
+    let mut hoard = Vec::new();
+    while let Ok(link) = greedy.connect(SERVER, &rack.address, Service::of::<WhoAmI>()).await {
+        let mut link = link.into_async().unwrap();
+        link.write_all(&largest_frame).await.unwrap();
+        hoard.push(link);
+        assert!(hoard.len() < 100, "it may start any number of huge requests");
+    }
+    assert!(rack.ask(&greedy).await.unwrap_err().to_string().contains("too many"));
+    rack.ask(&modest).await.unwrap();
+    drop(hoard);
+    while rack.ask(&greedy).await.is_err() {}
+}

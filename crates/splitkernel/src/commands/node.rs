@@ -1,6 +1,6 @@
 //! `splitkernel node`
 
-use std::net::UdpSocket;
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ pub struct Arguments {
     /// The address at which peers reach this node
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
-    /// The address to bind, if that differs
+    /// The address to bind [default: the node's own, or every interface if that is a host name]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     /// The node's disk
@@ -63,7 +63,7 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(async {
-        let address = arguments.listen.unwrap_or(node.address);
+        let address = arguments.listen.unwrap_or_else(|| address_to_bind(&node.address));
         let listener = Listener::bind(&endpoint, &address)
             .map_err(|error| host::cannot_listen(name, &address, &error))?;
         let metrics = Metrics::for_node(name);
@@ -97,6 +97,16 @@ fn workers(role: Role) -> usize {
             std::thread::available_parallelism().map_or(2, |cpus| cpus.get().clamp(2, 4))
         }
         Role::Manager | Role::Compute => 2,
+    }
+}
+
+/// A host name means every interface, since Debian resolves a machine's own name to a loopback address.
+fn address_to_bind(address: &str) -> String {
+    let is_literal = address.parse::<SocketAddr>().is_ok() || address.starts_with("localhost:");
+    match address.to_socket_addrs().ok().and_then(|mut found| found.next()).filter(|_| !is_literal) {
+        Some(SocketAddr::V4(found)) => format!("0.0.0.0:{}", found.port()),
+        Some(SocketAddr::V6(found)) => format!("[::]:{}", found.port()),
+        None => address.into(),
     }
 }
 

@@ -166,7 +166,10 @@ impl<'a> Host<'a> {
 /// A compute node's children are the first processes of its jobs, and end only after the rest have.
 fn kill_all(mut processes: Vec<Process>) -> Result<()> {
     processes.extend(processes.iter().flat_map(Process::children).collect::<Vec<_>>());
-    processes.iter().try_for_each(|process| process.signal(Signal::KILL))?;
+    // All stop before any dies, so that none sets about repairing the loss of the others.
+    for signal in [Signal::STOP, Signal::KILL] {
+        processes.iter().try_for_each(|process| process.signal(signal))?;
+    }
     let deadline = Instant::now() + KILL_WAIT;
     for process in processes {
         let pid = process.pid;

@@ -128,33 +128,14 @@ fn a_bad_rack_file_is_refused_with_what_to_fix() {
     assert_eq!(procfs::traces_of(rack.dir()), Vec::<String>::new());
 }
 
-/// Follows docs/operating.md, with a folder and a loopback address standing in for each machine.
 #[test]
-fn a_rack_runs_from_the_example_file_with_each_machine_holding_only_its_own_credential() {
-    let desk = Rack::empty();
-    let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
-    let mut file = fs::read_to_string(Path::new(REPOSITORY).join("packaging/rack.toml")).unwrap();
-    for (number, host) in ["disk0", "disk1", "disk2", "cpu0", "ram0", "ram1", "ram2"].iter().enumerate() {
-        file = file.replace(host, &format!("{network}.{}", number + 1));
-    }
-    file = file.replace("/var/lib/splitkernel/", "").replace("240G", "2G").replace("16G", "256M");
-    fs::write(desk.dir().join("rack.toml"), &file).unwrap();
-    desk.cli("credentials").succeeded();
-
-    let start_machine = |node: &NodeName| {
-        let machine = desk.dir().join(node.to_string());
-        let credential = format!("credentials/{node}.pem");
-        fs::create_dir_all(machine.join("credentials")).unwrap();
-        fs::rename(desk.dir().join(&credential), machine.join(&credential)).unwrap();
-        fs::write(machine.join("rack.toml"), &file).unwrap();
-        start(desk.command(&format!("node {node}")).env("SPLITKERNEL_RACK", machine))
-    };
-    let _machines: Vec<_> = desk.config().nodes.keys().map(start_machine).collect();
-    wait_until("the rack admits jobs", || desk.cli("status --json").stdout.contains("\"admitting\": true"));
-    assert_eq!(
-        desk.shell("--cache 32M", "seq 2000000 | sort -rn -S 200M > /rack/down; head -1 /rack/down"),
-        "2000000\n"
-    );
+fn the_operators_guide_leads_to_a_first_job_on_separate_hosts() {
+    let folder = Rack::empty();
+    let mut guide = Command::new("unshare");
+    guide.args(["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "bash"]);
+    guide.arg(Path::new(REPOSITORY).join("crates/splitkernel/tests/rack/follow_the_guide.sh"));
+    guide.arg(binary()).arg(Path::new(REPOSITORY).join("packaging/rack.toml")).current_dir(folder.dir());
+    assert_eq!(finish(&mut guide).succeeded(), "2000000\n2000000\n");
 }
 
 #[test]
