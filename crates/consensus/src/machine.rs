@@ -31,6 +31,11 @@ pub trait StateMachine: Send + Sync + 'static {
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
     /// No command is applied meanwhile, so it should be quick.
     fn snapshot(&self) -> Vec<u8>;
+    /// A large state can do better: commands go on while the closure runs.
+    fn begin_snapshot(&self) -> Box<dyn FnOnce() -> Vec<u8>> {
+        let snapshot = self.snapshot();
+        Box::new(|| snapshot)
+    }
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()>;
 }
 
@@ -85,7 +90,9 @@ impl<S: StateMachine> Machine<S> {
         let applied = self.applied.read();
         self.log_bytes.store(0, Ordering::Relaxed);
         let meta = SnapshotMeta { last_log_id: applied.last, last_membership: applied.membership.clone() };
-        Snapshot { meta, snapshot: applied.state.snapshot().into() }
+        let finish = applied.state.begin_snapshot();
+        drop(applied);
+        Snapshot { meta, snapshot: finish().into() }
     }
 
     fn save(&self, snapshot: &Snapshot) -> io::Result<()> {

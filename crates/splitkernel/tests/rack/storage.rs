@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use sk_protocol::ids::Role;
 use sk_protocol::size::{ByteSize, MIB};
-use sk_testkit::{Rack, wait_for, wait_until};
+use sk_testkit::{CuttableLink, Rack, wait_for, wait_until};
 
 const EIO: i32 = 5;
 
@@ -134,6 +134,23 @@ fn the_names_group_replaces_two_lost_leaders_in_turn_and_no_call_fails() {
     wait_until("three nodes keep the names", || with_detail(&rack, "names_member").len() == 3);
     wait_until_stored(&rack, 3 * bytes);
     verify(&rack, 0..files);
+}
+
+#[test]
+fn a_client_that_is_cut_off_from_any_one_node_goes_round_it() {
+    let rack = storage_rack(3);
+    let links = ["storage-0", "storage-1", "storage-2"].map(|node| {
+        rack.wait_until_replicated();
+        CuttableLink::new(&rack, "mount", node)
+    });
+    let mut bytes = 0;
+    for (link, first) in links.iter().zip([0, 8, 16]) {
+        link.cut();
+        bytes += save(&rack, first..first + 8);
+        link.heal();
+    }
+    wait_until_stored(&rack, 3 * bytes);
+    verify(&rack, 0..24);
 }
 
 #[test]

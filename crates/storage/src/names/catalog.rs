@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{
     COPIES, ChunkId, ChunkLocation, Disk, DiskInfo, DiskMap, DiskState, FileError, Life, NewChunk, Receipt,
@@ -12,11 +13,11 @@ use super::Outcome;
 
 const TRASH_MAX: usize = 1 << 16;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
     map: DiskMap,
     records: BTreeMap<Disk, DiskRecord>,
-    chunks: BTreeMap<ChunkId, Chunk>,
+    chunks: OrdMap<ChunkId, Chunk>,
     /// The chunks that lack copies, by how many they have on nodes that are up.
     short: [BTreeSet<ChunkId>; COPIES],
     /// Counts the events that may have left old chunks short.
@@ -27,7 +28,7 @@ pub struct Catalog {
     trashed_ever: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DiskRecord {
     start_token: u64,
     /// It has compared its disk with this catalog since it last started.
@@ -37,7 +38,7 @@ pub struct DiskRecord {
     pub held_bytes: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Chunk {
     length: u32,
     used_bytes: u64,

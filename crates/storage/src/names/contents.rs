@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use sk_protocol::storage::{
     AttributeChanges, CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX,
@@ -174,7 +175,7 @@ impl Names {
 
     /// `edit` returns the extents that it removed.
     fn edit_extents(&mut self, id: InodeId, edit: impl FnOnce(&mut Extents) -> Vec<Extent>) {
-        let inode = self.inodes.get_mut(&id).expect("the caller found the inode");
+        let inode = Arc::make_mut(self.inodes.get_mut(&id).expect("the caller found the inode"));
         let Body::File(file) = &mut inode.body else { return };
         let stored = &mut inode.attributes.stored_bytes;
         for removed in edit(&mut file.extents) {

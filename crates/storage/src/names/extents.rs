@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::storage::Extent;
 
 /// Disjoint extents, by where they end.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Extents(BTreeMap<u64, Extent>);
 
 impl Extents {

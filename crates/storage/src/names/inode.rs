@@ -13,13 +13,13 @@ use super::extents::Extents;
 pub const MODE_BITS: u16 = 0o7777;
 const DIRECTORY_SIZE: u64 = 4096;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Inode {
     pub attributes: Attributes,
     pub body: Body,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Body {
     File(File),
     Directory(Directory),
@@ -27,14 +27,14 @@ pub enum Body {
     Special,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct File {
     pub extents: Extents,
     /// The whole length of its chunks, overwritten parts included.
     pub chunk_bytes: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Directory {
     pub parent: InodeId,
     pub entries: BTreeMap<Name, InodeId>,

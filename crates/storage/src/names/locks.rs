@@ -10,7 +10,7 @@ use super::Outcome;
 /// Every change to an inode's locks looks at all of them.
 const LOCKS_PER_INODE_MAX: usize = 1 << 16;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Locks(BTreeMap<InodeId, Vec<(SessionId, Lock)>>);
 
 impl Locks {

@@ -13,7 +13,9 @@ mod tests;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use sk_consensus::StateMachine;
 use sk_protocol::ids::NodeId;
@@ -29,9 +31,10 @@ use self::sessions::Sessions;
 
 type Outcome<T = Attributes> = Result<T, FileError>;
 
-#[derive(Serialize, Deserialize)]
+/// Clones share the large maps, so a snapshot can be written while commands go on.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Names {
-    inodes: BTreeMap<InodeId, Inode>,
+    inodes: OrdMap<InodeId, Arc<Inode>>,
     last_inode: InodeId,
     /// Inodes without a name, which some session may still have open, by the order in which they lost it.
     orphans: BTreeMap<u64, InodeId>,
@@ -82,7 +85,7 @@ pub enum Command {
 impl Default for Names {
     fn default() -> Self {
         Self {
-            inodes: tree::first_inodes(),
+            inodes: tree::first_inodes().map(|inode| (inode.attributes.inode, Arc::new(inode))).collect(),
             last_inode: InodeId::LOGS,
             orphans: BTreeMap::new(),
             orphans_ever: 0,
@@ -132,6 +135,11 @@ impl StateMachine for Names {
 
     fn snapshot(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("the state is plain data")
+    }
+
+    fn begin_snapshot(&self) -> Box<dyn FnOnce() -> Vec<u8>> {
+        let frozen = self.clone();
+        Box::new(move || frozen.snapshot())
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
@@ -190,10 +198,10 @@ impl Names {
     }
 
     fn inode(&self, id: InodeId) -> Outcome<&Inode> {
-        self.inodes.get(&id).ok_or(FileError::InodeGone)
+        self.inodes.get(&id).map(Arc::as_ref).ok_or(FileError::InodeGone)
     }
 
     fn inode_mut(&mut self, id: InodeId) -> Outcome<&mut Inode> {
-        self.inodes.get_mut(&id).ok_or(FileError::InodeGone)
+        self.inodes.get_mut(&id).map(Arc::make_mut).ok_or(FileError::InodeGone)
     }
 }

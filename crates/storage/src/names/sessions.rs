@@ -8,7 +8,7 @@ use sk_protocol::storage::{ChangeId, ChunkId, FileError, NamesReply, SessionHold
 
 use super::{Names, Outcome};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sessions {
     live: BTreeMap<SessionId, Session>,
     last: SessionId,
@@ -16,7 +16,7 @@ pub struct Sessions {
     first_allowed: BTreeMap<NodeName, Incarnation>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Session {
     pub holder: SessionHolder,
     pub scratch: BTreeSet<AttemptId>,

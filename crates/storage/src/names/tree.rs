@@ -15,7 +15,7 @@ const SET_GROUP_ID: u16 = 0o2000;
 /// Every member keeps all inodes in memory, and pauses to take a snapshot of them.
 const INODES_MAX: usize = 10_000_000;
 
-pub fn first_inodes() -> BTreeMap<InodeId, Inode> {
+pub fn first_inodes() -> impl Iterator<Item = Inode> {
     let directory = |id, mode| {
         Inode::new(id, InodeId::ROOT, NewInode::new(FileKind::Directory, mode, 0, 0), Timestamp::default())
     };
@@ -28,11 +28,7 @@ pub fn first_inodes() -> BTreeMap<InodeId, Inode> {
     let entries = folders.map(|(name, id, _)| (name.into(), id)).into();
     root.body = Body::Directory(Directory { parent: InodeId::ROOT, entries });
     root.attributes.links += folders.len() as u32;
-    folders
-        .into_iter()
-        .map(|(_, id, mode)| (id, directory(id, mode)))
-        .chain([(InodeId::ROOT, root)])
-        .collect()
+    folders.into_iter().map(move |(_, id, mode)| directory(id, mode)).chain([root])
 }
 
 impl Names {
@@ -200,7 +196,7 @@ impl Names {
     fn add_inode(&mut self, parent: InodeId, name: Name, new: NewInode, now: Timestamp) -> InodeId {
         self.last_inode.0 += 1;
         let id = self.last_inode;
-        self.inodes.insert(id, Inode::new(id, parent, new, now));
+        self.inodes.insert(id, Inode::new(id, parent, new, now).into());
         self.attach(parent, name, id, now);
         id
     }
@@ -241,6 +237,6 @@ impl Names {
     }
 
     fn named(&mut self, id: InodeId) -> &mut Inode {
-        self.inodes.get_mut(&id).expect("every name leads to an inode")
+        self.inode_mut(id).expect("every name leads to an inode")
     }
 }
