@@ -1,6 +1,7 @@
 //! Benchmarks and long checks. Each is a subcommand with a module of its own, and checks every answer.
 
 mod churn;
+mod calls;
 mod cleanup;
 mod cpus;
 mod day;
@@ -38,6 +39,8 @@ enum Benchmark {
     Spawn(spawn::Options),
     /// Shared memory many times the cache, against plain Linux
     Shared(shared::Options),
+    /// What mmap, brk, fork and their kin cost inside a job, against plain Linux
+    Calls(calls::Options),
     /// Random mapping, fork, load and store operations against a model, with a tiny cache
     Fuzz(fuzz::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
@@ -72,6 +75,7 @@ fn main() -> ExitCode {
     let outcome = match Benchmark::parse() {
         Benchmark::Slowdown(options) => slowdown::run(options),
         Benchmark::Render(options) => render::run(options),
+        Benchmark::Calls(options) => calls::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
         Benchmark::FileHistory(options) => file_history::run(options),
         Benchmark::FileHistoryWorker(worker) => worker.run(),
