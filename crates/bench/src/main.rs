@@ -20,6 +20,7 @@ mod slowdown;
 mod spawn;
 mod stats;
 mod storm;
+mod suites;
 mod transfer;
 mod warm;
 mod workloads;
@@ -43,6 +44,8 @@ enum Benchmark {
     Calls(calls::Options),
     /// Random mapping, fork, load and store operations against a model, with a tiny cache
     Fuzz(fuzz::Options),
+    /// stress-ng, memtester and CPython's own tests, with a tiny cache
+    Suites(suites::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
     Transfer(transfer::Options),
     /// Records clients' reads and syncs while nodes fail and lose power, and checks that none is lost
@@ -76,6 +79,7 @@ fn main() -> ExitCode {
         Benchmark::Slowdown(options) => slowdown::run(options),
         Benchmark::Render(options) => render::run(options),
         Benchmark::Calls(options) => calls::run(options),
+        Benchmark::Suites(options) => suites::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
         Benchmark::FileHistory(options) => file_history::run(options),
         Benchmark::FileHistoryWorker(worker) => worker.run(),

@@ -89,11 +89,19 @@ pub fn has_exited(pid: i32) -> bool {
 /// Whether delivering `signal` would do nothing at all.
 pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
     let is_in = |set| -> io::Result<bool> {
-        let mask = u64::from_str_radix(&labelled(pid, "status", set)?, 16).map_err(|_| malformed())?;
+        let mask = u64::from_str_radix(&status_field(pid, set)?, 16).map_err(|_| malformed())?;
         Ok(mask >> (signal - 1) & 1 == 1)
     };
     let ignored_by_default = matches!(signal, libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH);
     Ok(is_in("SigIgn:")? || ignored_by_default && !is_in("SigCgt:")?)
+}
+
+/// The rule of kill(2), with root for `CAP_KILL`.
+pub fn may_signal(sender: i32, target: i32) -> bool {
+    let [sender, target] = [sender, target].map(|pid| status_field(pid, "Uid:").unwrap_or_default());
+    let [sender, target] = [&sender, &target].map(|ids| ids.split_ascii_whitespace().collect::<Vec<_>>());
+    let ([real, effective, ..], [its_real, _, its_saved, ..]) = (&sender[..], &target[..]) else { return false };
+    *effective == "0" || [real, effective].iter().any(|id| [its_real, its_saved].contains(id))
 }
 
 pub struct Limits(String);
@@ -110,11 +118,10 @@ impl Limits {
     }
 }
 
-/// The first word after `label`, on the line that starts with it.
-fn labelled(pid: i32, file: &str, label: &str) -> io::Result<String> {
-    let text = read(pid, file)?;
-    let word = text.lines().find_map(|line| line.strip_prefix(label)?.split_ascii_whitespace().next());
-    word.map(str::to_owned).ok_or_else(malformed)
+/// What follows `label` in the task's status.
+fn status_field(pid: i32, label: &str) -> io::Result<String> {
+    let text = read(pid, "status")?;
+    text.lines().find_map(|line| Some(line.strip_prefix(label)?.trim().to_owned())).ok_or_else(malformed)
 }
 
 fn read(pid: i32, file: &str) -> io::Result<String> {

@@ -23,3 +23,4 @@ mod storage;
 mod storage_sessions;
 mod virtual_node;
 mod workloads;
+mod outside_programs;

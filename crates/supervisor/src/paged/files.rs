@@ -70,13 +70,15 @@ impl Backing {
     }
 }
 
-/// Our own descriptor for the thread's file, if the thread may read it.
+/// Our own descriptor for the thread's file, if the thread may read it and it is an ordinary one.
 fn readable_copy(tracee: Tracee, descriptor: i32) -> Option<File> {
     let thread =
         pidfd_open(Pid::from_raw(tracee.0)?, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)).ok()?;
-    let file = pidfd_getfd(thread, descriptor, PidfdGetfdFlags::empty()).ok()?;
+    let file = File::from(pidfd_getfd(thread, descriptor, PidfdGetfdFlags::empty()).ok()?);
     let flags = rustix::fs::fcntl_getfl(&file).ok()?;
-    (!flags.intersects(OFlags::WRONLY | OFlags::PATH | OFlags::DIRECT)).then(|| file.into())
+    // The files of /proc and /sys, which could tell root more than the job, claim at most a page.
+    let is_ordinary = file.metadata().is_ok_and(|it| it.is_file() && it.len() > PAGE);
+    (is_ordinary && !flags.intersects(OFlags::WRONLY | OFlags::PATH | OFlags::DIRECT)).then_some(file)
 }
 
 impl Paged {

@@ -11,6 +11,7 @@ use super::{Memory, Tracer, Turn};
 use crate::call::{Call, LayoutCall, PAGE, answered};
 use crate::inject::Position;
 use crate::paged::Plan;
+use crate::procfs;
 
 impl Tracer {
     pub(super) fn on_trap(&mut self, tracee: Tracee) -> io::Result<()> {
@@ -120,7 +121,7 @@ impl Tracer {
         }
         let (own, signal) = (self.task(sender).process, Signal::from_named_raw(signal)?);
         let others = self.tasks.iter().filter(|(id, task)| task.process == **id && **id != own);
-        let others: Vec<_> = others.map(|(id, _)| id.0).filter(|&id| sender.can_see(id)).collect();
+        let others: Vec<_> = others.map(|(id, _)| id.0).filter(|&id| sender.can_see(id) && procfs::may_signal(sender.0, id)).collect();
         others.iter().for_each(|&other| kill(other, signal));
         Some(if others.is_empty() { nobody } else { 0 })
     }
