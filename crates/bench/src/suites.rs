@@ -49,7 +49,8 @@ pub fn run(options: Options) -> Result<()> {
 fn run_case(rack: &Rack, case: &str) -> Result<String> {
     let (cache, arguments) = case.split_once(' ').context("a case starts with its cache")?;
     let report = rack.folder().join(format!("{arguments}.json"));
-    let job = format!("-c {CPUS_EACH} --mem 2G --time 20 --cache {cache} -D /tmp -- /rack/suites/run {arguments}");
+    let job =
+        format!("-c {CPUS_EACH} --mem 2G --time 20 --cache {cache} -D /tmp -- /rack/suites/run {arguments}");
     let output = rack.command("run").arg("--report").arg(&report).args(job.split(' ')).output()?;
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     ensure!(output.status.success(), "{}\n{said}", output.status);

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::rack::{Rack, output_of};
 
 /// In the working directory if that is a checkout, so that a copied binary works too.
-fn path(name: &str) -> PathBuf {
+pub fn path(name: &str) -> PathBuf {
     let here = Path::new("workloads").join(name);
     if here.exists() { here } else { Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(here) }
 }

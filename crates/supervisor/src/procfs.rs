@@ -100,7 +100,9 @@ pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
 pub fn may_signal(sender: i32, target: i32) -> bool {
     let [sender, target] = [sender, target].map(|pid| status_field(pid, "Uid:").unwrap_or_default());
     let [sender, target] = [&sender, &target].map(|ids| ids.split_ascii_whitespace().collect::<Vec<_>>());
-    let ([real, effective, ..], [its_real, _, its_saved, ..]) = (&sender[..], &target[..]) else { return false };
+    let ([real, effective, ..], [its_real, _, its_saved, ..]) = (&sender[..], &target[..]) else {
+        return false;
+    };
     *effective == "0" || [real, effective].iter().any(|id| [its_real, its_saved].contains(id))
 }
 

@@ -15,6 +15,7 @@ mod manager_loss;
 mod memory_faults;
 mod memory_service;
 mod operators;
+mod outside_programs;
 mod security;
 mod semantics;
 mod shared_memory;

@@ -44,7 +44,11 @@ fn gives_its_native_output(preparation: &str, script: &str) {
     let (rack, folder, scratch) = (Rack::up(""), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let natively = |place: &tempfile::TempDir, script: &str| {
         let mut shell = Command::new("sh");
-        shell.args(["-ec", script]).current_dir(place).env("WORKLOADS", WORKLOADS).env("FOLDER", folder.path());
+        shell
+            .args(["-ec", script])
+            .current_dir(place)
+            .env("WORKLOADS", WORKLOADS)
+            .env("FOLDER", folder.path());
         finish(shell.env("GOCACHE", scratch.path().join("go"))).succeeded()
     };
     natively(&folder, &format!("{preparation}; cp * {}", rack.files().display()));
@@ -66,6 +70,8 @@ fn a_static_go_program_gives_its_native_output() {
 #[test]
 fn parallel_make_with_gcc_gives_its_native_output() {
     let objects = "main.o accesses.o forks.o mappings.o model.o";
-    let build = format!("cp $FOLDER/*.[ch] .; make -s -j4 CFLAGS=-O2 {objects}; cc -o fuzz {objects}; sha256sum fuzz");
+    let build = format!(
+        "cp $FOLDER/*.[ch] .; make -s -j4 CFLAGS=-O2 {objects}; cc -o fuzz {objects}; sha256sum fuzz"
+    );
     gives_its_native_output("cp $WORKLOADS/fuzz/* .", &build);
 }

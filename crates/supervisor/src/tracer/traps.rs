@@ -121,7 +121,10 @@ impl Tracer {
         }
         let (own, signal) = (self.task(sender).process, Signal::from_named_raw(signal)?);
         let others = self.tasks.iter().filter(|(id, task)| task.process == **id && **id != own);
-        let others: Vec<_> = others.map(|(id, _)| id.0).filter(|&id| sender.can_see(id) && procfs::may_signal(sender.0, id)).collect();
+        let others: Vec<_> = others
+            .map(|(id, _)| id.0)
+            .filter(|&id| sender.can_see(id) && procfs::may_signal(sender.0, id))
+            .collect();
         others.iter().for_each(|&other| kill(other, signal));
         Some(if others.is_empty() { nobody } else { 0 })
     }
