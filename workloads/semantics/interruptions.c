@@ -9,7 +9,7 @@
 static void be_pestered(void) {
     signal(SIGUSR1, SIG_IGN);
     pid_t parent = getpid();
-    IN_CHILD(for (int i = 0; kill(parent, i % 2 ? SIGUSR1 : SIGCHLD) == 0; i++) usleep(2000));
+    IN_CHILD(for (int i = 0; getppid() == parent; i++) kill(parent, i % 2 ? SIGUSR1 : SIGCHLD), usleep(2000));
 }
 
 // A wait that began afresh at each signal would never end.
