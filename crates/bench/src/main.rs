@@ -1,7 +1,7 @@
 //! Benchmarks and long checks. Each is a subcommand with a module of its own, and checks every answer.
 
-mod churn;
 mod calls;
+mod churn;
 mod cleanup;
 mod cpus;
 mod day;

@@ -24,4 +24,3 @@ mod storage;
 mod storage_sessions;
 mod virtual_node;
 mod workloads;
-mod outside_programs;
