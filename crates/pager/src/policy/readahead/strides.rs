@@ -37,7 +37,7 @@ struct Walk {
 impl Strides {
     pub fn follow(&mut self, miss: &Miss) -> Option<Vec<Page>> {
         let thread = self.thread(miss.thread);
-        let [first, second] = std::mem::replace(&mut thread.last_misses, [0; 2]);
+        let [first, second] = std::mem::take(&mut thread.last_misses);
         thread.last_misses = [second, miss.page];
         if let Some(pages) = thread.walks.iter_mut().find_map(|walk| walk.follow(miss)) {
             return Some(pages);
