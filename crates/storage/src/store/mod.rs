@@ -12,6 +12,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ const CHUNK_LOCKS: u64 = 4093;
 pub struct ChunkStore {
     folder: File,
     capacity_bytes: u64,
+    /// Chunks that are being written, and so are not in the index yet.
+    arriving_bytes: AtomicU64,
     index: Arc<Mutex<Index>>,
     own_files: Arc<OwnFiles>,
     packs: Packs,
@@ -39,6 +42,18 @@ pub struct ChunkStore {
     writers: Semaphore,
     /// Writing, vouching for and deleting one chunk take turns.
     chunk_locks: Vec<tokio::sync::Mutex<()>>,
+}
+
+/// Room for a chunk while it is written. Without it, all that arrive together would count on the same space.
+struct Reservation<'a> {
+    arriving_bytes: &'a AtomicU64,
+    bytes: u64,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.arriving_bytes.fetch_sub(self.bytes, Ordering::SeqCst);
+    }
 }
 
 impl ChunkStore {
@@ -53,6 +68,7 @@ impl ChunkStore {
         Ok(Self {
             folder,
             capacity_bytes: capacity_bytes.unwrap_or(whole_disk),
+            arriving_bytes: AtomicU64::new(0),
             index,
             own_files,
             packs,
@@ -89,9 +105,7 @@ impl ChunkStore {
         if self.vouch_locked(id).await {
             return Ok(());
         }
-        if !self.has_room_for(length as u64) {
-            return Err(ChunkError::Full);
-        }
+        let _room = self.reserve(length as u64).ok_or(ChunkError::Full)?;
         let written = if length <= PACKED_BYTES_MAX {
             self.packs.append(id, blocks, None).await
         } else {
@@ -109,6 +123,12 @@ impl ChunkStore {
     pub fn has_room_for(&self, bytes: u64) -> bool {
         self.used_bytes() + bytes <= self.capacity_bytes
             && free_bytes(&self.folder).is_ok_and(|free| free >= bytes)
+    }
+
+    fn reserve(&self, bytes: u64) -> Option<Reservation<'_>> {
+        let others = self.arriving_bytes.fetch_add(bytes, Ordering::SeqCst);
+        Some(Reservation { arriving_bytes: &self.arriving_bytes, bytes })
+            .filter(|_| self.has_room_for(others + bytes))
     }
 
     /// Whether the chunk is intact and on disk. If so, no sweep that is under way will delete it.

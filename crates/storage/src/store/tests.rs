@@ -105,3 +105,12 @@ async fn a_full_store_and_a_bad_checksum_are_refused() {
     assert_eq!(store.put(id, blocks).await, Err(ChunkError::Full));
     assert_eq!(store.put(id, chunk(1, 10).1).await, Err(ChunkError::Damaged));
 }
+
+#[tokio::test]
+async fn chunks_that_arrive_together_do_not_count_on_the_same_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), Some(1000)).unwrap();
+    let puts = (0..8).map(|sequence| chunk(sequence, 600)).map(|(id, blocks)| store.put(id, blocks));
+    futures::future::join_all(puts).await;
+    assert_eq!(store.used_bytes(), 600);
+}
