@@ -34,12 +34,13 @@ pub struct Client {
     pub buffers: Arc<Buffers>,
     /// A permit is a byte.
     pub reads_in_flight: Semaphore,
+    pub lease_permits: Arc<Semaphore>,
     pub page_cache: PageCache,
     pub notifiers: Arc<Notifiers>,
 }
 
 impl Client {
-    pub fn new(session: Session, bound: ByteSize) -> io::Result<Self> {
+    pub fn new(session: Session, bound: ByteSize, leases_max: usize) -> io::Result<Self> {
         let budget = Budget::within(bound);
         let nodes = Arc::new(Nodes::default());
         let notifiers = Arc::new(Notifiers::default());
@@ -60,6 +61,7 @@ impl Client {
             scratch: ScratchFolders::default(),
             buffers: Buffers::new(budget.write_buffer_bytes),
             reads_in_flight: Semaphore::new(budget.reads_in_flight_bytes as usize),
+            lease_permits: Arc::new(Semaphore::new(leases_max)),
             page_cache,
             notifiers,
         })

@@ -1,8 +1,8 @@
 //! The rack's files as a FUSE file system, for compute nodes and login machines.
 //!
-//! Names are never cached: every step of a path asks the storage monitors. Data is cached only by the kernel,
-//! is checked against the file's version at each open and lock, and is kept within a bound. Writes gather
-//! in buffers, go out as chunks in the background, and are committed at the latest by `close` or `fsync`.
+//! Every step of a path asks the storage monitors, unless a lease keeps the answer true. Data is cached only by
+//! the kernel, is checked against the file's version at each open and lock, and is kept within a bound. Writes
+//! gather in buffers, go out as chunks in the background, and are committed at the latest by `close` or `fsync`.
 //! `docs/internals/file-client.md` has the whole picture.
 
 mod budget;
@@ -13,6 +13,7 @@ mod directory;
 mod handles;
 mod housekeeping;
 mod kernel;
+mod leases;
 mod locks;
 mod names;
 mod node;
@@ -34,6 +35,8 @@ use sk_transport::Endpoint;
 
 use crate::client::Client;
 use crate::kernel::Volume;
+
+const LEASES_MAX: usize = 128;
 
 /// One session with the storage monitors, and all that is cached under it. Mount it once.
 #[derive(Clone)]
@@ -69,8 +72,10 @@ impl FileClient {
         holder: SessionHolder,
     ) -> anyhow::Result<Self> {
         let storage = StorageClient::new(endpoint, config);
+        // A silent login machine is waited for far longer than a compute node, and its leases with it.
+        let leases_max = if matches!(holder, SessionHolder::Node(_)) { LEASES_MAX } else { 0 };
         let session = Session::open(&storage, holder).await.context("cannot open the rack's files")?;
-        let client = Arc::new(Client::new(session, config.file_cache)?);
+        let client = Arc::new(Client::new(session, config.file_cache, leases_max)?);
         tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
         Ok(Self(client))
     }

@@ -34,20 +34,37 @@ impl Client {
         }
     }
 
-    pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
+    pub async fn lookup(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Attributes> {
         if parent == InodeId::SCRATCH {
             return self.scratch.lookup(name);
         }
-        let (parent, sharing) = self.stored_directory(parent)?.ok_or(FileError::NotFound)?;
+        let directory = self.nodes.get(parent).ok();
+        if let Some(answer) =
+            directory.as_ref().and_then(|directory| self.lookup_under_lease(directory, name))
+        {
+            return answer;
+        }
+        let asked_at = Instant::now();
+        let found = self.lookup_at_storage(parent, name).await?;
+        if let Some(directory) = directory {
+            self.note_lookup(&directory, name, found.as_ref(), asked_at);
+        }
+        Ok(found.ok_or(FileError::NotFound)?.state.lock().visible_attributes())
+    }
+
+    async fn lookup_at_storage(&self, parent: InodeId, name: &[u8]) -> Result<Option<Arc<Node>>> {
+        let Some((parent, sharing)) = self.stored_directory(parent)? else { return Ok(None) };
         loop {
             let asked_at = Instant::now();
-            let attributes = self.session.lookup(parent, name).await?;
-            if attributes.inode == InodeId::SCRATCH {
+            let attributes = match self.session.lookup(parent, name).await {
+                Err(FileError::NotFound) => return Ok(None),
                 // It has a mount of its own.
-                return Err(FileError::NotFound);
-            }
+                Ok(attributes) if attributes.inode == InodeId::SCRATCH => return Ok(None),
+                answer => answer?,
+            };
             if let Some(node) = self.nodes.remember_if_current(attributes, sharing, asked_at) {
-                return Ok(node.learn(attributes, asked_at));
+                node.learn(attributes, asked_at);
+                return Ok(Some(node));
             }
         }
     }
@@ -59,7 +76,10 @@ impl Client {
         }
         let node = self.nodes.get(inode).ok()?;
         let (attributes, asked_at) = {
-            let state = node.state.lock();
+            let mut state = node.state.lock();
+            if state.use_lease().is_some() {
+                return Some((state.visible_attributes(), ATTRIBUTE_LIFETIME));
+            }
             (state.visible_attributes(), state.asked_at)
         };
         // Our own changes to a directory are not answered with its attributes.

@@ -8,7 +8,8 @@ use sk_protocol::storage::{Attributes, DataVersion, FileError, InodeId, Timestam
 use tokio::sync::watch;
 
 use crate::data::{Layouts, Pending, Twins};
-use crate::locks::{Lease, LockOwner};
+use crate::leases::Lease;
+use crate::locks::{LockOwner, NotedLocks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sharing {
@@ -29,7 +30,8 @@ pub struct Node {
     /// Held while the kernel's pages are dropped, so that a second open cannot pass the first.
     pub revalidating: tokio::sync::Mutex<()>,
     pub fetching_layout: tokio::sync::Mutex<()>,
-    pub lease: tokio::sync::Mutex<Lease>,
+    /// Held while the lease ends, so that no lock is noted too late.
+    pub noted_locks: tokio::sync::Mutex<NotedLocks>,
 }
 
 pub struct State {
@@ -41,6 +43,7 @@ pub struct State {
     /// The kernel's pages are no older than this version. `None` if they are in doubt.
     pub cached_version: Option<DataVersion>,
     pub has_cached_pages: bool,
+    pub lease: Lease,
     pub layouts: Layouts,
     pub pending: Pending,
     pub written_at: Option<Timestamp>,
@@ -82,6 +85,7 @@ impl Node {
             linked_at: asked_at,
             cached_version: Some(attributes.version),
             has_cached_pages: false,
+            lease: Lease::default(),
             layouts: Layouts::default(),
             pending: Pending::default(),
             written_at: None,
@@ -101,7 +105,7 @@ impl Node {
             releases: watch::Sender::new(0),
             revalidating: Default::default(),
             fetching_layout: Default::default(),
-            lease: Default::default(),
+            noted_locks: Default::default(),
         }
     }
 

@@ -53,9 +53,11 @@ impl Nodes {
         current.then(|| table.remember(attributes, sharing, asked_at))
     }
 
-    /// Takes a reference like the kernel's, which `forget` gives back.
-    pub fn keep(&self, inode: InodeId) {
-        self.table.lock().entries.entry(inode).and_modify(|entry| entry.kernel_references += 1);
+    /// Takes a reference like the kernel's, which `forget` gives back. Fails if the node has left the table.
+    pub fn keep(&self, node: &Arc<Node>) -> bool {
+        let mut table = self.table.lock();
+        let entry = table.entries.get_mut(&node.id).filter(|entry| Arc::ptr_eq(&entry.node, node));
+        entry.map(|entry| entry.kernel_references += 1).is_some()
     }
 
     /// Calls `at_last` if the kernel has no reference left.

@@ -25,7 +25,7 @@ thread_local! {
     static ESCORT: RefCell<Escort> = RefCell::default();
 }
 
-/// Call it after answering a small request of this thread's, if the answer took no waiting.
+/// Call it after answering a small request of this thread's.
 pub fn follow(thread: u32) {
     ESCORT.with_borrow_mut(|escort| {
         if escort.thread != thread {

@@ -42,7 +42,9 @@ impl StorageClient {
     pub async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {
         let started = Instant::now();
         let mut patience = match request {
-            NamesRequest::AwaitLock { .. } => LONG_POLL + ASK_OTHERS_AFTER,
+            NamesRequest::AwaitLock { .. } | NamesRequest::Recall(_) | NamesRequest::AwaitRecall(..) => {
+                LONG_POLL + ASK_OTHERS_AFTER
+            }
             _ => ASK_OTHERS_AFTER,
         };
         let mut attempts = FuturesUnordered::new();

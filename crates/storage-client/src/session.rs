@@ -87,9 +87,7 @@ impl Session {
         if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
             self.0.client.expect_room();
         }
-        let under_way = self.0.ledger.begin_change();
-        let reply = self.ask(NamesRequest::Change(under_way.id, change)).await?;
-        expect_reply!(reply, NamesReply::Attributes(attributes) => attributes)
+        self.change_then(change, |attributes| attributes).await
     }
 
     pub async fn create(
@@ -98,10 +96,25 @@ impl Session {
         name: Name,
         inode: NewInode,
     ) -> Result<(Attributes, Hold), FileError> {
-        let under_way = self.0.ledger.begin_change();
-        let reply =
-            self.ask(NamesRequest::Change(under_way.id, Change::Create { parent, name, inode })).await?;
-        expect_reply!(reply, NamesReply::Attributes(attributes) => (attributes, self.hold(attributes.inode)))
+        let hold = |attributes: Attributes| (attributes, self.hold(attributes.inode));
+        self.change_then(Change::Create { parent, name, inode }, hold).await
+    }
+
+    /// Calls `finish` while the change still counts as under way.
+    async fn change_then<T>(
+        &self,
+        change: Change,
+        finish: impl FnOnce(Attributes) -> T,
+    ) -> Result<T, FileError> {
+        loop {
+            let under_way = self.0.ledger.begin_change();
+            match self.ask(NamesRequest::Change(under_way.id, change.clone())).await {
+                Err(FileError::Leased(inode)) => drop(self.ask(NamesRequest::Recall(inode)).await?),
+                reply => {
+                    return expect_reply!(reply?, NamesReply::Attributes(attributes) => finish(attributes));
+                }
+            }
+        }
     }
 
     pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes, FileError> {
@@ -138,6 +151,12 @@ impl Session {
     /// Returns when the lock is worth trying again, or after a second. It never takes the lock.
     pub async fn await_lock(&self, inode: InodeId, lock: Lock) -> Result<(), FileError> {
         self.ask(NamesRequest::AwaitLock { session: self.0.id, inode, lock }).await.map(drop)
+    }
+
+    /// Says whether this session's lease should be given back, as soon as it should or after a second.
+    pub async fn await_recall(&self, inode: InodeId) -> Result<bool, FileError> {
+        let reply = self.ask(NamesRequest::AwaitRecall(self.0.id, inode)).await?;
+        expect_reply!(reply, NamesReply::Recalled(recalled) => recalled)
     }
 
     /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
@@ -245,7 +264,12 @@ impl Session {
     }
 
     async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
-        self.ask(NamesRequest::Query(self.0.id, query)).await
+        loop {
+            match self.ask(NamesRequest::Query(self.0.id, query.clone())).await {
+                Err(FileError::Leased(inode)) => drop(self.ask(NamesRequest::Recall(inode)).await?),
+                reply => return reply,
+            }
+        }
     }
 
     async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {

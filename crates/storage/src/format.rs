@@ -9,8 +9,8 @@ use sk_protocol::ids::NodeName;
 
 /// Covers chunk files, packs, and the encoding of the names group's state and commands.
 ///
-/// 1: the first.
-const VERSION: u32 = 1;
+/// 1: the first. 2: the names group keeps leases.
+const VERSION: u32 = 2;
 
 /// A label that is missing or damaged is written again. Checksums guard the data itself.
 pub fn claim(folder: &Path, name: NodeName) -> anyhow::Result<()> {

@@ -10,10 +10,11 @@ use sk_protocol::storage::{
     NamesResponse, PAGE_ITEMS_MAX, Query, SessionHolder, SessionId,
 };
 use sk_transport::Peer;
+use tokio::sync::watch;
 
 use crate::leader;
 use crate::monitor::Monitor;
-use crate::names::Command;
+use crate::names::{Command, Names};
 
 const LONG_POLL: Duration = Duration::from_secs(1);
 
@@ -76,6 +77,12 @@ async fn lead(monitor: &Monitor, request: NamesRequest) -> Answer {
         NamesRequest::AwaitLock { session, inode, lock } => {
             return await_lock(monitor, session, inode, lock).await;
         }
+        NamesRequest::Recall(inode) => return recall(monitor, inode).await,
+        NamesRequest::AwaitRecall(session, inode) => {
+            let recalls = monitor.leadership.recalls.subscribe();
+            let recalled = long_poll(monitor, recalls, |names| !names.leases().may_keep(inode, session));
+            return Ok(Ok(NamesReply::Recalled(recalled.await)));
+        }
         NamesRequest::Disk(disk, report) => return take_report(monitor, disk, report).await,
     };
     monitor.group.propose(&command).await
@@ -99,17 +106,29 @@ async fn hear(monitor: &Monitor, mut heartbeat: Heartbeat) -> Answer {
     })))
 }
 
-/// Only a hint, so it need not be linearizable.
 async fn await_lock(monitor: &Monitor, session: SessionId, inode: InodeId, lock: Lock) -> Answer {
-    let is_free = || {
-        let conflict =
-            monitor.group.read_local(|names| names.query(session, Query::TestLock { inode, lock }));
-        !matches!(conflict, Ok(NamesReply::Conflict(Some(_))))
+    let is_free = |names: &Names| {
+        !matches!(names.query(session, Query::TestLock { inode, lock }), Ok(NamesReply::Conflict(Some(_))))
     };
-    let mut applied = monitor.group.applied();
-    let freed = async { while !is_free() && applied.changed().await.is_ok() {} };
-    _ = tokio::time::timeout(LONG_POLL, freed).await;
+    long_poll(monitor, monitor.group.applied(), is_free).await;
     Ok(Ok(NamesReply::Done))
+}
+
+async fn recall(monitor: &Monitor, inode: InodeId) -> Answer {
+    _ = monitor.group.propose(&Command::Recall(inode, SystemTime::now().into())).await?;
+    monitor.leadership.recalls.send_replace(());
+    long_poll(monitor, monitor.group.applied(), |names| !names.leases().is_leased(inode)).await;
+    Ok(Ok(NamesReply::Done))
+}
+
+/// Says whether `condition` came true in time. That is only a hint, so it need not be linearizable.
+async fn long_poll<T>(
+    monitor: &Monitor,
+    mut news: watch::Receiver<T>,
+    condition: impl Fn(&Names) -> bool,
+) -> bool {
+    let met = async { while !monitor.group.read_local(&condition) && news.changed().await.is_ok() {} };
+    tokio::time::timeout(LONG_POLL, met).await.is_ok()
 }
 
 async fn take_report(monitor: &Monitor, disk: Disk, report: DiskReport) -> Answer {

@@ -15,10 +15,11 @@ use std::time::{Duration, Instant};
 
 use fuser::{
     Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyEmpty,
-    ReplyEntry, RequestId, Version,
+    ReplyEntry, Request, RequestId, Version,
 };
+use futures::FutureExt;
 use parking_lot::Mutex;
-use sk_fuse::{Mount, MountSettings};
+use sk_fuse::{Mount, MountSettings, escort};
 use sk_protocol::storage::{Attributes, FileError, InodeId, Lock, NewInode};
 use tokio::sync::Notify;
 
@@ -157,21 +158,25 @@ impl Volume {
         }
     }
 
-    /// Runs `work` on the runtime, and answers with its outcome.
+    /// Answers with the outcome of `work`, which moves to the runtime once it has to wait.
     fn serve<Reply: Refuse, T, Work: Future<Output = Result<T>> + Send + 'static>(
         &self,
         reply: Reply,
         work: impl FnOnce(Arc<Client>) -> Work,
         answer: impl FnOnce(Reply, T) + Send + 'static,
     ) {
-        sk_fuse::escort::leave();
         let work = work(self.client.clone());
-        self.client.runtime.spawn(async move {
+        let mut serving = Box::pin(async move {
             match work.await {
                 Ok(value) => answer(reply, value),
                 Err(error) => fail(reply, error),
             }
         });
+        let _runtime = self.client.runtime.enter();
+        if serving.as_mut().now_or_never().is_none() {
+            escort::leave();
+            self.client.runtime.spawn(serving);
+        }
     }
 
     fn serve_empty<Work: Future<Output = Result<()>> + Send + 'static>(
@@ -218,7 +223,8 @@ impl Volume {
         self.client.handles.get(handle.0)
     }
 
-    fn serve_lock(&self, request: RequestId, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {
+    fn serve_lock(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {
+        let (thread, request) = (request.pid(), request.request_id());
         let waiters = self.lock_waiters.clone();
         let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
@@ -230,5 +236,6 @@ impl Volume {
             LockOutcome::Done => reply.ok(),
             LockOutcome::Interrupted => reply.error(Errno::EINTR),
         });
+        escort::follow(thread);
     }
 }

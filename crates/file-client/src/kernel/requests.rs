@@ -36,7 +36,7 @@ impl Filesystem for Volume {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if name.len() > NAME_BYTES_MAX {
             return reply.error(Errno::ENAMETOOLONG);
         }
@@ -51,6 +51,7 @@ impl Filesystem for Volume {
             outcome => outcome,
         };
         self.serve_entry(reply, work);
+        escort::follow(request.pid());
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, count: u64) {
@@ -412,7 +413,7 @@ impl Filesystem for Volume {
     ) {
         let (file, mode) = (self.file(handle), convert::lock_mode(lock_type));
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
-        let work = async move |client: Arc<Client>| client.find_conflict(&file.node, lock).await;
+        let work = async move |client: Arc<Client>| client.session.test_lock(file.node.id, lock).await;
         self.serve(reply, work, move |reply, conflict| match conflict {
             Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
             None => reply.locked(first, last, LockType::Unlock, 0),
@@ -434,7 +435,7 @@ impl Filesystem for Volume {
     ) {
         let mode = convert::lock_mode(lock_type);
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid, mode, first, last };
-        self.serve_lock(request.request_id(), self.file(handle), lock, wait, reply);
+        self.serve_lock(request, self.file(handle), lock, wait, reply);
     }
 
     fn flock(
@@ -450,6 +451,6 @@ impl Filesystem for Volume {
     ) {
         let mode = convert::lock_mode(lock_type);
         let lock = Lock { family: LockFamily::Flock, owner: owner.0, pid, mode, first: 0, last: u64::MAX };
-        self.serve_lock(request.request_id(), self.file(handle), lock, wait, reply);
+        self.serve_lock(request, self.file(handle), lock, wait, reply);
     }
 }

@@ -1,11 +1,11 @@
 //! Locks across nodes. Taking one revalidates the file, and giving one up publishes its writes first.
 
-mod lease;
+mod noted;
 
 use std::sync::Arc;
 use std::time::Instant;
 
-pub use lease::Lease;
+pub use noted::NotedLocks;
 use sk_protocol::storage::{Change, FileError, Lock, LockFamily, LockMode};
 use tokio::sync::Notify;
 
@@ -61,9 +61,9 @@ impl Client {
         if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
             self.publish_for(node, &lock).await;
         }
-        if self.lock_under_lease(file, lock).await? {
-            self.attributes(node.id).await?;
-        } else if let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await? {
+        if !self.lock_under_lease(file, lock).await?
+            && let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await?
+        {
             return Ok(LockOutcome::Interrupted);
         }
         self.revalidate(node).await;
@@ -71,13 +71,20 @@ impl Client {
     }
 
     async fn lock_under_lease(self: &Arc<Self>, file: &OpenFile, lock: Lock) -> Result<bool> {
-        let mut lease = file.node.lease.lock().await;
-        let granted =
-            lock.family == LockFamily::Record && self.grant_under_lease(&file.node, &mut lease, lock).await?;
-        if granted {
-            Self::note_owner(file, &lock, false);
+        if (lock.family, lock.mode) != (LockFamily::Record, LockMode::Shared) {
+            return Ok(false);
         }
-        Ok(granted)
+        let mut noted = file.node.noted_locks.lock().await;
+        if file.node.state.lock().use_lease().is_none() {
+            self.note_question(&file.node);
+            return Ok(false);
+        }
+        if noted.is_crowded() {
+            self.store_noted_locks(&file.node, &mut noted).await?;
+        }
+        noted.note_lock(lock);
+        Self::note_owner(file, &lock, false);
+        Ok(true)
     }
 
     async fn lock_at_storage(
@@ -100,7 +107,6 @@ impl Client {
                     () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
                     outcome = self.session.await_lock(node.id, lock) => outcome?,
                 },
-                (Err(FileError::Locked), None) if self.find_conflict(node, lock).await?.is_none() => {}
                 (Err(error), _) => return Err(error),
             }
         }
@@ -142,11 +148,11 @@ impl Client {
             return Ok(());
         }
         self.publish_for(node, &lock).await;
-        let mut lease = node.lease.lock().await;
-        if lease.is_crowded() {
-            self.end_lease(node, &mut lease).await?;
+        let mut noted = node.noted_locks.lock().await;
+        if noted.is_crowded() {
+            self.store_noted_locks(node, &mut noted).await?;
         }
-        lease.note_unlock(lock);
+        noted.note_unlock(lock);
         let is_stored = {
             let owners = &mut node.state.lock().lock_owners;
             let is_stored = owners.iter().any(|held| held.owns(&lock) && held.is_stored);

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::InodeId;
+
 /// The loss of one node is never an error: calls wait until the rack serves again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum FileError {
@@ -37,6 +39,9 @@ pub enum FileError {
     /// A node that stored a new chunk has restarted since. The storage client deals with this by itself.
     #[error("the data is not known to be on two disks")]
     NotDurable,
+    /// The storage client recalls the lease, and tries again.
+    #[error("a compute node has a lease on the file")]
+    Leased(InodeId),
     #[error("every copy of the data is damaged or lost")]
     Unreadable,
 }
@@ -48,7 +53,7 @@ impl FileError {
             Self::NotPermitted => 1,
             Self::NotFound => 2,
             Self::SessionEnded | Self::ChunkGone | Self::NotDurable | Self::Unreadable => 5,
-            Self::Locked => 11,
+            Self::Locked | Self::Leased(_) => 11,
             Self::Exists => 17,
             Self::NotDirectory => 20,
             Self::IsDirectory => 21,

@@ -31,3 +31,10 @@ pub struct Lock {
     /// Inclusive.
     pub last: u64,
 }
+
+impl Lock {
+    /// The only kind that a lease keeps out.
+    pub fn is_exclusive_record(&self) -> bool {
+        (self.family, self.mode) == (LockFamily::Record, LockMode::Exclusive)
+    }
+}

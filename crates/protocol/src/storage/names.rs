@@ -12,8 +12,8 @@ pub const PAGE_ITEMS_MAX: u32 = 4096;
 pub const COMMIT_EXTENTS_MAX: usize = 1 << 16;
 
 typed_number! {
-    /// One client's dealings with the names group. Its locks, scratch folders, open files and uncommitted
-    /// chunks end with it, and it can change nothing afterwards. It is never used twice.
+    /// One client's dealings with the names group. Its locks, leases, scratch folders, open files and
+    /// uncommitted chunks end with it, and it can change nothing afterwards. It is never used twice.
     SessionId(u64)
 }
 
@@ -99,6 +99,10 @@ pub enum Change {
     },
     /// Removes a job's folder with all that is in it.
     RemoveScratch(AttemptId),
+    /// Until the lease is given back, whatever would change the inode or lock it exclusively fails with
+    /// `Leased`. Fails with `Locked` if the inode is wanted for that.
+    TakeLease(InodeId),
+    GiveBackLease(InodeId),
 }
 
 /// Puts new bytes into a file, atomically, and grows it to the end of the last.
@@ -119,8 +123,6 @@ pub enum CommitMode {
     Append,
     /// Like `Overwrite`, but fails with `ChunkGone` if this version has passed.
     IfUnchanged(DataVersion),
-    /// The same bytes in fewer chunks, read at this version. Fails with `ChunkGone` if it has passed.
-    Rewrite(DataVersion),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +194,10 @@ pub enum NamesRequest {
         inode: InodeId,
         lock: Lock,
     },
+    /// Asks for the inode's leases back. Answered once they are, or after a second.
+    Recall(InodeId),
+    /// From a lease's holder. Answered with `Recalled` as soon as it is, or after a second.
+    AwaitRecall(SessionId, InodeId),
     /// Asks for the [`DiskMap`].
     Map,
     /// From a manager. Once answered, this incarnation and all before it have no session and can get none.
@@ -256,6 +262,7 @@ pub enum NamesReply {
     Listing(Listing),
     Target(Vec<u8>),
     Conflict(Option<Lock>),
+    Recalled(bool),
     Location(ChunkLocation, DiskMap),
     Space(Space),
     Map(DiskMap),

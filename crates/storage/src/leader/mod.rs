@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sk_protocol::storage::{Heartbeat, SessionId};
+use tokio::sync::watch;
 
 pub use self::members::standing;
 use self::sessions::LastHeard;
@@ -23,6 +24,8 @@ pub struct Leadership {
     heard: Mutex<HashMap<SessionId, LastHeard>>,
     /// Repair has made up for this many losses.
     repaired_losses: Mutex<Option<u64>>,
+    /// Wakes the holders of leases, who are too many to wake for every command.
+    pub recalls: watch::Sender<()>,
 }
 
 impl Leadership {

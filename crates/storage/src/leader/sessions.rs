@@ -11,7 +11,8 @@ use crate::names::{Command, Names};
 const TICKS_PER_SECOND: u64 = 4;
 /// Heartbeats come once a second, so a shorter grace time would end healthy sessions.
 const SILENT_SECONDS_MIN: u64 = 5;
-/// The manager's fence normally ends a node's session. This only covers a fence that never comes.
+/// The manager's fence normally ends a node's session. This only covers a fence that never comes, and
+/// is not granted to a node whose lease holds somebody up.
 const PATIENCE_WITH_NODES: u64 = 20;
 
 #[derive(Default)]
@@ -52,8 +53,10 @@ fn tick(names: &Names, heard: &mut HashMap<SessionId, LastHeard>, ticks_allowed:
     let silent = names.sessions().filter(|(session, holder)| {
         let last = heard.entry(*session).or_default();
         last.silent_ticks += 1;
-        last.silent_ticks
-            > ticks_allowed * if matches!(holder, SessionHolder::Node(_)) { PATIENCE_WITH_NODES } else { 1 }
+        last.silent_ticks > ticks_allowed
+            && (last.silent_ticks > ticks_allowed * PATIENCE_WITH_NODES
+                || !matches!(holder, SessionHolder::Node(_))
+                || names.leases().is_in_the_way(*session))
     });
     silent.map(|(session, _)| session).collect()
 }

@@ -5,6 +5,7 @@ mod catalog;
 mod contents;
 mod extents;
 mod inode;
+mod leases;
 mod locks;
 mod queries;
 mod sessions;
@@ -26,6 +27,7 @@ use sk_protocol::storage::{
 
 pub use self::catalog::Catalog;
 use self::inode::Inode;
+use self::leases::Leases;
 use self::locks::Locks;
 use self::sessions::Sessions;
 
@@ -43,6 +45,7 @@ pub struct Names {
     untidy: BTreeSet<InodeId>,
     sessions: Sessions,
     locks: Locks,
+    leases: Leases,
     catalog: Catalog,
 }
 
@@ -56,6 +59,7 @@ pub enum Command {
     EndSession(SessionId, Timestamp),
     Fence(NodeId, Timestamp),
     Change(ChangeId, Change, Timestamp),
+    Recall(InodeId, Timestamp),
     /// These chunks of a session will never be committed.
     Abandon(SessionId, Vec<u64>),
     /// No session holds the orphans with these numbers.
@@ -92,6 +96,7 @@ impl Default for Names {
             untidy: BTreeSet::new(),
             sessions: Sessions::default(),
             locks: Locks::default(),
+            leases: Leases::default(),
             catalog: Catalog::default(),
         }
     }
@@ -109,6 +114,7 @@ impl StateMachine for Names {
             Command::Change(id, change, now) => {
                 return self.change_once(id, change, now).map(NamesReply::Attributes);
             }
+            Command::Recall(inode, now) => self.leases.recall(inode, now),
             Command::Abandon(session, sequences) => self.abandon(session, sequences)?,
             Command::DestroyOrphans(numbers) => {
                 numbers.into_iter().for_each(|number| self.destroy_orphan(number))
@@ -164,6 +170,7 @@ impl Names {
 
     /// A change that fails leaves everything as it was.
     fn change(&mut self, session: SessionId, change: Change, now: Timestamp) -> Outcome {
+        self.check_leases(&change)?;
         let inode = match change {
             Change::Create { parent, name, inode } => self.create(parent, name, inode, now)?,
             Change::Link { inode, parent, name } => self.link(inode, parent, name, now)?,
@@ -192,6 +199,11 @@ impl Names {
             Change::RemoveScratch(attempt) => {
                 self.sessions.get_mut(session)?.scratch.remove(&attempt);
                 self.remove_scratch(attempt, now)?
+            }
+            Change::TakeLease(inode) => self.take_lease(session, inode, now)?,
+            Change::GiveBackLease(inode) => {
+                self.leases.give_back(inode, session);
+                inode
             }
         };
         Ok(self.inode(inode)?.attributes)

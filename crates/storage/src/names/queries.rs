@@ -34,6 +34,9 @@ impl Names {
                 _ => return Err(FileError::Invalid),
             },
             Query::TestLock { inode, lock } => {
+                if lock.is_exclusive_record() {
+                    self.leases.check_free(inode)?;
+                }
                 NamesReply::Conflict(self.locks.conflict(inode, session, &lock))
             }
             Query::Locate(id) => {

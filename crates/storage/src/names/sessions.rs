@@ -135,6 +135,7 @@ impl Names {
     pub(super) fn end_session(&mut self, id: SessionId, now: Timestamp) {
         let Some(session) = self.sessions.live.remove(&id) else { return };
         self.locks.forget_session(id);
+        self.leases.forget_session(id);
         for attempt in session.scratch {
             _ = self.remove_scratch(attempt, now);
         }

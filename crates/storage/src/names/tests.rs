@@ -311,3 +311,33 @@ proptest! {
         prop_assert_eq!(used, rack.names.catalog.chunks_after(None).map(|chunk| chunk.id).collect());
     }
 }
+
+#[test]
+fn a_leased_inode_changes_only_after_every_holder_has_let_go() {
+    let (mut rack, writer, file) = Rack::with_file(3);
+    let [first, second] = [1, 2].map(|index| rack.open(compute(index, 1)).unwrap());
+    rack.change(first, Change::TakeLease(file)).unwrap();
+    rack.change(second, Change::TakeLease(file)).unwrap();
+    let chunk = rack.store(writer, 10, &[0, 1]);
+    let unlink = Change::Unlink { parent: InodeId::FILES, name: "file".into() };
+    for change in [unlink, lock(file, LockMode::Exclusive, 0, 0), commit(file, CommitMode::Append, 0, &chunk)]
+    {
+        assert_eq!(rack.change(writer, change), Err(FileError::Leased(file)));
+    }
+    rack.change(writer, lock(file, LockMode::Shared, 0, 0)).unwrap();
+
+    rack.apply(Command::Recall(file, NOW));
+    rack.change(first, Change::GiveBackLease(file)).unwrap();
+    assert!(rack.names.leases().is_in_the_way(second) && !rack.names.leases().is_in_the_way(first));
+    assert_eq!(rack.commit(file, 0, &chunk), Err(FileError::Leased(file)));
+    rack.apply(Command::Fence(compute(2, 1), NOW));
+    assert_eq!(rack.change(first, Change::TakeLease(file)), Err(FileError::Locked), "the writer goes first");
+    rack.commit(file, 0, &chunk).unwrap();
+}
+
+#[test]
+fn an_exclusively_locked_file_is_not_leased() {
+    let (mut rack, session, file) = Rack::with_file(3);
+    rack.change(session, lock(file, LockMode::Exclusive, 5, 5)).unwrap();
+    assert_eq!(rack.change(session, Change::TakeLease(file)), Err(FileError::Locked));
+}

@@ -90,8 +90,11 @@ fn describe(monitor: &Monitor, standing: Option<&Standing>) -> NodeStatus {
         Some(standing) => standing.shortfall.clone(),
     };
     let details = monitor.group.read_local(|names| {
-        let figures =
-            [("inodes", names.inode_count()), ("chunks_short_of_copies", names.catalog().short_count())];
+        let figures = [
+            ("inodes", names.inode_count()),
+            ("leased_inodes", names.leases().count()),
+            ("chunks_short_of_copies", names.catalog().short_count()),
+        ];
         figures.into_iter().filter(|_| group.is_leader).map(|(name, value)| (name.into(), value as u64))
     });
     let roles =

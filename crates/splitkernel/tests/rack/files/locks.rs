@@ -65,22 +65,3 @@ fn waiting_for_a_lock_ends_with_a_signal_a_kill_or_the_holders_node() {
     rack.kill("compute-0");
     assert_eq!(waiter.outcome(), "None");
 }
-
-#[test]
-fn a_busy_readers_lease_changes_no_answer() {
-    let (_rack, mut reader, mut writer) = Puppet::pair();
-    let earn_a_lease = "[(lockf(f, LOCK_SH), lockf(f, LOCK_UN)) for _ in range(10)]";
-    reader.run("f = open('leased', O_CREAT | O_RDWR)");
-    writer.run("f = open('leased', O_RDWR)");
-    for round in 0..3 {
-        reader.run(&format!("{earn_a_lease}; lockf(f, LOCK_SH, 10, 0); lockf(f, LOCK_UN, 5, 0)"));
-        assert_eq!(writer.ask("lockf(f, LOCK_EX | LOCK_NB, 5, 0)"), "None");
-        assert_eq!(writer.ask("lockf(f, LOCK_EX | LOCK_NB, 1, 5)"), "EAGAIN");
-        writer.run("lockf(f, LOCK_UN)");
-        reader.run(&format!("lockf(f, LOCK_UN); {earn_a_lease}; pread(f, 1, 0)"));
-        writer.run(&format!("pwrite(f, b'{round}', 0); fsync(f)"));
-        assert_eq!(reader.ask("lockf(f, LOCK_SH); int(pread(f, 1, 0))"), round.to_string());
-        reader.run("close(dup(f))");
-        writer.run("lockf(f, LOCK_EX | LOCK_NB); lockf(f, LOCK_UN)");
-    }
-}

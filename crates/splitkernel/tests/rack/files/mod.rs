@@ -2,6 +2,7 @@
 
 mod cache;
 mod faults;
+mod leases;
 mod locks;
 mod sharing;
 mod suites;

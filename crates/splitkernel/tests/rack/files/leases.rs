@@ -1,0 +1,91 @@
+//! A node that answers from its leases gives the answers that the storage monitors would.
+
+use sk_testkit::{Rack, wait_until};
+
+use super::Puppet;
+
+fn leased_inodes(rack: &Rack) -> u64 {
+    let nodes = rack.json("nodes");
+    nodes.as_array().unwrap().iter().filter_map(|node| node["details"]["leased_inodes"].as_u64()).sum()
+}
+
+/// Has the puppet repeat an expression until that has earned it this many new leases.
+fn earn_leases(rack: &Rack, puppet: &mut Puppet, count: u64, expression: &str) {
+    wait_until("unused leases are given back", || leased_inodes(rack) == 0);
+    wait_until("leases are taken", || {
+        puppet.run(&format!("[{expression} for _ in range(20)]"));
+        leased_inodes(rack) >= count
+    });
+}
+
+#[test]
+fn every_kind_of_change_is_seen_at_once_by_a_node_with_leases() {
+    let (rack, mut reader, mut writer) = Puppet::pair();
+    // Each has a folder of its own, so that no change recalls a lease for another.
+    let cases = [
+        ("Path(d, 'new').touch()", "path.exists(d + '/new')"),
+        ("link(d + '/file', d + '/new')", "stat(d + '/file').st_nlink == 2"),
+        ("unlink(d + '/file')", "not path.exists(d + '/file')"),
+        ("rename(d + '/file', 'aside/file')", "not path.exists(d + '/file')"),
+        ("rename('aside/other', d + '/file')", "stat(d + '/file').st_size == 0"),
+        ("chmod(d, 0o700)", "stat(d).st_mode & 0o777 == 0o700"),
+        ("truncate(d + '/file', 1)", "stat(d + '/file').st_size == 1"),
+        ("posix_fallocate(open(d + '/file', O_WRONLY), 0, 9)", "stat(d + '/file').st_size == 9"),
+        ("write(f := open(d + '/file', O_WRONLY), b'more'); fsync(f)", "stat(d + '/file').st_size == 4"),
+    ];
+    let folders = format!("map(str, range({}))", 2 * cases.len());
+    writer
+        .run(&format!("[(mkdir(d), Path(d, 'file').write_text('abc')) for d in {folders}]; mkdir('aside')"));
+    let ask_about_all =
+        format!("[(stat(d + '/file'), path.exists(d + '/new')) for d in {folders} for _ in range(20)]");
+    earn_leases(&rack, &mut reader, 1 + 4 * cases.len() as u64, &ask_about_all);
+
+    for (number, (change, check)) in cases.iter().chain(&cases).enumerate() {
+        // The holder's own changes must be seen too.
+        let changer = if number < cases.len() { &mut writer } else { &mut reader };
+        changer.run(&format!("Path('aside/other').touch(); d = '{number}'; {change}"));
+        assert_eq!(reader.ask(&format!("d = '{number}'; {check}")), "True", "{change}");
+        reader.run(&format!("[path.exists(d + '/file') for d in {folders}]"));
+    }
+}
+
+#[test]
+fn a_busy_readers_lease_changes_no_lock_and_hides_no_write() {
+    let (rack, mut reader, mut writer) = Puppet::pair();
+    let lock_and_unlock = "(lockf(f, LOCK_SH), lockf(f, LOCK_UN))";
+    reader.run("f = open('leased', O_CREAT | O_RDWR)");
+    writer.run("f = open('leased', O_RDWR)");
+
+    earn_leases(&rack, &mut reader, 1, lock_and_unlock);
+    reader.run("lockf(f, LOCK_SH, 10, 0); lockf(f, LOCK_UN, 5, 0)");
+    assert_eq!(writer.ask("lockf(f, LOCK_EX | LOCK_NB, 5, 0)"), "None");
+    assert_eq!(writer.ask("lockf(f, LOCK_EX | LOCK_NB, 1, 5)"), "EAGAIN");
+    writer.run("lockf(f, LOCK_UN)");
+
+    earn_leases(&rack, &mut reader, 1, lock_and_unlock);
+    reader.run("lockf(f, LOCK_SH, 3, 7)");
+    let probe = "struct.unpack('hhqqi', fcntl(f, F_GETLK, struct.pack('hhqqi', F_WRLCK, 0, 0, 0, 0)))[2:4]";
+    assert_eq!(writer.ask(probe), "(7, 3)");
+
+    earn_leases(&rack, &mut reader, 1, lock_and_unlock);
+    reader.run("pread(f, 1, 0)");
+    writer.run("pwrite(f, b'x', 0); fsync(f)");
+    assert_eq!(reader.ask("lockf(f, LOCK_SH); pread(f, 1, 0)"), "b'x'");
+    reader.run("close(dup(f))");
+    writer.run("lockf(f, LOCK_EX | LOCK_NB)");
+}
+
+#[test]
+fn a_lease_outlives_the_leader_and_ends_with_its_holders_fence() {
+    let (rack, mut holder, mut writer) = Puppet::pair();
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    earn_leases(&rack, &mut holder, 1, "path.exists('new')");
+    storage.iter().for_each(|node| rack.kill(node));
+    rack.cli("up").succeeded();
+    writer.run("mkdir('new')");
+    assert_eq!(holder.ask("path.exists('new')"), "True");
+
+    earn_leases(&rack, &mut holder, 1, "path.exists('newer')");
+    rack.freeze("compute-0");
+    writer.run("mkdir('newer')");
+}
