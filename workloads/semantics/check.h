@@ -45,6 +45,9 @@
         child_;                                                                                              \
     })
 
+// What follows the name on the command line.
+extern const char *argument;
+
 void add_promise(const char *name, void (*check)(void));
 _Noreturn void fail(const char *file, int line, const char *condition);
 
@@ -67,5 +70,5 @@ bool on_rack(void);
 int filled_file(long bytes, long seed);
 
 int status_of(pid_t child);
-pthread_t start_thread(void *(*body)(void *), void *argument);
+pthread_t start_thread(void *(*body)(void *), void *given);
 double now(void);

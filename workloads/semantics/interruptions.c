@@ -3,6 +3,7 @@
 
 #include <sys/epoll.h>
 #include <sys/sem.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
 
 // Sends the caller an ignored signal every few milliseconds, until it exits.
@@ -68,4 +69,25 @@ PROMISE(ignored_signals_do_not_cut_a_write_short) {
     });
     struct iovec parts[] = {{data + MIB, MIB / 2}, {NULL, 0}, {data + MIB + MIB / 2, MIB / 2}};
     CHECK(write(ends[1], data, MIB) == MIB && writev(ends[1], parts, 3) == MIB && status_of(reader) == 0);
+}
+
+PROMISE(ignored_signals_do_not_cut_other_transfers_short) {
+    char *data = map(64 * MIB, 0);
+    int ends[2], endless = open("/dev/urandom", O_RDONLY);
+    be_pestered();
+    CHECK(read(endless, data, 16 * MIB) == 16 * MIB && syscall(SYS_getrandom, data, 16 * MIB, 0) == 16 * MIB);
+    fill(data, 2 * MIB, 1);
+    struct iovec parts[] = {{data, MIB / 2}, {data + MIB / 2, MIB / 2}};
+    struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+    pid_t echo = IN_CHILD({
+        for (long done = 0; done < 2 * MIB; done += 16 * PAGE, usleep(3000))
+            CHECK(recv(ends[1], data + done, 16 * PAGE, MSG_WAITALL) == 16 * PAGE);
+        for (long done = 0; done < 2 * MIB; done += 16 * PAGE, usleep(3000))
+            CHECK(write(ends[1], data + done, 16 * PAGE) == 16 * PAGE);
+    });
+    CHECK(sendmsg(ends[0], &message, 0) == MIB && send(ends[0], data + MIB, MIB, 0) == MIB);
+    memset(data, 0, 2 * MIB);
+    CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == MIB && recv(ends[0], data + MIB, MIB, MSG_WAITALL) == MIB);
+    CHECK(holds(data, 2 * MIB, 1) && status_of(echo) == 0);
 }

@@ -78,7 +78,8 @@ PROMISE(a_futex_wakes_after_its_word_is_evicted) {
 }
 
 static pthread_mutex_t *robust_mutex(int flags) {
-    pthread_mutex_t *mutex = (pthread_mutex_t *)map(PAGE, flags);
+    // A smaller shared mapping would never be evicted.
+    pthread_mutex_t *mutex = (pthread_mutex_t *)map(flags & MAP_SHARED ? MIB : PAGE, flags);
     pthread_mutexattr_t attributes;
     pthread_mutexattr_init(&attributes);
     pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
@@ -100,7 +101,7 @@ PROMISE(evicted_robust_mutexes_report_their_owners_death) {
 
     // The shared mutex can be reached only through the private one.
     pthread_mutex_t *shared = robust_mutex(MAP_SHARED), *own = robust_mutex(0);
-    pid_t owner = IN_CHILD(pthread_mutex_lock(shared); pthread_mutex_lock(own); evict(own, PAGE); raise(SIGKILL));
+    pid_t owner = IN_CHILD(pthread_mutex_lock(shared); pthread_mutex_lock(own); evict(own, PAGE); fill(map(32 * MIB, MAP_SHARED), 32 * MIB, 1); raise(SIGKILL));
     CHECK(WTERMSIG(status_of(owner)) == SIGKILL && pthread_mutex_trylock(shared) == EOWNERDEAD);
 }
 
@@ -120,5 +121,23 @@ PROMISE(timers_deliver_signals_on_an_evicted_stack) {
     while (handled < 500) {
         char *a = map(MIB, 0);
         CHECK(read(zero, a, 8) == 8 && madvise(a, MIB, MADV_DONTNEED) == 0 && munmap(a, MIB) == 0);
+    }
+}
+
+static void *lock_and_exit_later(void *mutex) {
+    pthread_mutex_lock(mutex);
+    // The child shares the mutex's page, which the pager protects once the cache is full.
+    pid_t child = IN_CHILD(churn(); pause());
+    usleep(20000);
+    return (void *)(long)child;
+}
+
+PROMISE(robust_mutexes_report_their_owners_death_on_shared_and_protected_pages) {
+    pthread_mutex_t *mutex = robust_mutex(0);
+    for (int i = 0; i < 10; i++) {
+        void *child;
+        CHECK(pthread_join(start_thread(lock_and_exit_later, mutex), &child) == 0);
+        CHECK(pthread_mutex_trylock(mutex) == EOWNERDEAD && pthread_mutex_consistent(mutex) == 0);
+        CHECK(pthread_mutex_unlock(mutex) == 0 && kill((long)child, SIGKILL) == 0 && status_of((long)child) != 0);
     }
 }

@@ -9,6 +9,7 @@ static struct {
     void (*check)(void);
 } promises[100];
 static int promise_count;
+const char *argument;
 
 void add_promise(const char *name, void (*check)(void)) {
     promises[promise_count].name = name;
@@ -20,6 +21,7 @@ int main(int count, char **arguments) {
         if (count < 2) {
             puts(promises[i].name);
         } else if (strcmp(arguments[1], promises[i].name) == 0) {
+            argument = arguments[2];
             promises[i].check();
             return 0;
         }
@@ -112,9 +114,9 @@ int status_of(pid_t child) {
     return status;
 }
 
-pthread_t start_thread(void *(*body)(void *), void *argument) {
+pthread_t start_thread(void *(*body)(void *), void *given) {
     pthread_t thread;
-    CHECK(pthread_create(&thread, NULL, body, argument) == 0);
+    CHECK(pthread_create(&thread, NULL, body, given) == 0);
     return thread;
 }
 

@@ -3,7 +3,10 @@
 
 #include <dirent.h>
 #include <spawn.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
 
 #define COUNTERS (24 * MIB / PAGE)
 
@@ -149,4 +152,35 @@ PROMISE(stop_and_continue_work_on_a_paging_process) {
         while (*progress == stopped_at) usleep(1000);
     }
     CHECK(kill(child, SIGTERM) == 0 && WTERMSIG(status_of(child)) == SIGTERM);
+}
+
+PROMISE(a_process_has_let_go_of_its_files_when_its_parent_hears_of_its_exit) {
+    char program[] = "/tmp/semantics-XXXXXX", data[] = "/tmp/semantics-XXXXXX";
+    int original = open("/proc/self/exe", O_RDONLY), copy = mkstemp(program), other = mkstemp(data);
+    while (sendfile(copy, original, NULL, MIB) > 0) {}
+    CHECK(fchmod(copy, 0700) == 0 && close(copy) == 0 && ftruncate(other, PAGE) == 0);
+    for (int i = 0; i < 10; i++) {
+        CHECK(status_of(IN_CHILD(execl(program, program, "lock_and_map_a_file", data, NULL); _exit(1))) == 0);
+        CHECK(close(open(program, O_WRONLY)) == 0 && flock(other, LOCK_EX | LOCK_NB) == 0 && flock(other, LOCK_UN) == 0);
+    }
+    CHECK(unlink(program) == 0 && unlink(data) == 0);
+}
+
+// For the promise above, and for a test that reads the file elsewhere. Only the mapping holds the lock.
+PROMISE(lock_and_map_a_file) {
+    int file = open(argument, O_RDWR);
+    char *mapped = mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, file, 0);
+    CHECK(flock(file, LOCK_EX) == 0 && close(file) == 0);
+    memset(map(8 * MIB, 0), 1, 8 * MIB);
+    strcpy(mapped, "stored");
+}
+
+static void raise_stack_limit_for_ever(void) {
+    for (long limit = 9 * MIB;; limit += PAGE) CHECK(setrlimit(RLIMIT_STACK, &(struct rlimit){limit, RLIM_INFINITY}) == 0);
+}
+
+PROMISE(raising_the_stack_limit_while_the_cache_is_full_does_not_hang) {
+    pid_t raiser = IN_CHILD(churn_for_ever(); churn_for_ever(); raise_stack_limit_for_ever());
+    for (int i = 0; i < 10; i++) churn();
+    CHECK(kill(raiser, SIGTERM) == 0 && WTERMSIG(status_of(raiser)) == SIGTERM);
 }

@@ -61,8 +61,29 @@ PROMISE(signals_to_everyone_spare_the_agents) {
     CHECK(WTERMSIG(status_of(child)) == SIGKILL);
     kill(-1, SIGTERM);
     for (pid_t other = getpid() + 1; other < child + 5; other++) kill(other, SIGKILL);
+    for (pid_t other = getpid() + 1; other < child + 5; other++)
+        syscall(SYS_pidfd_send_signal, syscall(SYS_pidfd_open, other, 0), SIGKILL, NULL, 0);
     CHECK(holds(a, MIB, 1));
     evict(a, MIB);
+}
+
+PROMISE(a_program_cannot_choose_cpus_outside_its_job) {
+    cpu_set_t given, asked, got;
+    CHECK(sched_getaffinity(0, sizeof given, &given) == 0);
+    for (int cpu = -1; cpu < 64; cpu++) {
+        memset(&asked, cpu < 0 ? 0xff : 0, sizeof asked);
+        CPU_SET(cpu < 0 ? 0 : cpu, &asked);
+        CHECK(sched_setaffinity(0, sizeof asked, &asked) == 0 && sched_getaffinity(0, sizeof got, &got) == 0);
+        CHECK(CPU_EQUAL(&got, cpu >= 0 && CPU_ISSET(cpu, &given) ? &asked : &given));
+    }
+    CPU_ZERO(&asked);
+    FAILS(sched_setaffinity(0, sizeof asked, &asked), EINVAL);
+}
+
+PROMISE(no_core_file_shows_zeros_for_evicted_pages) {
+    CHECK(setrlimit(RLIMIT_CORE, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY}) == 0 && chdir("/tmp") == 0);
+    int status = status_of(IN_CHILD(churn(); abort()));
+    CHECK(WTERMSIG(status) == SIGABRT && access("core", F_OK) != 0);
 }
 
 PROMISE(no_call_changes_memory_unseen) {

@@ -58,7 +58,7 @@ pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
 
 fn count_part(job: &Job, state: &mut MutexGuard<JobState>, id: SpaceId, pages: &Range<Page>) -> bool {
     let Some(space) = state.spaces.get_mut(&id) else { return false };
-    if !space.takes_background_work() || !space.may_protect(pages) {
+    if !space.takes_background_work() || !space.may_protect(pages) || space.is_in_hand(pages) {
         return false;
     }
     let inherited = space.table.select(pages, |entry| entry.has(Entry::INHERITED) && entry.is_settled());

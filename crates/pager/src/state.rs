@@ -199,6 +199,12 @@ impl SpaceState {
         self.operations.iter().filter(|operation| !overlap(&operation.pages, pages).is_empty())
     }
 
+    /// Whether the supervisor has pinned a word there for an access of its own or of the kernel's. Such a page
+    /// must not wait for room, nor be write-protected.
+    pub fn is_in_hand(&self, pages: &Range<Page>) -> bool {
+        self.pins.iter().any(|pin| pin.end - pin.start <= 2 && !overlap(pin, pages).is_empty())
+    }
+
     pub fn may_protect(&self, pages: &Range<Page>) -> bool {
         !self.is_changing(pages) && !self.operations_on(pages).any(|operation| operation.protects)
     }

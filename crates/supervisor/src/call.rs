@@ -41,6 +41,13 @@ pub enum Call {
         target: i32,
         signal: i32,
     },
+    /// The same, to the process that a descriptor names.
+    KillByDescriptor(i32),
+    SetAffinity {
+        target: i32,
+        mask: u64,
+        mask_bytes: usize,
+    },
     TimedWait,
     MayPinPages,
     OpenHow(u64),
@@ -130,6 +137,10 @@ impl Call {
             libc::SYS_sysinfo => Self::SystemInformation(a),
             libc::SYS_kill | libc::SYS_tkill => Self::Kill { target: a as i32, signal: b as i32 },
             libc::SYS_tgkill => Self::Kill { target: b as i32, signal: c as i32 },
+            libc::SYS_pidfd_send_signal => Self::KillByDescriptor(a as i32),
+            libc::SYS_sched_setaffinity => {
+                Self::SetAffinity { target: a as i32, mask: c, mask_bytes: b as u32 as usize }
+            }
             libc::SYS_epoll_wait | libc::SYS_epoll_pwait | libc::SYS_epoll_pwait2 => Self::TimedWait,
             libc::SYS_rt_sigtimedwait | libc::SYS_semtimedop | libc::SYS_io_getevents => Self::TimedWait,
             libc::SYS_open | libc::SYS_openat | libc::SYS_fcntl => Self::MayPinPages,

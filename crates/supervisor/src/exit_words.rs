@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use sk_pager::{Pin, Space};
 use sk_sys::ptrace::Tracee;
 
-use crate::call::{PAGE, pages};
+use crate::call::PAGE;
+use crate::reach::Reach;
 
 /// The kernel follows no more entries than this.
 const ROBUST_LIST_LIMIT: usize = 2048;
@@ -23,11 +24,11 @@ pub struct ExitWords {
 
 impl ExitWords {
     /// Finds the words of an exiting thread and, if its memory is paged, fetches them.
-    pub fn hold(tracee: Tracee, tid_address: u64, space: Option<&Space>) -> Self {
+    pub fn hold(thread: &Reach, tid_address: u64) -> Self {
         let mut words = Self::default();
-        let mut read = |address: u64| words.read(tracee, address, space);
+        let mut read = |address: u64| words.read(thread, address);
         read(tid_address & !7);
-        Self::walk_robust_list(tracee, read);
+        Self::walk_robust_list(thread.tracee, read);
         words
     }
 
@@ -55,13 +56,13 @@ impl ExitWords {
         Some(())
     }
 
-    fn read(&mut self, tracee: Tracee, address: u64, space: Option<&Space>) -> Option<u64> {
-        let touched = pages(address - address % PAGE, address % PAGE + 8).filter(|_| address != 0)?;
-        for page in touched.step_by(PAGE as usize) {
-            if self.pages.insert(page) {
-                self.pins.extend(space.map(|space| space.pin(page..page + PAGE)));
-            }
+    fn read(&mut self, thread: &Reach, address: u64) -> Option<u64> {
+        let page = Some(address - address % PAGE).filter(|&page| page != 0)?;
+        if self.pages.insert(page) {
+            self.pins.extend(thread.pin(page, PAGE).ok()?);
+            // The kernel's store would fail on a page that the pager has left write-protected.
+            thread.tracee.make_writable(page);
         }
-        tracee.read_words(address).ok().map(|[word]| word)
+        thread.read_words(address).ok().map(|[word]| word)
     }
 }

@@ -1,10 +1,12 @@
 //! What all of a job's address spaces have in common.
 
+use std::cell::OnceCell;
 use std::fs::File;
 use std::io;
 
 use rustix::thread::CpuSet;
 use sk_pager::{JobMemory, KillReason};
+use sk_sys::seccomp::Hatch;
 
 use crate::Machine;
 
@@ -12,6 +14,8 @@ pub struct Job {
     pub memory: JobMemory,
     pub machine: Machine,
     pub userfaultfd_device: File,
+    /// Taken from the first process when it has installed the filter.
+    pub hatch: OnceCell<Hatch>,
 }
 
 impl Job {
@@ -21,7 +25,8 @@ impl Job {
                 format!("cannot open /dev/userfaultfd ({error}); run `splitkernel doctor` on this node");
             io::Error::new(error.kind(), text)
         })?;
-        Ok(Self { memory, machine, userfaultfd_device })
+        crate::paged::allow_growing_stacks()?;
+        Ok(Self { memory, machine, userfaultfd_device, hatch: OnceCell::new() })
     }
 
     /// The most writable memory that a process may map before it is paged.

@@ -16,6 +16,7 @@ mod job;
 mod kernel_shared;
 mod paged;
 mod procfs;
+mod reach;
 mod restart;
 mod tracer;
 
@@ -39,7 +40,10 @@ pub struct Machine {
 
 /// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
 pub fn enter() -> io::Result<()> {
-    sk_sys::seccomp::install(&filter::program())
+    let _hatch = sk_sys::seccomp::install(&filter::program())?;
+    // At this first trapped call the tracer takes its copy of the hatch.
+    rustix::system::sysinfo();
+    Ok(())
 }
 
 /// The thread that traces one job. If it ends for any reason, the kernel kills the job's processes.

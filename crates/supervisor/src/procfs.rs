@@ -3,7 +3,9 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::process::Rlimit;
 
 use crate::call::PAGE;
@@ -78,6 +80,32 @@ pub fn sizes(pid: i32) -> io::Result<Sizes> {
     })
 }
 
+pub fn peek(pid: i32, address: u64) -> io::Result<()> {
+    File::open(format!("/proc/{pid}/mem"))?.read_exact_at(&mut [0], address)
+}
+
+/// The type and device number of one of the task's open files. Its file system is not asked.
+pub fn open_file(pid: i32, descriptor: i32) -> Option<(FileType, (u32, u32))> {
+    let path = format!("/proc/{pid}/fd/{descriptor}");
+    let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+    Some((FileType::from_raw_mode(status.stx_mode.into()), (status.stx_rdev_major, status.stx_rdev_minor)))
+}
+
+/// The number of the task's descriptor for a seccomp filter's listener.
+pub fn seccomp_listener(pid: i32) -> io::Result<i32> {
+    let is_listener =
+        |path| std::fs::read_link(path).is_ok_and(|it| it.as_os_str() == "anon_inode:seccomp notify");
+    let entry =
+        std::fs::read_dir(format!("/proc/{pid}/fd"))?.flatten().find(|entry| is_listener(entry.path()));
+    entry.and_then(|entry| entry.file_name().to_str()?.parse().ok()).ok_or_else(malformed)
+}
+
+/// The process that one of the task's descriptors names, if that is a pidfd.
+pub fn pidfd_target(pid: i32, descriptor: i32) -> Option<i32> {
+    let text = read(pid, &format!("fdinfo/{descriptor}")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix("Pid:")?.trim().parse().ok())
+}
+
 pub fn heap_start(pid: i32) -> io::Result<u64> {
     stat_field(pid, 47)?.parse().map_err(|_| malformed())
 }
@@ -88,12 +116,17 @@ pub fn has_exited(pid: i32) -> bool {
 
 /// Whether delivering `signal` would do nothing at all.
 pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
-    let is_in = |set| -> io::Result<bool> {
-        let mask = u64::from_str_radix(&status_field(pid, set)?, 16).map_err(|_| malformed())?;
-        Ok(mask >> (signal - 1) & 1 == 1)
-    };
     let ignored_by_default = matches!(signal, libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH);
-    Ok(is_in("SigIgn:")? || ignored_by_default && !is_in("SigCgt:")?)
+    Ok(is_in_set(pid, "SigIgn:", signal)? || ignored_by_default && !catches(pid, signal)?)
+}
+
+pub fn catches(pid: i32, signal: i32) -> io::Result<bool> {
+    is_in_set(pid, "SigCgt:", signal)
+}
+
+fn is_in_set(pid: i32, set: &str, signal: i32) -> io::Result<bool> {
+    let mask = u64::from_str_radix(&status_field(pid, set)?, 16).map_err(|_| malformed())?;
+    Ok(mask >> (signal - 1) & 1 == 1)
 }
 
 /// The rule of kill(2), with root for `CAP_KILL`.

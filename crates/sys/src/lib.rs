@@ -4,6 +4,7 @@
 
 pub mod agent;
 pub mod alarm;
+pub mod anchor;
 pub mod buffer;
 pub mod descriptors;
 pub mod frames;

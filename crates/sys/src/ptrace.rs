@@ -6,12 +6,13 @@
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 pub use libc::user_regs_struct as Registers;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
 use nix::unistd::Pid;
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 const NS_GET_PID_FROM_PIDNS: libc::Ioctl = 0x8004_b706;
 const NS_GET_PID_IN_PIDNS: libc::Ioctl = 0x8004_b708;
@@ -169,6 +170,20 @@ impl Tracee {
     pub fn write(self, address: u64, bytes: &[u8]) -> io::Result<()> {
         let remote = RemoteIoVec { base: address as usize, len: bytes.len() };
         whole(process_vm_writev(Pid::from_raw(self.0), &[IoSlice::new(bytes)], &[remote])?, remote.len)
+    }
+
+    /// Faults a page in as a store would, if it can be, and stores nothing.
+    pub fn make_writable(self, address: u64) {
+        let byte_at = |address: u64| libc::iovec { iov_base: address as *mut _, iov_len: 1 };
+        // SAFETY: the kernel gets the remote page, and then fails to read our address 0.
+        unsafe { libc::process_vm_writev(self.0, &byte_at(0), 1, &byte_at(address), 1, 0) };
+    }
+
+    /// Our own descriptor for one of its open files.
+    pub fn descriptor(self, number: i32) -> io::Result<OwnedFd> {
+        let id = rustix::process::Pid::from_raw(self.0).ok_or(io::ErrorKind::NotFound)?;
+        let thread = pidfd_open(id, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD))?;
+        Ok(pidfd_getfd(thread, number, PidfdGetfdFlags::empty())?)
     }
 
     /// Writes its memory even where it cannot itself.

@@ -88,13 +88,6 @@ fn start(monitor: &UnixStream) -> anyhow::Result<Init> {
     Ok(Init { first_process, go, deaths, outputs })
 }
 
-/// An agent has none of the job's files open, and takes two RCU grace periods to die.
-fn has_children_but_agents() -> io::Result<bool> {
-    let children = std::fs::read_to_string("/proc/1/task/1/children")?;
-    let name_of = |child| std::fs::read_to_string(format!("/proc/{child}/comm")).unwrap_or_default();
-    Ok(children.split_whitespace().any(|child| name_of(child).trim_end() != sk_sys::agent::NAME))
-}
-
 /// A session of its own would do that too, but would put the job in another scheduler autogroup (sched(7))
 /// than the pager's threads, which share its CPUs and must be able to yield to it.
 fn leave_terminal() -> io::Result<()> {
@@ -135,9 +128,7 @@ impl Init {
         }
         // As under Slurm, a job is over when its first process is.
         _ = send_signal(-1, libc::SIGKILL);
-        while has_children_but_agents()? {
-            _ = rustix::process::wait(any_child());
-        }
+        while rustix::io::retry_on_intr(|| rustix::process::wait(any_child())).is_ok() {}
         self.outputs.finish(kill_reason.as_deref())?;
         Ok(exit)
     }

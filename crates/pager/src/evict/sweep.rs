@@ -136,6 +136,9 @@ fn collect(
                     .pages
                     .end
                     .min(page + WIDEST_SPAN);
+                // The whole span is write-protected, which would fail an exiting thread's store to a pinned word.
+                end =
+                    space.pins.iter().map(|pin| pin.start).filter(|&start| start > page).fold(end, Page::min);
             }
             if page >= end || victims.len() as u64 == most {
                 return Some(victims);

@@ -76,7 +76,7 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
         return Plan::Wait;
     }
     // Neither can evict yet, and what they wait for is needed before they can.
-    let urgent = forking || space.process.inside().is_none();
+    let urgent = forking || space.process.inside().is_none() || space.is_in_hand(&(page..page + 1));
     match (protected, entry.has(Entry::CACHED)) {
         (true, true) => unprotect(state, id, page, urgent),
         (true, false) => Plan::Wake,

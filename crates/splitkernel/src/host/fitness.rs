@@ -40,6 +40,7 @@ pub fn examine(role: Role) -> Vec<Finding> {
         findings.extend([
             Finding::required("privileges", privileges()),
             Finding::required("userfaultfd", userfaultfd()),
+            Finding::required("io_uring", io_uring()),
             Finding::required("FUSE", fuse()),
             Finding::required("namespaces", namespaces()),
             Finding::required("supervision", supervision()),
@@ -100,6 +101,12 @@ fn userfaultfd() -> Outcome {
         support.write_protect && support.fork_events,
         "this kernel's userfaultfd cannot write-protect or follow forks; use Linux 6.1 or later",
     )
+}
+
+fn io_uring() -> Outcome {
+    sk_sys::anchor::Anchor::new().map(drop).map_err(|error| {
+        format!("cannot use io_uring ({error}); set kernel.io_uring_disabled to 0 or 1, and allow it in any seccomp profile")
+    })
 }
 
 fn page_moves() -> Outcome {

@@ -62,6 +62,7 @@ promises! {
         a_thread_can_be_joined_after_its_tid_word_is_evicted,
         a_futex_wakes_after_its_word_is_evicted,
         evicted_robust_mutexes_report_their_owners_death,
+        robust_mutexes_report_their_owners_death_on_shared_and_protected_pages,
         timers_deliver_signals_on_an_evicted_stack,
     ],
     processes: [
@@ -71,12 +72,15 @@ promises! {
         a_process_killed_at_any_moment_harms_no_other,
         a_program_sees_no_extra_child_thread_signal_or_descriptor,
         tight_limits_do_not_keep_a_process_from_forking_or_growing,
+        a_process_has_let_go_of_its_files_when_its_parent_hears_of_its_exit,
+        raising_the_stack_limit_while_the_cache_is_full_does_not_hang,
         stop_and_continue_work_on_a_paging_process,
     ],
     interruptions: [
         ignored_signals_neither_end_nor_prolong_a_wait,
         a_handled_signal_still_interrupts,
         ignored_signals_do_not_cut_a_write_short,
+        ignored_signals_do_not_cut_other_transfers_short,
     ],
     rack: [
         mappings_and_forks_may_exceed_the_nodes_ram,
@@ -84,6 +88,8 @@ promises! {
         small_processes_are_paged_once_they_crowd_the_cache,
         sysinfo_shows_the_reservation,
         signals_to_everyone_spare_the_agents,
+        a_program_cannot_choose_cpus_outside_its_job,
+        no_core_file_shows_zeros_for_evicted_pages,
         no_call_changes_memory_unseen,
         system_v_memory_is_shared_and_bounded,
     ],
@@ -95,6 +101,15 @@ fn locked_pages_may_exceed_the_cache_and_are_reported() {
     let (job, report) = rack.run_with_report(OPTIONS, &["/usr/sbin/memtester", "6M", "1"]);
     assert!(job.succeeded().contains("locked"));
     assert!(report["peak_unpaged_bytes"].as_u64().unwrap() >= 5 << 20, "{report}");
+}
+
+#[test]
+fn stores_to_a_mapped_file_are_published_when_the_job_ends() {
+    let rack = Rack::up("");
+    std::fs::write(rack.files().join("mapped"), [0; 4096]).unwrap();
+    rack.run(OPTIONS, &[&rack.install(build("processes").1), "lock_and_map_a_file", "/rack/mapped"])
+        .succeeded();
+    assert!(std::fs::read(rack.files().join("mapped")).unwrap().starts_with(b"stored"));
 }
 
 /// A job that reads evicted pages for ever, its process, and its agent.

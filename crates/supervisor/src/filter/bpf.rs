@@ -59,6 +59,8 @@ impl std::ops::Not for Test {
 pub enum Verdict {
     Allow,
     Trap,
+    /// Wait at the hatch.
+    Notify,
     Refuse(i32),
 }
 
@@ -106,6 +108,7 @@ fn finish(verdict: Verdict) -> Instruction {
     let action = match verdict {
         Verdict::Allow => libc::SECCOMP_RET_ALLOW,
         Verdict::Trap => libc::SECCOMP_RET_TRACE,
+        Verdict::Notify => libc::SECCOMP_RET_USER_NOTIF,
         Verdict::Refuse(errno) => libc::SECCOMP_RET_ERRNO | errno as u32,
     };
     instruction(BPF_RET | BPF_K, action)

@@ -4,9 +4,9 @@ mod bpf;
 
 use libc::*;
 use sk_sys::agent::Area;
-use sk_sys::seccomp::Instruction;
+use sk_sys::seccomp::{Hatch, Instruction};
 
-use self::bpf::Verdict::{Allow, Refuse, Trap};
+use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
 use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, argument, argument_high};
 use crate::restart::SHORTEST_TIMED_EPOLL_MS;
 
@@ -28,8 +28,9 @@ const TRACKED_ADVICE: [i32; 7] = [
 pub fn program() -> Vec<Instruction> {
     let mut rules = layout_rules();
     for (_, clauses) in &mut rules {
-        clauses.splice(0..0, Area::CANDIDATES.map(made_by_agent));
+        clauses.splice(0..0, Area::CANDIDATES.map(|area| (made_by_agent(area), Allow)));
     }
+    rules.push((Hatch::CALL, Area::CANDIDATES.map(|area| (made_by_agent(area), Notify)).into()));
     rules.extend(process_rules());
     rules.extend(timed_wait_rules());
     rules.extend(pinning_rules());
@@ -64,10 +65,7 @@ fn layout_rules() -> Rules {
         (SYS_process_madvise, vec![(hints.map(|hint| !argument(3).is(hint)).into(), Refuse(EINVAL))]),
         (SYS_brk, trap_if_not_null(0)),
         (SYS_clone, clone),
-        (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_ioctl, vec![(vec![argument(1).is(USERFAULTFD_IOC_NEW)], Refuse(EPERM))]),
-        (SYS_io_setup, always(Trap)),
-        (SYS_vmsplice, always(Trap)),
     ]
 }
 
@@ -90,7 +88,10 @@ fn process_rules() -> Rules {
             vec![(vec![argument(2).has_any(IPC_CREAT)], Trap), (vec![argument(0).is(IPC_PRIVATE)], Trap)],
         ),
         (SYS_shmat, vec![(vec![argument(2).has_any(SHM_REMAP)], Trap)]),
+        (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_prlimit64, prlimit),
+        (SYS_sched_setaffinity, always(Trap)),
+        (SYS_pidfd_send_signal, unblockable(1)),
         (SYS_kill, unblockable(1)),
         (SYS_tkill, unblockable(1)),
         (SYS_tgkill, unblockable(2)),
@@ -118,6 +119,8 @@ fn pinning_rules() -> Rules {
         (SYS_openat, vec![(vec![argument(2).has_any(O_DIRECT)], Trap)]),
         (SYS_openat2, always(Trap)),
         (SYS_fcntl, vec![(vec![argument(1).is(F_SETFL), argument(2).has_any(O_DIRECT)], Trap)]),
+        (SYS_io_setup, always(Trap)),
+        (SYS_vmsplice, always(Trap)),
         (SYS_process_vm_writev, always(Trap)),
     ]
 }
@@ -129,15 +132,16 @@ fn refusals() -> Rules {
         (SYS_clone3, always(Refuse(ENOSYS))),
         // A ring can run `madvise` and open files for direct I/O.
         (SYS_io_uring_setup, always(Refuse(EPERM))),
+        (SYS_io_uring_register, always(Refuse(EPERM))),
         (SYS_userfaultfd, always(Refuse(EPERM))),
         (SYS_mseal, always(Refuse(ENOSYS))),
         (SYS_memfd_secret, always(Refuse(ENOSYS))),
     ]
 }
 
-fn made_by_agent(area: Area) -> Clause {
+fn made_by_agent(area: Area) -> Vec<Test> {
     let (high, low) = ((area.entry() >> 32) as i32, area.entry() as u32);
-    (vec![CALLER_HIGH.is(high), CALLER_LOW.is_at_least(low), !CALLER_LOW.is_at_least(low + 4096)], Allow)
+    vec![CALLER_HIGH.is(high), CALLER_LOW.is_at_least(low), !CALLER_LOW.is_at_least(low + 4096)]
 }
 
 fn always(verdict: Verdict) -> Vec<Clause> {

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 
 use rustix::process::Pid;
 use sk_pager::{Fork, Space};
-use sk_sys::agent::{Agent, Area};
+use sk_sys::agent::{Agent, Area, Equipment, Source};
 use sk_sys::userfaultfd::Userfaultfd;
 
 use super::Paged;
@@ -33,14 +33,14 @@ impl Paged {
     pub fn adopt(job: &Job, thread: &mut Borrowed, is_fresh: bool) -> io::Result<Self> {
         let limits = Lifted::new(thread.tracee().0)?;
         let area = thread.install_agent_code()?;
-        let (agent, own_pid) = start_agent(job, thread, area)?;
+        let device = Source::Device(job.userfaultfd_device.as_fd());
+        let (agent, Equipment { userfaultfd, anchor }) = start_agent(job, thread, area, device)?;
         drop(limits);
-        let userfaultfd = agent.create_userfaultfd(job.userfaultfd_device.as_fd(), own_pid)?;
         let space = job.memory.adopt(Userfaultfd::from(userfaultfd), agent.clone())?;
-        agent.anchor_userfaultfd()?;
         let mut paged = Self {
             space,
             agent,
+            anchor,
             layout: Layout::default(),
             program_break: 0,
             heap_bytes: 0,
@@ -80,13 +80,13 @@ impl Paged {
     pub fn inherit(job: &Job, thread: &mut Borrowed, bequest: Bequest) -> io::Result<Self> {
         let Bequest { space, area, layout, program_break, heap_bytes } = bequest;
         let _limits = Lifted::new(thread.tracee().0)?;
-        let (agent, own_pid) = start_agent(job, thread, area)?;
-        agent.give_userfaultfd(space.userfaultfd(), own_pid)?;
-        agent.anchor_userfaultfd()?;
+        let (agent, Equipment { anchor, .. }) =
+            start_agent(job, thread, area, Source::Fork(space.userfaultfd()))?;
         space.attach(agent.clone())?;
         Ok(Self {
             space,
             agent,
+            anchor,
             layout,
             program_break,
             heap_bytes,
@@ -96,11 +96,16 @@ impl Paged {
     }
 }
 
-/// Returns the agent, and its pid in its own namespace.
-fn start_agent(job: &Job, thread: &mut Borrowed, area: Area) -> io::Result<(Agent, i32)> {
+fn start_agent(
+    job: &Job,
+    thread: &mut Borrowed,
+    area: Area,
+    source: Source,
+) -> io::Result<(Agent, Equipment)> {
     let own_pid = thread.create_agent(area)?;
     let agent = Agent::connect(thread.tracee().resolve(own_pid)?, area)?;
     // That one thread may have tied itself to one CPU.
     let _ = rustix::thread::sched_setaffinity(Pid::from_raw(agent.pid()), &job.cpu_set());
-    Ok((agent, own_pid))
+    let equipment = agent.equip(job.hatch.get().ok_or(io::ErrorKind::NotConnected)?, source, own_pid)?;
+    Ok((agent, equipment))
 }

@@ -62,6 +62,11 @@ enum Source {
 }
 
 impl Effect {
+    /// Faults there wait until the call has been finished.
+    pub fn held(&self) -> &[Range<u64>] {
+        self.held.as_ref().map_or(&[], |(ranges, _)| ranges)
+    }
+
     pub fn into_fork(self) -> Option<Fork> {
         if let Kind::Fork(fork) = self.kind { Some(fork) } else { None }
     }
@@ -80,7 +85,8 @@ impl Paged {
         call: LayoutCall,
     ) -> io::Result<Plan> {
         let ranges = self.at_stake(&call);
-        if ranges.iter().any(|range| overlap(range, &self.area().range()).is_some()) {
+        let is_ours = |range| overlap(range, &self.area().range()).or(overlap(range, &self.anchor)).is_some();
+        if ranges.iter().any(is_ours) {
             // As for a sealed mapping; see mseal(2).
             return Ok(refuse(EPERM));
         }

@@ -7,15 +7,14 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, statx};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use rustix::fs::OFlags;
 use sk_sys::agent::Syscall;
 use sk_sys::ptrace::Tracee;
 
 use super::Paged;
 use super::layout::Traits;
 use crate::call::{Map, PAGE};
-use crate::procfs::Mapping;
+use crate::procfs::{self, Mapping};
 
 /// Smaller writable file mappings, which are nearly all libraries' data, stay as they are.
 const LARGE_FILE_MAPPING: u64 = 2 << 20;
@@ -51,13 +50,10 @@ impl Backing {
         let is_large = map.length >= LARGE_FILE_MAPPING && map.is_writable() && !map.is_shared();
         let mut is_anonymous = map.has(libc::MAP_ANONYMOUS);
         if !is_anonymous && (is_large || !map.has(libc::MAP_DENYWRITE)) {
-            let path = format!("/proc/{}/fd/{}", tracee.0, map.descriptor);
-            let Ok(status) = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE) else {
+            let Some((kind, device)) = procfs::open_file(tracee.0, map.descriptor) else {
                 return Self::Other;
             };
-            let kind = FileType::from_raw_mode(status.stx_mode.into());
-            is_anonymous =
-                kind.is_char_device() && (status.stx_rdev_major, status.stx_rdev_minor) == DEV_ZERO;
+            is_anonymous = kind.is_char_device() && device == DEV_ZERO;
             if is_large && kind.is_file() && map.offset.is_multiple_of(PAGE) && map.offset < 1 << 62 {
                 return readable_copy(tracee, map.descriptor).map_or(Self::Other, Self::LargePrivateFile);
             }
@@ -72,9 +68,7 @@ impl Backing {
 
 /// Our own descriptor for the thread's file, if the thread may read it and it is an ordinary one.
 fn readable_copy(tracee: Tracee, descriptor: i32) -> Option<File> {
-    let thread =
-        pidfd_open(Pid::from_raw(tracee.0)?, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)).ok()?;
-    let file = File::from(pidfd_getfd(thread, descriptor, PidfdGetfdFlags::empty()).ok()?);
+    let file = File::from(tracee.descriptor(descriptor).ok()?);
     let flags = rustix::fs::fcntl_getfl(&file).ok()?;
     // The files of /proc and /sys, which could tell root more than the job, claim at most a page.
     let is_ordinary = file.metadata().is_ok_and(|it| it.is_file() && it.len() > PAGE);

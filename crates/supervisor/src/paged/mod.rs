@@ -18,11 +18,14 @@ pub use self::adopt::Bequest;
 pub use self::calls::{Effect, Plan};
 pub use self::files::must_be_paged;
 use self::layout::{Layout, Traits};
+pub use self::stack::allow_growing_stacks;
 use self::unpaged::Unpaged;
 
 pub struct Paged {
     space: Space,
     agent: Agent,
+    /// The page that keeps the userfaultfd open.
+    anchor: Range<u64>,
     layout: Layout,
     program_break: u64,
     heap_bytes: u64,
@@ -38,6 +41,15 @@ impl Paged {
 
     pub fn agent(&self) -> &Agent {
         &self.agent
+    }
+
+    /// Lets go of a space whose threads are all exiting, so that the last of them takes it down.
+    ///
+    /// If the agent did, the parent could hear of the exit while the program's file was still busy, and
+    /// before its stores to mapped files had been written back.
+    pub fn retire(self) {
+        self.space.close();
+        self.agent.kill_and_wait();
     }
 
     fn area(&self) -> Area {

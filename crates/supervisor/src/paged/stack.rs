@@ -4,7 +4,7 @@
 
 use std::io;
 
-use sk_sys::agent::Syscall;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sk_sys::ptrace::Tracee;
 
 use super::Paged;
@@ -15,12 +15,23 @@ use crate::procfs::{self, Mapping};
 
 /// The kernel keeps a stack this far from the mapping below it.
 const GUARD_GAP: u64 = 256 * PAGE;
-/// Each growth must pass the overcommit check by itself.
-const STEP: u64 = 1 << 30;
+/// A `fork` fails if the stack is larger than this node's RAM. Beyond this the pager finds it page by page.
+const LARGEST_GROWTH: u64 = 1 << 30;
+
+/// The kernel checks the limit of whoever makes a stack grow, which is this process.
+pub fn allow_growing_stacks() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Stack).maximum;
+    Ok(setrlimit(Resource::Stack, Rlimit { current: maximum, maximum })?)
+}
 
 impl Paged {
     /// Grows the stack, and its entry in `mappings`.
-    pub(super) fn extend_stack(&self, job: &Job, tracee: Tracee, mappings: &mut [Mapping]) -> io::Result<()> {
+    pub(super) fn extend_stack(
+        &mut self,
+        job: &Job,
+        tracee: Tracee,
+        mappings: &mut [Mapping],
+    ) -> io::Result<()> {
         let Some(top) = mappings.iter().position(|mapping| mapping.name == "[stack]") else { return Ok(()) };
         let end = mappings[top].range.end;
         let mut lowest = top;
@@ -28,24 +39,19 @@ impl Paged {
             lowest -= 1;
         }
         let floor = mappings[..lowest].last().map_or(0, |below| below.range.end + GUARD_GAP);
-        let limit_of = |pid| procfs::Limits::of(pid)?.get("Max stack size");
-        let limit = limit_of(tracee.0).or_else(|_| limit_of(self.agent.pid()))?;
-        let bytes = limit.current.unwrap_or(u64::MAX).min(job.machine.memory_bytes) / PAGE * PAGE;
-        let bottom = end.saturating_sub(bytes).max(floor);
+        let limits = procfs::Limits::of(tracee.0).or_else(|_| procfs::Limits::of(self.agent.pid()))?;
+        let limit = |name| limits.get(name).map(|limit| limit.current.unwrap_or(u64::MAX));
+        let bottom = |bytes: u64| end.saturating_sub(bytes / PAGE * PAGE).max(floor);
+        let allowed = limit("Max stack size")?.min(job.machine.memory_bytes);
+        let wanted = bottom(allowed.min(LARGEST_GROWTH).min(limit("Max address space")? / 8));
 
         let stack = &mut mappings[lowest].range;
-        // The kernel checks the limit of the task that causes the growth.
-        let limit = [limit.current, limit.maximum].map(|it| it.unwrap_or(libc::RLIM_INFINITY).to_ne_bytes());
-        let set_limit =
-            Syscall::new(libc::SYS_setrlimit, &[libc::RLIMIT_STACK.into(), self.agent.data_address()]);
-        self.agent.run(&[set_limit], limit.as_flattened())?;
-        while stack.start > bottom {
-            let next = stack.start.saturating_sub(STEP).max(bottom);
-            // Any call that reads there will do. This one finds an empty path.
-            if self.call(libc::SYS_access, &[next])? == -i64::from(libc::EFAULT) {
-                break;
-            }
-            stack.start = next;
+        if wanted < stack.start && grow_to(self.agent.pid(), wanted)? {
+            stack.start = wanted;
+        }
+        if bottom(allowed) < stack.start {
+            // The pager will page what the stack grows into, so it must hear of calls there.
+            self.layout.insert(bottom(allowed)..stack.start, Traits::default());
         }
         Ok(())
     }
@@ -64,4 +70,12 @@ impl Paged {
         }
         Ok(())
     }
+}
+
+/// A read through `/proc` grows a stack, and then fails where any other access would wait for the pager.
+///
+/// The agent must not do it. Its fault could wait for an eviction, which waits for the agent.
+fn grow_to(pid: i32, address: u64) -> io::Result<bool> {
+    let has_grown = || Ok(procfs::mappings(pid)?.iter().any(|mapping| mapping.range.contains(&address)));
+    procfs::peek(pid, address).map_or_else(|_| has_grown(), |()| Ok(true))
 }

@@ -56,7 +56,7 @@ impl Tracer {
         let is_due = match &space.memory {
             Memory::Light(light) => light.is_wanted && space.turn.is_none(),
             Memory::Bequeathed(_) => true,
-            Memory::Paged(_) => false,
+            Memory::Paged(_) | Memory::Ending => false,
         };
         if is_due {
             self.adopt(tracee, Position::Paused)?;
@@ -70,7 +70,7 @@ impl Tracer {
         let paged = match std::mem::replace(&mut space.memory, Memory::Light(Light::default())) {
             Memory::Light(light) => Paged::adopt(&self.job, &mut thread, light.is_fresh),
             Memory::Bequeathed(bequest) => Paged::inherit(&self.job, &mut thread, bequest),
-            Memory::Paged(_) => unreachable!("a space is adopted once"),
+            Memory::Paged(_) | Memory::Ending => unreachable!("a space is adopted once"),
         };
         let paged = paged.map_err(|error| {
             let advice = "its limits on processes, descriptors or address space, or its own seccomp filter";

@@ -64,7 +64,7 @@ impl Tracer {
         let bequest = match &space.memory {
             Memory::Light(light) => return Ok(Memory::Light(Light { is_wanted: false, ..*light })),
             Memory::Paged(paged) => turn.and_then(|turn| paged.bequeath(turn.effect?.into_fork()?)),
-            Memory::Bequeathed(_) => None,
+            Memory::Bequeathed(_) | Memory::Ending => None,
         };
         bequest.map(Memory::Bequeathed).ok_or_else(|| io::Error::other("a process was forked unseen"))
     }
@@ -109,12 +109,21 @@ impl Tracer {
 
         let tid_address = self.task(tracee).tid_address;
         let space = self.space_of(tracee);
-        let words = match space.paged() {
-            None if space.users.len() == 1 => ExitWords::default(),
-            paged => ExitWords::hold(tracee, tid_address, paged.map(|paged| paged.space())),
-        };
+        let is_alone = space.paged().is_none() && space.users.len() == 1;
+        let words =
+            if is_alone { ExitWords::default() } else { ExitWords::hold(&self.reach(tracee), tid_address) };
         self.task(tracee).exit_words = Some(words);
+        self.retire_if_ending(self.tasks[&tracee].space);
         tracee.resume(Resume::Freely, 0)
+    }
+
+    fn retire_if_ending(&mut self, key: SpaceKey) {
+        let space = self.spaces.get_mut(&key).expect("a space outlives its users");
+        if space.users.iter().all(|user| self.tasks[user].exit_words.is_some())
+            && let Memory::Paged(paged) = std::mem::replace(&mut space.memory, Memory::Ending)
+        {
+            paged.retire();
+        }
     }
 
     fn unreported_child(&self, parent: Tracee, registers: &Registers) -> Option<Tracee> {
@@ -148,6 +157,8 @@ impl Tracer {
         let key = self.tasks.remove(&tracee).expect("it was just used").space;
         if is_unused {
             self.spaces.remove(&key);
+        } else {
+            self.retire_if_ending(key);
         }
         ended.map(drop)
     }

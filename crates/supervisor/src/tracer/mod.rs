@@ -3,7 +3,9 @@
 mod adoption;
 mod lifecycle;
 mod patrol;
+mod signals;
 mod traps;
+mod virtual_node;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -19,6 +21,7 @@ use crate::inject::Stops;
 use crate::job::Job;
 use crate::kernel_shared::KernelShared;
 use crate::paged::{Bequest, Effect, Paged};
+use crate::reach::Reach;
 use crate::restart::Restart;
 
 pub struct Tracer {
@@ -67,6 +70,8 @@ enum Memory {
     /// A forked child of a paged process, before its first stop.
     Bequeathed(Bequest),
     Paged(Paged),
+    /// All its threads are exiting.
+    Ending,
 }
 
 /// A small process, which has neither userfaultfd nor agent and so starts and ends quickly.
@@ -197,6 +202,9 @@ impl Tracer {
             Stop::Paused { job_control } => self.on_pause(tracee, job_control),
             Stop::Signal(signal) => {
                 self.hide_interruption(tracee, Some(signal))?;
+                if self.space_of(tracee).paged().is_some() {
+                    signals::forbid_core_dump(tracee, signal)?;
+                }
                 self.resume_with(tracee, signal)
             }
         }
@@ -228,8 +236,9 @@ impl Tracer {
     }
 
     fn hide_interruption(&mut self, tracee: Tracee, signal: Option<i32>) -> io::Result<()> {
+        let thread = self.reach(tracee);
         let restart = &mut self.task(tracee).restart;
-        restart.on_interruption(tracee, signal, Instant::now())?;
+        restart.on_interruption(&thread, signal, Instant::now())?;
         if let Some(deadline) = restart.deadline() {
             self.patrol.no_later_than(deadline);
         }
@@ -262,6 +271,13 @@ impl Tracer {
 
     fn job_and_space_of(&mut self, tracee: Tracee) -> (&Job, &mut AddressSpace) {
         (&self.job, self.spaces.get_mut(&self.tasks[&tracee].space).expect("a space outlives its users"))
+    }
+
+    fn reach(&mut self, tracee: Tracee) -> Reach {
+        let space = self.space_of(tracee);
+        let effect = space.turn.as_ref().and_then(|turn| turn.effect.as_ref());
+        let changing = effect.map_or_else(Vec::new, |effect| effect.held().to_vec());
+        Reach { tracee, space: space.paged().map(|paged| paged.space().clone()), changing }
     }
 
     fn has_turn(&mut self, tracee: Tracee) -> bool {

@@ -85,7 +85,7 @@ impl Tracer {
                     light.resident_bytes = sizes.unwrap_or_default().anonymous_resident_bytes;
                 }
                 Memory::Paged(paged) => self.patrol.unpaged_bytes += paged.unpaged_bytes(now),
-                Memory::Bequeathed(_) => {}
+                Memory::Bequeathed(_) | Memory::Ending => {}
             }
         }
         self.charge();

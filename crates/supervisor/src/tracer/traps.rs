@@ -3,18 +3,21 @@
 use std::io;
 use std::time::Instant;
 
-use rustix::process::Signal;
 use sk_sys::ptrace::{Registers, Tracee};
+use sk_sys::seccomp::Hatch;
 
-use super::lifecycle::kill;
 use super::{Memory, Tracer, Turn};
-use crate::call::{Call, LayoutCall, PAGE, answered};
+use crate::call::{Call, LayoutCall, answered};
 use crate::inject::Position;
 use crate::paged::Plan;
 use crate::procfs;
 
 impl Tracer {
     pub(super) fn on_trap(&mut self, tracee: Tracee) -> io::Result<()> {
+        if self.job.hatch.get().is_none() {
+            let listener = tracee.descriptor(procfs::seccomp_listener(tracee.0)?)?;
+            self.job.hatch.get_or_init(|| Hatch::new(listener));
+        }
         let mut registers = tracee.registers()?;
         if registers.orig_rax as i64 == libc::SYS_clone && registers.rdi as i32 & libc::CLONE_UNTRACED != 0 {
             registers.rdi &= !(libc::CLONE_UNTRACED as u64);
@@ -44,12 +47,17 @@ impl Tracer {
             }
             Call::SystemInformation(address) => Some(self.describe_machine(tracee, address)),
             Call::Kill { target, signal } => self.kill_sparing_agents(tracee, target, signal),
+            Call::KillByDescriptor(pidfd) => {
+                procfs::pidfd_target(tracee.0, pidfd).and_then(|target| self.spare_if_agent(target))
+            }
+            Call::SetAffinity { target, mask, mask_bytes } => self.confine(tracee, target, mask, mask_bytes),
             Call::TimedWait => {
-                self.task(tracee).restart.on_timed_wait(tracee, &registers, Instant::now());
+                let thread = self.reach(tracee);
+                self.task(tracee).restart.on_timed_wait(&thread, &registers, Instant::now());
                 None
             }
             Call::OpenHow(how)
-                if tracee.read_words(how).is_ok_and(|[it]| it as i32 & libc::O_DIRECT == 0) =>
+                if self.reach(tracee).read_words(how).is_ok_and(|[it]| it as i32 & libc::O_DIRECT == 0) =>
             {
                 None
             }
@@ -94,39 +102,6 @@ impl Tracer {
                 Ok(None)
             }
         }
-    }
-
-    /// Answers sysinfo(2) with the virtual node's memory.
-    fn describe_machine(&mut self, tracee: Tracee, address: u64) -> i64 {
-        let host = rustix::system::sysinfo();
-        let total = self.job.machine.memory_bytes;
-        let free = total.saturating_sub(self.job.memory.used_bytes());
-        let ([load_1, load_5, load_15], threads) = (host.loads, self.tasks.len().min(0xffff) as u64);
-        // `struct sysinfo`, with no shared memory, buffers, swap or high memory, in units of one byte.
-        let words = [host.uptime as u64, load_1, load_5, load_15, total, free, 0, 0, 0, 0, threads, 0, 0, 1];
-        let bytes = words.map(u64::to_ne_bytes);
-        let start = address.min(1 << 56) / PAGE * PAGE;
-        let _pin = self.space_of(tracee).paged().map(|paged| paged.space().pin(start..start + 2 * PAGE));
-        tracee.write(address, bytes.as_flattened()).map_or(-i64::from(libc::EFAULT), |()| 0)
-    }
-
-    /// Agents block every other signal. To `SIGKILL` and `SIGSTOP` they seem not to exist.
-    fn kill_sparing_agents(&mut self, sender: Tracee, target: i32, signal: i32) -> Option<i64> {
-        let nobody = -i64::from(libc::ESRCH);
-        if target != -1 {
-            let target = sender.resolve(target).ok()?;
-            let mut agents =
-                self.spaces.values().filter_map(|space| space.paged()).map(|it| it.agent().pid());
-            return agents.any(|agent| agent == target).then_some(nobody);
-        }
-        let (own, signal) = (self.task(sender).process, Signal::from_named_raw(signal)?);
-        let others = self.tasks.iter().filter(|(id, task)| task.process == **id && **id != own);
-        let others: Vec<_> = others
-            .map(|(id, _)| id.0)
-            .filter(|&id| sender.can_see(id) && procfs::may_signal(sender.0, id))
-            .collect();
-        others.iter().for_each(|&other| kill(other, signal));
-        Some(if others.is_empty() { nobody } else { 0 })
     }
 }
 

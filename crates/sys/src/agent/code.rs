@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-const PAGE: u64 = 4096;
+pub(super) const PAGE: u64 = 4096;
 const HUGE_PAGE: u64 = 2 << 20;
 
 pub(super) const MAX_DATA: usize = 32 << 10;
@@ -66,9 +66,6 @@ impl Area {
 ///
 /// Its first argument is the agent's pid in the program's namespace, or a negated errno.
 pub const FINAL_CALL: i64 = libc::SYS_sysinfo;
-
-/// What an agent calls itself in `/proc/PID/comm`.
-pub const NAME: &str = "sk-agent";
 
 /// The bytes to put at [`Area::entry`].
 pub fn code() -> &'static [u8] {

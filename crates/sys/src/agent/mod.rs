@@ -12,14 +12,15 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{Signal, pidfd_send_signal};
 
 use self::code::{ANY_RESULT, CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
-pub use self::code::{Area, FINAL_CALL, NAME, code};
+pub use self::code::{Area, FINAL_CALL, code};
+pub use self::setup::{Equipment, Source};
 
-/// The agent's descriptors.
-const SOCKET: u64 = 0;
+/// The agent's descriptors, besides its socket.
 const USERFAULTFD: u64 = 1;
 const OWN_PIDFD: u64 = 2;
 
@@ -114,6 +115,13 @@ impl Agent {
         let mut channel = self.channel();
         channel.send(calls, data)?;
         channel.receive(calls.len())
+    }
+
+    /// Returns when it no longer uses the address space, or after a second.
+    pub fn kill_and_wait(&self) {
+        let _ = pidfd_send_signal(&self.0.pidfd, Signal::KILL);
+        let patience = Timespec { tv_sec: 1, tv_nsec: 0 };
+        let _ = retry_on_intr(|| poll(&mut [PollFd::new(&self.0.pidfd, PollFlags::IN)], Some(&patience)));
     }
 
     fn channel(&self) -> MutexGuard<'_, Channel> {

@@ -1,20 +1,42 @@
-//! Connects to a newly created agent and gives it its userfaultfd.
+//! Connects to a newly created agent, and gives it its userfaultfd and the anchor for that.
+//!
+//! When a userfaultfd's last descriptor closes, evicted pages read as zeros. So the address space maps an
+//! [`Anchor`] that holds it open, and a fault then waits for ever instead, whoever else is killed.
 
-use std::io::{self, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex};
 
-use nix::sys::uio::{RemoteIoVec, process_vm_readv};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::{Agent, Area, Channel, OWN_PIDFD, SOCKET, Syscall, Task, USERFAULTFD, checked};
+use super::code::PAGE;
+use super::{Agent, Area, Channel, Syscall, Task, USERFAULTFD, checked};
+use crate::anchor::Anchor;
+use crate::seccomp::Hatch;
 
 const USERFAULTFD_IOC_NEW: u64 = 0xAA00;
-const IOCB_CMD_POLL: u64 = 5;
 /// The agent starts with both ends of its socket pair. This is the monitor's.
 const FAR_END: u64 = 1;
+const ANCHOR: u64 = 3;
+/// The kernel insists on choosing an anchor's address. The low end of a mapping this large is in nobody's way.
+const VAST_BYTES: u64 = 256 << 30;
+
+/// Where an agent's userfaultfd comes from.
+pub enum Source<'a> {
+    /// It makes one with `/dev/userfaultfd`, which it holds for one call. That lets an unprivileged process
+    /// have the faults of its system calls served too.
+    Device(BorrowedFd<'a>),
+    /// The kernel made this one for a forked child.
+    Fork(BorrowedFd<'a>),
+}
+
+/// What [`Agent::equip`] has set up.
+pub struct Equipment {
+    pub userfaultfd: OwnedFd,
+    /// The page where the anchor is mapped.
+    pub anchor: Range<u64>,
+}
 
 impl Agent {
     /// Takes charge of the agent that a thread has just created by running [`super::code`] in `area`.
@@ -25,105 +47,46 @@ impl Agent {
         Ok(Self(Arc::new(Task { pid: host_pid, pidfd, area, channel })))
     }
 
-    /// Has the agent create its address space's userfaultfd, and returns the monitor's copy.
-    ///
-    /// `device` is `/dev/userfaultfd`, which the agent holds for one call. It lets an unprivileged
-    /// process have the faults of its system calls served too.
-    pub fn create_userfaultfd(&self, device: BorrowedFd, own_pid: i32) -> io::Result<OwnedFd> {
-        // The device arrives as descriptor 1, so the new descriptor is 2 until it takes that place.
-        let create = [
-            Syscall::new(libc::SYS_ioctl, &[1, USERFAULTFD_IOC_NEW, libc::O_NONBLOCK as u64]),
-            Syscall::new(libc::SYS_dup2, &[2, USERFAULTFD]),
-            Syscall::new(libc::SYS_close, &[2]),
-        ];
-        self.hand_over(device, &create, own_pid)?;
-        Ok(pidfd_getfd(self.pidfd(), USERFAULTFD as i32, PidfdGetfdFlags::empty())?)
-    }
-
-    /// Gives the agent of a forked child the userfaultfd that the fork event made.
-    pub fn give_userfaultfd(&self, userfaultfd: BorrowedFd, own_pid: i32) -> io::Result<()> {
-        self.hand_over(userfaultfd, &[], own_pid)
-    }
-
-    /// Makes the address space itself hold the userfaultfd. Call it after the API handshake.
-    ///
-    /// When a userfaultfd's last descriptor closes, evicted pages read as zeros. An AIO poll for no
-    /// events never completes, and keeps its file open until the address space dies, so after this a
-    /// fault waits for ever instead, whoever else is killed.
-    pub fn anchor_userfaultfd(&self) -> io::Result<()> {
-        let (data, context) = (self.data_address(), self.area().scratch() + 4080);
-        checked(self.run(&[Syscall::new(libc::SYS_io_setup, &[1, context])], &[])?[0])?;
-        // The context is the address of its ring, whose header gives its length in 32-byte events.
-        let ring = self.read_word(context)?;
-        let ring_bytes = ((self.read_word(ring)? >> 32) + 1) * 32;
-        let mut request = [0; 9];
-        request[0] = data + 8;
-        request[3] = USERFAULTFD << 32 | IOCB_CMD_POLL;
-        let calls = [
-            Syscall::new(libc::SYS_io_submit, &[ring, 1, data]),
-            Syscall::new(libc::SYS_io_getevents, &[ring, 0, 1, data, 0]),
-            Syscall::new(libc::SYS_munmap, &[ring, ring_bytes]),
-        ];
-        let results = self.run(&calls, &bytes_of(&request))?;
-        match (checked(results[0])?, checked(results[1])?) {
-            (1, 0) => Ok(()),
-            _ => Err(io::Error::other("the poll that keeps the userfaultfd open ended at once")),
+    /// `own_pid` is the agent's in its own namespace.
+    pub fn equip(&self, hatch: &Hatch, source: Source, own_pid: i32) -> io::Result<Equipment> {
+        let anchor = Anchor::new()?;
+        let map = |bytes| Syscall::new(libc::SYS_mmap, &[0, bytes, 0, libc::MAP_SHARED as u64, ANCHOR]);
+        let mut calls =
+            vec![Syscall::new(Hatch::CALL, &[]), Syscall::new(libc::SYS_chdir, &[self.data_address()])];
+        if let Source::Device(_) = source {
+            // The new descriptor is 2 until it takes the device's place.
+            calls.push(Syscall::new(
+                libc::SYS_ioctl,
+                &[USERFAULTFD, USERFAULTFD_IOC_NEW, libc::O_NONBLOCK as u64],
+            ));
+            calls.extend([
+                Syscall::new(libc::SYS_dup2, &[2, USERFAULTFD]),
+                Syscall::new(libc::SYS_close, &[2]),
+            ]);
         }
-    }
+        calls.extend([Syscall::new(libc::SYS_pidfd_open, &[own_pid as u64]), map(VAST_BYTES)]);
 
-    /// Makes a pipe. Returns its read end, and the number of its write end in the agent's table.
-    pub fn pipe(&self) -> io::Result<(OwnedFd, i32)> {
-        // Other threads' calls would overwrite the data area, so the numbers go at the scratch page's end.
-        let ends = self.area().scratch() + 4088;
-        checked(self.run(&[Syscall::new(libc::SYS_pipe2, &[ends, 0])], &[])?[0])?;
-        let ends = self.read_word(ends)?;
-        let (read_end, write_end) = (ends as i32, (ends >> 32) as i32);
-        let ours = pidfd_getfd(self.pidfd(), read_end, PidfdGetfdFlags::empty())?;
-        self.run(&[Syscall::new(libc::SYS_close, &[read_end as u64])], &[])?;
-        Ok((ours, write_end))
-    }
-
-    /// Sends `descriptor`, which becomes the agent's descriptor 1, and then runs `then`.
-    fn hand_over(&self, descriptor: BorrowedFd, then: &[Syscall], own_pid: i32) -> io::Result<()> {
-        let data = self.data_address();
-        // A `msghdr` with no buffers, the path "/", and room for one control message.
-        let (root, control) = (data + 56, data + 64);
-        let header = [0, 0, 0, 0, control, 24, 0, u64::from(b'/')];
-        let mut calls = vec![
-            Syscall::new(libc::SYS_close, &[FAR_END]),
-            Syscall::new(libc::SYS_recvmsg, &[SOCKET, data]),
-            Syscall::new(libc::SYS_chdir, &[root]),
-        ];
-        calls.extend(then);
-        calls.push(Syscall::new(libc::SYS_pidfd_open, &[own_pid as u64]));
-
+        let (Source::Device(file) | Source::Fork(file)) = source;
         let mut channel = self.channel();
-        channel.send(&calls, &bytes_of(&header))?;
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut rights = SendAncillaryBuffer::new(&mut space);
-        let descriptors = [descriptor];
-        rights.push(SendAncillaryMessage::ScmRights(&descriptors));
-        sendmsg(&channel.socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
-        let results =
-            channel.receive(calls.len())?.into_iter().map(checked).collect::<io::Result<Vec<_>>>()?;
-        match results.last() {
-            Some(&OWN_PIDFD) => Ok(()),
-            _ => Err(io::Error::other("the agent did not receive its descriptor")),
-        }
+        channel.send(&calls, b"/\0")?;
+        hatch.hand(self.pid(), self.pidfd(), &[(file, USERFAULTFD), (anchor.as_fd(), ANCHOR)])?;
+        let mut results = channel.receive(calls.len())?;
+        drop(channel);
+        let vast = results.pop().map(checked);
+        results.into_iter().try_for_each(|result| checked(result).map(drop))?;
+        let (start, bytes) = match vast {
+            Some(Ok(start)) => (start, VAST_BYTES),
+            // The program has limited its address space.
+            _ => (checked(self.run(&[map(PAGE)], &[])?[0])?, PAGE),
+        };
+        let trim = [
+            Syscall::new(libc::SYS_munmap, &[start + PAGE, bytes - PAGE]),
+            Syscall::new(libc::SYS_madvise, &[start, PAGE, libc::MADV_DONTFORK as u64]),
+            Syscall::new(libc::SYS_close, &[ANCHOR]),
+        ];
+        self.run(&trim, &[])?;
+        let userfaultfd = pidfd_getfd(self.pidfd(), USERFAULTFD as i32, PidfdGetfdFlags::empty())?;
+        anchor.hold(userfaultfd.as_fd())?;
+        Ok(Equipment { userfaultfd, anchor: start..start + PAGE })
     }
-
-    fn read_word(&self, address: u64) -> io::Result<u64> {
-        let mut word = [0; 8];
-        let remote = RemoteIoVec { base: address as usize, len: word.len() };
-        process_vm_readv(
-            nix::unistd::Pid::from_raw(self.pid()),
-            &mut [IoSliceMut::new(&mut word)],
-            &[remote],
-        )?;
-        Ok(u64::from_ne_bytes(word))
-    }
-}
-
-fn bytes_of(words: &[u64]) -> Vec<u8> {
-    words.iter().flat_map(|word| word.to_ne_bytes()).collect()
 }

@@ -1,16 +1,19 @@
 //! Hides the interruptions that only a traced thread suffers.
 //!
 //! A tracee is woken by signals that it ignores, and by the tracer. Most calls restart by themselves.
-//! Those listed in signal(7) under "stop signals" fail with `EINTR` instead, and a blocked write returns
-//! early. Both are set going again here.
+//! Those listed in signal(7) under "stop signals" fail with `EINTR` instead, and a long read or write
+//! returns early. Both are set going again here.
+
+mod transfers;
 
 use std::io;
 use std::time::{Duration, Instant};
 
 use sk_sys::ptrace::{Registers, Tracee};
 
-use crate::call::{arguments, replaced};
+use crate::call::arguments;
 use crate::procfs;
+use crate::reach::Reach;
 
 /// Shorter waits are not worth a stop. If one is interrupted, its time counts from then.
 pub const SHORTEST_TIMED_EPOLL_MS: u32 = 20;
@@ -47,7 +50,7 @@ enum Phase {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     Wait { deadline: Option<Instant> },
-    RestOfWrite,
+    RestOfTransfer,
 }
 
 impl Followed {
@@ -76,14 +79,15 @@ impl Restart {
         }
     }
 
-    pub fn on_timed_wait(&mut self, tracee: Tracee, registers: &Registers, now: Instant) {
+    pub fn on_timed_wait(&mut self, thread: &Reach, registers: &Registers, now: Instant) {
         if self.followed.is_none() {
-            self.trapped_deadline = timeout(tracee, registers).and_then(|timeout| now.checked_add(timeout));
+            self.trapped_deadline = timeout(thread, registers).and_then(|timeout| now.checked_add(timeout));
         }
     }
 
     /// The thread is on its way back to its own code, and has stopped for `signal` or for the tracer.
-    pub fn on_interruption(&mut self, tracee: Tracee, signal: Option<i32>, now: Instant) -> io::Result<()> {
+    pub fn on_interruption(&mut self, thread: &Reach, signal: Option<i32>, now: Instant) -> io::Result<()> {
+        let tracee = thread.tracee;
         let mut registers = tracee.registers()?;
         let earlier = self.followed.take();
         if let Some(earlier) = earlier.as_ref().filter(|earlier| earlier.has_yet_to_restart(&registers)) {
@@ -94,16 +98,16 @@ impl Restart {
         let (again, kind) = if registers.rax == EINTR && is_restartable_wait(&registers) {
             let deadline = match earlier {
                 Some(Followed { kind: Kind::Wait { deadline }, .. }) => deadline,
-                _ => self.first_deadline(tracee, &registers, now),
+                _ => self.first_deadline(thread, &registers, now),
             };
             if deadline.is_some_and(|deadline| deadline <= now) {
                 return tracee.set_registers(&Registers { rax: timed_out(&registers) as u64, ..registers });
             }
             (registers, Kind::Wait { deadline })
-        } else if let Some(rest) = rest_of_write(tracee, &registers)
+        } else if let Some(rest) = transfers::rest(thread, &registers)
             && signal.map_or(Ok(true), |signal| is_spurious(tracee, signal))?
         {
-            (rest, Kind::RestOfWrite)
+            (rest, Kind::RestOfTransfer)
         } else {
             return Ok(());
         };
@@ -130,7 +134,7 @@ impl Restart {
                 self.followed = Some(followed).filter(|_| registers.rax == EINTR);
                 Ok(self.followed.is_some())
             }
-            (_, Kind::RestOfWrite) => {
+            (_, Kind::RestOfTransfer) => {
                 let written = (registers.rax as i64).max(0) as u64;
                 let registers_now = Registers { rax: followed.registers.rax + written, ..followed.registers };
                 tracee.set_registers(&registers_now)?;
@@ -139,8 +143,8 @@ impl Restart {
         }
     }
 
-    fn first_deadline(&self, tracee: Tracee, registers: &Registers, now: Instant) -> Option<Instant> {
-        let timeout = timeout(tracee, registers)?;
+    fn first_deadline(&self, thread: &Reach, registers: &Registers, now: Instant) -> Option<Instant> {
+        let timeout = timeout(thread, registers)?;
         let is_epoll = matches!(registers.orig_rax as i64, libc::SYS_epoll_wait | libc::SYS_epoll_pwait);
         if is_epoll && timeout < Duration::from_millis(SHORTEST_TIMED_EPOLL_MS.into()) {
             return Some(now + timeout);
@@ -167,7 +171,7 @@ fn is_restartable_wait(registers: &Registers) -> bool {
     WAITS.iter().chain(&RECEIVES).chain(&SENDS).any(|&number| number as u64 == registers.orig_rax)
 }
 
-fn timeout(tracee: Tracee, registers: &Registers) -> Option<Duration> {
+fn timeout(thread: &Reach, registers: &Registers) -> Option<Duration> {
     let index = match registers.orig_rax as i64 {
         libc::SYS_epoll_wait | libc::SYS_epoll_pwait => {
             return u64::try_from(registers.r10 as i32).ok().map(Duration::from_millis);
@@ -177,7 +181,7 @@ fn timeout(tracee: Tracee, registers: &Registers) -> Option<Duration> {
         libc::SYS_io_getevents => 4,
         _ => return None,
     };
-    let [seconds, nanoseconds] = tracee.read_words(arguments(registers)[index]).ok()?;
+    let [seconds, nanoseconds] = thread.read_words(arguments(registers)[index]).ok()?;
     Duration::from_secs(seconds).checked_add(Duration::from_nanos(nanoseconds))
 }
 
@@ -189,30 +193,7 @@ fn timed_out(registers: &Registers) -> i32 {
     }
 }
 
-/// If the thread is returning from a write that is partly done, a call that writes the next part.
-fn rest_of_write(tracee: Tracee, registers: &Registers) -> Option<Registers> {
-    let [descriptor, buffer, length, ..] = arguments(registers);
-    let mut done = u64::try_from(registers.rax as i64).ok().filter(|&done| done > 0)?;
-    match registers.orig_rax as i64 {
-        number @ (libc::SYS_write | libc::SYS_sendto) if done < length => {
-            Some(replaced(registers, number, &[descriptor, buffer + done, length - done]))
-        }
-        libc::SYS_writev => {
-            for index in 0..length.min(libc::UIO_MAXIOV as u64) {
-                let [base, length] = tracee.read_words(buffer + 16 * index).ok()?;
-                if done < length {
-                    let rest = [descriptor, base.checked_add(done)?, length - done];
-                    return Some(replaced(registers, libc::SYS_write, &rest));
-                }
-                done -= length;
-            }
-            None
-        }
-        _ => None,
-    }
-}
-
-/// Whether an untraced thread's write would have gone on through `signal`.
+/// Whether an untraced thread's transfer would have gone on through `signal`.
 fn is_spurious(tracee: Tracee, signal: i32) -> io::Result<bool> {
     // These two come from the write itself, and would come again.
     Ok(signal != libc::SIGPIPE && signal != libc::SIGXFSZ && procfs::ignores(tracee.0, signal)?)

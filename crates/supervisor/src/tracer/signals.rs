@@ -1,0 +1,50 @@
+//! Signals that would do harm here that they do not do on Linux.
+
+use std::io;
+
+use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use sk_sys::ptrace::Tracee;
+
+use super::Tracer;
+use super::lifecycle::kill;
+use crate::procfs;
+
+const NOBODY: i64 = -(libc::ESRCH as i64);
+
+impl Tracer {
+    /// Agents block every other signal. To `SIGKILL` and `SIGSTOP` they seem not to exist.
+    pub(super) fn kill_sparing_agents(&mut self, sender: Tracee, target: i32, signal: i32) -> Option<i64> {
+        if target != -1 {
+            return self.spare_if_agent(sender.resolve(target).ok()?);
+        }
+        let (own, signal) = (self.task(sender).process, Signal::from_named_raw(signal)?);
+        let others = self.tasks.iter().filter(|(id, task)| task.process == **id && **id != own);
+        let others: Vec<_> = others
+            .map(|(id, _)| id.0)
+            .filter(|&id| sender.can_see(id) && procfs::may_signal(sender.0, id))
+            .collect();
+        others.iter().for_each(|&other| kill(other, signal));
+        Some(if others.is_empty() { NOBODY } else { 0 })
+    }
+
+    pub(super) fn spare_if_agent(&self, target: i32) -> Option<i64> {
+        let mut agents = self.spaces.values().filter_map(|space| space.paged()).map(|it| it.agent().pid());
+        agents.any(|agent| agent == target).then_some(NOBODY)
+    }
+}
+
+/// A paged process's core file would show zeros for its evicted pages, so it gets none.
+pub(super) fn forbid_core_dump(tracee: Tracee, signal: i32) -> io::Result<()> {
+    let dumps = [SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS];
+    if !dumps.contains(&signal) {
+        return Ok(());
+    }
+    let limit = procfs::Limits::of(tracee.0)?.get("Max core file size")?;
+    if limit.current != Some(0) && !procfs::catches(tracee.0, signal)? && !procfs::ignores(tracee.0, signal)?
+    {
+        // For another user's process this takes a privilege that we may lack.
+        let _ = prlimit(Pid::from_raw(tracee.0), Resource::Core, Rlimit { current: Some(0), ..limit });
+    }
+    Ok(())
+}

@@ -1,0 +1,52 @@
+//! The calls that would show a job more of the machine than its virtual node.
+
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_setaffinity};
+use sk_sys::ptrace::Tracee;
+
+use super::Tracer;
+use crate::procfs;
+
+impl Tracer {
+    /// Answers sysinfo(2) with the virtual node's memory.
+    pub(super) fn describe_machine(&mut self, tracee: Tracee, address: u64) -> i64 {
+        let host = rustix::system::sysinfo();
+        let total = self.job.machine.memory_bytes;
+        let free = total.saturating_sub(self.job.memory.used_bytes());
+        let ([load_1, load_5, load_15], threads) = (host.loads, self.tasks.len().min(0xffff) as u64);
+        // `struct sysinfo`, with no shared memory, buffers, swap or high memory, in units of one byte.
+        let words = [host.uptime as u64, load_1, load_5, load_15, total, free, 0, 0, 0, 0, threads, 0, 0, 1];
+        let bytes = words.map(u64::to_ne_bytes);
+        self.reach(tracee).write(address, bytes.as_flattened()).map_or(-i64::from(libc::EFAULT), |()| 0)
+    }
+
+    /// Answers sched_setaffinity(2), with only the job's CPUs to choose from. Gives `None` for a call that the
+    /// kernel will refuse.
+    ///
+    /// A program that was written for a whole machine may name none of them, and then gets them all.
+    pub(super) fn confine(
+        &mut self,
+        tracee: Tracee,
+        target: i32,
+        mask: u64,
+        mask_bytes: usize,
+    ) -> Option<i64> {
+        let mut bits = vec![0; mask_bytes.min(CpuSet::MAX_CPU / 8)];
+        if self.reach(tracee).read(mask, &mut bits).is_err() {
+            return Some(-i64::from(if bits.is_empty() { libc::EINVAL } else { libc::EFAULT }));
+        }
+        let is_named = |cpu: &usize| bits.get(cpu / 8).is_some_and(|byte| byte >> (cpu % 8) & 1 == 1);
+        (0..8 * bits.len()).find(is_named)?;
+        let target = if target == 0 { tracee.0 } else { tracee.resolve(target).ok()? };
+        if target != tracee.0 && !procfs::may_signal(tracee.0, target) {
+            return Some(-i64::from(libc::EPERM));
+        }
+        let mut set = CpuSet::new();
+        self.job.machine.cpus.iter().filter(|cpu| is_named(cpu)).for_each(|&cpu| set.set(cpu));
+        let set = if set.count() == 0 { self.job.cpu_set() } else { set };
+        Some(
+            sched_setaffinity(Pid::from_raw(target), &set)
+                .map_or_else(|error| -i64::from(error.raw_os_error()), |()| 0),
+        )
+    }
+}
