@@ -74,9 +74,16 @@ pub fn run(options: Options) -> Result<()> {
             Ok(job.flush()?)
         })?;
     }
+    let acknowledged = dense.iter().map(|batch| {
+        let began = Instant::now();
+        batch.write(&job, SPACE).recv()??;
+        Ok(began.elapsed().as_secs_f64() * 1e6)
+    });
+    print_latencies("write 2 MiB, one by one", &acknowledged.collect::<Result<Vec<_>>>()?);
     for (name, urgency, pages) in [
         ("prefetch 2 MiB", Urgency::Prefetch, REGION_PAGES),
         ("prefetch 256 KiB", Urgency::Prefetch, 64),
+        ("demand 2 MiB", Urgency::Demand, REGION_PAGES),
         ("demand 64 KiB", Urgency::Demand, 16),
     ] {
         let (mut reader, mut buffer) = (compute.client.reader(urgency), vec![0; pages * PAGE_BYTES]);
@@ -117,9 +124,13 @@ fn single_reads(reader: &mut Reader, job: &JobPages, pages: &[PageVersion]) -> R
         reader.read(job, SPACE, &[page], &mut buffer)?;
         times.push(began.elapsed().as_secs_f64() * 1e6);
     }
-    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|fraction| percentile(&times, fraction));
-    println!("{:26}p50 {p50:.1} µs, p99 {p99:.1} µs, max {max:.0} µs", "demand 4 KiB at random");
+    print_latencies("demand 4 KiB at random", &times);
     Ok(())
+}
+
+fn print_latencies(name: &str, times_us: &[f64]) {
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|fraction| percentile(times_us, fraction));
+    println!("{name:26}p50 {p50:.1} µs, p99 {p99:.1} µs, max {max:.0} µs");
 }
 
 fn cpu_seconds() -> f64 {

@@ -11,6 +11,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, NodeId};
 use sk_protocol::memory::{Downstream, Upstream};
 use sk_protocol::page::Salt;
+use sk_protocol::rpc::Payload;
 use sk_protocol::size::ByteSize;
 use sk_transport::Endpoint;
 use tokio::runtime::Handle;
@@ -109,9 +110,16 @@ impl Shared {
     }
 
     fn queue(&self, Outgoing { to, change, entry, pages }: Outgoing<Part>) -> Arc<Sender> {
+        if sk_memory_link::trial("lz4") && !pages.is_empty() {
+            let part = entry.data.as_ref().expect("a write has data");
+            let packed: Vec<_> =
+                pages.iter().map(|&page| Payload::from(lz4_flex::compress(part.run(page, 1)))).collect();
+            self.dialer.queue(to, Parcel::of(&Downstream::Change(change)));
+            return self.dialer.queue(to, Parcel::of(&packed));
+        }
         let parcel =
             Parcel::of(&Downstream::Change(change)).with_pages(pages.len(), Selection { entry, pages });
-        self.dialer.queue(to, parcel)
+        self.dialer.queue(to, if sk_memory_link::trial("lend-writes") { parcel.lent() } else { parcel })
     }
 }
 
@@ -149,10 +157,12 @@ impl PageSource for Selection {
     fn run(&self, first: usize, limit: usize) -> &[u8] {
         // The indexes ascend, so a run is adjacent exactly as far as its last page is.
         let (start, rest) = (self.pages[first], &self.pages[first..first + limit]);
-        let mut length = limit;
-        while rest[length - 1] != start + length - 1 {
-            length /= 2;
-        }
+        let is_adjacent = |length: usize| rest[length - 1] == start + length - 1;
+        let length = if is_adjacent(limit) {
+            limit
+        } else {
+            (2..=limit).take_while(|&length| is_adjacent(length)).count() + 1
+        };
         self.entry.data.as_ref().expect("a write has data").run(start, length)
     }
 }

@@ -89,11 +89,15 @@ impl<D> ChangeLog<D> {
             let log =
                 job.groups.entry(group).or_insert(GroupLog { last: Sequence(0), waiting: VecDeque::new() });
             log.last.0 += 1;
-            log.waiting.push_back((log.last, entry.clone()));
-            job.unacknowledged += 1;
-            if let Some(head) = self.view.placement.group(group).head() {
-                let step = Step { group, sequence: log.last, is_oldest: log.waiting.len() == 1 };
-                by_head.entry(head).or_default().push(step);
+            let is_oldest = log.waiting.is_empty();
+            let copies = if sk_memory_link::trial("both") { 2 } else { 1 };
+            let holders = &self.view.placement.group(group).holders;
+            for copy in 0..copies {
+                log.waiting.push_back((log.last, entry.clone()));
+                job.unacknowledged += 1;
+                if let Some(&head) = holders.get(copy) {
+                    by_head.entry(head).or_default().push(Step { group, sequence: log.last, is_oldest });
+                }
             }
         }
         for (head, steps) in by_head {

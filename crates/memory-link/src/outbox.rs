@@ -2,15 +2,21 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
+use std::os::fd::AsFd;
 
+use rustix::net::{SendFlags, send};
 use serde::Serialize;
 use sk_protocol::page::PAGE_BYTES;
+use sk_sys::splice::Splicer;
 use sk_transport::SyncWriter;
 
 /// The kernel's limit for one call.
 const MAX_SLICES: usize = 1024;
 /// TLS takes 64 KiB at a time.
 const MAX_ENCRYPTED_SLICES: usize = 32;
+
+/// Lending takes two more system calls than copying.
+const MIN_LENT_PAGES: usize = 8;
 
 /// The contents of some pages. They must not change while anyone holds this.
 pub trait PageSource: Send + Sync {
@@ -26,11 +32,12 @@ pub struct Parcel {
     header: Vec<u8>,
     pages: Option<Box<dyn PageSource>>,
     page_count: usize,
+    is_lent: bool,
 }
 
 impl Parcel {
     pub fn raw(header: Vec<u8>) -> Self {
-        Self { header, pages: None, page_count: 0 }
+        Self { header, pages: None, page_count: 0, is_lent: false }
     }
 
     /// A message behind its length, as [`Receiver::message`](crate::Receiver::message) expects.
@@ -43,6 +50,12 @@ impl Parcel {
 
     pub fn with_pages(self, page_count: usize, pages: impl PageSource + 'static) -> Self {
         Self { pages: Some(Box::new(pages)), page_count, ..self }
+    }
+
+    /// Has the kernel read the pages in place, if that is cheaper. It may do so after the parcel is gone, so
+    /// this is only for a receiver that checks them, and whose answer keeps them alive.
+    pub fn lent(self) -> Self {
+        Self { is_lent: self.page_count >= MIN_LENT_PAGES, ..self }
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -70,6 +83,7 @@ pub struct Outbox {
     /// How much of the first parcel has gone.
     sent: usize,
     bytes: usize,
+    splicer: Option<Splicer>,
 }
 
 impl Outbox {
@@ -84,13 +98,9 @@ impl Outbox {
 
     /// Sends everything, or as much as fits and then fails with `WouldBlock`.
     pub fn write_to(&mut self, writer: &mut SyncWriter) -> io::Result<()> {
-        let limit = if writer.is_encrypted() { MAX_ENCRYPTED_SLICES } else { MAX_SLICES };
-        while !self.parcels.is_empty() {
-            let mut slices = Vec::with_capacity(limit.min(self.bytes / PAGE_BYTES + self.parcels.len()));
-            for (position, parcel) in self.parcels.iter().enumerate().take(limit) {
-                parcel.add_slices(if position == 0 { self.sent } else { 0 }, &mut slices, limit);
-            }
-            let written = writer.write_vectored(&slices)?;
+        while let Some(first) = self.parcels.front() {
+            let written =
+                if first.is_lent && !writer.is_encrypted() { self.lend(writer)? } else { self.copy(writer)? };
             self.bytes -= written;
             self.sent += written;
             while let Some(parcel) = self.parcels.pop_front_if(|parcel| parcel.bytes() <= self.sent) {
@@ -98,5 +108,34 @@ impl Outbox {
             }
         }
         writer.flush()
+    }
+
+    fn copy(&self, writer: &mut SyncWriter) -> io::Result<usize> {
+        let is_encrypted = writer.is_encrypted();
+        let limit = if is_encrypted { MAX_ENCRYPTED_SLICES } else { MAX_SLICES };
+        let mut slices = Vec::with_capacity(limit.min(self.bytes / PAGE_BYTES + self.parcels.len()));
+        let copied = self.parcels.iter().take(limit).take_while(|parcel| is_encrypted || !parcel.is_lent);
+        for (position, parcel) in copied.enumerate() {
+            parcel.add_slices(if position == 0 { self.sent } else { 0 }, &mut slices, limit);
+        }
+        writer.write_vectored(&slices)
+    }
+
+    /// The header is copied, since it is freed as soon as it is sent.
+    fn lend(&mut self, writer: &SyncWriter) -> io::Result<usize> {
+        let parcel = &self.parcels[0];
+        if self.sent < parcel.header.len() {
+            return Ok(send(writer, &parcel.header[self.sent..], SendFlags::MORE | SendFlags::NOSIGNAL)?);
+        }
+        let splicer = match &mut self.splicer {
+            Some(splicer) => splicer,
+            none => none.insert(Splicer::new()?),
+        };
+        if splicer.is_empty() {
+            let mut slices = Vec::new();
+            parcel.add_slices(self.sent, &mut slices, MAX_SLICES);
+            splicer.load(&slices)?;
+        }
+        splicer.send(writer.as_fd())
     }
 }

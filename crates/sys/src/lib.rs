@@ -20,5 +20,6 @@ pub mod ptrace;
 pub mod scheduling;
 pub mod seccomp;
 pub mod socket;
+pub mod splice;
 pub mod userfaultfd;
 pub mod write_back;

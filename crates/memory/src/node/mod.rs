@@ -160,7 +160,12 @@ impl<F: Page> Node<F> {
     fn acknowledge(&mut self, job: JobKey, steps: Vec<(GroupId, Sequence)>) {
         let mut by_node = BTreeMap::<NodeId, Vec<_>>::new();
         for step in steps {
-            by_node.entry(self.previous_in(step.0).unwrap_or(job.owner)).or_default().push(step);
+            by_node
+                .entry(
+                    self.previous_in(step.0).filter(|_| !sk_memory_link::trial("both")).unwrap_or(job.owner),
+                )
+                .or_default()
+                .push(step);
         }
         by_node.into_iter().for_each(|(node, steps)| self.reply(node, Upstream::Held { job, steps }));
     }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod frames;
+mod intake;
 mod queries;
 mod reads;
 mod repair;
@@ -37,7 +38,7 @@ struct Monitor {
     endpoint: Endpoint,
     membership: Membership,
     capacity_bytes: u64,
-    pool: Pool,
+    pool: Arc<Pool>,
     store: Arc<Store<SharedFrame>>,
     node: Mutex<Node<SharedFrame>>,
     /// The map that the node has followed.
@@ -79,7 +80,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
 }
 
 impl Monitor {
-    fn new(context: &NodeContext, membership: Membership, capacity_bytes: u64, pool: Pool) -> Arc<Self> {
+    fn new(context: &NodeContext, membership: Membership, capacity_bytes: u64, pool: Arc<Pool>) -> Arc<Self> {
         let (view, metrics) = (membership.view(), &context.metrics);
         let store = Arc::new(Store::new(view.placement.group_count()));
         let frames = pool.clone();
@@ -123,7 +124,8 @@ impl Monitor {
         match action {
             Action::Forward { to, message, frames } => {
                 let frames = Frames(frames.into_iter().map(Some).collect());
-                Some(self.dialer.queue(to, Parcel::of(&message).with_pages(frames.0.len(), frames)))
+                let parcel = Parcel::of(&message).with_pages(frames.0.len(), frames);
+                Some(self.dialer.queue(to, parcel))
             }
             Action::Reply { to, message } => {
                 let sender = self.upstream.lock().get(&to)?.clone();

@@ -56,7 +56,9 @@ impl<F: Page> Store<F> {
         for run in pages.chunk_by(in_one_region) {
             let shards = self.shards(self.group_of(job.attempt, run[0].number.region()));
             let shard = shards.get(&job);
-            frames.extend(run.iter().map(|&page| shard?.frame(page).cloned()));
+            // Cloning a handle stalls the CPU, which would keep the lookups' cache misses from overlapping.
+            let found: Vec<Option<&F>> = run.iter().map(|&page| shard?.frame(page)).collect();
+            frames.extend(found.into_iter().map(Option::<&F>::cloned));
         }
         frames
     }
