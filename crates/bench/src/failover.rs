@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use sk_protocol::ids::Role;
 use sk_protocol::size::ByteSize;
 
+use crate::cpus::Cpus;
 use crate::pages::{Answer, Pages, Shape, reservation};
 use crate::rack::{Rack, RackOptions, output_of};
 use crate::workloads;
@@ -37,6 +38,8 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let Options { size, cache, threads, memory_nodes, .. } = options;
     let cpus = options.rack.compute_cpus(threads)?;
+    // Asking the rack for its status must not take time from the job.
+    Cpus::allowed()?.without(&cpus)?.confine_this_thread()?;
     let (node_memory, node_cache) = (2 * reservation(size), cache.0);
     let shape = format!(
         "--memory {memory_nodes} --node-memory {node_memory} --node-cache {node_cache} --compute-cpus {cpus}"

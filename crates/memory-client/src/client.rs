@@ -11,7 +11,6 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, NodeId};
 use sk_protocol::memory::{Downstream, Upstream};
 use sk_protocol::page::Salt;
-use sk_protocol::rpc::Payload;
 use sk_protocol::size::ByteSize;
 use sk_transport::Endpoint;
 use tokio::runtime::Handle;
@@ -109,28 +108,23 @@ impl Shared {
         result
     }
 
-    fn queue(&self, Outgoing { to, change, entry, pages }: Outgoing<Part>) -> Arc<Sender> {
-        if sk_memory_link::trial("lz4") && !pages.is_empty() {
-            let part = entry.data.as_ref().expect("a write has data");
-            let packed: Vec<_> =
-                pages.iter().map(|&page| Payload::from(lz4_flex::compress(part.run(page, 1)))).collect();
-            self.dialer.queue(to, Parcel::of(&Downstream::Change(change)));
-            return self.dialer.queue(to, Parcel::of(&packed));
-        }
+    fn queue(&self, Outgoing { to, change, entry, pages, is_repeat }: Outgoing<Part>) -> Arc<Sender> {
         let parcel =
             Parcel::of(&Downstream::Change(change)).with_pages(pages.len(), Selection { entry, pages });
-        self.dialer.queue(to, if sk_memory_link::trial("lend-writes") { parcel.lent() } else { parcel })
+        // The log keeps the pages still until they are acknowledged, which may be before a repeat has been read.
+        self.dialer.queue(to, if is_repeat { parcel } else { parcel.lent() })
     }
 }
 
 impl LinkOwner for Shared {
     fn receive(&self, from: NodeId, message: Upstream) {
-        if let Upstream::OverReservation { job } = &message {
+        if let Upstream::OverReservation { job } | Upstream::Damaged { job } = &message {
             let job = self.jobs.lock().get(&job.attempt).and_then(Weak::upgrade);
             if let Some(job) = job {
-                job.fail(MemoryLost::OverReservation {
-                    node: from.name,
-                    reservation: ByteSize(job.reservation_bytes),
+                let (node, reservation) = (from.name, ByteSize(job.reservation_bytes));
+                job.fail(match message {
+                    Upstream::Damaged { .. } => MemoryLost::Damaged { from: self.me.name, to: node },
+                    _ => MemoryLost::OverReservation { node, reservation },
                 });
             }
         }

@@ -12,6 +12,10 @@ pub enum MemoryLost {
     OutOfReach { nodes: Vec<NodeName>, seconds: u64 },
     #[error("{node} is full, and holds more for it than the {reservation} that it reserved with --mem")]
     OverReservation { node: NodeName, reservation: ByteSize },
+    #[error(
+        "a page of its memory went bad on {from}, or keeps doing so on the way to {to}; check their hardware"
+    )]
+    Damaged { from: NodeName, to: NodeName },
     #[error("it went on changing its memory while no memory node could take the changes")]
     Backlog,
 }

@@ -133,10 +133,6 @@ impl Line {
         let _ = self.threshold.expect(&self.reader, self.expected_bytes - self.received_bytes);
     }
 
-    pub fn prepare_to_spin(&mut self) {
-        let _ = self.threshold.expect(&self.reader, 0);
-    }
-
     pub fn pages_received(&self) -> usize {
         self.received_bytes.saturating_sub(HEADER_BYTES) / PAGE_BYTES
     }

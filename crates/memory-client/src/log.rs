@@ -29,6 +29,7 @@ pub struct Outgoing<D> {
     pub entry: Arc<Entry<D>>,
     /// Which of the entry's pages this change carries.
     pub pages: Vec<usize>,
+    pub is_repeat: bool,
 }
 
 pub struct Entry<D> {
@@ -89,15 +90,11 @@ impl<D> ChangeLog<D> {
             let log =
                 job.groups.entry(group).or_insert(GroupLog { last: Sequence(0), waiting: VecDeque::new() });
             log.last.0 += 1;
-            let is_oldest = log.waiting.is_empty();
-            let copies = if sk_memory_link::trial("both") { 2 } else { 1 };
-            let holders = &self.view.placement.group(group).holders;
-            for copy in 0..copies {
-                log.waiting.push_back((log.last, entry.clone()));
-                job.unacknowledged += 1;
-                if let Some(&head) = holders.get(copy) {
-                    by_head.entry(head).or_default().push(Step { group, sequence: log.last, is_oldest });
-                }
+            log.waiting.push_back((log.last, entry.clone()));
+            job.unacknowledged += 1;
+            if let Some(head) = self.view.placement.group(group).head() {
+                let step = Step { group, sequence: log.last, is_oldest: log.waiting.len() == 1 };
+                by_head.entry(head).or_default().push(step);
             }
         }
         for (head, steps) in by_head {
@@ -112,7 +109,9 @@ impl<D> ChangeLog<D> {
                 let (view, groups) = (self.view.clone(), BTreeSet::from_iter(groups));
                 self.resend(|id| groups.contains(&id) && view.placement.group(id).head() == Some(from));
             }
-            Upstream::OverReservation { job } => self.record(job.attempt, Edit::Close, None),
+            Upstream::OverReservation { job } | Upstream::Damaged { job } => {
+                self.record(job.attempt, Edit::Close, None)
+            }
             Upstream::Pong => {}
         }
     }
@@ -191,7 +190,8 @@ impl<D> ChangeLog<D> {
                 let Some(head) = self.view.placement.group(group).head() else { continue };
                 for (position, (sequence, entry)) in log.waiting.iter().enumerate() {
                     let step = Step { group, sequence: *sequence, is_oldest: position == 0 };
-                    self.outgoing.push(self.address(attempt, head, vec![step], entry));
+                    self.outgoing
+                        .push(Outgoing { is_repeat: true, ..self.address(attempt, head, vec![step], entry) });
                 }
             }
         }
@@ -229,7 +229,7 @@ impl<D> ChangeLog<D> {
         let JobLog { salt, reservation_bytes, .. } = self.jobs[&attempt];
         let job = JobKey { attempt, owner: self.me };
         let change = Change { epoch: map.epoch, job, salt, reservation_bytes, steps, edit };
-        Outgoing { to, change, entry: entry.clone(), pages }
+        Outgoing { to, change, entry: entry.clone(), pages, is_repeat: false }
     }
 }
 

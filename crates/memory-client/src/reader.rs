@@ -229,14 +229,6 @@ impl Reader {
     fn pause(&mut self, requests: &[Request]) {
         let Some(latest) = requests.iter().map(|request| request.last_heard).max() else { return };
         if self.urgency == Urgency::Demand && latest.elapsed() < SPIN {
-            if sk_memory_link::trial("poll") {
-                requests.iter().for_each(|request| self.line(request.node).prepare_to_spin());
-                let mut sockets: Vec<_> = requests
-                    .iter()
-                    .map(|request| PollFd::new(&self.lines[&request.node], PollFlags::IN))
-                    .collect();
-                while !wait(&mut sockets, latest) && latest.elapsed() < SPIN {}
-            }
             return std::hint::spin_loop();
         }
         requests.iter().for_each(|request| self.line(request.node).prepare_to_wait());

@@ -13,6 +13,8 @@ pub struct Search {
     map_epoch: Epoch,
     /// Those that answered with something else, and for which of the read's pages.
     denials: BTreeSet<(usize, NodeId)>,
+    /// A node may give up a page, and reuse its frame, while the answer is on its way. So it is asked twice.
+    is_last_pass: bool,
     /// Those that did not answer, and how often.
     silences: BTreeMap<NodeId, usize>,
 }
@@ -36,6 +38,7 @@ impl Search {
         if map.epoch > self.map_epoch {
             self.map_epoch = map.epoch;
             self.denials.clear();
+            self.is_last_pass = false;
         }
         let holders = group.holders.len();
         let rank = |&(position, node): &(usize, NodeId)| {
@@ -49,7 +52,12 @@ impl Search {
             group.keepers().enumerate().filter(|&(_, node)| !self.denials.contains(&(page, node)));
         match candidates.min_by_key(rank) {
             Some((_, node)) => Next::Ask(node),
-            None => Next::GiveUp(Self::loss(group)),
+            None if self.is_last_pass => Next::GiveUp(Self::loss(group)),
+            None => {
+                self.denials.clear();
+                self.is_last_pass = true;
+                self.next(map, group, page, region, is_slow)
+            }
         }
     }
 

@@ -20,23 +20,12 @@ use sk_transport::{Link, SyncLink};
 use tokio::io::unix::AsyncFd;
 pub use wake::WakeThreshold;
 
-/// Whether `SPLITKERNEL_TRIAL` names this variant. They are for measuring a healthy rack, and nothing else.
-pub fn trial(name: &str) -> bool {
-    static CHOSEN: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    CHOSEN
-        .get_or_init(|| std::env::var("SPLITKERNEL_TRIAL").unwrap_or_default())
-        .split(',')
-        .any(|one| one == name)
-}
-
 /// Readies a link for pages, without blocking.
 pub fn tune(link: Link) -> io::Result<SyncLink> {
     let link = link.into_sync()?;
     link.socket().set_nonblocking(true)?;
     // BBR paces its packets with timers, which costs the sender CPU time. If CUBIC is not allowed, BBR will do.
-    if !trial("bbr") {
-        let _ = rustix::net::sockopt::set_tcp_congestion(&link, "cubic");
-    }
+    let _ = rustix::net::sockopt::set_tcp_congestion(&link, "cubic");
     Ok(link)
 }
 

@@ -1,5 +1,6 @@
 //! Messages and their pages on the way into a socket that may take only some of them.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
 use std::os::fd::AsFd;
@@ -14,9 +15,14 @@ use sk_transport::SyncWriter;
 const MAX_SLICES: usize = 1024;
 /// TLS takes 64 KiB at a time.
 const MAX_ENCRYPTED_SLICES: usize = 32;
-
 /// Lending takes two more system calls than copying.
 const MIN_LENT_PAGES: usize = 8;
+/// As many as a splicer's pipe holds.
+const MAX_LENT_SLICES: usize = 256;
+
+thread_local! {
+    static SPLICER: RefCell<Option<Splicer>> = RefCell::new(Splicer::new().ok());
+}
 
 /// The contents of some pages. They must not change while anyone holds this.
 pub trait PageSource: Send + Sync {
@@ -53,7 +59,7 @@ impl Parcel {
     }
 
     /// Has the kernel read the pages in place, if that is cheaper. It may do so after the parcel is gone, so
-    /// this is only for a receiver that checks them, and whose answer keeps them alive.
+    /// the receiver must check them, and expect that pages which nobody needs any more can arrive changed.
     pub fn lent(self) -> Self {
         Self { is_lent: self.page_count >= MIN_LENT_PAGES, ..self }
     }
@@ -83,7 +89,6 @@ pub struct Outbox {
     /// How much of the first parcel has gone.
     sent: usize,
     bytes: usize,
-    splicer: Option<Splicer>,
 }
 
 impl Outbox {
@@ -99,8 +104,9 @@ impl Outbox {
     /// Sends everything, or as much as fits and then fails with `WouldBlock`.
     pub fn write_to(&mut self, writer: &mut SyncWriter) -> io::Result<()> {
         while let Some(first) = self.parcels.front() {
-            let written =
-                if first.is_lent && !writer.is_encrypted() { self.lend(writer)? } else { self.copy(writer)? };
+            let lent = (first.is_lent && !writer.is_encrypted())
+                .then(|| SPLICER.with_borrow_mut(|splicer| Some(self.lend(splicer.as_mut()?, writer))));
+            let written = lent.flatten().unwrap_or_else(|| self.copy(writer))?;
             self.bytes -= written;
             self.sent += written;
             while let Some(parcel) = self.parcels.pop_front_if(|parcel| parcel.bytes() <= self.sent) {
@@ -110,32 +116,25 @@ impl Outbox {
         writer.flush()
     }
 
+    /// Sends from the first parcel, and those after it that are not to be lent.
     fn copy(&self, writer: &mut SyncWriter) -> io::Result<usize> {
-        let is_encrypted = writer.is_encrypted();
-        let limit = if is_encrypted { MAX_ENCRYPTED_SLICES } else { MAX_SLICES };
+        let limit = if writer.is_encrypted() { MAX_ENCRYPTED_SLICES } else { MAX_SLICES };
         let mut slices = Vec::with_capacity(limit.min(self.bytes / PAGE_BYTES + self.parcels.len()));
-        let copied = self.parcels.iter().take(limit).take_while(|parcel| is_encrypted || !parcel.is_lent);
-        for (position, parcel) in copied.enumerate() {
-            parcel.add_slices(if position == 0 { self.sent } else { 0 }, &mut slices, limit);
+        self.parcels[0].add_slices(self.sent, &mut slices, limit);
+        for parcel in self.parcels.iter().take(limit).skip(1).take_while(|parcel| !parcel.is_lent) {
+            parcel.add_slices(0, &mut slices, limit);
         }
         writer.write_vectored(&slices)
     }
 
-    /// The header is copied, since it is freed as soon as it is sent.
-    fn lend(&mut self, writer: &SyncWriter) -> io::Result<usize> {
+    /// Sends from the first parcel. Its header is copied, since that is freed as soon as it is sent.
+    fn lend(&self, splicer: &mut Splicer, writer: &SyncWriter) -> io::Result<usize> {
         let parcel = &self.parcels[0];
         if self.sent < parcel.header.len() {
             return Ok(send(writer, &parcel.header[self.sent..], SendFlags::MORE | SendFlags::NOSIGNAL)?);
         }
-        let splicer = match &mut self.splicer {
-            Some(splicer) => splicer,
-            none => none.insert(Splicer::new()?),
-        };
-        if splicer.is_empty() {
-            let mut slices = Vec::new();
-            parcel.add_slices(self.sent, &mut slices, MAX_SLICES);
-            splicer.load(&slices)?;
-        }
-        splicer.send(writer.as_fd())
+        let mut slices = Vec::with_capacity(parcel.page_count.min(MAX_LENT_SLICES));
+        parcel.add_slices(self.sent, &mut slices, MAX_LENT_SLICES);
+        splicer.send(writer.as_fd(), &slices)
     }
 }

@@ -19,7 +19,7 @@ impl WakeThreshold {
     pub fn expect(&mut self, reader: &SyncReader, bytes: usize) -> io::Result<()> {
         // TLS may have taken in part of a record already.
         let bytes = if reader.is_encrypted() { bytes.saturating_sub(MIN_BYTES) } else { bytes };
-        let bytes = if bytes > MIN_BYTES && !crate::trial("eager") { bytes.min(MAX_BYTES) } else { 0 };
+        let bytes = if bytes > MIN_BYTES { bytes.min(MAX_BYTES) } else { 0 };
         if std::mem::replace(&mut self.0, bytes) == bytes {
             Ok(())
         } else {

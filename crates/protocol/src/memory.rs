@@ -144,7 +144,7 @@ pub enum Upstream {
         job: JobKey,
         steps: Vec<(GroupId, Sequence)>,
     },
-    /// A link further down broke. Whatever these groups have not acknowledged must be sent again.
+    /// A link further down broke, or a page arrived damaged. Whatever these groups have not acknowledged must be sent again.
     Resend {
         groups: Vec<GroupId>,
     },
@@ -153,6 +153,10 @@ pub enum Upstream {
         job: JobKey,
     },
     Pong,
+    /// One of this job's pages has failed its digest on arrival, and again when it was sent once more.
+    Damaged {
+        job: JobKey,
+    },
 }
 
 /// One job's part of one group, without the contents of its pages.

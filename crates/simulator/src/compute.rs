@@ -74,7 +74,7 @@ impl World {
     pub fn act_on_log(&mut self, name: NodeName, act: impl FnOnce(&mut ChangeLog<Ticket>)) {
         let Some(machine) = self.compute.get_mut(&name) else { return };
         act(&mut machine.log);
-        for Outgoing { to, change, entry, pages } in machine.log.take_outgoing() {
+        for Outgoing { to, change, entry, pages, .. } in machine.log.take_outgoing() {
             let all = entry.data.as_ref().and_then(|ticket| ticket.write.as_ref());
             let frames =
                 pages.iter().map(|&index| all.expect("a write has data").pages[index].contents.clone());

@@ -1,11 +1,12 @@
 //! Connections as TCP gives them: each in order, none in order with any other, and any may lose its tail.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::Rng;
 use sk_protocol::ids::NodeId;
 use sk_protocol::manager::Unreachable;
-use sk_protocol::memory::{Downstream, Hello, Session, Upstream};
+use sk_protocol::memory::{Change, Downstream, Hello, Session, Upstream};
+use sk_protocol::page::PageVersion;
 use sk_protocol::view::MemberState;
 
 use crate::model::Frame;
@@ -19,6 +20,7 @@ pub struct Network {
     connections: Vec<Connection>,
     /// For each pair that has ever talked, its latest session.
     sessions: BTreeMap<(NodeId, NodeId), Session>,
+    damaged: BTreeSet<[u8; 12]>,
 }
 
 struct Connection {
@@ -104,6 +106,10 @@ impl World {
             && let Some((message, frames)) = connection.down.pop_front_if(|(next, _)| node.is_ready_for(next))
         {
             self.trace(format_args!("{} -> {} ({}): {message:?}", from.name, to.name, hello.session));
+            if let Some((change, page)) = self.damage(from, &message) {
+                self.act_on_memory(to.name, |node| node.reject(change, page));
+                return;
+            }
             self.history.received(to, &message);
             is_welcome =
                 self.act_on_memory(to.name, |node| node.handle(hello, message, frames)) == Some(true);
@@ -113,6 +119,16 @@ impl World {
             let connection = &mut self.network.connections[index];
             (connection.is_open, connection.down, connection.up) = Default::default();
         }
+    }
+
+    /// Now and then a page from a compute node arrives damaged. Twice would be the end of its job.
+    fn damage<'a>(&mut self, from: NodeId, message: &'a Downstream) -> Option<(&'a Change, PageVersion)> {
+        let Downstream::Change(change) = message else { return None };
+        let &page = change.edit.pages().first().filter(|_| from == change.job.owner)?;
+        (self.rng.random_ratio(1, 100) && self.network.damaged.insert(page.digest.0)).then(|| {
+            self.note("pages damaged on their way", format_args!("{page:?}"));
+            (change, page)
+        })
     }
 
     pub fn break_links(&mut self, is_broken: impl Fn(NodeId, NodeId) -> bool) {

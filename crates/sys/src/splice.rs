@@ -1,49 +1,73 @@
 //! Sends memory to a socket by reference, through a pipe, so that the sender copies nothing.
 
+use std::fs::File;
 use std::io::{self, IoSlice, PipeReader, PipeWriter};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr;
 
 const PIPE_BYTES: i32 = 1 << 20;
 
-/// The peer gets whatever the memory holds when the kernel reads it, which can be long after these calls.
+/// The peer gets whatever the memory holds when the kernel reads it, which can be long after the call.
 pub struct Splicer {
     reader: PipeReader,
     writer: PipeWriter,
-    held_bytes: usize,
+    bin: File,
 }
 
 impl Splicer {
+    /// Fails if this user may not have a large pipe, since copying beats a small one.
     pub fn new() -> io::Result<Self> {
         let (reader, writer) = io::pipe()?;
-        // SAFETY: this takes no pointer. If it is refused, the pipe is only smaller.
-        unsafe { libc::fcntl(writer.as_raw_fd(), libc::F_SETPIPE_SZ, PIPE_BYTES) };
-        Ok(Self { reader, writer, held_bytes: 0 })
+        // SAFETY: this takes no pointer.
+        length(unsafe { libc::fcntl(writer.as_raw_fd(), libc::F_SETPIPE_SZ, PIPE_BYTES) } as isize)?;
+        Ok(Self { reader, writer, bin: File::options().write(true).open("/dev/null")? })
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.held_bytes == 0
-    }
-
-    /// Takes references to as many bytes as fit.
-    pub fn load(&mut self, slices: &[IoSlice]) -> io::Result<()> {
-        let pipe = self.writer.as_raw_fd();
+    /// Like a vectored write. The pipe is empty afterwards, so one splicer serves any number of sockets.
+    pub fn send(&mut self, socket: BorrowedFd, slices: &[IoSlice]) -> io::Result<usize> {
+        let (pipe, vectors) = (self.writer.as_raw_fd(), slices.as_ptr().cast());
         // SAFETY: `IoSlice` is an `iovec`. On a pipe's writing end the kernel only reads the pages, and it
         // holds them itself, so freeing them early is harmless.
-        let taken =
-            unsafe { libc::vmsplice(pipe, slices.as_ptr().cast(), slices.len(), libc::SPLICE_F_NONBLOCK) };
-        self.held_bytes += usize::try_from(taken).map_err(|_| io::Error::last_os_error())?;
-        Ok(())
+        let mut left =
+            length(unsafe { libc::vmsplice(pipe, vectors, slices.len(), libc::SPLICE_F_NONBLOCK) })?;
+        let sent = self.pass_on(socket, left);
+        left -= sent.as_ref().unwrap_or(&0);
+        while left > 0 {
+            left -= self.pass_on(self.bin.as_fd(), left).expect("/dev/null takes anything");
+        }
+        sent
     }
 
-    /// Passes on as much as the socket takes, and returns how much that was.
-    pub fn send(&mut self, socket: BorrowedFd) -> io::Result<usize> {
-        let (from, to, nowhere) = (self.reader.as_raw_fd(), socket.as_raw_fd(), ptr::null_mut());
+    fn pass_on(&self, to: BorrowedFd, bytes: usize) -> io::Result<usize> {
+        let (from, nowhere) = (self.reader.as_raw_fd(), ptr::null_mut());
         // SAFETY: the call is given no memory of ours.
-        let sent =
-            unsafe { libc::splice(from, nowhere, to, nowhere, self.held_bytes, libc::SPLICE_F_NONBLOCK) };
-        let sent = usize::try_from(sent).map_err(|_| io::Error::last_os_error())?;
-        self.held_bytes -= sent;
-        Ok(sent)
+        length(unsafe {
+            libc::splice(from, nowhere, to.as_raw_fd(), nowhere, bytes, libc::SPLICE_F_NONBLOCK)
+        })
+    }
+}
+
+fn length(outcome: isize) -> io::Result<usize> {
+    usize::try_from(outcome).map_err(|_| io::Error::last_os_error())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn what_a_full_socket_refuses_does_not_reach_the_next() {
+        let (mut splicer, pages) = (Splicer::new().unwrap(), vec![1; 1 << 20]);
+        let ((full, _unread), (next, mut peer)) = (UnixStream::pair().unwrap(), UnixStream::pair().unwrap());
+        full.set_nonblocking(true).unwrap();
+        while splicer.send(full.as_fd(), &[IoSlice::new(&pages)]).is_ok() {}
+        assert_eq!(splicer.send(next.as_fd(), &[IoSlice::new(b"next")]).unwrap(), 4);
+        drop(next);
+        let mut received = Vec::new();
+        peer.read_to_end(&mut received).unwrap();
+        assert_eq!(received, b"next");
     }
 }

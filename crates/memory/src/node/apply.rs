@@ -39,7 +39,7 @@ impl<F: Page> Node<F> {
             {
                 continue;
             }
-            match self.next_in(step.group).filter(|_| !sk_memory_link::trial("both")) {
+            match self.next_in(step.group) {
                 Some(next) => {
                     self.hand_over_shard(step.group, change.job);
                     onward.entry(next).or_default().push(step);
@@ -66,11 +66,8 @@ impl<F: Page> Node<F> {
     /// The epoch check. A change from an earlier chain is dropped: its writer will learn of the new one.
     fn is_sent_by_right(&self, from: NodeId, change: &Change, group: GroupId) -> bool {
         self.group(group).is_some_and(|group| {
-            let sender = if group.head() == Some(self.me) || sk_memory_link::trial("both") {
-                Some(change.job.owner)
-            } else {
-                group.before(self.me)
-            };
+            let sender =
+                if group.head() == Some(self.me) { Some(change.job.owner) } else { group.before(self.me) };
             group.changed <= change.epoch && sender == Some(from)
         })
     }

@@ -12,16 +12,19 @@ mod apply;
 mod handover;
 mod repair;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use repair::Pull;
 use sk_protocol::ids::{NodeId, Role};
-use sk_protocol::memory::{Downstream, Hello, JobKey, Sequence, Session, Upstream};
+use sk_protocol::memory::{Change, Downstream, Hello, JobKey, Sequence, Session, Upstream};
+use sk_protocol::page::{Digest, PageVersion};
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::view::RackView;
 
 use crate::store::{Page, Store};
+
+const MAX_REJECTED: usize = 1024;
 
 pub struct Node<F> {
     me: NodeId,
@@ -33,6 +36,8 @@ pub struct Node<F> {
     handovers: BTreeMap<GroupId, BTreeSet<JobKey>>,
     /// The groups in which we are the incoming node and have all the tables.
     described: BTreeSet<GroupId>,
+    /// The latest versions that arrived damaged.
+    rejected: VecDeque<Digest>,
     is_full: bool,
     actions: Vec<Action<F>>,
 }
@@ -53,6 +58,7 @@ impl<F: Page> Node<F> {
             sessions: BTreeMap::new(),
             handovers: BTreeMap::new(),
             described: BTreeSet::new(),
+            rejected: VecDeque::new(),
             is_full: false,
             actions: Vec::new(),
         };
@@ -135,6 +141,21 @@ impl<F: Page> Node<F> {
         true
     }
 
+    /// Stands in for `handle` when a page of a compute node's change does not match its digest.
+    ///
+    /// That is normal once, for a page that was lent to the kernel and then given up by its job.
+    pub fn reject(&mut self, change: &Change, page: PageVersion) {
+        if self.rejected.contains(&page.digest) {
+            return self.reply(change.job.owner, Upstream::Damaged { job: change.job });
+        }
+        if self.rejected.len() == MAX_REJECTED {
+            self.rejected.pop_front();
+        }
+        self.rejected.push_back(page.digest);
+        let groups = change.steps.iter().map(|step| step.group).collect();
+        self.reply(change.job.owner, Upstream::Resend { groups });
+    }
+
     /// Passes on what the next node says about the groups in which it is next.
     pub fn handle_reply(&mut self, from: NodeId, message: Upstream) {
         match message {
@@ -146,7 +167,7 @@ impl<F: Page> Node<F> {
                 groups.retain(|&group| self.next_in(group) == Some(from));
                 self.ask_to_resend(groups);
             }
-            Upstream::OverReservation { .. } | Upstream::Pong => {}
+            Upstream::OverReservation { .. } | Upstream::Damaged { .. } | Upstream::Pong => {}
         }
     }
 
@@ -160,12 +181,7 @@ impl<F: Page> Node<F> {
     fn acknowledge(&mut self, job: JobKey, steps: Vec<(GroupId, Sequence)>) {
         let mut by_node = BTreeMap::<NodeId, Vec<_>>::new();
         for step in steps {
-            by_node
-                .entry(
-                    self.previous_in(step.0).filter(|_| !sk_memory_link::trial("both")).unwrap_or(job.owner),
-                )
-                .or_default()
-                .push(step);
+            by_node.entry(self.previous_in(step.0).unwrap_or(job.owner)).or_default().push(step);
         }
         by_node.into_iter().for_each(|(node, steps)| self.reply(node, Upstream::Held { job, steps }));
     }

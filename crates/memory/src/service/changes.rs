@@ -11,22 +11,15 @@ use tokio::sync::mpsc;
 
 use super::Monitor;
 use super::frames::SharedFrame;
-use super::intake::Intake;
 
 /// The sender gives up sooner than this, and makes a new connection.
 const VIEW_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn accept(monitor: Arc<Monitor>, mut links: mpsc::Receiver<(Peer, Link)>) {
-    let intakes: Vec<_> = (0..2).map(|_| Intake::start().expect("a node can start threads")).collect();
-    let mut turns = intakes.iter().cycle();
     while let Some((peer, link)) = links.recv().await {
         let monitor = monitor.clone();
-        let is_first = peer.node().is_some_and(|node| node.role == sk_protocol::ids::Role::Compute);
-        let intake = (is_first && sk_memory_link::trial("awake")).then(|| turns.next().cloned()).flatten();
-        let runtime =
-            intake.as_ref().map_or_else(tokio::runtime::Handle::current, |intake| intake.runtime.clone());
-        runtime.spawn(async move {
-            match converse(&monitor, &peer, link, intake.as_ref()).await {
+        tokio::spawn(async move {
+            match converse(&monitor, &peer, link).await {
                 Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::OutOfMemory) => {
                     tracing::warn!(%peer, %error, "closed a link for changes");
                 }
@@ -36,7 +29,7 @@ pub async fn accept(monitor: Arc<Monitor>, mut links: mpsc::Receiver<(Peer, Link
     }
 }
 
-async fn converse(monitor: &Monitor, peer: &Peer, link: Link, intake: Option<&Intake>) -> io::Result<()> {
+async fn converse(monitor: &Monitor, peer: &Peer, link: Link) -> io::Result<()> {
     let (mut receiver, writing) = sk_memory_link::split(link)?;
     let hello: Hello = receiver.message().await?;
     if peer.node() != Some(hello.node.name) {
@@ -55,7 +48,7 @@ async fn converse(monitor: &Monitor, peer: &Peer, link: Link, intake: Option<&In
         return Ok(());
     }
     let outcome = tokio::select! {
-        outcome = listen(monitor, hello, &mut receiver, intake) => outcome,
+        outcome = listen(monitor, hello, &mut receiver) => outcome,
         outcome = sender.run() => outcome,
     };
     sender.close();
@@ -63,22 +56,27 @@ async fn converse(monitor: &Monitor, peer: &Peer, link: Link, intake: Option<&In
     outcome
 }
 
-async fn listen(
-    monitor: &Monitor,
-    from: Hello,
-    receiver: &mut Receiver,
-    intake: Option<&Intake>,
-) -> io::Result<()> {
+async fn listen(monitor: &Monitor, from: Hello, receiver: &mut Receiver) -> io::Result<()> {
     let mut map_epoch = monitor.map_epoch.subscribe();
     loop {
         let message: Downstream = receiver.message().await?;
-        intake.inspect(|intake| intake.stay_awake());
-        let frames = match &message {
-            Downstream::Change(change) => {
-                receive_pages(monitor, change, from.node == change.job.owner, receiver).await?
+        let mut frames = Vec::new();
+        if let Downstream::Change(change) = &message {
+            frames = receive_pages(monitor, change, receiver).await?;
+            let mut pages = change.edit.pages().iter().zip(&frames);
+            if let Some((&page, _)) = pages.find(|(page, frame)| !page.matches(change.salt, frame)) {
+                if from.node != change.job.owner {
+                    // The node before us makes a new link, and has the writer send everything again.
+                    let job = change.job.attempt.job;
+                    return Err(invalid(format!(
+                        "page {} of job {job} does not match its digest",
+                        page.number
+                    )));
+                }
+                monitor.act(|node| node.reject(change, page));
+                continue;
             }
-            _ => Vec::new(),
-        };
+        }
         let caught_up = map_epoch.wait_for(|&epoch| epoch >= message.epoch());
         drop(tokio::time::timeout(VIEW_PATIENCE, caught_up).await?);
         let brings_work = matches!(message, Downstream::TablesDone { .. });
@@ -96,11 +94,9 @@ async fn listen(
     }
 }
 
-/// A page that was damaged on its way ends the link, and its writer sends it again.
 async fn receive_pages(
     monitor: &Monitor,
     change: &Change,
-    is_first: bool,
     receiver: &mut Receiver,
 ) -> io::Result<Vec<SharedFrame>> {
     let pages = change.edit.pages();
@@ -108,25 +104,7 @@ async fn receive_pages(
         return Err(invalid("a write has too many pages"));
     }
     let mut frames = monitor.pool.allocate(pages.len())?;
-    if sk_memory_link::trial("lz4") && !pages.is_empty() {
-        let packed: Vec<sk_protocol::rpc::Payload> =
-            if is_first { receiver.message().await? } else { Vec::new() };
-        for (packed, frame) in packed.iter().zip(&mut frames) {
-            lz4_flex::decompress_into(packed, frame).map_err(io::Error::other)?;
-        }
-    }
-    if !(sk_memory_link::trial("lz4") && is_first) {
-        receiver
-            .pages(&mut frames.iter_mut().map(|frame| IoSliceMut::new(frame)).collect::<Vec<_>>())
-            .await?;
-    }
-    if let Some((page, _)) = pages.iter().zip(&frames).find(|(page, frame)| !page.matches(change.salt, frame))
-    {
-        return Err(invalid(format!(
-            "page {} of job {} does not match its digest",
-            page.number, change.job.attempt.job
-        )));
-    }
+    receiver.pages(&mut frames.iter_mut().map(|frame| IoSliceMut::new(frame)).collect::<Vec<_>>()).await?;
     monitor.written_bytes.inc_by(frames.iter().map(|frame| frame.len() as u64).sum());
     Ok(frames.into_iter().map(Arc::new).collect())
 }

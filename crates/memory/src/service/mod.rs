@@ -2,7 +2,6 @@
 
 mod changes;
 mod frames;
-mod intake;
 mod queries;
 mod reads;
 mod repair;

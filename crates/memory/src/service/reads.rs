@@ -40,7 +40,7 @@ struct Server {
     epoll: OwnedFd,
     spin: Duration,
     /// Held by the thread that polls. It counts the requests in a row that were already waiting.
-    polling: Vec<Mutex<u32>>,
+    polling: Mutex<u32>,
     /// A connection is taken out while a thread serves it.
     idle: Mutex<BTreeMap<u64, Box<Connection>>>,
 }
@@ -64,12 +64,10 @@ pub fn serve(
     let cpus = std::thread::available_parallelism()?.get();
     let spin = if cpus > 1 { spin } else { Duration::ZERO };
     let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-    let pollers = if sk_memory_link::trial("two-pollers") && spin == DEMAND_SPIN { 2 } else { 1 };
-    let polling = (0..pollers).map(|_| Mutex::new(0)).collect();
-    let server = Arc::new(Server { monitor, epoll, spin, polling, idle: Mutex::default() });
-    for index in 0..cpus.clamp(2, MAX_THREADS) {
+    let server = Arc::new(Server { monitor, epoll, spin, polling: Mutex::new(0), idle: Mutex::default() });
+    for _ in 0..cpus.clamp(2, MAX_THREADS) {
         let server = server.clone();
-        std::thread::Builder::new().name(name.into()).spawn(move || server.work(index % pollers))?;
+        std::thread::Builder::new().name(name.into()).spawn(move || server.work())?;
     }
     Ok(async move {
         for token in 0.. {
@@ -99,11 +97,11 @@ impl Server {
         Ok(())
     }
 
-    fn work(&self, seat: usize) {
+    fn work(&self) {
         let mut polling = None;
         let mut buffer = vec![0; MAX_REQUEST_BYTES];
         loop {
-            let flood = polling.get_or_insert_with(|| self.polling[seat].lock());
+            let flood = polling.get_or_insert_with(|| self.polling.lock());
             let token = self.next_event(flood);
             if **flood >= FLOOD {
                 **flood = 0;
@@ -186,8 +184,7 @@ impl Server {
             return Err(ErrorKind::PermissionDenied.into());
         }
         self.monitor.read_bytes.inc_by((pages.len() * PAGE_BYTES) as u64);
-        let p = Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames);
-        Ok(if sk_memory_link::trial("lend-reads") { p.lent() } else { p })
+        Ok(Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames).lent())
     }
 }
 

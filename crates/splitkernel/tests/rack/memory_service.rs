@@ -1,6 +1,7 @@
 //! Real memory nodes, with the test itself as their compute node.
 
 use std::io::{Read, Write};
+use std::sync::Arc;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
@@ -122,4 +123,18 @@ fn a_full_node_refuses_only_the_job_that_is_over_its_reservation() {
     assert!(matches!(refusal, MemoryLost::OverReservation { .. }), "{refusal}");
     wait_until_holding(&rack, &modest, 1024);
     kept.read_back(&mut compute.client.reader(Urgency::Prefetch), &modest, PARENT).unwrap();
+}
+
+#[test]
+fn a_page_that_goes_bad_before_it_is_stored_ends_only_its_own_job() {
+    let rack = Rack::up("--memory 2");
+    let compute = stand_in(&rack, "compute-0");
+    let (unlucky, other) = (compute.open_job(1, PLENTY), compute.open_job(2, PLENTY));
+    let mut bad = Pages::new(0..100, 1);
+    Arc::get_mut(&mut bad).unwrap().contents[50 * PAGE_BYTES] ^= 1;
+    let (refused, good) = (bad.write(&unlucky, PARENT), Pages::new(0..100, 2));
+    good.write(&other, PARENT);
+    assert!(matches!(refused.recv_timeout(PATIENCE).unwrap(), Err(MemoryLost::Damaged { .. })));
+    wait_until_holding(&rack, &other, 100);
+    good.read_back(&mut compute.client.reader(Urgency::Demand), &other, PARENT).unwrap();
 }
