@@ -1,0 +1,93 @@
+//! Holds a record against the promises. It knows nothing of how the rack works.
+
+mod deaths;
+mod files;
+mod memory;
+mod progress;
+mod queue;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+
+pub use self::progress::HANG_SECONDS;
+pub use self::timeline::NEWS_SECONDS;
+use self::timeline::Timeline;
+use crate::record::{Record, Time};
+
+const VIOLATIONS_SHOWN: usize = 30;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Do not insist on the three seconds in which a lost manager is replaced. The five seconds still count
+    #[arg(long)]
+    busy_host: bool,
+}
+
+/// As they are named in `docs/promises.md`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Promise {
+    LatestStore,
+    SyncedData,
+    OnlyItsJobsDie,
+    FiveSeconds,
+    Reclaimed,
+    ClearError,
+    RunsOnce,
+    ThreeSeconds,
+    NoHang,
+    WholeAgain,
+}
+
+#[derive(Debug)]
+pub struct Violation {
+    promise: Promise,
+    at: Time,
+    evidence: String,
+}
+
+#[derive(Default)]
+pub struct Findings(Vec<Violation>);
+
+impl Findings {
+    fn add(&mut self, promise: Promise, at: Time, evidence: String) {
+        self.0.push(Violation { promise, at, evidence });
+    }
+}
+
+pub fn run(folders: &[PathBuf], options: &Options) -> Result<()> {
+    let records = folders.iter().map(|folder| Record::read(folder)).collect::<Result<Vec<_>>>()?;
+    let mut count = 0;
+    for (record, folder) in records.iter().zip(folders) {
+        let mut found = violations(record);
+        found.retain(|violation| !options.busy_host || violation.promise != Promise::ThreeSeconds);
+        let timeline = Timeline::of(record);
+        for Violation { promise, at, evidence } in found.iter().take(VIOLATIONS_SHOWN) {
+            println!(
+                "VIOLATION of {promise:?} in {} at {at:.3}, {}: {evidence}",
+                folder.display(),
+                timeline.describe(*at)
+            );
+        }
+        count += found.len();
+    }
+    summary::print(&records);
+    ensure!(count == 0, "{count} violations");
+    println!("no violations");
+    Ok(())
+}
+
+fn violations(record: &Record) -> Vec<Violation> {
+    let (timeline, mut found) = (Timeline::of(record), Findings::default());
+    memory::check(&record.memory, &mut found);
+    files::check(record, &mut found);
+    deaths::check(record, &timeline, &mut found);
+    queue::check(record, &timeline, &mut found);
+    progress::check(record, &timeline, &mut found);
+    found.0.sort_by(|one, other| one.at.total_cmp(&other.at));
+    found.0
+}

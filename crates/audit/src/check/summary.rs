@@ -1,0 +1,71 @@
+//! How much a record covers, and what each kind of fault cost.
+
+use std::collections::BTreeMap;
+
+use super::timeline::Timeline;
+use super::{deaths, progress};
+use crate::record::{Exit, Record, role};
+use crate::worker::files::Answer;
+
+/// The worst of each, in seconds.
+#[derive(Default)]
+struct Cost {
+    faults: usize,
+    memory_stall: Option<f64>,
+    file_stall: Option<f64>,
+    death_report: Option<f64>,
+    admission: Option<f64>,
+    recovery: Option<f64>,
+}
+
+pub fn print(records: &[Record]) {
+    let mut costs = BTreeMap::<_, Cost>::new();
+    for record in records {
+        let timeline = Timeline::of(record);
+        for episode in &timeline.episodes {
+            let fault = episode.fault;
+            let mut roles: Vec<_> = fault.nodes.iter().map(|node| role(node)).collect();
+            roles.sort_unstable();
+            let cost = costs
+                .entry((if roles.len() > 4 { "all".into() } else { roles.join("+") }, fault.kind))
+                .or_default();
+            let stall =
+                |began, ended| (began <= episode.whole && fault.began <= ended).then_some(ended - began);
+            let memory = record.memory.iter().filter(|request| request.answer.is_some());
+            let files = record.files.iter().filter(|request| request.answer.is_some());
+            let dead =
+                deaths::doomed(record, &timeline).filter(|(_, other)| std::ptr::eq(other.fault, fault));
+            cost.faults += 1;
+            raise(&mut cost.memory_stall, memory.filter_map(|request| stall(request.began, request.ended)));
+            raise(&mut cost.file_stall, files.filter_map(|request| stall(request.began, request.ended)));
+            raise(&mut cost.death_report, dead.map(|(job, _)| job.ended - fault.struck));
+            raise(&mut cost.admission, progress::admission_seconds(record, &timeline, episode));
+            raise(&mut cost.recovery, [episode.whole - fault.ended]);
+        }
+    }
+    println!(
+        "| Nodes | Fault | Times | Memory round | File operation | Death reported | Job accepted | Whole again |"
+    );
+    println!("|---|---|---|---|---|---|---|---|");
+    for ((roles, kind), cost) in costs {
+        let worst = [cost.memory_stall, cost.file_stall, cost.death_report, cost.admission, cost.recovery];
+        let worst = worst.map(|seconds| seconds.map_or(String::new(), |seconds| format!("{seconds:.1}")));
+        println!("| {roles} | {kind:?} | {} | {} |", cost.faults, worst.join(" | "));
+    }
+    let total = |count: fn(&Record) -> usize| records.iter().map(count).sum::<usize>();
+    println!(
+        "{} faults; {} rounds of loads and stores; {} file operations, {} of them syncs; {} workers, {} of them \
+         killed or refused; {} batch jobs accepted",
+        total(|record| record.faults.len()),
+        total(|record| record.memory.len()),
+        total(|record| record.files.len()),
+        total(|record| record.files.iter().filter(|request| request.answer == Some(Answer::Saved)).count()),
+        total(|record| record.jobs.len()),
+        total(|record| record.jobs.iter().filter(|job| job.exit != Exit::Done).count()),
+        total(|record| record.submissions.iter().filter(|submission| submission.id.is_ok()).count()),
+    );
+}
+
+fn raise(worst: &mut Option<f64>, seconds: impl IntoIterator<Item = f64>) {
+    *worst = seconds.into_iter().chain(*worst).reduce(f64::max);
+}

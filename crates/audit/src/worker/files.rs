@@ -1,0 +1,203 @@
+//! The process that makes a client's system calls: a line of JSON in, a line out.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+pub const CLIENTS: u32 = 8;
+/// No multiple of a page or a block, so that clients share both.
+const LENGTHS: [usize; 4] = [8 * 13, 8 * 611, 8 * 9001, 8 * 40_001];
+const REGISTERS_PER_CLIENT: u32 = 40;
+const SCRATCH_FILES: u32 = 10;
+const RECORD_BYTES: usize = 8 * 37;
+
+/// Bytes that one client writes and all read. The first few of each client lie side by side with the other
+/// clients' in shared files, and the rest are files of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Register {
+    pub client: u32,
+    pub number: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Writes this version, counted from 1, and syncs it.
+    Write(Register, u32),
+    Read(Register),
+    /// Appends a client's record with this number to the log, and syncs it.
+    Append(u32, u32),
+    /// Adds one to a number, under a lock.
+    Count,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Saved,
+    /// The oldest and the newest version that some of the bytes had. Never written is version 0.
+    Versions(u32, u32),
+    Counted(u64),
+    Garbage(String),
+    Failed(String),
+}
+
+impl Register {
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..CLIENTS).flat_map(|client| (0..REGISTERS_PER_CLIENT).map(move |number| Self { client, number }))
+    }
+
+    /// Half the time a shared one, so that some data is hot and some stays as it is through many faults.
+    pub fn choose(client: u32, random: &mut impl rand::Rng) -> Self {
+        let limit = if random.random() { LENGTHS.len() as u32 } else { REGISTERS_PER_CLIENT };
+        Self { client, number: random.random_range(0..limit) }
+    }
+
+    pub fn is_shared(self) -> bool {
+        (self.number as usize) < LENGTHS.len()
+    }
+
+    fn length(self) -> usize {
+        LENGTHS[self.number as usize % LENGTHS.len()]
+    }
+
+    fn place(self, root: &Path) -> (PathBuf, u64) {
+        match self.is_shared() {
+            true => (root.join(format!("shared-{}", self.number)), self.client as u64 * self.length() as u64),
+            false => (root.join(format!("own-{}-{}", self.client, self.number)), 0),
+        }
+    }
+
+    /// Every eight bytes name their version, and prove that they belong where they are.
+    fn word(self, version: u32, index: usize) -> [u8; 8] {
+        let identity = [self.client, self.number, version, index as u32].map(u32::to_le_bytes);
+        let proof = if version == 0 { 0 } else { XxHash3_64::oneshot(identity.as_flattened()) << 32 };
+        (proof | u64::from(version)).to_le_bytes()
+    }
+
+    fn contents(self, version: u32, length: usize) -> Vec<u8> {
+        (0..length / 8).flat_map(|index| self.word(version, index)).collect()
+    }
+
+    fn versions(self, bytes: &[u8]) -> Answer {
+        let (mut oldest, mut newest) = (u32::MAX, 0);
+        for (index, word) in bytes.as_chunks().0.iter().enumerate() {
+            let version = u64::from_le_bytes(*word) as u32;
+            if *word != self.word(version, index) {
+                return Answer::Garbage(format!("{word:02x?} at byte {}", index * 8));
+            }
+            (oldest, newest) = (oldest.min(version), newest.max(version));
+        }
+        Answer::Versions(oldest, newest)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Worker {
+    root: PathBuf,
+    /// Leave files in this folder, for the rack to reclaim
+    #[arg(long)]
+    scratch: Option<PathBuf>,
+    /// Shared files stay open, because `fsync` alone must be enough.
+    #[arg(skip)]
+    open: HashMap<PathBuf, File>,
+}
+
+impl Worker {
+    pub fn run(mut self) -> Result<()> {
+        if let Some(folder) = &self.scratch {
+            for number in 0..SCRATCH_FILES {
+                let mut file = File::create(folder.join(number.to_string()))?;
+                file.write_all(b"scratch")?;
+                file.sync_all()?;
+            }
+        }
+        println!("ready");
+        for line in io::stdin().lines() {
+            let answer = self.perform(serde_json::from_str(&line?)?);
+            println!(
+                "{}",
+                serde_json::to_string(&answer.unwrap_or_else(|error| Answer::Failed(error.to_string())))?
+            );
+        }
+        Ok(())
+    }
+
+    fn perform(&mut self, operation: Operation) -> io::Result<Answer> {
+        match operation {
+            Operation::Write(register, version) => self.write(register, version)?,
+            Operation::Read(register) => return self.read(register),
+            Operation::Append(client, number) => {
+                let mut log = File::options().append(true).create(true).open(self.root.join("log"))?;
+                log.write_all(&record(client, number))?;
+                log.sync_all()?;
+            }
+            Operation::Count => return self.count().map(Answer::Counted),
+        }
+        Ok(Answer::Saved)
+    }
+
+    fn write(&mut self, register: Register, version: u32) -> io::Result<()> {
+        let (path, offset) = register.place(&self.root);
+        let contents = register.contents(version, register.length());
+        if register.is_shared() {
+            if !self.open.contains_key(&path) {
+                self.open.insert(path.clone(), open_or_create(&path)?);
+            }
+            self.open[&path].write_all_at(&contents, offset)?;
+            return self.open[&path].sync_all();
+        }
+        let draft = path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&contents)?;
+        file.sync_all()?;
+        fs::rename(draft, path)
+    }
+
+    fn read(&self, register: Register) -> io::Result<Answer> {
+        let (path, offset) = register.place(&self.root);
+        let mut file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Answer::Versions(0, 0)),
+            opened => opened?,
+        };
+        let mut bytes = Vec::new();
+        io::Seek::seek(&mut file, io::SeekFrom::Start(offset))?;
+        file.take(register.length() as u64).read_to_end(&mut bytes)?;
+        bytes.resize(register.length(), 0);
+        Ok(register.versions(&bytes))
+    }
+
+    /// No `fsync`: taking a lock must revalidate, and releasing it must publish.
+    fn count(&self) -> io::Result<u64> {
+        let file = open_or_create(&self.root.join("counter"))?;
+        file.lock()?;
+        let mut bytes = [0; 8];
+        _ = file.read_at(&mut bytes, 0)?;
+        let count = u64::from_le_bytes(bytes) + 1;
+        file.write_all_at(&count.to_le_bytes(), 0)?;
+        file.unlock()?;
+        Ok(count)
+    }
+}
+
+fn open_or_create(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+fn record(client: u32, number: u32) -> Vec<u8> {
+    let body = Register { client, number }.contents(1, RECORD_BYTES - 8);
+    [&client.to_le_bytes()[..], &number.to_le_bytes(), &body].concat()
+}
+
+/// Each record's client and number, if it is whole.
+pub fn read_log(root: &Path) -> io::Result<Vec<Option<(u32, u32)>>> {
+    let parse = |bytes: &[u8]| {
+        let head = u64::from_le_bytes(*bytes.first_chunk()?);
+        Some((head as u32, (head >> 32) as u32)).filter(|&(client, number)| bytes == record(client, number))
+    };
+    Ok(fs::read(root.join("log"))?.chunks(RECORD_BYTES).map(parse).collect())
+}
