@@ -44,7 +44,7 @@ pub(crate) struct Frame {
     message: Bytes,
     /// A received frame has all its payloads in one piece.
     payloads: Vec<Bytes>,
-    /// What a received frame has drawn on its sender's allowance.
+    /// What it has drawn on a user's allowance.
     pub drawn: Option<OwnedSemaphorePermit>,
 }
 
@@ -85,6 +85,17 @@ impl Frame {
     /// The memory that handling it is reckoned to take.
     pub fn charge(&self) -> u32 {
         self.header.charge()
+    }
+
+    /// A response takes over what its request drew, since a small request may have a large answer that is never read.
+    pub fn in_place_of(mut self, request: Option<OwnedSemaphorePermit>) -> io::Result<Self> {
+        if let Some(mut drawn) = request {
+            let more = self.charge().saturating_sub(drawn.num_permits() as u32);
+            let more = drawn.semaphore().clone().try_acquire_many_owned(more);
+            drawn.merge(more.map_err(|_| invalid("the user has left too many responses unread"))?);
+            self.drawn = Some(drawn);
+        }
+        Ok(self)
     }
 
     pub async fn write_all(frames: &[Frame], writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {

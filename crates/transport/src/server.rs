@@ -25,12 +25,13 @@ where
         while let Some(mut frame) = reader.receive_frame().await? {
             // A client that does not read its responses gets no more work done.
             drop(responses.reserve().await);
-            let charge = (budget.clone().acquire_many_owned(frame.charge()).await, frame.drawn.take());
+            let charge = budget.clone().acquire_many_owned(frame.charge()).await;
+            let drawn = frame.drawn.take();
             let call = frame.call();
             let response = handler(peer.clone(), frame.decode()?);
             let responses = responses.clone();
             tokio::spawn(async move {
-                let frame = Frame::encode(call, &response.await);
+                let frame = Frame::encode(call, &response.await).and_then(|frame| frame.in_place_of(drawn));
                 let _ = responses.send(frame).await;
                 drop(charge);
             });

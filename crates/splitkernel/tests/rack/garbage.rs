@@ -124,6 +124,33 @@ fn senseless_requests_from_a_user_take_nothing_down() {
     });
 }
 
+#[test]
+fn a_user_who_asks_much_and_reads_nothing_ties_up_bounded_memory() {
+    survives(|rack| {
+        let (config, user) = (rack.config(), rack.account(61_002));
+        // Tasks that never start, with long paths. A listing of them takes 4M.
+        let path = "x/".repeat(2000);
+        let first = user.cli("submit --parsable -- sleep 1000").succeeded();
+        user.cli(&format!("submit -d afterok:{first} --array 1-500 -o {path} -e {path} -- true")).succeeded();
+        let request = manager::Request::Jobs { filter: Default::default(), uid: 0 };
+        let request = postcard::to_stdvec(&request).unwrap();
+        let frame = [&[0; 8], &(request.len() as u64).to_le_bytes()[..], &request].concat();
+
+        let leader = rack.leader();
+        let (name, service) = (leader.parse().unwrap(), Service::of::<ManagerRpc>());
+        let hoard = (0..40).filter_map(|_| {
+            let link =
+                user.endpoint().connect_blocking(name, &config.nodes[&name].address, service, PATIENCE);
+            let mut link = link.ok()?.into_sync().unwrap();
+            link.write_all(&frame.repeat(20)).ok()?;
+            link.read_exact(&mut [0]).ok().map(|()| link)
+        });
+        let _hoard: Vec<_> = hoard.collect();
+        let held = rack.monitor_resident_bytes(&leader);
+        assert!(held < 1 << 30, "the manager holds {held} bytes");
+    });
+}
+
 /// Chance alone would hardly ever get past admission, so half of these ask for something possible.
 fn submission(fuzzer: &mut Fuzzer) -> manager::Request {
     let mut spec: sk_protocol::job::JobSpec = fuzzer.value();
