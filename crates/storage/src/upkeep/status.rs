@@ -82,8 +82,9 @@ async fn ask(monitor: &Monitor) -> Standing {
 
 fn describe(monitor: &Monitor, standing: Option<&Standing>) -> NodeStatus {
     let group = monitor.group.status();
-    let ready =
-        monitor.life.get().is_some() && (group.caught_up || standing.is_some_and(|standing| !standing.voter));
+    // A member that was replaced while it was away never hears so from Raft, and goes on missing a leader.
+    let is_spare = standing.is_some_and(|standing| !standing.voter);
+    let ready = monitor.life.get().is_some() && (group.caught_up || is_spare);
     let shortfall = match standing {
         None => Some("the storage nodes have no leader".into()),
         Some(_) if !ready => Some("catching up".into()),
@@ -97,14 +98,14 @@ fn describe(monitor: &Monitor, standing: Option<&Standing>) -> NodeStatus {
         ];
         figures.into_iter().filter(|_| group.is_leader).map(|(name, value)| (name.into(), value as u64))
     });
-    let roles =
-        [("names_member", group.voters.contains(&monitor.context.name)), ("names_leader", group.is_leader)];
+    let is_member = !is_spare && group.voters.contains(&monitor.context.name);
+    let roles = [("names_member", is_member), ("names_leader", group.is_leader)];
     NodeStatus {
         epoch: standing.map(|standing| standing.epoch).unwrap_or_default(),
         used_bytes: monitor.store.used_bytes(),
         ready,
         fully_replicated: shortfall.is_none(),
-        note: group.waiting.clone().or(shortfall),
+        note: group.waiting.clone().filter(|_| !is_spare).or(shortfall),
         details: details.chain(roles.map(|(name, value)| (name.into(), value.into()))).collect(),
         ..NodeStatus::default()
     }
