@@ -177,7 +177,7 @@ fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str>
         (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
             return Err("only the rack's administrator may drain a node");
         }
-        (Request::Submit { .. } | Request::Cancel { .. }, Peer::Node(_)) => {
+        (Request::Submit { .. } | Request::Cancel { .. } | Request::CancelTask { .. }, Peer::Node(_)) => {
             return Err("a node's credential cannot submit or cancel jobs");
         }
         (Request::Submit { spec, .. }, Peer::User(user)) => spec.user = user.clone(),

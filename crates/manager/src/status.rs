@@ -67,7 +67,7 @@ impl Survey<'_> {
             self.config.nodes.keys().chain(members.view.members.keys()).copied().collect();
         let nodes: Vec<_> = names.into_iter().map(|name| self.node(name)).collect();
         let mut problems: Vec<_> = self.group.waiting.iter().cloned().collect();
-        problems.extend(nodes.iter().filter_map(|node| self.missing_copies(node)));
+        problems.extend(without_repeats(nodes.iter().filter_map(|node| self.missing_copies(node))));
         if !members.view.placement.fully_replicated() {
             let short = members.view.placement.groups.iter().filter(|group| group.holders.len() < 2).count();
             problems.push(format!(
@@ -181,5 +181,32 @@ impl Survey<'_> {
             }
             _ => None,
         }
+    }
+}
+
+/// When a node is lost, all its peers say the same. This gives `memory-0 and 46 more: rebuilding second copies`.
+fn without_repeats(problems: impl Iterator<Item = String>) -> Vec<String> {
+    let problems: Vec<_> = problems.collect();
+    let mut said = BTreeSet::new();
+    let line = |problem: &String| {
+        let Some((node, note)) = problem.split_once(": ") else { return Some(problem.clone()) };
+        let is_same = |other: &&String| other.split_once(": ").is_some_and(|(_, other)| other == note);
+        said.insert(note.to_owned()).then(|| match problems.iter().filter(is_same).count() - 1 {
+            0 => problem.clone(),
+            more => format!("{node} and {more} more: {note}"),
+        })
+    };
+    problems.iter().filter_map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn what_many_nodes_say_is_told_once() {
+        let said = ["manager-0 is down", "memory-0: rebuilding", "memory-1: full", "memory-2: rebuilding"];
+        assert_eq!(
+            super::without_repeats(said.map(String::from).into_iter()),
+            ["manager-0 is down", "memory-0 and 1 more: rebuilding", "memory-1: full"]
+        );
     }
 }

@@ -9,7 +9,12 @@ use indicatif::{ProgressBar, ProgressFinish};
 
 /// One line on standard error.
 pub fn notice(message: impl Display) {
-    let _ = writeln!(io::stderr(), "splitkernel: {}", message.to_string().replace('\n', " "));
+    let _ = writeln!(io::stderr(), "splitkernel: {}", harmless(&message.to_string()));
+}
+
+/// Names, paths and reasons may be another user's text, which must not command root's terminal.
+pub fn harmless(text: &str) -> String {
+    text.replace(char::is_control, " ")
 }
 
 /// Prints a line. A reader that has left, as `head` does, is no error.

@@ -27,7 +27,7 @@ impl Queue {
     }
 
     pub fn pending_jobs(&self) -> usize {
-        self.usage.values().map(|usage| usage.jobs).sum::<usize>() - self.running_jobs()
+        self.unfinished_jobs - self.running_jobs()
     }
 
     /// The jobs on a compute node, and the CPUs that they hold.

@@ -145,9 +145,7 @@ impl Queue {
         let job = self.jobs.get_mut(&id).filter(|job| !job.state.has_ended())?;
         let first = job.submission;
         let submission = self.submissions.get_mut(&first).expect("only ended submissions are forgotten");
-        let uid = submission.spec.user.uid;
-        let usage = self.usage.get_mut(&uid).expect("the job was charged");
-        usage.jobs -= 1;
+        self.unfinished_jobs -= 1;
         submission.unfinished -= 1;
         submission.any_failed |= outcome.state != JobState::Completed;
         submission.held.remove(&id);
@@ -156,6 +154,9 @@ impl Queue {
         self.touched.jobs.push(id);
 
         if submission.unfinished == 0 {
+            let uid = submission.spec.user.uid;
+            let usage = self.usage.get_mut(&uid).expect("the job was charged");
+            usage.jobs -= submission.tasks;
             usage.bytes -= encoded_bytes(&submission.spec);
             if usage.jobs == 0 {
                 self.usage.remove(&uid);

@@ -29,6 +29,7 @@ pub struct Queue {
     pub(super) reserved_bytes: u64,
     pub(super) last_order: OrderNumber,
     pub(super) usage: BTreeMap<u32, Usage>,
+    pub(super) unfinished_jobs: usize,
     last_job: JobId,
     pub(super) tokens: BTreeMap<Token, JobId>,
     /// Pairs of a job or array, and a submission that waits for it.
@@ -101,7 +102,7 @@ pub(super) struct Load {
     pub taken: Share,
 }
 
-/// What one user has in the queue.
+/// What one user has in the queue. An array counts in full until its last task ends, since all are kept until then.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Usage {
     pub jobs: usize,
@@ -171,6 +172,7 @@ impl Queue {
                 Job { submission: id, array_index, attempt: 0, state, start: None, stop: None, end: None };
             self.jobs.insert(self.last_job, job);
         }
+        self.unfinished_jobs += tasks;
         self.tokens.insert(token, id);
         self.dependents.extend(awaited.iter().map(|&dependency| (dependency, id)));
         let spec = Arc::new(spec);

@@ -56,6 +56,18 @@ fn one_user_cannot_fill_the_queue() {
 }
 
 #[test]
+fn arrays_that_never_quite_end_cannot_grow_the_queue_without_bound() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    for _ in 0..2 {
+        let first = rack.submit(array(10_000, Some(1)));
+        (1..10_000)
+            .for_each(|task| _ = rack.apply(Command::CancelTask { job: JobId(first.0 + task), uid: UID }));
+    }
+    assert_eq!(rack.state.queue.pending_jobs() + rack.state.queue.running_jobs(), 2);
+    assert!(rack.try_submit(array(10_000, None)).unwrap_err().contains("queue is full"));
+}
+
+#[test]
 fn jobs_die_with_their_node_only_once_its_fence_holds() {
     let mut rack = Rack::new(2, &[4, 4, 4]);
     let [doomed, bystander] = [(); 2].map(|()| rack.submit(attached(1, 1)));

@@ -108,8 +108,7 @@ fn row(job: &JobInfo) -> [String; 9] {
     let seconds = job.started.map_or(0, |started| until.0.saturating_sub(started.0) / 1000);
     [
         JobName::of(job).to_string(),
-        // Names are other users' text, and root's terminal shows them.
-        job.name.escape_debug().to_string(),
+        output::harmless(&job.name),
         job.uid.to_string(),
         job.state.to_string(),
         format!("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60),

@@ -10,6 +10,7 @@ use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Resources};
 use sk_protocol::size::{ByteSize, MIB};
 
 use super::syntax::JobName;
+use crate::output::harmless;
 
 /// A job that stalls for more of its time than this would gain from a larger cache.
 const TOLERABLE_STALL: f64 = 0.1;
@@ -57,7 +58,7 @@ pub fn verdict(job: &JobInfo) -> String {
 }
 
 pub fn explanation(job: &JobInfo) -> Option<String> {
-    job.reason.clone().or(match job.exit {
+    job.reason.as_deref().map(harmless).or(match job.exit {
         None | Some(Exit::Code(0)) => None,
         Some(Exit::Code(code)) => Some(format!("it exited with code {code}")),
         Some(Exit::Signal(signal)) => Some(format!("it died of signal {signal}")),
@@ -65,10 +66,10 @@ pub fn explanation(job: &JobInfo) -> Option<String> {
 }
 
 pub fn describe(job: &JobInfo) -> String {
-    let headline = format!("job {} ({}) {}", JobName::of(job), job.name, verdict(job));
+    let headline = format!("job {} ({}) {}", JobName::of(job), harmless(&job.name), verdict(job));
     let Some((report, advice)) = job.report.as_ref().zip(Advice::of(job)) else { return headline };
     format!(
-        "{headline}\n  ran for {:.1} s, and stalled on faults for {:.1} s\n  peak memory {}, peak cache {}\n  \
+        "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s\n  peak memory {}, peak cache {}\n  \
          next time ask for --mem {} --cache {}",
         report.wall_seconds,
         report.stall_seconds,

@@ -129,7 +129,60 @@ async fn a_user_cannot_pass_for_another_by_speaking_the_protocol() {
     assert!(!rack.files().join("stolen").exists());
 
     let memory_node = rack.endpoint(&Peer::Node(NodeName::new(Role::Memory, 0)));
-    assert!(ManagerClient::new(&memory_node, &config).submit(attached_job_of(root())).await.is_err());
+    let memory_node = ManagerClient::new(&memory_node, &config);
+    assert!(memory_node.submit(attached_job_of(root())).await.is_err());
+    assert!(memory_node.cancel_task(roots.attempt.job).await.is_err());
+}
+
+#[test]
+fn a_users_words_cannot_command_roots_terminal() {
+    let rack = Rack::up("");
+    rack.account(MALLORY).cli("submit --wait -J \x1b[2J -o /nowhere/\x1b[2J -- true");
+    for command in ["jobs", "jobs 1", "wait 1", "logs 1"] {
+        let shown = rack.cli(command);
+        let text = shown.stdout + &shown.stderr;
+        assert!(text.contains("[2J") && !text.contains('\x1b'), "{command}: {text:?}");
+    }
+}
+
+/// Takes the descriptors of its own agent, which has the same user, and lies to the pager through them.
+const HIJACK_AGENT: &str = r#"
+import ctypes, glob, mmap, os, random, sys, threading, time
+memory = mmap.mmap(-1, 96 << 20, flags=mmap.MAP_PRIVATE)
+def touch():
+    for page in range(0, len(memory), 4096):
+        memory[page] = 1
+touch()
+agent = next(int(path.split("/")[2]) for path in glob.glob("/proc/*/comm") if open(path).read() == "sk-agent\n")
+socket = ctypes.CDLL(None).syscall(438, os.pidfd_open(agent), 0, 0)  # pidfd_getfd
+print("hijacking", flush=True)
+def lie():
+    while socket >= 0:
+        words = [random.choice([0, 1, 4096, 1 << 40, -1, -11, -17, -1 << 63]) for _ in range(random.randrange(1, 9))]
+        os.write(socket, b"".join(word.to_bytes(8, "little", signed=True) for word in words))
+def swallow():
+    while socket >= 0:
+        os.read(socket, 1 << 16)
+threading.Thread(target=globals()[sys.argv[1]], daemon=True).start()
+while True:
+    touch()
+"#;
+
+#[test]
+fn a_job_that_hijacks_its_agent_harms_only_itself() {
+    let rack = Rack::up("--node-memory 4G");
+    let (alice, mallory) = (rack.account(ALICE), rack.account(MALLORY));
+    let sort = "seq 2000000 -1 1 | sort -n -S 200M | cksum; seq 2000000 | cksum";
+    for attack in ["lie", "swallow"] {
+        let mut command = mallory.command("run --mem 256M --cache 32M -- /usr/bin/python3 -c");
+        let mut hijacker = start(command.args([HIJACK_AGENT, attack]));
+        assert_eq!(hijacker.read_line().trim(), "hijacking");
+        let sums = finish(alice.command("run --cache 32M -- sh -ec").arg(sort)).succeeded();
+        assert_eq!(sums.lines().next(), sums.lines().nth(1));
+        drop(hijacker);
+        sk_testkit::wait_until("the hijacker is gone", || rack.json("status")["running_jobs"] == 0);
+    }
+    assert_eq!(rack.log("compute-0").matches("joined the rack").count(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
