@@ -10,8 +10,9 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sk_protocol::size::ByteSize;
 
-use self::catalogue::Catalogue;
+use self::catalogue::{Catalogue, Kind, SIZES};
 use crate::rack::RackOptions;
+use crate::slowdown::MIX;
 use crate::stats::{median, percentile};
 
 #[derive(clap::Args)]
@@ -41,22 +42,41 @@ pub struct Options {
 
 const CPUS_A_NODE: usize = 4;
 
-/// How a day went, once every output has been checked.
-struct Day {
-    seconds: f64,
-    /// From each job's submission to its last start, in seconds.
-    waits: Vec<f64>,
+/// A job whose output was right. Times are in seconds.
+struct Finished<'a> {
+    kind: &'a Kind,
+    /// From its submission to its last start.
+    waited: f64,
+    /// For how long it then held its CPUs.
+    ran: f64,
 }
 
-impl Day {
-    fn print(&self, place: &str) {
-        let (jobs, seconds) = (self.waits.len(), self.seconds);
+struct Day<'a> {
+    seconds: f64,
+    jobs: Vec<Finished<'a>>,
+}
+
+impl Day<'_> {
+    fn print(&self, place: &str, cpus: usize) {
+        let (jobs, seconds) = (self.jobs.len(), self.seconds);
+        let waits: Vec<_> = self.jobs.iter().map(|job| job.waited).collect();
         println!(
             "{place}: {jobs} jobs right in {seconds:.0} s, {:.0} an hour; waits: median {:.1} s, slowest 1% {:.1} s",
             jobs as f64 * 3600.0 / seconds,
-            median(&self.waits),
-            percentile(&self.waits, 0.99),
+            median(&waits),
+            percentile(&waits, 0.99),
         );
+        let held: f64 = self.jobs.iter().map(|job| job.ran * job.kind.size.cpus as f64).sum();
+        let by_size = SIZES.each_ref().map(|size| self.mean_run(|kind| std::ptr::eq(kind.size, size)));
+        let by_program =
+            MIX.map(|name| format!("{name} {:.2}", self.mean_run(|kind| kind.name.starts_with(name))));
+        println!("  jobs held {:.0}% of the CPUs' time", 100.0 * held / seconds / cpus as f64);
+        println!("  mean seconds by size: {by_size:.2?}; by program: {}", by_program.join(", "));
+    }
+
+    fn mean_run(&self, counts: impl Fn(&Kind) -> bool) -> f64 {
+        let runs: Vec<_> = self.jobs.iter().filter(|job| counts(job.kind)).map(|job| job.ran).collect();
+        runs.iter().sum::<f64>() / runs.len() as f64
     }
 }
 
@@ -70,7 +90,7 @@ pub fn run(options: Options) -> Result<()> {
     println!("{} CPUs for jobs and {} of DRAM in all", cpus.count(), ByteSize(dram));
 
     let servers = on_servers::run(&jobs, &machines, dram / machines.len() as u64, options.backlog)?;
-    servers.print("ordinary servers, none failing");
-    on_rack::run(&catalogue, &jobs, &cpus, &options)?.print("the rack");
+    servers.print("ordinary servers, none failing", cpus.count());
+    on_rack::run(&catalogue, &jobs, &cpus, &options)?.print("the rack", cpus.count());
     Ok(())
 }

@@ -3,21 +3,22 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use sk_protocol::ids::Role;
+use sk_protocol::job::Timestamp;
 
 use super::catalogue::{Catalogue, Kind, SCRIPT};
-use super::{Day, Options};
+use super::{Day, Finished, Options};
 use crate::cpus::Cpus;
 use crate::rack::{Rack, output_of};
 use crate::slowdown::environment;
 
 const DOWNTIME: Duration = Duration::from_secs(3);
 
-pub fn run(catalogue: &Catalogue, jobs: &[&Kind], cpus: &Cpus, options: &Options) -> Result<Day> {
+pub fn run<'a>(catalogue: &Catalogue, jobs: &[&'a Kind], cpus: &Cpus, options: &Options) -> Result<Day<'a>> {
     let Options { compute_nodes, memory_nodes, .. } = options;
     let (cache, memory) = (options.node_cache.0, options.node_memory.0);
     let shape =
@@ -32,40 +33,45 @@ pub fn run(catalogue: &Catalogue, jobs: &[&Kind], cpus: &Cpus, options: &Options
     let user = || {
         let numbers =
             std::iter::from_fn(|| Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&n| n < jobs.len()));
-        numbers.map(|number| submit_and_check(&rack, number, jobs[number])).collect::<Result<Vec<f64>>>()
+        numbers.map(|number| submit_and_check(&rack, number, jobs[number])).collect::<Result<Vec<_>>>()
     };
     thread::scope(|scope| {
         let failures = scope.spawn(|| fail_machines(&rack, options.calm_seconds, day_over));
         let users: Vec<_> = (0..options.backlog).map(|_| scope.spawn(user)).collect();
-        let waits: Vec<_> = users.into_iter().map(|user| user.join().expect("a panic aborts")).collect();
+        let done: Vec<_> = users.into_iter().map(|user| user.join().expect("a panic aborts")).collect();
         let seconds = start.elapsed().as_secs_f64();
         drop(working);
         println!("killed, and started again: {}", failures.join().expect("a panic aborts")?.join(" "));
-        let waits = waits.into_iter().collect::<Result<Vec<_>>>().inspect_err(|_| rack.print_logs())?;
-        Ok(Day { seconds, waits: waits.concat() })
+        let done = done.into_iter().collect::<Result<Vec<_>>>().inspect_err(|_| rack.print_logs())?;
+        Ok(Day { seconds, jobs: done.into_iter().flatten().collect() })
     })
 }
 
-/// Gives the job's wait. It records its own start, so that the time lost to a requeue counts as waiting.
-fn submit_and_check(rack: &Rack, number: usize, kind: &Kind) -> Result<f64> {
-    let script = format!("exec > /rack/result-{number}; date +%s.%N; {SCRIPT}");
+/// The time lost to a requeue counts as waiting.
+fn submit_and_check<'a>(rack: &Rack, number: usize, kind: &'a Kind) -> Result<Finished<'a>> {
     let resources = format!("--parsable --requeue -c {} --mem {}", kind.size.cpus, kind.size.memory_bytes);
+    let script = format!("exec > /rack/result-{number}; {SCRIPT}");
     let mut submit = rack.command("submit");
     submit.args(resources.split(' ')).args(["--", "sh", "-ec", &script, &format!("/rack/{}", kind.name)]);
-    let submitted = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
+    let submitted = Timestamp::now();
     let id = output_of(submit.env_clear().envs(environment()))?;
-    output_of(rack.command("wait").arg(id.trim())).with_context(|| {
-        format!(
-            "{} failed: {}",
-            kind.name,
-            output_of(rack.command("logs").arg(id.trim())).unwrap_or_default()
-        )
+    let id = id.trim();
+    let listing = output_of(rack.command("wait").args(["--json", id])).with_context(|| {
+        format!("{} failed: {}", kind.name, output_of(rack.command("logs").arg(id)).unwrap_or_default())
     })?;
 
     let result = std::fs::read_to_string(rack.files().join(format!("result-{number}")))?;
-    let (started, checksum) = result.split_once('\n').unwrap_or_default();
-    ensure!(checksum == kind.checksum, "WRONG OUTPUT from job {}, {}: {result:?}", id.trim(), kind.name);
-    Ok(started.parse::<f64>()? - submitted)
+    ensure!(result == kind.checksum, "WRONG OUTPUT from job {id}, {}: {result:?}", kind.name);
+    let [Times { started, ended }] = serde_json::from_str(&listing)?;
+    let seconds = |from: Timestamp, to: Timestamp| to.0.saturating_sub(from.0) as f64 / 1e3;
+    Ok(Finished { kind, waited: seconds(submitted, started), ran: seconds(started, ended) })
+}
+
+/// From an entry of `wait --json`.
+#[derive(serde::Deserialize)]
+struct Times {
+    started: Timestamp,
+    ended: Timestamp,
 }
 
 /// One machine at a time, each role in turn. Gives the victims' names.

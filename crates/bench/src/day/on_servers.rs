@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use super::Day;
 use super::catalogue::Kind;
+use super::{Day, Finished};
 use crate::cpus::Cpus;
 use crate::rack::output_of;
 
@@ -24,11 +24,11 @@ impl Server {
 }
 
 /// First come, first served, on the fullest server that fits. Jobs that fit go past one that does not.
-pub fn run(jobs: &[&Kind], machines: &[Cpus], server_bytes: u64, backlog: usize) -> Result<Day> {
+pub fn run<'a>(jobs: &[&'a Kind], machines: &[Cpus], server_bytes: u64, backlog: usize) -> Result<Day<'a>> {
     let server = |cpus: &Cpus| Server { free_cpus: cpus.iter().collect(), free_bytes: server_bytes };
     let mut servers: Vec<Server> = machines.iter().map(server).collect();
     ensure!(jobs.iter().all(|job| servers[0].fits(job)), "some jobs are larger than a server");
-    let (start, mut waits) = (Instant::now(), Vec::new());
+    let (start, mut done) = (Instant::now(), Vec::new());
     let mut arrivals = jobs.iter().map(|&job| (job, Instant::now()));
     let mut queue: VecDeque<_> = arrivals.by_ref().take(backlog).collect();
     let (finished, endings) = mpsc::channel();
@@ -41,14 +41,18 @@ pub fn run(jobs: &[&Kind], machines: &[Cpus], server_bytes: u64, backlog: usize)
                 };
                 let cpus: Cpus = (0..job.size.cpus).filter_map(|_| server.free_cpus.pop_first()).collect();
                 server.free_bytes -= job.size.memory_bytes;
-                waits.push(submitted.elapsed().as_secs_f64());
-                let finished = finished.clone();
+                let (finished, started) = (finished.clone(), Instant::now());
                 scope.spawn(move || {
-                    finished.send((output_of(&mut job.native_command(&cpus)), job, place, cpus)).ok()
+                    let checksum = output_of(&mut job.native_command(&cpus));
+                    let (waited, ran) =
+                        ((started - submitted).as_secs_f64(), started.elapsed().as_secs_f64());
+                    finished.send((checksum, Finished { kind: job, waited, ran }, place, cpus)).ok()
                 });
                 false
             });
-            let (checksum, job, place, cpus) = endings.recv().expect("we hold a sender");
+            let (checksum, ended, place, cpus) = endings.recv().expect("we hold a sender");
+            let job = ended.kind;
+            done.push(ended);
             ensure!(checksum? == job.checksum, "{} gave two different outputs on plain Linux", job.name);
             servers[place].free_cpus.extend(cpus.iter());
             servers[place].free_bytes += job.size.memory_bytes;
@@ -56,5 +60,5 @@ pub fn run(jobs: &[&Kind], machines: &[Cpus], server_bytes: u64, backlog: usize)
         }
         Ok(())
     })?;
-    Ok(Day { seconds: start.elapsed().as_secs_f64(), waits })
+    Ok(Day { seconds: start.elapsed().as_secs_f64(), jobs: done })
 }
