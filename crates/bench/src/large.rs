@@ -1,6 +1,6 @@
 //! One process far larger than its cache: it forks, loses a memory node, and reads everything back.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::process::Signal;
@@ -10,6 +10,8 @@ use crate::pages::{Pages, Shape, reservation};
 use crate::rack::{Rack, RackOptions};
 use crate::stats::median;
 use crate::{procfs, workloads};
+
+const TIME_TO_TIDY: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -49,12 +51,14 @@ pub fn run(options: Options) -> Result<()> {
         println!("two copies were back {:.1} s after memory-1 was killed", killed.elapsed().as_secs_f64());
     }
     println!("wrote {}", job.answer()?.throughput());
-    let growth = procfs::resident_bytes(monitor).saturating_sub(idle_bytes);
-    let percent = 100.0 * growth as f64 / size.0 as f64;
-    println!("the compute monitor grew by {}, which is {percent:.2}% of the job", ByteSize(growth));
+    let growth = || ByteSize(procfs::resident_bytes(monitor).saturating_sub(idle_bytes));
+    let percent = 100.0 * growth().0 as f64 / size.0 as f64;
+    println!("the compute monitor grew by {}, which is {percent:.2}% of the job", growth());
 
     let forks = (0..3).map(|_| Ok(job.ask("fork 0 0")?.seconds)).collect::<Result<Vec<_>>>()?;
     println!("a fork took {:.3} s (the median of {forks:.3?})", median(&forks));
     println!("read back {}, all right", job.finish()?.throughput());
+    std::thread::sleep(TIME_TO_TIDY);
+    println!("afterwards the compute monitor kept {}", growth());
     Ok(())
 }

@@ -24,6 +24,8 @@ use crate::program::{describe_job, expand_file_pattern};
 
 /// The private memory of a job's pid 1, nearly all of it the relocated data of this binary.
 const INIT_BYTES: u64 = 768 << 10;
+/// The records of such a job's pages are worth giving back, or the next job's might come on top of them.
+const LARGE_JOB_BYTES: u64 = 2 << 30;
 const WAITING_SIGNALS_MAX: usize = 64;
 /// `run` hears of the end after the manager, so that `jobs` agrees with it. It does not depend on that.
 const MANAGER_PATIENCE: Duration = Duration::from_millis(250);
@@ -133,11 +135,16 @@ impl Attempt {
         outcome.report = self.job.running.get().map(Running::report);
 
         monitor.cpus.lock().give_back(&cpus);
+        let was_large =
+            outcome.report.as_ref().is_some_and(|report| report.peak_memory_bytes > LARGE_JOB_BYTES);
         let release = tokio::task::spawn_blocking(move || {
             // A flush may still hold the supervisor, whose thread has nothing left to do by now anyway.
             supervisor.and_then(Arc::into_inner).into_iter().for_each(Supervisor::join);
             drop(shared_memory);
             memory.close();
+            if was_large {
+                sk_sys::heap::give_back_free_memory();
+            }
         });
         // This also proves that the job did not end because its node was fenced.
         monitor.publish_files().await;

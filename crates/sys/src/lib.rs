@@ -8,6 +8,7 @@ pub mod anchor;
 pub mod buffer;
 pub mod descriptors;
 pub mod frames;
+pub mod heap;
 pub mod kcmp;
 pub mod launch;
 pub mod lifeline;
