@@ -77,6 +77,7 @@ impl Client {
         let (attributes, visible) = {
             let mut state = child.state.lock();
             state.use_lease()?;
+            state.linked_at = now;
             (state.attributes, state.visible_attributes())
         };
         self.nodes.remember_if_current(attributes, child.sharing, now).map(|_| Ok(visible))

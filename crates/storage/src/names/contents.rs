@@ -97,13 +97,14 @@ impl Names {
             SetTime::Now => now,
             SetTime::To(time) => time,
         };
-        let attributes = &mut self.inode_mut(id)?.attributes;
+        let inode = self.inode_mut(id)?;
+        inode.mark_changed(now);
+        let attributes = &mut inode.attributes;
         attributes.mode = changes.mode.map_or(attributes.mode, |mode| mode & MODE_BITS);
         attributes.uid = changes.uid.unwrap_or(attributes.uid);
         attributes.gid = changes.gid.unwrap_or(attributes.gid);
         attributes.accessed = changes.accessed.map_or(attributes.accessed, time);
         attributes.modified = changes.modified.map_or(attributes.modified, time);
-        attributes.changed = now;
         Ok(id)
     }
 

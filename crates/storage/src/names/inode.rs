@@ -1,6 +1,7 @@
 //! One file, directory, link or special file.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{
@@ -12,6 +13,7 @@ use super::extents::Extents;
 
 pub const MODE_BITS: u16 = 0o7777;
 const DIRECTORY_SIZE: u64 = 4096;
+const TICK: Duration = Duration::from_nanos(1);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Inode {
@@ -87,9 +89,16 @@ impl Inode {
         }
     }
 
+    /// Clients tell newer attributes from older by this time, so it never goes back, though a new leader's
+    /// clock may.
+    pub fn mark_changed(&mut self, now: Timestamp) {
+        let changed = &mut self.attributes.changed;
+        *changed = if now >= *changed { now } else { (SystemTime::from(*changed) + TICK).into() };
+    }
+
     pub fn mark_modified(&mut self, now: Timestamp) {
         self.attributes.modified = now;
-        self.attributes.changed = now;
+        self.mark_changed(now);
         self.attributes.version.0 += 1;
     }
 }

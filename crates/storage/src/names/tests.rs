@@ -341,3 +341,13 @@ fn an_exclusively_locked_file_is_not_leased() {
     rack.change(session, lock(file, LockMode::Exclusive, 5, 5)).unwrap();
     assert_eq!(rack.change(session, Change::TakeLease(file)), Err(FileError::Locked));
 }
+
+#[test]
+fn a_change_under_a_leader_whose_clock_is_behind_still_looks_newer() {
+    let (mut rack, session, file) = Rack::with_file(3);
+    let mut change_at = |seconds| {
+        let change = Change::SetAttributes { inode: file, changes: AttributeChanges::default() };
+        rack.names.change(session, change, Timestamp { seconds, nanoseconds: 0 }).unwrap().changed
+    };
+    assert!(change_at(100) < change_at(50));
+}

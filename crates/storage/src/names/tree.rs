@@ -203,7 +203,7 @@ impl Names {
 
     fn attach(&mut self, parent: InodeId, name: Name, id: InodeId, now: Timestamp) {
         let child = self.named(id);
-        child.attributes.changed = now;
+        child.mark_changed(now);
         if let Body::Directory(directory) = &mut child.body {
             directory.parent = parent;
             self.named(parent).attributes.links += 1;
@@ -214,7 +214,7 @@ impl Names {
     fn detach(&mut self, parent: InodeId, name: &[u8], now: Timestamp) {
         let id = self.entries_to_change(parent, now).remove(name).expect("the name was found");
         let child = self.named(id);
-        child.attributes.changed = now;
+        child.mark_changed(now);
         if child.is_directory() {
             self.named(parent).attributes.links -= 1;
         }
