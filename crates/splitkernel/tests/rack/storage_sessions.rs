@@ -82,6 +82,21 @@ async fn a_mount_that_dies_loses_its_locks_after_the_grace_time() {
     tokio::time::timeout(PATIENCE, take_lock).await.unwrap();
 }
 
+/// The manager may still hear a node that is cut off from storage, and then no fence comes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_silent_nodes_lease_holds_writers_up_until_its_session_is_ended_for_that() {
+    let rack = storage_rack(3);
+    // Twenty times this, after which any silent node loses its session, is longer than we wait.
+    rack.reconfigure(|config| config.grace_seconds = 7);
+    let compute = client(&rack, Peer::Node(COMPUTE.name));
+    let holder = Session::open(&compute, SessionHolder::Node(COMPUTE)).await.unwrap();
+    holder.change(Change::TakeLease(InodeId::FILES)).await.unwrap();
+    holder.abort();
+    tokio::time::timeout(PATIENCE, create(&visitor(&rack).await, InodeId::FILES)).await.unwrap();
+    let late_question = compute.ask(NamesRequest::Query(holder.id(), Query::Space)).await;
+    assert_eq!(late_question, Err(FileError::SessionEnded));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_chunk_whose_holders_lost_it_before_the_commit_is_made_durable_again_first() {
     let rack = storage_rack(3);

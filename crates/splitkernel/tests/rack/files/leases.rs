@@ -1,10 +1,8 @@
 //! A node that answers from its leases gives the answers that the storage monitors would.
 
-use sk_testkit::{CuttableLink, Rack, wait_until};
+use sk_testkit::{Rack, wait_until};
 
 use super::Puppet;
-
-const STORAGE: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 
 fn leased_inodes(rack: &Rack) -> u64 {
     let nodes = rack.json("nodes");
@@ -81,7 +79,7 @@ fn a_busy_readers_lease_changes_no_lock_and_hides_no_write() {
 fn a_lease_outlives_the_leader_and_ends_with_its_holders_fence() {
     let (rack, mut holder, mut writer) = Puppet::pair();
     earn_leases(&rack, &mut holder, 1, "path.exists('new')");
-    STORAGE.iter().for_each(|node| rack.kill(node));
+    ["storage-0", "storage-1", "storage-2"].iter().for_each(|node| rack.kill(node));
     rack.cli("up").succeeded();
     writer.run("mkdir('new')");
     assert_eq!(holder.ask("path.exists('new')"), "True");
@@ -89,22 +87,4 @@ fn a_lease_outlives_the_leader_and_ends_with_its_holders_fence() {
     earn_leases(&rack, &mut holder, 1, "path.exists('newer')");
     rack.freeze("compute-0");
     writer.run("mkdir('newer')");
-}
-
-/// The manager still hears this node, so no fence comes.
-#[test]
-fn a_holder_that_is_cut_off_from_storage_holds_others_up_only_for_the_grace_time() {
-    let rack = Rack::up("");
-    rack.reconfigure(|config| config.grace_seconds = 5);
-    let links = STORAGE.map(|node| {
-        rack.wait_until_replicated();
-        CuttableLink::new(&rack, "compute-0", node)
-    });
-    let mut holder = Puppet::on(&rack, "compute-0");
-    earn_leases(&rack, &mut holder, 1, "path.exists('new')");
-    links.iter().for_each(CuttableLink::cut);
-    let started = std::time::Instant::now();
-    std::fs::create_dir(rack.files().join("new")).unwrap();
-    assert!(started.elapsed() < sk_testkit::PATIENCE);
-    links.iter().for_each(CuttableLink::heal);
 }
