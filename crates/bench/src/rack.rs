@@ -152,7 +152,8 @@ impl Rack {
     pub fn print_logs(&self) {
         for log in fs::read_dir(self.folder.join("logs")).into_iter().flatten().flatten() {
             let text = fs::read_to_string(log.path()).unwrap_or_default();
-            let lines: Vec<_> = text.lines().filter(|line| !line.contains("INFO")).collect();
+            let lines: Vec<_> =
+                text.lines().filter(|line| !line.contains("INFO") && !line.contains("waiting: ")).collect();
             for line in &lines[lines.len().saturating_sub(10)..] {
                 eprintln!("    {}: {line}", log.file_name().display());
             }

@@ -83,3 +83,18 @@ fn nodes_added_to_a_running_rack_take_on_waiting_work() {
     rack.cli(&format!("wait {second}")).succeeded();
     assert_eq!([&job(&rack, &first)["state"], &job(&rack, &second)["node"]], ["RUNNING", "compute-1"]);
 }
+
+#[test]
+fn jobs_with_a_tiny_cache_start_however_their_node_stutters() {
+    let rack = Rack::up("");
+    let jobs = sk_testkit::start(&mut rack.command("submit --wait -a 1-300 --mem 32M --cache 2M -- true"));
+    let reader = std::thread::spawn(|| jobs.finish());
+    // Each pause is longer than the time between the supervisor's patrols.
+    while !reader.is_finished() {
+        rack.freeze("compute-0");
+        std::thread::sleep(std::time::Duration::from_millis(25));
+        rack.resume("compute-0");
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    reader.join().unwrap().succeeded();
+}

@@ -53,7 +53,10 @@ impl Tracer {
     pub(super) fn go_on_patrol(&mut self, now: Instant) -> io::Result<()> {
         self.check_agents()?;
         self.measure(now);
-        self.choose_processes_to_page();
+        // A borrowed thread is stopped again by the filter, which a slow first process has yet to install.
+        if self.job.hatch.get().is_some() {
+            self.choose_processes_to_page();
+        }
         self.forget_strangers(now);
         self.patrol.due = now + INTERVAL.max(now.elapsed() * TIME_SHARE).min(Duration::from_millis(500));
         self.end_restarted_waits(now);
