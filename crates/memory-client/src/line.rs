@@ -16,6 +16,8 @@ use zerocopy::IntoBytes;
 use crate::client::Shared;
 
 const HEADER_BYTES: usize = size_of::<u64>();
+/// Few enough that they are still in the core's own cache when their digests are checked.
+const PAGES_AT_ONCE: usize = 64;
 const SEND_PATIENCE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Line {
@@ -109,6 +111,7 @@ impl Line {
         let header = IoSliceMut::new(&mut self.header[self.received_bytes.min(HEADER_BYTES)..]);
         let offset = self.received_bytes.saturating_sub(HEADER_BYTES);
         let places = &places[offset / PAGE_BYTES..];
+        let places = &places[..places.len().min(PAGES_AT_ONCE)];
         let (start, last) = (places[0] * PAGE_BYTES + offset % PAGE_BYTES, places[places.len() - 1]);
         let length = if last - places[0] + 1 == places.len() {
             self.reader

@@ -22,6 +22,8 @@ use crate::{JobPages, MemoryLost};
 
 /// Sleeping and being woken costs about this much, so a nearer answer is worth spinning for.
 const SPIN: Duration = Duration::from_micros(60);
+/// A node looks up and lends all of a request's pages before it sends the first.
+const SPIN_PER_PAGE: Duration = Duration::from_nanos(150);
 /// The other copy is asked when a node has sent nothing for several usual waits, but never sooner than this.
 const MIN_PATIENCE: Duration = Duration::from_micros(600);
 const MAX_PATIENCE: Duration = Duration::from_secs(1);
@@ -228,7 +230,8 @@ impl Reader {
 
     fn pause(&mut self, requests: &[Request]) {
         let Some(latest) = requests.iter().map(|request| request.last_heard).max() else { return };
-        if self.urgency == Urgency::Demand && latest.elapsed() < SPIN {
+        let pages: usize = requests.iter().map(|request| request.places.len() - request.checked).sum();
+        if latest.elapsed() < SPIN + SPIN_PER_PAGE * pages as u32 {
             return std::hint::spin_loop();
         }
         requests.iter().for_each(|request| self.line(request.node).prepare_to_wait());

@@ -70,8 +70,8 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         async move { queries::answer(&monitor, &peer, query) }
     });
     tokio::spawn(changes::accept(monitor.clone(), changes));
-    tokio::spawn(reads::serve(monitor.clone(), "demand-reads", reads::DEMAND_SPIN, demand)?);
-    tokio::spawn(reads::serve(monitor.clone(), "prefetch-reads", reads::PREFETCH_SPIN, prefetch)?);
+    tokio::spawn(reads::serve(monitor.clone(), "demand-reads", demand)?);
+    tokio::spawn(reads::serve(monitor.clone(), "prefetch-reads", prefetch)?);
     tokio::spawn(repair::hand_over_tables(monitor.clone()));
     tokio::spawn(repair::pull_pages(monitor.clone(), context.config.repair_rate));
     tokio::spawn(monitor.clone().report_status());

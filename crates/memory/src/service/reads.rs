@@ -25,12 +25,13 @@ use zerocopy::FromBytes;
 use super::Monitor;
 use super::frames::Frames;
 
-pub const DEMAND_SPIN: Duration = Duration::from_millis(3);
-pub const PREFETCH_SPIN: Duration = Duration::from_millis(1);
+const SPIN: Duration = Duration::from_millis(3);
 const MAX_THREADS: usize = 4;
 /// If giving way to other threads takes this long, they need the CPU more.
 const CROWDED: Duration = Duration::from_micros(500);
-const SMALL_PAGES: usize = 16;
+/// Sending this many takes about as long as waking another thread to poll.
+const SMALL_PAGES: usize = 128;
+const SMALL_ENCRYPTED_PAGES: usize = 8;
 /// This many requests in a row that were already waiting make a flood.
 const FLOOD: u32 = 4;
 const MAX_REQUEST_BYTES: usize = size_of::<ReadRequest>() + MAX_PAGES * size_of::<ReadEntry>();
@@ -58,11 +59,10 @@ struct Connection {
 pub fn serve(
     monitor: Arc<Monitor>,
     name: &'static str,
-    spin: Duration,
     mut links: mpsc::Receiver<(Peer, Link)>,
 ) -> io::Result<impl Future<Output = ()>> {
     let cpus = std::thread::available_parallelism()?.get();
-    let spin = if cpus > 1 { spin } else { Duration::ZERO };
+    let spin = if cpus > 1 { SPIN } else { Duration::ZERO };
     let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
     let server = Arc::new(Server { monitor, epoll, spin, polling: Mutex::new(0), idle: Mutex::default() });
     for _ in 0..cpus.clamp(2, MAX_THREADS) {
@@ -151,8 +151,9 @@ impl Server {
     ) -> io::Result<EventFlags> {
         // In the clear, the socket's readiness tells of anything more, which saves a system call.
         let mut may_read = true;
+        let small_pages = if connection.writer.is_encrypted() { SMALL_ENCRYPTED_PAGES } else { SMALL_PAGES };
         loop {
-            if connection.outbox.bytes() > (SMALL_PAGES + 1) * PAGE_BYTES {
+            if connection.outbox.bytes() > (small_pages + 1) * PAGE_BYTES {
                 *polling = None;
             }
             match connection.outbox.write_to(&mut connection.writer) {
