@@ -32,7 +32,7 @@ impl Default for RackConfig {
             trusted_network: false,
             silence_ms: 1000,
             grace_seconds: 30,
-            repair_rate: ByteSize(1536 * MIB),
+            repair_rate: ByteSize(768 * MIB),
             file_cache: ByteSize(256 * MIB),
             mounts: BTreeMap::new(),
             nodes: BTreeMap::new(),
