@@ -83,6 +83,17 @@ impl Group {
         self.chain().zip(self.chain().skip(1)).find(|&(_, next)| next == node).map(|(link, _)| link)
     }
 
+    /// The head works hardest, so each node heads the chains that it shares with half of the others. All chains
+    /// of one pair run the same way, so a scattered write takes half as many messages between memory nodes.
+    fn choose_head(&mut self) {
+        self.holders.sort();
+        if let [low, high] = self.holders[..]
+            && (high.name.index - low.name.index) % 2 == 1
+        {
+            self.holders.reverse();
+        }
+    }
+
     /// Every node that may have some of its pages, the likeliest first.
     pub fn keepers(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.chain().chain(self.former.iter().copied().filter(|&node| Some(node) != self.incoming))
@@ -163,6 +174,7 @@ impl PlacementMap {
                 let leaving = group.leaving.take();
                 group.holders.retain(|&holder| Some(holder) != leaving);
                 group.holders.extend(group.incoming.take());
+                group.choose_head();
                 group.former.clear();
                 group.failed.clear();
                 group.changed = epoch;

@@ -57,6 +57,13 @@ fn nodes_that_join_one_by_one_end_with_even_shares() {
 }
 
 #[test]
+fn the_first_nodes_to_join_head_no_more_chains_than_the_last() {
+    let rack = Rack::of(3);
+    let heads = |index| rack.map.groups.iter().filter(|group| group.head() == Some(node(index))).count();
+    assert!((0..3).map(heads).all(|chains| (165..=176).contains(&chains)));
+}
+
+#[test]
 fn a_lost_node_is_rebuilt_between_many_pairs() {
     let mut rack = Rack::of(48);
     let lost = rack.share(7);

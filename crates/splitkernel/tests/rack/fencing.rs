@@ -107,7 +107,7 @@ fn a_job_outlives_the_leader_and_a_memory_node_failing_together() {
 fn a_cut_between_a_compute_and_a_memory_node_hangs_no_job() {
     let rack = Rack::up("");
     let link = CuttableLink::new(&rack, "compute-0", "memory-0");
-    // Writes enter a chain at its oldest holder, so the link is needed only once the others are younger.
+    // So that memory-0 heads some chains, and needs the link, whichever way the map orders them.
     for other in ["memory-1", "memory-2"] {
         rack.wait_until_replicated();
         rack.kill(other);
