@@ -84,6 +84,17 @@ pub fn cpu_seconds(pid: u32) -> CpuSeconds {
     }
 }
 
+/// Of its living threads whose names do not end this way.
+pub fn cpu_seconds_except(pid: u32, ending: &str) -> f64 {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let nanoseconds = threads.filter_map(|thread| {
+        let read = |file| fs::read_to_string(thread.path().join(file)).ok();
+        read("comm").filter(|name| !name.trim_end().ends_with(ending))?;
+        read("schedstat")?.split(' ').next()?.parse::<f64>().ok()
+    });
+    nanoseconds.sum::<f64>() / 1e9
+}
+
 /// Of each role's nodes together, and as `job` of the jobs that have ended.
 pub fn cpu_seconds_by_part(nodes: &[Node]) -> BTreeMap<&'static str, f64> {
     let mut parts = BTreeMap::new();

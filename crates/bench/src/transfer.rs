@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use sk_memory_client::{JobPages, Reader, Urgency};
 use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_PAGES, SpaceId};
 use sk_protocol::size::ByteSize;
+use sk_sys::buffer::PageBuffer;
 use sk_testkit::stand_in::{Pages, StandIn};
 
 use crate::rack::{Rack, RackOptions};
@@ -86,7 +87,8 @@ pub fn run(options: Options) -> Result<()> {
         ("demand 2 MiB", Urgency::Demand, REGION_PAGES),
         ("demand 64 KiB", Urgency::Demand, 16),
     ] {
-        let (mut reader, mut buffer) = (compute.client.reader(urgency), vec![0; pages * PAGE_BYTES]);
+        // Aligned, like the pager's. Some processors copy to a slightly shifted buffer at half the speed.
+        let (mut reader, mut buffer) = (compute.client.reader(urgency), PageBuffer::new(pages * PAGE_BYTES));
         measure(name, size, rounds, || {
             Ok(versions
                 .chunks_exact(pages)

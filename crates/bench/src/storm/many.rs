@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use sk_protocol::ids::Role;
 use sk_protocol::size::{ByteSize, MIB};
 
-use super::Phase;
+use super::{Phase, memory_work_seconds};
 use crate::cpus::Cpus;
 use crate::pages::{Answer, Pages, Shape, reservation};
 use crate::rack::{Node, Rack, RackOptions, output_of};
@@ -63,7 +63,7 @@ pub fn run(options: Options) -> Result<()> {
     println!("Calm\n  the quiet job: {}", quiet.ask(&trickle)?);
 
     for phase in Phase::ALL {
-        let (traffic_before, cpu_before) = (traffic(&nodes)?, procfs::cpu_seconds_by_part(&nodes));
+        let (traffic_before, work_before) = (traffic(&nodes)?, memory_work_seconds(&rack)?);
         jobs.iter_mut().try_for_each(|job| job.send(&format!("skewed {seconds} 0")))?;
         quiet.send(&trickle)?;
         let peaks = disturb(phase, &nodes, Duration::from_secs(seconds))?;
@@ -78,8 +78,11 @@ pub fn run(options: Options) -> Result<()> {
         let [compute, memory] = [Role::Compute, Role::Memory].map(|role| ByteSize(peaks[&role]));
         println!("  the largest monitors: compute {compute}, memory {memory}");
         if phase == Phase::Storm {
-            let spent = procfs::cpu_seconds_by_part(&nodes)["memory"] - cpu_before["memory"];
-            println!("  CPU a miss in memory nodes: {:.1} µs", spent * 1e6 / all.misses as f64);
+            let spent = memory_work_seconds(&rack)? - work_before;
+            println!(
+                "  work a miss in memory nodes, without polling: {:.1} µs",
+                spent * 1e6 / all.misses as f64
+            );
         }
     }
     jobs.into_iter().chain([quiet]).try_for_each(|job| job.finish().map(drop))?;

@@ -4,6 +4,7 @@ pub mod many;
 pub mod model;
 
 use anyhow::Result;
+use sk_protocol::ids::Role;
 use sk_protocol::size::ByteSize;
 
 use crate::pages::{Pages, Shape, reservation};
@@ -59,15 +60,26 @@ pub fn run(options: Options) -> Result<()> {
     // The first second only replaces what the fill left in the cache.
     job.ask("uniform 1 0")?;
     for _ in 0..options.rounds {
-        let before = procfs::cpu_seconds_by_part(&nodes);
+        let spent =
+            || anyhow::Ok([procfs::cpu_seconds_by_part(&nodes)["compute"], memory_work_seconds(&rack)?]);
+        let before = spent()?;
         let storm = job.ask(&format!("uniform {seconds} 0"))?;
-        let after = procfs::cpu_seconds_by_part(&nodes);
-        let [compute, memory] =
-            ["compute", "memory"].map(|part| (after[part] - before[part]) * 1e6 / storm.misses as f64);
+        let after = spent()?;
+        let [compute, memory] = [0, 1].map(|part| (after[part] - before[part]) * 1e6 / storm.misses as f64);
         println!(
-            "{storm}; CPU a miss: {compute:.1} µs in the compute monitor, {memory:.1} µs in memory nodes"
+            "{storm}; CPU a miss: {compute:.1} µs in the compute monitor, {memory:.1} µs of work in memory nodes"
         );
     }
     println!("read back {}, all right", job.finish()?.throughput());
     Ok(())
+}
+
+/// The memory nodes' CPU time so far, less what they spent polling for reads, which a busier node would not.
+fn memory_work_seconds(rack: &Rack) -> Result<f64> {
+    let nodes = rack.nodes()?.into_iter().filter(|node| node.name.role == Role::Memory);
+    let seconds = nodes.filter_map(|node| {
+        let reading = *node.details.get("read_nanoseconds")? as f64 / 1e9;
+        Some(reading + procfs::cpu_seconds_except(node.pid?, "-reads"))
+    });
+    Ok(seconds.sum())
 }

@@ -49,6 +49,7 @@ struct Monitor {
     repair_due: Notify,
     report_due: Notify,
     read_bytes: Counter,
+    read_nanoseconds: Counter,
     written_bytes: Counter,
     repaired_bytes: Counter,
 }
@@ -103,6 +104,7 @@ impl Monitor {
             repair_due: Notify::new(),
             report_due: Notify::new(),
             read_bytes: metrics.counter("memory_read_bytes", "Pages sent to compute nodes"),
+            read_nanoseconds: metrics.counter("memory_read_nanoseconds", "Spent serving reads, not polling"),
             written_bytes: metrics.counter("memory_written_bytes", "Pages received in writes"),
             repaired_bytes: metrics.counter("memory_repaired_bytes", "Pages fetched from other memory nodes"),
         })
@@ -197,6 +199,7 @@ impl Monitor {
             ("repair_bytes_left".into(), (mine().map(wanted).sum::<usize>() * PAGE_BYTES) as u64),
             ("repaired_bytes".into(), self.repaired_bytes.get()),
             ("read_bytes".into(), self.read_bytes.get()),
+            ("read_nanoseconds".into(), self.read_nanoseconds.get()),
             ("written_bytes".into(), self.written_bytes.get()),
         ];
         NodeStatus {

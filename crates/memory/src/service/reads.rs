@@ -103,6 +103,7 @@ impl Server {
         loop {
             let flood = polling.get_or_insert_with(|| self.polling.lock());
             let token = self.next_event(flood);
+            let began = Instant::now();
             if **flood >= FLOOD {
                 **flood = 0;
                 polling = None;
@@ -114,6 +115,8 @@ impl Server {
             if epoll::modify(&self.epoll, &connection.reader, data, interest | EventFlags::ONESHOT).is_ok() {
                 idle.insert(token, connection);
             }
+            drop(idle);
+            self.monitor.read_nanoseconds.inc_by(began.elapsed().as_nanos() as u64);
         }
     }
 
