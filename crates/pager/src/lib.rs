@@ -13,6 +13,7 @@ mod job;
 mod kill;
 mod policy;
 mod process;
+pub mod replay;
 mod sharing;
 mod sizing;
 mod space;
@@ -94,35 +95,20 @@ fn tune(name: &'static str, default: u64) -> u64 {
     })
 }
 
-/// Records faults for experiments.
-fn trace(state: &mut state::JobState, waiter: &state::Waiter, fault: sk_sys::userfaultfd::Fault) {
+static TRACE: std::sync::LazyLock<Option<Mutex<std::io::BufWriter<std::fs::File>>>> =
+    std::sync::LazyLock::new(|| {
+        Some(Mutex::new(std::io::BufWriter::new(
+            std::fs::File::create(std::env::var("SK_TRACE").ok()?).ok()?,
+        )))
+    });
+
+/// Records faults and changes of layout, for `replay`.
+fn trace(kind: u8, space: sk_protocol::page::SpaceId, words: [u64; 3]) {
     use std::io::Write;
-    static START: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
-    static FILE: std::sync::LazyLock<Option<Mutex<std::io::BufWriter<std::fs::File>>>> =
-        std::sync::LazyLock::new(|| {
-            Some(Mutex::new(std::io::BufWriter::new(
-                std::fs::File::create(std::env::var("SK_TRACE").ok()?).ok()?,
-            )))
-        });
-    let (Some(file), Some(space)) = (&*FILE, state.spaces.get(&waiter.process.id)) else { return };
-    let (entry, now) = (space.table.entry(waiter.page), state.ledger.now);
-    let kind = match () {
-        _ if fault.protected => 'P',
-        _ if entry.has(table::Entry::BUSY) => 'B',
-        _ if entry.has(table::Entry::CACHED) => 'C',
-        _ if state.room() < 1 => 'R',
-        _ if entry.has(table::Entry::STORED) => 'M',
-        _ => 'Z',
-    };
-    let (time, space, page) = (START.elapsed().as_micros(), waiter.process.id, waiter.page);
-    let _ = writeln!(
-        file.lock(),
-        "{time} {space} {} {page} {kind} {} {} {}",
-        fault.thread,
-        now.0,
-        entry.age(now),
-        entry.heat()
-    );
+    if let Some(file) = &*TRACE {
+        let record = [u64::from(kind) | space.0 << 8, words[0], words[1], words[2]];
+        let _ = file.lock().write_all(zerocopy::IntoBytes::as_bytes(&record));
+    }
 }
 
 static TIMES: Mutex<std::collections::BTreeMap<&str, (u64, u64, std::time::Duration)>> =
@@ -138,6 +124,7 @@ fn spent(name: &'static str, pages: usize, since: std::time::Instant) {
 }
 
 fn print_times() {
+    TRACE.iter().for_each(|file| drop(std::io::Write::flush(&mut *file.lock())));
     for (name, (count, pages, time)) in std::mem::take(&mut *TIMES.lock()) {
         eprintln!(
             "TIME {name:16} n {count:8} pages {pages:8} {:7.2} s {:6.0} us each",

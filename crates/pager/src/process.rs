@@ -56,6 +56,10 @@ impl Process {
         self.inside.set(inside).map_err(|_| io::ErrorKind::AlreadyExists.into())
     }
 
+    pub fn is_attached(&self) -> bool {
+        self.inside.get().is_some() || crate::replay::ON.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub fn inside(&self) -> Option<&Inside> {
         self.inside.get()
     }

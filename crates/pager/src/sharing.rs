@@ -42,10 +42,7 @@ pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
     parts.sort_by_key(|(_, pages)| (pages.start < hand, pages.start));
     let mut settled = 0;
     for sharers in parts.chunk_by(|(_, a), (_, b)| a.start == b.start) {
-        let geometry = state.geometry;
-        if state.room() >= (geometry.headroom + geometry.limit / 64) as i64
-            && state.total_pages() <= state.reserved
-        {
+        if state.spare_room() >= state.geometry.limit as i64 / 64 && state.total_pages() <= state.reserved {
             break;
         }
         settled += sharers.iter().filter(|(id, pages)| count_part(job, state, *id, pages)).count();

@@ -11,17 +11,18 @@ use crate::account::Usage;
 use crate::buffers::BufferPool;
 use crate::evict::{Outgoing, Sweep};
 use crate::fill::{Hint, Staging};
-use crate::policy::Geometry;
 use crate::policy::readahead::Readahead;
+use crate::policy::{Geometry, Headroom};
 use crate::process::Process;
 use crate::statistics::Statistics;
-use crate::table::{Ledger, PAGE, Page, PageTable, REGION, overlap};
+use crate::table::{Ledger, PAGE, Page, PageTable, REGION, Tick, overlap};
 
 /// An agent's own code, stack and message pages.
 const AGENT_PAGES: u64 = 16;
 
 pub struct JobState {
     pub geometry: Geometry,
+    pub headroom: Headroom,
     /// The reservation, in pages.
     pub reserved: u64,
     pub ledger: Ledger,
@@ -59,6 +60,8 @@ pub struct SpaceState {
     pub change: Option<Vec<Range<Page>>>,
     pub fork: ForkState,
     pub pins: Vec<Range<Page>>,
+    /// The length of all different `pins`.
+    pub pinned_pages: u64,
     /// Faults that met an operation, a change or a fork.
     pub waiting: Vec<Waiter>,
     /// What a newborn child inherited. It cannot have copied any of it, so it is not charged yet.
@@ -101,6 +104,7 @@ impl JobState {
     pub fn new(geometry: Geometry, reserved: u64) -> Self {
         Self {
             geometry,
+            headroom: Headroom::default(),
             reserved,
             ledger: Ledger::default(),
             spaces: BTreeMap::new(),
@@ -132,26 +136,55 @@ impl JobState {
 
     /// How many more pages fit in the cache. It is negative while there are too many.
     pub fn room(&self) -> i64 {
-        let pageable = self.geometry.limit.saturating_sub(self.unpaged() + self.geometry.buffer_pages());
+        let pageable = self.geometry.limit.saturating_sub(self.unpaged());
+        let buffers = (self.fill_buffers.paid_for() + self.eviction_buffers.paid_for()) * self.geometry.batch;
         let unborn = match self.ledger.inherited {
             0 => 0,
             _ => self.spaces.values().map(|space| space.unborn_pages).sum(),
         };
-        (pageable.max(self.immovable + self.geometry.floor()) + unborn) as i64 - self.ledger.cached() as i64
+        (pageable.max(self.immovable + self.geometry.floor()) + unborn) as i64
+            - (self.ledger.cached() + buffers) as i64
+    }
+
+    /// The room beyond the headroom.
+    pub fn spare_room(&self) -> i64 {
+        self.room() - self.headroom.pages(&self.geometry) as i64
     }
 
     pub fn needs_room(&self) -> bool {
-        self.room() + (self.leaving as i64) < self.geometry.headroom as i64
+        self.spare_room() + (self.leaving as i64) < 0
+    }
+
+    pub fn ran_out_of_room(&mut self) {
+        self.headroom.ran_out(self.ledger.now, &self.geometry);
+    }
+
+    /// Gives back to the job what its paging no longer needs.
+    pub fn trim_slack(&mut self) {
+        self.headroom.decay(self.ledger.now, &self.geometry);
+        let then = Tick(self.ledger.now.0.saturating_sub(16 * self.geometry.batch));
+        self.fill_buffers.free_one_idle_since(then);
+        self.eviction_buffers.free_one_idle_since(then);
+    }
+
+    pub fn has_eviction_buffer(&self) -> bool {
+        self.eviction_buffers.available(&self.geometry, self.room()) > 0
+    }
+
+    /// Whether a fill of a whole batch could have a buffer.
+    pub fn has_fill_buffer(&self) -> bool {
+        self.fill_buffers.available(&self.geometry, self.room() - self.geometry.batch as i64) > 0
     }
 
     /// Whether a prefetch would still leave a buffer and some room for faults.
     pub fn may_prefetch(&self) -> bool {
-        self.room() >= 2 * self.geometry.batch as i64 && self.fill_buffers.has_two(&self.geometry)
+        let room = self.room() - 2 * self.geometry.batch as i64;
+        room >= 0 && self.fill_buffers.available(&self.geometry, room) > 1
     }
 
     /// What this node holds for the job, or more if forked processes share pages that we have not checked.
     pub fn local_pages(&self) -> u64 {
-        let buffers = self.fill_buffers.pages(&self.geometry) + self.eviction_buffers.pages(&self.geometry);
+        let buffers = (self.fill_buffers.count() + self.eviction_buffers.count()) * self.geometry.batch;
         self.ledger.cached() + self.unpaged() + buffers
     }
 
@@ -164,7 +197,9 @@ impl JobState {
         let local = self.local_pages().saturating_sub(self.ledger.inherited);
         let total = self.total_pages().saturating_sub(self.ledger.inherited).min(self.reserved);
         let evictable = if self.may_have_pinned_pages { 0 } else { self.paged_by_others_bytes / PAGE };
-        let unpaged = self.unpaged() + self.immovable - evictable;
+        let pinned =
+            self.spaces.values().map(|space| space.pinned_pages).sum::<u64>().min(self.ledger.cached());
+        let unpaged = self.unpaged() + self.immovable.max(pinned) - evictable;
         let peaks = &mut self.statistics;
         peaks.peak_cached_pages = peaks.peak_cached_pages.max(local);
         peaks.peak_total_pages = peaks.peak_total_pages.max(total);
@@ -183,6 +218,7 @@ impl SpaceState {
             change: None,
             fork: ForkState::None,
             pins: Vec::new(),
+            pinned_pages: 0,
             waiting: Vec::new(),
             unborn_pages: 0,
             layout_published: false,
@@ -211,7 +247,7 @@ impl SpaceState {
 
     /// Whether work that no fault is waiting for may start here.
     pub fn takes_background_work(&self) -> bool {
-        !self.closing && self.fork != ForkState::UnderWay && self.process.inside().is_some()
+        !self.closing && self.fork != ForkState::UnderWay && self.process.is_attached()
     }
 
     pub fn begin(&mut self, pages: Range<Page>, protects: bool) -> Operation {

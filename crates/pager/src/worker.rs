@@ -27,7 +27,7 @@ pub fn has_work(state: &JobState) -> bool {
 }
 
 fn should_shrink(state: &JobState) -> bool {
-    (state.needs_room() || may_be_outgrown(state)) && state.eviction_buffers.has_one(&state.geometry)
+    (state.needs_room() || may_be_outgrown(state)) && state.has_eviction_buffer()
 }
 
 fn may_be_outgrown(state: &JobState) -> bool {

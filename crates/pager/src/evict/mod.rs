@@ -60,6 +60,17 @@ pub fn one_batch(job: &Arc<Job>, state: &mut MutexGuard<JobState>, aim: Aim) -> 
     true
 }
 
+/// Evicts a batch in the books alone.
+pub fn pretend(state: &mut JobState, mut is_blank: impl FnMut(u64, Page) -> bool) -> Option<Vec<Page>> {
+    let batch = sweep::next_batch(state, Aim::Stale)?;
+    let fate =
+        |&page| if is_blank(batch.process.id.0, page) { Fate::Blank } else { Fate::Version(Digest([1; 12])) };
+    let fates: Vec<Fate> = batch.pages.iter().map(fate).collect();
+    record(state, &batch, &fates);
+    state.space(batch.process.id).0.end(&batch.operation);
+    Some(batch.pages)
+}
+
 /// Writes back every page that has changed, and evicts none.
 pub fn flush(job: &Arc<Job>) {
     let mut state = job.state.lock();
@@ -71,7 +82,7 @@ pub fn flush(job: &Arc<Job>) {
             if !space.staging.parked.is_empty() {
                 let process = space.process.clone();
                 fill::land_parked(job, &mut state, &process, &ALL_PAGES);
-            } else if !is_quiet || !state.eviction_buffers.has_one(&state.geometry) {
+            } else if !is_quiet || !state.has_eviction_buffer() {
                 job.progress.wait_for(&mut state, Duration::from_millis(10));
             } else if let Some(batch) = sweep::next_to_flush(&mut state, id, from) {
                 from = batch.operation.pages.end;
@@ -88,7 +99,7 @@ pub fn flush(job: &Arc<Job>) {
 
 fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
     let geometry = state.geometry;
-    let mut buffer = state.eviction_buffers.lend(&geometry).expect("the caller checked");
+    let mut buffer = state.eviction_buffers.lend(&geometry);
     if crate::worker::has_work(state) {
         job.work.notify_one();
     }
@@ -127,7 +138,8 @@ fn write_back(job: &Arc<Job>, batch: &Batch, fates: &[Fate], buffer: PageBuffer)
     let mut state = job.state.lock();
     let (changed, blanked) = record(&mut state, batch, fates);
     let outgoing = if changed.is_empty() {
-        state.eviction_buffers.take_back(Some(buffer));
+        let now = state.ledger.now;
+        state.eviction_buffers.take_back(Some(buffer), now);
         None
     } else {
         state.statistics.written_pages += changed.len() as u64;
@@ -160,6 +172,7 @@ fn write_back(job: &Arc<Job>, batch: &Batch, fates: &[Fate], buffer: PageBuffer)
 fn record(state: &mut JobState, batch: &Batch, fates: &[Fate]) -> (Vec<(PageVersion, usize)>, Vec<u64>) {
     let (mut changed, mut blanked) = (Vec::new(), Vec::new());
     state.leaving -= batch.pages.len() as u64;
+    state.trim_slack();
     state.sweep.careless -= u32::from(batch.method.is_careless());
     let (space, ledger) = state.space(batch.process.id);
     let mut fates = fates.iter().enumerate();

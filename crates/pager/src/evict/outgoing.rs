@@ -57,7 +57,8 @@ pub fn acknowledged(job: &Job, outgoing: Arc<Outgoing>, result: Result<(), Memor
     }
     let mut state = job.state.lock();
     state.outgoing.retain(|other| !Arc::ptr_eq(other, &outgoing));
-    state.eviction_buffers.take_back(Arc::into_inner(outgoing).map(|outgoing| outgoing.buffer));
+    let now = state.ledger.now;
+    state.eviction_buffers.take_back(Arc::into_inner(outgoing).map(|outgoing| outgoing.buffer), now);
     job.progress.notify_all();
     job.settle(state);
 }

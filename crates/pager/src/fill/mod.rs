@@ -2,7 +2,7 @@
 
 mod install;
 mod load;
-mod plan;
+pub mod plan;
 mod staging;
 
 use std::ops::Range;
@@ -51,9 +51,9 @@ impl<'a> Filler<'a> {
             since: Instant::now(),
         };
         let mut state = self.job.state.lock();
-        crate::trace(&mut state, &waiter, fault);
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
             Plan::Fill(fill) => {
+                crate::trace(b'F', process.id, [waiter.page, fault.thread.into(), 0]);
                 self.job.settle(state);
                 self.fill(process, fill, Some(waiter));
             }
@@ -71,6 +71,7 @@ impl<'a> Filler<'a> {
                 self.job.settle(state);
             }
             Plan::WaitForRoom => {
+                state.ran_out_of_room();
                 state.waiting_for_room.push(waiter);
                 self.job.settle(state);
             }
@@ -144,7 +145,8 @@ impl<'a> Filler<'a> {
             None => state.statistics.record_background_work(began.elapsed()),
         }
         if buffer.is_some() {
-            state.fill_buffers.take_back(buffer);
+            let now = state.ledger.now;
+            state.fill_buffers.take_back(buffer, now);
         }
         let (space, ledger) = state.space(process.id);
         if let Some(slot) = staged {

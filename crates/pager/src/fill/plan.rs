@@ -76,7 +76,7 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
         return Plan::Wait;
     }
     // Neither can evict yet, and what they wait for is needed before they can.
-    let urgent = forking || space.process.inside().is_none() || space.is_in_hand(&(page..page + 1));
+    let urgent = forking || !space.process.is_attached() || space.is_in_hand(&(page..page + 1));
     match (protected, entry.has(Entry::CACHED)) {
         (true, true) => unprotect(state, id, page, urgent),
         (true, false) => Plan::Wake,
@@ -97,15 +97,22 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
 
 fn missing(state: &mut JobState, fault: &Waiter, urgent: bool) -> Plan {
     let (id, page) = (fault.process.id, fault.page);
-    if state.room() < state.geometry.batch as i64 && !urgent {
+    let is_tight = state.room() < state.geometry.batch as i64;
+    // A stream does better to wait for a whole batch of room than to creep on page by page.
+    if is_tight && !urgent && (state.room() < 1 || state.spaces[&id].readahead.expects_batch_at(page)) {
         return Plan::WaitForRoom;
     }
     state.statistics.faults += 1;
+    if is_tight {
+        state.ran_out_of_room();
+        return Plan::Fill(claim(state, id, vec![page], false, |_| Reason::Miss));
+    }
     let Guess { mut pages, reason, ahead } = with_readahead(state, fault, Readahead::guess);
     if urgent || state.spaces[&id].is_changing(&(pages[0]..pages[pages.len() - 1] + 1)) {
         pages = vec![page];
     }
-    if !state.fill_buffers.has_one(&state.geometry) && needs_buffer(state, id, &pages) {
+    if !state.has_fill_buffer() && needs_buffer(state, id, &pages) {
+        state.ran_out_of_room();
         let first = pages.partition_point(|&other| other < page).min(pages.len() - SMALL_FILL as usize);
         pages = pages[first..][..SMALL_FILL as usize].to_vec();
     }
@@ -146,6 +153,9 @@ fn with_readahead<T>(
 }
 
 fn hint(state: &mut JobState, space: SpaceId, ahead: Vec<Range<Page>>) {
+    if !ahead.is_empty() && !state.may_prefetch() {
+        state.ran_out_of_room();
+    }
     for hint in ahead.into_iter().map(|pages| Hint { space, pages }) {
         if !state.hints.contains(&hint) {
             if state.hints.len() == MOST_HINTS {
@@ -202,8 +212,7 @@ fn claim(
     reason: impl Fn(Page) -> Reason,
 ) -> Fill {
     let geometry = state.geometry;
-    let buffer =
-        needs_buffer(state, id, &pages).then(|| state.fill_buffers.lend(&geometry).expect("one is free"));
+    let buffer = needs_buffer(state, id, &pages).then(|| state.fill_buffers.lend(&geometry));
     let (space, ledger) = state.space(id);
     let span = pages[0]..pages[pages.len() - 1] + 1;
     let extent = space.table.layout.at(span.start).expect("the pages are mapped").part(span.clone());
@@ -216,10 +225,13 @@ fn claim(
         let entry = replacement::refilled(region.entry(page), page, ledger.now, &geometry, reason(page));
         region.set(page, entry.with(flags), ledger);
     }
-    if pages.len() as u64 > REGION / 2
-        && region.cached() > REGION - REGION / 16
-        && crate::tune("WHOLE", 1) == 1
-        || pages.len() as u64 == REGION
+    let mode = crate::tune("WHOLE", 3);
+    let is_most = pages.len() as u64 > REGION / 2 && region.cached() > REGION - REGION / 16;
+    let is_nearly_all = pages.len() as u64 >= REGION - 4;
+    if pages.len() as u64 == REGION
+        || (mode == 1 && is_most)
+        || (mode == 2 && is_most && reason(pages[0]) == Reason::Pattern)
+        || (mode == 3 && is_nearly_all)
     {
         region.unite(pages[pages.len() / 2], ledger);
     } else if region.cached() == pages.len() as u64 {
@@ -237,7 +249,7 @@ fn claim(
 
 /// A store to a protected page. Either it is shared and about to be copied, or an eviction left it so.
 fn unprotect(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan {
-    let (geometry, room) = (state.geometry, state.room());
+    let (geometry, room, spare_room) = (state.geometry, state.room(), state.spare_room());
     let (space, ledger) = state.space(id);
     if !space.may_protect(&(page..page + 1)) {
         return Plan::Wait;
@@ -245,7 +257,7 @@ fn unprotect(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Pla
     let extent = space.table.layout.at(page).expect("a cached page is mapped");
     let whole = overlap(&region_pages(page / REGION), &extent.pages);
     let is_shared = |page| space.table.entry(page).has(Entry::SHARED);
-    let mut pages = if room > (geometry.headroom + geometry.limit / 32 + REGION) as i64 {
+    let mut pages = if spare_room > (geometry.limit / 32 + REGION) as i64 {
         whole
     } else if is_shared(page) {
         let pages = crate::tune("UNSHARE", 4);

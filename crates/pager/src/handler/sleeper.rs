@@ -18,19 +18,26 @@ const QUIET: Duration = Duration::from_millis(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// Polling ends after this many checks with no fault.
 const QUIET_CHECKS: u32 = 8;
-/// How long to stay with sleepers after finding the CPUs too busy to poll on.
-const CROWDED_PAUSE: Duration = Duration::from_millis(200);
+/// After finding the CPUs too busy to poll on, we stay with sleepers for longer each time that it happens soon.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// Holding this is what makes a sleeper the watcher. The others wait for it, out of the pollers' way.
 struct Pace {
     recent_faults: u32,
     last_fault: Instant,
     crowded_until: Instant,
+    pause: Duration,
 }
 
 pub fn start(job: &Arc<Job>, inbox: &Arc<Inbox>) -> io::Result<()> {
     let now = Instant::now();
-    let pace = Arc::new(Mutex::new(Pace { recent_faults: 0, last_fault: now, crowded_until: now }));
+    let pace = Arc::new(Mutex::new(Pace {
+        recent_faults: 0,
+        last_fault: now,
+        crowded_until: now,
+        pause: SHORTEST_PAUSE,
+    }));
     for _ in 0..job.cpu_count.max(2) {
         let (inbox, pace) = (inbox.clone(), pace.clone());
         job.spawn("faults", move |job| {
@@ -62,7 +69,9 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
             pace.recent_faults = 0;
             if inbox.pollers.turn_on(job, inbox).is_err() || !watch(inbox) {
                 crate::spent("crowded", 0, now);
-                pace.crowded_until = Instant::now() + CROWDED_PAUSE;
+                let lasted = now.elapsed() > 10 * SHORTEST_PAUSE;
+                pace.pause = if lasted { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(2 * pace.pause) };
+                pace.crowded_until = Instant::now() + pace.pause;
             }
             inbox.pollers.turn_off();
         }

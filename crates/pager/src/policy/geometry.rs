@@ -1,6 +1,6 @@
 //! How a cache of a given size is divided up.
 
-use crate::table::REGION;
+use crate::table::{REGION, Tick};
 
 /// All in pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,28 +11,48 @@ pub struct Geometry {
     pub batch: u64,
     /// How many buffers fills may use at once, and how many evictions may.
     pub buffers: u64,
-    /// Eviction keeps this much free, so that faults seldom wait for it.
-    pub headroom: u64,
 }
 
 impl Geometry {
     pub fn new(limit: u64) -> Self {
         let batch = 1 << (limit / 48).clamp(16, REGION).ilog2();
-        Self {
-            limit,
-            batch,
-            buffers: (limit / 32 / batch).clamp(4, 16),
-            headroom: (limit / 32).clamp(4 * batch, 32 * batch),
-        }
-    }
-
-    /// Buffers hold job memory, so they come out of the cache.
-    pub fn buffer_pages(&self) -> u64 {
-        2 * self.buffers * self.batch
+        Self { limit, batch, buffers: (limit / 24 / batch).clamp(4, 16) }
     }
 
     /// The pageable room that a job keeps however much of its memory cannot be paged.
     pub fn floor(&self) -> u64 {
-        (self.limit / 8).clamp(256, 4096) + self.headroom
+        (self.limit / 8).clamp(256, 4096) + self.most_headroom()
+    }
+
+    fn most_headroom(&self) -> u64 {
+        (self.limit / 16).clamp(4 * self.batch, 32 * self.batch)
+    }
+}
+
+/// How much eviction keeps free, so that faults seldom wait for it.
+///
+/// A scan needs plenty. A job that misses at random needs little, and pays in misses for every page of it.
+#[derive(Default)]
+pub struct Headroom {
+    batches: u64,
+    changed: Tick,
+}
+
+impl Headroom {
+    pub fn pages(&self, geometry: &Geometry) -> u64 {
+        ((2 + self.batches) * geometry.batch).max(geometry.limit / 64).min(geometry.most_headroom())
+    }
+
+    /// A fault or a prefetch found no room.
+    pub fn ran_out(&mut self, now: Tick, geometry: &Geometry) {
+        if now.0 - self.changed.0 >= geometry.batch {
+            *self = Self { batches: self.pages(geometry) / geometry.batch - 1, changed: now };
+        }
+    }
+
+    pub fn decay(&mut self, now: Tick, geometry: &Geometry) {
+        if now.0 - self.changed.0 >= 16 * geometry.batch {
+            *self = Self { batches: self.batches.saturating_sub(1), changed: now };
+        }
     }
 }

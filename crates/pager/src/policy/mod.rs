@@ -5,5 +5,5 @@ mod geometry;
 pub mod readahead;
 pub mod replacement;
 
-pub use geometry::Geometry;
+pub use geometry::{Geometry, Headroom};
 pub use readahead::MissHistory;

@@ -14,7 +14,7 @@ const SAMPLES: u64 = 256;
 const ELIGIBLE_SHARE: usize = 8;
 
 /// The heat of the part of a loop that is kept.
-const KEPT: u32 = 5;
+const KEPT: u32 = 4;
 
 /// Why a page is filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,14 +30,22 @@ pub enum Reason {
 pub fn refilled(entry: Entry, page: Page, now: Tick, geometry: &Geometry, reason: Reason) -> Entry {
     let (heat, absence) = (entry.heat(), entry.age(now));
     let reason = if reason == Reason::Pattern && crate::tune("LOOP", 1) == 0 { Reason::Miss } else { reason };
-    let earned =
-        (crate::tune("EARN", 2) * geometry.limit / absence.max(1)).max(1).ilog2().min(Entry::HOTTEST);
+    let earned = (crate::tune("EARN", 4) * geometry.limit / absence.max(1))
+        .max(1)
+        .ilog2()
+        .min(crate::tune("HOT", 7) as u32);
     let averaged = if earned > heat { (heat + earned).div_ceil(2) } else { (heat + earned) / 2 };
     let heat = match reason {
-        _ if !entry.has(Entry::STORED) || crate::tune("HEAT", 1) == 0 => 0,
-        Reason::Miss | Reason::Gamble => averaged.min(heat + crate::tune("STEP", 3) as u32),
-        Reason::Pattern if heat > 0 && is_kept(page, absence, geometry) => KEPT,
-        Reason::Pattern => 1,
+        _ if crate::tune("HEAT", 1) == 0 => 0,
+        _ if !entry.has(Entry::STORED) => crate::tune("NEW", 0) as u32,
+        Reason::Gamble => {
+            averaged.min(heat + crate::tune("GSTEP", 3) as u32).saturating_sub(crate::tune("GSUB", 0) as u32)
+        }
+        Reason::Miss => averaged.min(heat + crate::tune("STEP", 3) as u32),
+        Reason::Pattern if heat > 0 && is_kept(page, absence, geometry) => {
+            crate::tune("KEPT", KEPT.into()) as u32
+        }
+        Reason::Pattern => crate::tune("PAT", 1) as u32,
     };
     entry.with_heat(heat).stamped(now)
 }

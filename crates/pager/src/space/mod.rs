@@ -51,6 +51,9 @@ impl Space {
         let pages = pages_of(&range);
         let mut state = self.0.job.state.lock();
         if let Some(space) = state.spaces.get_mut(&self.id()) {
+            if !space.pins.contains(&pages) {
+                space.pinned_pages += pages.end - pages.start;
+            }
             space.pins.push(pages.clone());
         }
         self.0
@@ -88,6 +91,7 @@ impl Handle {
         let mut state = self.job.state.lock();
         let Some(space) = state.spaces.get_mut(&self.process.id) else { return };
         space.closing = true;
+        crate::trace(b'X', self.process.id, [0; 3]);
         self.wait_for_quiet(&mut state, &ALL_PAGES);
         let Some(mut space) = state.spaces.remove(&self.process.id) else { return };
         space.table.release(&mut state.ledger);
@@ -112,6 +116,9 @@ impl Drop for Pin {
         if let Some(space) = state.spaces.get_mut(&self.space.id()) {
             let index = space.pins.iter().position(|pin| *pin == self.pages).expect("it was pinned");
             space.pins.swap_remove(index);
+            if !space.pins.contains(&self.pages) {
+                space.pinned_pages -= self.pages.end - self.pages.start;
+            }
         }
         state.immovable = state.immovable.saturating_sub(self.pages.end - self.pages.start);
         job.settle(state);

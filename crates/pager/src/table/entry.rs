@@ -47,6 +47,11 @@ impl Entry {
         self.0 & (Self::CACHED | Self::BUSY) == Self::CACHED
     }
 
+    /// It may wrongly say no, once in millions.
+    pub fn has_been_cached(self) -> bool {
+        self != Self::default()
+    }
+
     pub fn heat(self) -> u32 {
         self.0 >> HEAT_SHIFT & Self::HOTTEST
     }

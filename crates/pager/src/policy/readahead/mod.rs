@@ -62,9 +62,19 @@ impl Readahead {
         let is_first_touch = !miss.table.entry(miss.page).has(Entry::STORED);
         let whole = miss.aligned(miss.geometry.batch);
         let least = match is_first_touch {
+            true if miss.table.entry(miss.page).has_been_cached()
+                && !miss.fits
+                && crate::tune("WASTE", 1) == 1 =>
+            {
+                miss.page..miss.page + 1
+            }
             true if miss.is_roomy && miss.mapping.end - miss.mapping.start >= LARGE_MAPPING => whole.clone(),
-            true if miss.recent_in_region >= FIRST_TOUCHES_BEFORE_WHOLE_REGION => whole.clone(),
-            true => miss.aligned(FIRST_TOUCH_PAGES),
+            true if miss.recent_in_region
+                >= crate::tune("FIRSTW", FIRST_TOUCHES_BEFORE_WHOLE_REGION.into()) as u32 =>
+            {
+                whole.clone()
+            }
+            true => miss.aligned(crate::tune("FIRST", FIRST_TOUCH_PAGES)),
             false if miss.fits => whole.clone(),
             false => miss.page..miss.page + 1,
         };
@@ -75,18 +85,27 @@ impl Readahead {
             return Guess { pages, reason: Reason::Miss, ahead: Vec::new() };
         }
         if let Some((window, ahead)) = self.runs.follow(miss, &least) {
+            crate::replay::KIND.set(if is_first_touch { "zrun" } else { "run" });
             return confident(miss.absent(window), ahead);
         }
         if is_first_touch || miss.fits {
+            crate::replay::KIND.set("zero");
             return confident(miss.absent(least), Vec::new());
         }
         if let Some(pages) = self.strides.follow(miss).filter(|_| crate::tune("STRIDE", 1) == 1) {
+            crate::replay::KIND.set("stride");
             return confident(pages, Vec::new());
         }
-        match self.gambles.place(miss, whole).filter(|_| crate::tune("GAMBLE", 1) == 1) {
+        let gamble = self.gambles.place(miss, whole).filter(|_| crate::tune("GAMBLE", 1) == 1);
+        crate::replay::KIND.set(if gamble.is_some() { "gamble" } else { "one" });
+        match gamble {
             Some(pages) => Guess { pages, reason: Reason::Gamble, ahead: Vec::new() },
             None => Guess { pages: vec![miss.page], reason: Reason::Miss, ahead: Vec::new() },
         }
+    }
+
+    pub fn expects_batch_at(&self, page: Page) -> bool {
+        self.runs.is_long_at(page)
     }
 
     /// A fault reached a region that was being prefetched. Returns what to prefetch next.

@@ -33,7 +33,7 @@ impl Runs {
     pub fn follow(&mut self, miss: &Miss, least: &Range<Page>) -> Option<(Range<Page>, Vec<Range<Page>>)> {
         let Stream { upwards, run, .. } = self.resume(miss).or_else(|| start(miss))?;
         let (page, batch) = (miss.page, miss.geometry.batch);
-        let length = if run < 4 { run } else { 2 * run }.clamp(2, batch);
+        let length = if run < crate::tune("SLOW", 8) { run } else { 2 * run }.clamp(2, batch);
         let window = match upwards {
             _ if length == REGION => miss.bounds(),
             true => page..page + length,
@@ -64,6 +64,11 @@ impl Runs {
             .map(|index| overlap(&region_pages(index), &miss.mapping))
             .filter(|pages| !pages.is_empty());
         Some((window, ahead.collect()))
+    }
+
+    /// Whether a long stream has its frontier near `page`.
+    pub fn is_long_at(&self, page: Page) -> bool {
+        self.by_frontier.range(page.saturating_sub(8)..page + 8).any(|(_, stream)| stream.run > 16)
     }
 
     fn resume(&mut self, miss: &Miss) -> Option<Stream> {
