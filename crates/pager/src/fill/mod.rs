@@ -33,11 +33,18 @@ pub struct Filler<'a> {
     reader: &'a mut Reader,
     small: PageBuffer,
     served: Option<(Arc<Process>, Range<Page>)>,
+    last_thread: u32,
 }
 
 impl<'a> Filler<'a> {
     pub fn new(job: &'a Job, reader: &'a mut Reader) -> Self {
-        Self { job, reader, small: PageBuffer::new((SMALL_FILL * PAGE) as usize), served: None }
+        Self {
+            job,
+            reader,
+            small: PageBuffer::new((SMALL_FILL * PAGE) as usize),
+            served: None,
+            last_thread: 0,
+        }
     }
 
     /// Serves a fault. Its thread may go on waiting until [`Filler::wake_served`].
@@ -50,6 +57,7 @@ impl<'a> Filler<'a> {
             thread: fault.thread,
             since: Instant::now(),
         };
+        self.last_thread = fault.thread;
         let mut state = self.job.state.lock();
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
             Plan::Fill(fill) => {
@@ -84,6 +92,11 @@ impl<'a> Filler<'a> {
                     .kill(KillReason::Supervision(format!("its page at {address:#x} was dropped unseen")));
             }
         }
+    }
+
+    /// The thread that [`Filler::wake_served`] would wake.
+    pub fn served_thread(&self) -> Option<u32> {
+        self.served.as_ref().map(|_| self.last_thread)
     }
 
     /// Lets the thread of the last fault go on. It may take the caller's CPU, so the caller must hold nothing.

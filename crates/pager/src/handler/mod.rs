@@ -3,6 +3,7 @@
 //! Occasional faults wake a *sleeper*. That crosses CPUs twice, which costs several times what the fetch does,
 //! so while faults are frequent the sleepers hand over to a *poller* on each of the job's CPUs.
 
+mod mailbox;
 mod poller;
 mod sleeper;
 
@@ -13,7 +14,7 @@ use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, Timespec, epoll, eventfd};
 use sk_protocol::page::SpaceId;
-use sk_sys::userfaultfd::Event;
+use sk_sys::userfaultfd::{Event, Fault};
 
 use self::poller::Pollers;
 use crate::fill::Filler;
@@ -74,15 +75,25 @@ fn process_of(job: &Job, id: SpaceId) -> Option<Arc<Process>> {
     job.state.lock().spaces.get(&id).map(|space| space.process.clone())
 }
 
-/// Deals with one event of a space. Says whether there was one.
-fn serve(job: &Arc<Job>, process: &Arc<Process>, filler: &mut Filler) -> bool {
-    serve_one(job, process, filler).unwrap_or_else(|error| {
+/// Deals with one event of a space, and says whether there was one. `divert` may take a fault to serve later.
+fn serve(
+    job: &Arc<Job>,
+    process: &Arc<Process>,
+    filler: &mut Filler,
+    divert: impl FnOnce(Fault) -> bool,
+) -> bool {
+    serve_one(job, process, filler, divert).unwrap_or_else(|error| {
         job.kill(KillReason::Supervision(format!("its page faults could not be read: {error}")));
         false
     })
 }
 
-fn serve_one(job: &Arc<Job>, process: &Arc<Process>, filler: &mut Filler) -> io::Result<bool> {
+fn serve_one(
+    job: &Arc<Job>,
+    process: &Arc<Process>,
+    filler: &mut Filler,
+    divert: impl FnOnce(Fault) -> bool,
+) -> io::Result<bool> {
     let forking = process.forking.read();
     let (event, mut alone) = if *forking {
         drop(forking);
@@ -94,7 +105,11 @@ fn serve_one(job: &Arc<Job>, process: &Arc<Process>, filler: &mut Filler) -> io:
         (event, None)
     };
     match event {
-        Some(Event::Fault(fault)) => filler.serve(process, fault, alone.is_some()),
+        Some(Event::Fault(fault)) => {
+            if alone.is_some() || !divert(fault) {
+                filler.serve(process, fault, alone.is_some());
+            }
+        }
         Some(Event::Fork(child)) => {
             space::add_child(job, process, child)?;
             alone.iter_mut().for_each(|forking| **forking = false);

@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 
 use sk_memory_client::Urgency;
 use sk_sys::scheduling;
+use sk_sys::userfaultfd::Fault;
 
+use super::mailbox::{Homes, Letter, Mailbox};
 use super::{Inbox, Mail, process_of, serve};
 use crate::fill::Filler;
 use crate::job::{Job, confine_to};
@@ -26,18 +28,23 @@ use crate::process::Process;
 const PREEMPTED: Duration = Duration::from_micros(4);
 /// How long a poller leaves a fault to the poller whose CPU it came from.
 const COURTESY: Duration = Duration::from_micros(15);
+/// How long a fault waits in a poller's mailbox before another takes it.
+const ABANDONED: Duration = Duration::from_micros(60);
 
 pub struct Pollers {
     on: AtomicBool,
     dismissed: AtomicBool,
     started: AtomicBool,
     pollers: Vec<Poller>,
+    homes: Homes,
 }
 
 #[derive(Default)]
 #[repr(align(128))]
 struct Poller {
+    index: usize,
     cpu: usize,
+    mailbox: Mailbox,
     thread: OnceLock<Thread>,
     id: AtomicI32,
     /// Counts three to a fault: taking it, being done with it, and having woken its thread.
@@ -57,9 +64,21 @@ pub struct Round {
 
 impl Pollers {
     pub fn new(job: &Job) -> Self {
-        let pollers =
-            job.cpus.get().into_iter().flatten().map(|&cpu| Poller { cpu, ..Poller::default() }).collect();
-        Self { on: false.into(), dismissed: false.into(), started: false.into(), pollers }
+        let pollers = job
+            .cpus
+            .get()
+            .into_iter()
+            .flatten()
+            .enumerate()
+            .map(|(index, &cpu)| Poller { index, cpu, ..Poller::default() })
+            .collect();
+        Self {
+            on: false.into(),
+            dismissed: false.into(),
+            started: false.into(),
+            pollers,
+            homes: Homes::new(),
+        }
     }
 
     pub fn are_on(&self) -> bool {
@@ -86,6 +105,11 @@ impl Pollers {
     pub fn turn_off(&self) {
         self.on.store(false, SeqCst);
         self.pollers.iter().for_each(Poller::promote);
+    }
+
+    /// A fault that has waited too long for its own poller.
+    pub fn abandoned(&self) -> Option<Letter> {
+        self.pollers.iter().find_map(|poller| poller.mailbox.take(ABANDONED))
     }
 
     fn steps(&self) -> u64 {
@@ -137,6 +161,11 @@ impl Poller {
             self.promoted.store(true, SeqCst);
             self.poll(job, inbox, filler);
             let _ = scheduling::set_idle(0, false);
+            // Whoever posts a letter comes here afterwards, so none is left behind.
+            for letter in inbox.pollers.pollers.iter().flat_map(|poller| poller.mailbox.take_all()) {
+                filler.serve(&letter.process, letter.fault, false);
+                filler.wake_served();
+            }
             if !inbox.pollers.dismissed.load(SeqCst) {
                 std::thread::park();
             }
@@ -145,63 +174,99 @@ impl Poller {
     }
 
     fn poll(&self, job: &Arc<Job>, inbox: &Inbox, filler: &mut Filler) {
+        let pollers = &inbox.pollers;
         let mut last_served: Weak<Process> = Weak::new();
         let mut clock = Instant::now();
         // How many faults had been taken when one was last seen waiting.
         let mut seen_waiting = None;
-        while inbox.pollers.are_on() {
+        while pollers.are_on() {
             if self.promoted.load(Relaxed) && self.promoted.swap(false, SeqCst) {
                 let _ = scheduling::set_idle(0, true);
                 continue;
             }
-            let was_preempted = spin(&mut clock);
-            // The thread that has just given up this CPU is most likely the one that we last woke.
-            if was_preempted && self.serve(job, inbox, filler, || last_served.upgrade()) {
+            let was_preempted = spin(&mut clock, &self.mailbox);
+            if self.mailbox.has_mail()
+                && self.step(pollers, filler, |filler| open(self.mailbox.take(Duration::ZERO), filler))
+            {
+                continue;
+            }
+            // The thread that has just given up this CPU is most likely of the process that we last served.
+            let read = |process: Option<Arc<Process>>, filler: &mut Filler| {
+                process.is_some_and(|process| {
+                    serve(job, &process, filler, |fault| self.forward(pollers, &process, fault))
+                })
+            };
+            if was_preempted && self.step(pollers, filler, |filler| read(last_served.upgrade(), filler)) {
+                // If that fault was another's, ours is still to be read.
+                clock -= 2 * PREEMPTED;
                 continue;
             }
             match inbox.check(false) {
                 Some(Mail::Stop) => return,
                 Some(Mail::From(id)) => {
-                    let taken = Some(inbox.pollers.steps());
+                    let taken = Some(pollers.steps());
                     if was_preempted || std::mem::replace(&mut seen_waiting, taken) == taken {
-                        let find =
-                            || process_of(job, id).inspect(|process| last_served = Arc::downgrade(process));
-                        self.serve(job, inbox, filler, find);
+                        self.step(pollers, filler, |filler| {
+                            read(
+                                process_of(job, id).inspect(|process| last_served = Arc::downgrade(process)),
+                                filler,
+                            )
+                        });
                     }
+                }
+                None if pollers.pollers.iter().any(|poller| poller.mailbox.has_mail()) => {
+                    self.step(pollers, filler, |filler| open(pollers.abandoned(), filler));
                 }
                 None => seen_waiting = None,
             }
         }
     }
 
-    fn serve(
-        &self,
-        job: &Arc<Job>,
-        inbox: &Inbox,
-        filler: &mut Filler,
-        find: impl FnOnce() -> Option<Arc<Process>>,
-    ) -> bool {
+    /// Passes a fault to the poller on its thread's CPU, if that is another and is there to take it.
+    fn forward(&self, pollers: &Pollers, process: &Arc<Process>, fault: Fault) -> bool {
+        let home =
+            pollers.homes.of(fault.thread).filter(|&home| home != self.index && crate::tune("MAIL", 1) == 1);
+        home.is_some_and(|home| pollers.pollers[home].mailbox.post(process, fault))
+    }
+
+    /// Runs `serve` where the watcher can see it, and wakes the thread that it served.
+    fn step(&self, pollers: &Pollers, filler: &mut Filler, serve: impl FnOnce(&mut Filler) -> bool) -> bool {
         self.steps.fetch_add(1, SeqCst);
         // If polling has just ended, whoever ended it may have missed our last demotion.
-        let served = inbox.pollers.are_on() && find().is_some_and(|process| serve(job, &process, filler));
+        let served = pollers.are_on() && serve(filler);
         self.served.fetch_add(served.into(), Relaxed);
         self.steps.fetch_add(1, SeqCst);
-        filler.wake_served();
+        if let Some(thread) = filler.served_thread() {
+            // If the thread lives here, it will fault again before we next run.
+            pollers.homes.set(thread, Some(self.index));
+            let before = scheduling::preemptions();
+            filler.wake_served();
+            let is_here = scheduling::preemptions() != before;
+            crate::spent(if is_here { "woke here" } else { "woke there" }, 0, Instant::now());
+            if !is_here {
+                pollers.homes.set(thread, None);
+            }
+        }
         self.steps.fetch_add(1, SeqCst);
         served
     }
 }
 
-/// Watches the clock for up to [`COURTESY`], and says whether it jumped. Polling the kernel all that time would
-/// contend for the very locks that a faulting thread needs.
-fn spin(clock: &mut Instant) -> bool {
+/// Serves a letter, if there is one.
+pub fn open(letter: Option<Letter>, filler: &mut Filler) -> bool {
+    letter.map(|letter| filler.serve(&letter.process, letter.fault, false)).is_some()
+}
+
+/// Watches the clock for up to [`COURTESY`] or until mail comes, and says whether it jumped. Polling the kernel
+/// all that time would contend for the very locks that a faulting thread needs.
+fn spin(clock: &mut Instant, mailbox: &Mailbox) -> bool {
     let deadline = *clock + COURTESY;
     loop {
         let before = std::mem::replace(clock, Instant::now());
         if *clock - before > PREEMPTED {
             return true;
         }
-        if *clock > deadline {
+        if *clock > deadline || mailbox.has_mail() {
             return false;
         }
         std::hint::spin_loop();
