@@ -225,7 +225,7 @@ fn claim(
         let entry = replacement::refilled(region.entry(page), page, ledger.now, &geometry, reason(page));
         region.set(page, entry.with(flags), ledger);
     }
-    let mode = crate::tune("WHOLE", 3);
+    let mode = crate::tune("WHOLE", 2);
     let is_most = pages.len() as u64 > REGION / 2 && region.cached() > REGION - REGION / 16;
     let is_nearly_all = pages.len() as u64 >= REGION - 4;
     if pages.len() as u64 == REGION

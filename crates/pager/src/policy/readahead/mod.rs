@@ -138,3 +138,6 @@ impl Miss<'_> {
         self.now.0 - then.0 <= self.geometry.limit / 4
     }
 }
+
+#[cfg(test)]
+mod tests;

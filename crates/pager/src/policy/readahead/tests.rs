@@ -1,0 +1,77 @@
+use rand::prelude::*;
+use sk_protocol::page::Digest;
+
+use super::*;
+use crate::table::Ledger;
+
+/// One thread that touches evicted pages, with a cache that is never full.
+pub struct Program {
+    table: PageTable,
+    ledger: Ledger,
+    readahead: Readahead,
+    pages: u64,
+    pub misses: u64,
+    pub fetched: u64,
+}
+
+impl std::fmt::Debug for Program {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{} misses fetched {} pages", self.misses, self.fetched)
+    }
+}
+
+impl Program {
+    pub fn evicted(pages: u64) -> Self {
+        let (mut table, mut ledger) = (PageTable::default(), Ledger::default());
+        for page in 0..pages {
+            table.region_mut(page, &mut ledger).set_digest(page, Some(Digest::default()), &mut ledger);
+        }
+        Self { table, ledger, readahead: Readahead::default(), pages, misses: 0, fetched: 0 }
+    }
+
+    pub fn touch(&mut self, page: Page) {
+        if self.table.entry(page).has(Entry::CACHED) {
+            return;
+        }
+        self.misses += 1;
+        let (geometry, now) = (Geometry::new(32 << 10), self.ledger.now);
+        let region = self.table.region_mut(page, &mut self.ledger);
+        let recent_in_region = region.misses.record(self.misses, region.cached() == 0, &geometry);
+        let (table, mapping) = (&self.table, 0..self.pages);
+        let miss = Miss { table, page, thread: 1, mapping, now, geometry, recent_in_region, is_roomy: false, fits: false };
+        let pages = self.readahead.guess(&miss).pages;
+        assert!(pages.contains(&page) && pages.is_sorted());
+        self.fetched += pages.len() as u64;
+        self.ledger.now.0 += pages.len() as u64;
+        let now = self.ledger.now;
+        self.table.update(&pages, &mut self.ledger, |entry| entry.with(Entry::CACHED).stamped(now));
+    }
+}
+
+#[test]
+fn scans_up_and_down_take_about_one_miss_a_region() {
+    let mut program = Program::evicted(200 * REGION);
+    for step in 0..100 * REGION {
+        program.touch(step);
+        program.touch(200 * REGION - 1 - step);
+    }
+    assert!(program.misses < 250, "{program:?}");
+}
+
+#[test]
+fn scattered_misses_fetch_little_that_was_not_asked_for() {
+    let (mut program, mut random) = (Program::evicted(1000 * REGION), StdRng::seed_from_u64(1));
+    (0..10_000).for_each(|_| program.touch(random.random_range(0..1000 * REGION)));
+    assert!(program.fetched < 2 * program.misses, "{program:?}");
+}
+
+#[test]
+fn a_region_that_is_missed_densely_in_no_order_is_fetched_in_bulk() {
+    let (mut program, mut random) = (Program::evicted(100 * REGION), StdRng::seed_from_u64(1));
+    for index in 0..100 {
+        let mut pages: Vec<Page> = region_pages(index).collect();
+        pages.shuffle(&mut random);
+        pages.into_iter().for_each(|page| program.touch(page));
+    }
+    assert!(program.misses < 100 * 40, "{program:?}");
+}
