@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use install::LeftOut;
 use parking_lot::MutexGuard;
 pub use plan::Hint;
 use plan::{Fill, Plan};
@@ -135,17 +136,17 @@ impl<'a> Filler<'a> {
         };
         crate::spent(class[0], fetched as usize, began);
         let loaded_at = Instant::now();
-        let (staged, missing) = match loaded {
+        let (staged, LeftOut { missing, present }) = match loaded {
             Ok((contents, _)) => {
                 let stage = |slot: &staging::Slot| {
                     slot.fill(process.inside().expect("it has slots"), (!fill.is_blank()).then_some(contents))
                 };
                 match fill.slot.filter(stage) {
-                    Some(slot) => (Some(slot), Vec::new()),
-                    None => (None, install::install(process, &fill.pages, contents)),
+                    Some(slot) => (Some(slot), LeftOut::default()),
+                    None => (None, install::install(process, &fill.pages, contents, fill.protected)),
                 }
             }
-            Err(()) => (None, fill.pages.clone()),
+            Err(()) => (None, LeftOut { missing: fill.pages.clone(), present: Vec::new() }),
         };
 
         crate::spent(class[1], fill.pages.len(), loaded_at);
@@ -162,6 +163,7 @@ impl<'a> Filler<'a> {
             state.fill_buffers.take_back(buffer, now);
         }
         let (space, ledger) = state.space(process.id);
+        space.table.update(&present, ledger, |entry| entry.without(Entry::UNWRITTEN));
         if let Some(slot) = staged {
             let parked = Parked { operation: fill.operation, slot, since: ledger.now };
             let pages = &parked.operation.pages;

@@ -45,6 +45,8 @@ pub struct Fill {
     pub buffer: Option<PageBuffer>,
     /// Where to stage it, if it is a whole region.
     pub slot: Option<Slot>,
+    /// Whether to install it write-protected.
+    pub protected: bool,
 }
 
 /// A region that a stream is heading for.
@@ -117,7 +119,7 @@ fn missing(state: &mut JobState, fault: &Waiter, urgent: bool) -> Plan {
         pages = pages[first..][..SMALL_FILL as usize].to_vec();
     }
     hint(state, id, ahead);
-    let is_small = pages.len() <= 2;
+    let is_small = pages.len() as u64 <= crate::tune("SMALL", 8);
     Plan::Fill(claim(
         state,
         id,
@@ -213,12 +215,26 @@ fn claim(
 ) -> Fill {
     let geometry = state.geometry;
     let buffer = needs_buffer(state, id, &pages).then(|| state.fill_buffers.lend(&geometry));
+    let may_be_pinned = state.may_have_pinned_pages;
     let (space, ledger) = state.space(id);
     let span = pages[0]..pages[pages.len() - 1] + 1;
     let extent = space.table.layout.at(span.start).expect("the pages are mapped").part(span.clone());
+    // An operation that is under way could lift the protection, and a huge page cannot be given it in time.
+    let may_protect = space.may_protect(&span)
+        && !space.is_in_hand(&span)
+        && !may_be_pinned
+        && space.takes_background_work()
+        && (pages.len() as u64) < REGION;
     let region = space.table.region_mut(span.start, ledger);
+    let protected = may_protect
+        && region.writes.expects_none()
+        && crate::tune("CLEAN", 1) == 1
+        && pages.iter().all(|&page| region.entry(page).has(Entry::STORED));
     ledger.now.0 += pages.len() as u64;
-    let flags = Entry::CACHED | Entry::BUSY | if pages.len() > 1 { Entry::GUESSED } else { 0 };
+    let flags = Entry::CACHED
+        | Entry::BUSY
+        | if pages.len() > 1 { Entry::GUESSED } else { 0 }
+        | if protected { Entry::UNWRITTEN } else { 0 };
     let mut versions = Vec::with_capacity(pages.len());
     for &page in &pages {
         versions.push(region.digest(page).map(|digest| PageVersion { number: extent.number(page), digest }));
@@ -244,10 +260,11 @@ fn claim(
     let slot = may_be_huge.then(|| space.staging.take_slot(prefetching)).flatten();
     let operation = space.begin(span, false);
     let outgoing = state.outgoing.iter().filter(|batch| batch.may_have(&extent.numbers())).cloned().collect();
-    Fill { operation, extent, pages, versions, outgoing, buffer, slot }
+    Fill { operation, extent, pages, versions, outgoing, buffer, slot, protected }
 }
 
-/// A store to a protected page. Either it is shared and about to be copied, or an eviction left it so.
+/// A store to a protected page. It is shared and about to be copied, or was expected to stay unwritten, or an
+/// eviction left it so.
 fn unprotect(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan {
     let (geometry, room, spare_room) = (state.geometry, state.room(), state.spare_room());
     let (space, ledger) = state.space(id);
@@ -280,6 +297,12 @@ fn unprotect(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Pla
     space
         .table
         .update(&shared, ledger, |entry| entry.without(Entry::SHARED).with(Entry::INHERITED).stamped(now));
+    let region = space.table.region_mut(page, ledger);
+    if region.entry(page).has(Entry::UNWRITTEN) {
+        region.writes.faulted();
+    }
+    let unwritten = space.table.select(&pages, |entry| entry.has(Entry::UNWRITTEN));
+    space.table.update(&unwritten, ledger, |entry| entry.without(Entry::UNWRITTEN));
     let operation = space.begin(pages, true);
     state.statistics.faults += 1;
     Plan::Unprotect(operation)

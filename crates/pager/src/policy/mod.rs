@@ -4,6 +4,8 @@ pub mod appetite;
 mod geometry;
 pub mod readahead;
 pub mod replacement;
+mod writes;
 
 pub use geometry::{Geometry, Headroom};
 pub use readahead::MissHistory;
+pub use writes::WriteHistory;

@@ -33,7 +33,7 @@ pub fn refilled(entry: Entry, page: Page, now: Tick, geometry: &Geometry, reason
     let earned = (crate::tune("EARN", 4) * geometry.limit / absence.max(1))
         .max(1)
         .ilog2()
-        .min(crate::tune("HOT", 7) as u32);
+        .min(crate::tune("HOT", 6) as u32);
     let averaged = if earned > heat { (heat + earned).div_ceil(2) } else { (heat + earned) / 2 };
     let heat = match reason {
         _ if crate::tune("HEAT", 1) == 0 => 0,

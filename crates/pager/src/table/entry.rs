@@ -7,10 +7,10 @@ pub struct Tick(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Entry(u32);
 
-const HEAT_SHIFT: u32 = 6;
-const STAMP_SHIFT: u32 = 9;
+const HEAT_SHIFT: u32 = 7;
+const STAMP_SHIFT: u32 = 10;
 const STAMP_MASK: u64 = (1 << (32 - STAMP_SHIFT)) - 1;
-/// Stamps wrap after 512 GiB of fills, which can mislead the policy for a moment and nothing else.
+/// Stamps wrap after 256 GiB of fills, which can mislead the policy for a moment and nothing else.
 const PAGES_PER_STAMP: u64 = 16;
 
 impl Entry {
@@ -26,8 +26,11 @@ impl Entry {
     pub const INHERITED: u32 = 1 << 4;
     /// Write-protected, and charged through the frame that it shares.
     pub const SHARED: u32 = 1 << 5;
+    /// Write-protected ever since it was filled, so it is still its stored version.
+    pub const UNWRITTEN: u32 = 1 << 6;
     /// Everything that is true only while the page is cached.
-    pub const RESIDENCY: u32 = Self::CACHED | Self::BUSY | Self::GUESSED | Self::INHERITED | Self::SHARED;
+    pub const RESIDENCY: u32 =
+        Self::CACHED | Self::BUSY | Self::GUESSED | Self::INHERITED | Self::SHARED | Self::UNWRITTEN;
     pub const HOTTEST: u32 = 7;
 
     pub fn has(self, any_of: u32) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sk_protocol::page::{Digest, REGION_PAGES};
 
 use super::{Entry, Ledger, Page, REGION};
-use crate::policy::MissHistory;
+use crate::policy::{MissHistory, WriteHistory};
 
 pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
@@ -16,11 +16,13 @@ pub struct Region {
     cached: u16,
     stored: u16,
     shared: u16,
+    unwritten: u16,
     /// It was last filled in bulk. So it leaves the cache in one piece, and can come back as a huge page.
     pub whole: bool,
     /// The kernel would not take a huge page here, as when the region spans two of its mappings.
     pub refuses_huge: bool,
     pub misses: MissHistory,
+    pub writes: WriteHistory,
 }
 
 fn slot(page: Page) -> usize {
@@ -36,9 +38,11 @@ impl Region {
             cached: 0,
             stored: 0,
             shared: 0,
+            unwritten: 0,
             whole: false,
             refuses_huge: false,
             misses: MissHistory::default(),
+            writes: WriteHistory::default(),
         }
     }
 
@@ -64,8 +68,9 @@ impl Region {
         self.stored.into()
     }
 
-    pub fn has_shared_pages(&self) -> bool {
-        self.shared > 0
+    /// Whether any page relies on staying write-protected.
+    pub fn has_guarded_pages(&self) -> bool {
+        self.shared > 0 || self.unwritten > 0
     }
 
     pub fn is_empty(&self) -> bool {
@@ -103,6 +108,7 @@ impl Region {
         count(&mut self.cached, Entry::CACHED);
         count(&mut self.stored, Entry::STORED);
         count(&mut self.shared, Entry::SHARED);
+        count(&mut self.unwritten, Entry::UNWRITTEN);
         if self.shared == 0 {
             self.frames = None;
         }
@@ -163,7 +169,7 @@ impl Region {
                 entry = entry.with(Entry::INHERITED);
                 self.set(page, entry, ledger);
             }
-            child.set(page, entry.without(Entry::SHARED), ledger);
+            child.set(page, entry.without(Entry::SHARED | Entry::UNWRITTEN), ledger);
             if let Some(frame) = self.frame(page) {
                 child.share(page, frame, ledger);
             }

@@ -9,13 +9,16 @@ use super::Miss;
 use crate::table::{Page, REGION};
 
 const MOST_THREADS: usize = 64;
+/// Random misses fit short strides by chance.
+const SHORTEST_STRIDE: f64 = 4.0;
+const SHORTEST_PROVEN_STRIDE: f64 = 6.0;
 const LONGEST_STRIDE: u64 = REGION / 4;
 const RECENT_MISSES: usize = 6;
 const WALKS_PER_THREAD: usize = 4;
 /// How far from its line a miss may be and still belong to a walk, in pages.
 const TOLERANCE: f64 = 1.3;
 /// A walk of this many rows has measured its stride well enough for later walks to use.
-const PROVEN_ROWS: f64 = 128.0;
+const PROVEN_ROWS: f64 = 512.0;
 /// Beyond this many pages a column shifts sideways rather than widens. Wider ones are runs of their own.
 const WIDEST: f64 = 1.5;
 /// A column widens to a little past a page that it missed, and narrows whenever it has missed none.
@@ -63,8 +66,12 @@ impl Strides {
         let mut walk = walk?;
         let pages = walk.follow(miss);
         // A walk that takes every third row must not replace the stride of the rows themselves.
-        let is_coarser = |stride: f64| walk.stride.abs() > 1.5 * stride.abs() && is_multiple(walk.stride, stride);
-        if walk.reached >= PROVEN_ROWS && !thread.proven.is_some_and(is_coarser) {
+        let is_coarser =
+            |stride: f64| walk.stride.abs() > 1.5 * stride.abs() && is_multiple(walk.stride, stride);
+        if walk.reached >= PROVEN_ROWS
+            && walk.stride.abs() >= SHORTEST_PROVEN_STRIDE
+            && !thread.proven.is_some_and(is_coarser)
+        {
             thread.proven = Some(walk.stride);
         }
         thread.walks.truncate(WALKS_PER_THREAD - 1);
@@ -88,17 +95,39 @@ fn is_multiple(distance: f64, stride: f64) -> bool {
 
 impl Thread {
     fn start(&self, page: Page) -> Option<Walk> {
-        let near = self.recent.iter().map(|&other| page as f64 - other as f64).filter(|gap| gap.abs() <= 2.0 * LONGEST_STRIDE as f64);
+        let near = self
+            .recent
+            .iter()
+            .map(|&other| page as f64 - other as f64)
+            .filter(|gap| gap.abs() <= 2.0 * LONGEST_STRIDE as f64);
         let near: Vec<f64> = near.collect();
         if let Some(stride) = self.proven
-            && near.iter().filter(|gap| gap.abs() >= 2.0).count() >= 2
+            && near.iter().filter(|gap| gap.abs() >= 2.0).count() >= 3
             && near.iter().all(|&gap| is_multiple(gap, stride))
         {
-            return Some(Walk { origin: page as f64, stride, low: 0.0, high: 0.0, baseline: PROVEN_ROWS, reached: -1.0, trust: 16.0 });
+            return Some(Walk {
+                origin: page as f64,
+                stride,
+                low: 0.0,
+                high: 0.0,
+                baseline: 2.0 * PROVEN_ROWS,
+                reached: -1.0,
+                trust: 16.0,
+            });
         }
-        let &[last, both, ..] = &near[..] else { return None };
-        let is_even = (both - 2.0 * last).abs() <= 1.0 && (2.0..=LONGEST_STRIDE as f64).contains(&last.abs());
-        is_even.then(|| Walk { origin: page as f64 - both, stride: both / 2.0, low: 0.0, high: 0.0, baseline: 2.0, reached: 1.0, trust: 2.0 })
+        let gap = |index| self.recent.get(index).map(|&other| page as f64 - other as f64);
+        let (last, both) = (gap(0)?, gap(1)?);
+        let is_even = (both - 2.0 * last).abs() <= 1.0
+            && (SHORTEST_STRIDE..=LONGEST_STRIDE as f64).contains(&last.abs());
+        is_even.then(|| Walk {
+            origin: page as f64 - both,
+            stride: both / 2.0,
+            low: 0.0,
+            high: 0.0,
+            baseline: 2.0,
+            reached: 1.0,
+            trust: 2.0,
+        })
     }
 }
 
@@ -109,7 +138,8 @@ impl Walk {
         let row = ((distance - (self.low + self.high) / 2.0) / self.stride).round();
         let offset = distance - row * self.stride;
         let is_in_reach = (self.reached - 2.0 * self.trust..=self.reached + 4.0 + self.trust).contains(&row);
-        (is_in_reach && (self.low - TOLERANCE..=self.high + TOLERANCE).contains(&offset)).then_some((row, offset))
+        (is_in_reach && (self.low - TOLERANCE..=self.high + TOLERANCE).contains(&offset))
+            .then_some((row, offset))
     }
 
     fn follow(&mut self, miss: &Miss) -> Vec<Page> {

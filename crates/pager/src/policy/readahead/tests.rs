@@ -38,7 +38,17 @@ impl Program {
         let region = self.table.region_mut(page, &mut self.ledger);
         let recent_in_region = region.misses.record(self.misses, region.cached() == 0, &geometry);
         let (table, mapping) = (&self.table, 0..self.pages);
-        let miss = Miss { table, page, thread: 1, mapping, now, geometry, recent_in_region, is_roomy: false, fits: false };
+        let miss = Miss {
+            table,
+            page,
+            thread: 1,
+            mapping,
+            now,
+            geometry,
+            recent_in_region,
+            is_roomy: false,
+            fits: false,
+        };
         let pages = self.readahead.guess(&miss).pages;
         assert!(pages.contains(&page) && pages.is_sorted());
         self.fetched += pages.len() as u64;
