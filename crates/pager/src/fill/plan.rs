@@ -65,7 +65,8 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
     if entry.has(Entry::BUSY) && !protected {
         let parked = space.staging.unpark(|parked| parked.operation.pages.contains(&page));
         if space.operations_on(&(page..page + 1)).any(|operation| operation.is_whole_fill()) {
-            let ahead = with_readahead(state, fault, Readahead::reached);
+            let ahead =
+                with_readahead(state, fault, |readahead, miss| readahead.reached(miss, parked.is_none()));
             hint(state, id, ahead);
         }
         return parked.map_or(Plan::Wait, Plan::Land);

@@ -84,7 +84,7 @@ impl Readahead {
             let pages = miss.absent(miss.aligned(crate::tune("FIXED", 0).min(miss.geometry.batch)));
             return Guess { pages, reason: Reason::Miss, ahead: Vec::new() };
         }
-        if let Some((window, ahead)) = self.runs.follow(miss, &least) {
+        if let Some((window, ahead)) = self.runs.follow(miss, &least, true) {
             crate::replay::KIND.set(if is_first_touch { "zrun" } else { "run" });
             return confident(miss.absent(window), ahead);
         }
@@ -109,8 +109,11 @@ impl Readahead {
     }
 
     /// A fault reached a region that was being prefetched. Returns what to prefetch next.
-    pub fn reached(&mut self, miss: &Miss) -> Vec<Range<Page>> {
-        self.runs.follow(miss, &miss.aligned(miss.geometry.batch)).map(|(_, ahead)| ahead).unwrap_or_default()
+    pub fn reached(&mut self, miss: &Miss, waits: bool) -> Vec<Range<Page>> {
+        self.runs
+            .follow(miss, &miss.aligned(miss.geometry.batch), waits)
+            .map(|(_, ahead)| ahead)
+            .unwrap_or_default()
     }
 }
 

@@ -11,9 +11,9 @@ use super::Miss;
 use crate::table::{Entry, Page, REGION, Tick, overlap, region_pages};
 
 const MOST_STREAMS: usize = 4096;
-/// How many regions a long stream has fetched ahead of it.
-const DEPTH: u64 = 3;
-const LONGEST_RUN: u64 = (DEPTH + 1) * REGION;
+/// A stream has up to this many regions fetched ahead of it.
+const DEEPEST: f32 = 8.0;
+const LONGEST_RUN: u64 = 4 * REGION;
 
 #[derive(Default)]
 pub struct Runs {
@@ -25,13 +25,23 @@ struct Stream {
     upwards: bool,
     /// How many pages it has lately consumed.
     run: u64,
+    /// How many regions to fetch ahead. It grows while the stream has to wait for them.
+    depth: f32,
     seen: Tick,
 }
 
 impl Runs {
     /// The window for a miss that belongs to a stream, and the regions to prefetch. It includes `least`.
-    pub fn follow(&mut self, miss: &Miss, least: &Range<Page>) -> Option<(Range<Page>, Vec<Range<Page>>)> {
-        let Stream { upwards, run, .. } = self.resume(miss).or_else(|| start(miss))?;
+    pub fn follow(
+        &mut self,
+        miss: &Miss,
+        least: &Range<Page>,
+        waits: bool,
+    ) -> Option<(Range<Page>, Vec<Range<Page>>)> {
+        let resumed = self.resume(miss);
+        let is_long = |stream: &Stream| stream.run >= REGION / 2;
+        let Stream { upwards, run, depth, .. } =
+            resumed.filter(is_long).or_else(|| start_by_regions(miss)).or(resumed).or_else(|| start(miss))?;
         let (page, batch) = (miss.page, miss.geometry.batch);
         let length = if run < crate::tune("SLOW", 8) { run } else { 2 * run }.clamp(2, batch);
         let window = match upwards {
@@ -44,21 +54,23 @@ impl Runs {
             window = miss.aligned(batch);
         }
         let run = (run + (window.end - window.start).min(length)).min(LONGEST_RUN);
+        let deepest =
+            DEEPEST.min((miss.geometry.limit / REGION / 12) as f32).min(crate::tune("DEPTH", 8) as f32);
+        let depth = match waits {
+            _ if batch < REGION || run < 2 * REGION => 0.0,
+            true => (depth + 1.0).min(deepest),
+            false => (depth - 0.125).max(1.0),
+        };
         if let Some(frontier) = frontier(miss, &window, upwards) {
             if self.by_frontier.len() >= MOST_STREAMS {
                 self.forget_older_half();
             }
-            self.by_frontier.insert(frontier, Stream { upwards, run, seen: miss.now });
+            self.by_frontier.insert(frontier, Stream { upwards, run, depth, seen: miss.now });
         }
-        let depth = if batch < REGION {
-            0
-        } else {
-            (run / REGION).saturating_sub(1).min(crate::tune("DEPTH", DEPTH))
-        };
         let index = |distance| {
             if upwards { Some(page / REGION + distance) } else { (page / REGION).checked_sub(distance) }
         };
-        let ahead = (1..=depth)
+        let ahead = (1..=depth as u64)
             .filter_map(index)
             .filter(|index| miss.table.regions.get(index).is_none_or(|region| region.cached() < REGION))
             .map(|index| overlap(&region_pages(index), &miss.mapping))
@@ -83,7 +95,7 @@ impl Runs {
         let mut stream = self.by_frontier.remove(&frontier)?;
         // Threads that share a scan overshoot its frontier. So do random misses, which this soon rules out.
         if frontier.abs_diff(page) > 2 {
-            stream.run /= 3;
+            stream.run = if stream.depth > 0.0 { stream.run / 4 * 3 } else { stream.run / 3 };
         }
         let quarters_of_cache = (miss.now.0 - stream.seen.0) / (miss.geometry.limit / 4).max(1);
         stream.run >>= (2 * quarters_of_cache).min(63);
@@ -95,6 +107,23 @@ impl Runs {
         let median = *ticks.select_nth_unstable(MOST_STREAMS / 2).1;
         self.by_frontier.retain(|_, stream| stream.seen.0 > median);
     }
+}
+
+/// Threads that share a scan miss its pages in no order, but they still use up one region after another.
+fn start_by_regions(miss: &Miss) -> Option<Stream> {
+    let region = |step: i64| miss.table.regions.get(&(miss.page / REGION).checked_add_signed(step)?);
+    if miss.geometry.batch < REGION || region(0)?.cached() > REGION / 8 || crate::tune("REGIONS", 1) == 0 {
+        return None;
+    }
+    let age = |step| {
+        Some(region(step).filter(|region| region.cached() > REGION - REGION / 8)?.typical()?.age(miss.now))
+    };
+    let recent = (miss.geometry.limit / 16).min(32 * REGION);
+    let leads_here = |step: i64| {
+        age(-step).zip(age(-2 * step)).is_some_and(|(last, before)| last <= recent && before <= 2 * recent)
+    };
+    let upwards = [true, false].into_iter().find(|&upwards| leads_here(if upwards { 1 } else { -1 }))?;
+    Some(Stream { upwards, run: REGION, depth: 0.0, seen: miss.now })
 }
 
 /// A stream starts with a miss that has two fresh pages behind it.
@@ -114,7 +143,7 @@ fn start(miss: &Miss) -> Option<Stream> {
         true => 2,
         false => 32,
     };
-    Some(Stream { upwards, run, seen: miss.now })
+    Some(Stream { upwards, run, depth: 0.0, seen: miss.now })
 }
 
 /// The first page beyond `window` that will fault.
