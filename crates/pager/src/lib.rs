@@ -20,6 +20,7 @@ mod space;
 mod state;
 mod statistics;
 mod table;
+mod tier;
 mod worker;
 
 use std::sync::Arc;

@@ -122,6 +122,15 @@ fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
         crate::spent(if is_dense { "detach dense" } else { "detach sparse" }, batch.pages.len(), began);
         let began = Instant::now();
         let fates = judge(job, &batch, &taken, &buffer);
+        let share = crate::tune("TIER", 0);
+        if share > 0 {
+            let capacity = geometry.limit as usize * PAGE_BYTES * share as usize / (100 - share as usize);
+            for fate in &fates {
+                if let Fate::Version(digest, slot) = *fate {
+                    job.tier.keep(digest, &buffer[slot * PAGE_BYTES..][..PAGE_BYTES], capacity);
+                }
+            }
+        }
         crate::spent("hash", batch.pages.len(), began);
         let began = Instant::now();
         write_back(job, &batch, &fates, buffer);

@@ -27,7 +27,15 @@ pub fn load<'a>(
     if fill.is_blank() {
         return Ok((&ZEROS[..length], 0));
     }
-    let unsent = |version: &PageVersion| fill.outgoing.iter().find_map(|batch| batch.find(version));
+    let kept = fill.versions.iter().flatten().filter(|_| crate::tune("TIER", 0) > 0);
+    let kept: std::collections::HashMap<_, _> =
+        kept.filter_map(|version| Some((version.digest, job.tier.find(version.digest)?))).collect();
+    let unsent = |version: &PageVersion| {
+        fill.outgoing
+            .iter()
+            .find_map(|batch| batch.find(version))
+            .or_else(|| kept.get(&version.digest).map(|page| &page[..]))
+    };
     let is_remote = |version: &PageVersion| unsent(version).is_none();
     let wanted: Vec<PageVersion> = fill.versions.iter().flatten().copied().filter(is_remote).collect();
     if !wanted.is_empty() {
