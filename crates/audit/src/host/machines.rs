@@ -34,12 +34,12 @@ impl Machines {
     }
 
     /// The caller must have mount and network namespaces of its own.
-    pub fn boot(logs: &Path) -> Result<Self> {
+    pub fn boot(logs: &Path, trusted_network: bool) -> Result<Self> {
         shell(&format!("mount -t tmpfs none /run; mkdir {FOLDER}"))?;
         fs::create_dir_all(logs)?;
         let network = Network::new(&Self::names())?;
         let mut disks = BTreeMap::new();
-        let mut config = "[nodes]\n".to_owned();
+        let mut config = format!("trusted_network = {trusted_network}\n[nodes]\n");
         for node in Self::names() {
             let disk = Disk::new(format!("{FOLDER}/{node}"))?;
             let capacity = match role(&node) {

@@ -40,6 +40,9 @@ pub struct Options {
     /// How many faults follow each other before the rack may become whole. Two lost disks may lose files
     #[arg(long, default_value = "1")]
     burst: NonZero<usize>,
+    /// Let pages and files travel in the clear, which takes other paths through the code
+    #[arg(long)]
+    trusted_network: bool,
     /// Chooses the faults and the requests, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -54,7 +57,7 @@ pub fn run(options: &Options) -> Result<()> {
     let seed = options.seed.unwrap_or_else(rand::random);
     println!("seed {seed}");
     let mut random = SmallRng::seed_from_u64(seed);
-    let mut machines = Machines::boot(&options.folder.join("logs"))?;
+    let mut machines = Machines::boot(&options.folder.join("logs"), options.trusted_network)?;
     let mut failed_rounds = 0;
     for round in 0..options.rounds {
         let record = options.folder.join(format!("round-{round}"));

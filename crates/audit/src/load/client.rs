@@ -18,7 +18,7 @@ use crate::worker::files::{Answer, CLIENTS, Operation, Register};
 use crate::worker::memory::{CACHE, Round};
 
 /// Keeps the data that waits to be reclaimed well within small disks.
-const FILE_PAUSE: Duration = Duration::from_millis(10);
+const FILE_PAUSE: Duration = Duration::from_millis(2);
 const CHURN_PAUSE: Duration = Duration::from_millis(10);
 const BROWSE_PAUSE: Duration = Duration::from_millis(250);
 const RESTART_PAUSE: Duration = Duration::from_millis(100);

@@ -1,0 +1,32 @@
+//! Short audits. They need root and loop devices.
+
+use std::process::Command;
+
+/// A failed audit's record and logs are kept.
+fn audit(options: &[&str], faults: &[&str]) {
+    let folder = tempfile::TempDir::with_prefix("sk-audit-").unwrap();
+    let mut audit = Command::new(env!("CARGO_BIN_EXE_sk-audit"));
+    audit.arg("run").arg(folder.path()).args(options).args(["--busy-host", "--faults", &faults.join(",")]);
+    assert!(audit.status().unwrap().success(), "the record is in {}", folder.keep().display());
+}
+
+#[test]
+fn every_promise_holds_under_load_while_nodes_of_each_role_fail() {
+    audit(
+        &["--trusted-network"],
+        &["power-loss:leader+memory", "cut-off:compute:long", "crash:memory+memory", "old-disk:names-leader"],
+    );
+}
+
+#[test]
+fn fsynced_data_survives_kills_pauses_wipes_old_disks_and_power_loss() {
+    audit(
+        &["--trusted-network"],
+        &[
+            "crash:storage,freeze:storage,empty-disk:storage,old-disk:storage,power-loss:storage",
+            "crash:manager,freeze:manager,empty-disk:manager,old-disk:manager",
+            "crash:compute,freeze:compute",
+            "power-loss:leader+names-leader,freeze:leader+names-leader,freeze:storage:replaced,power-loss:all",
+        ],
+    );
+}
