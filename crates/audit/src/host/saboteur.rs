@@ -67,11 +67,13 @@ impl Saboteur<'_> {
                 Target::Memory => ("memory", None),
                 Target::Storage => ("storage", Some(&names_leader).filter(|_| self.random.random())),
                 Target::Manager => ("manager", Some(&leader).filter(|_| self.random.random())),
+                Target::Follower => ("manager", None),
                 Target::NamesLeader => ("storage", Some(&names_leader)),
                 Target::Leader => ("manager", Some(&leader)),
             };
             let free =
                 Machines::names().into_iter().filter(|node| role(node) == of_role && !taken.contains(node));
+            let free = free.filter(|node| *target != Target::Follower || *node != leader);
             let any = free.choose(&mut self.random).context("too many targets of one role")?;
             taken.push(favourite.filter(|node| !taken.contains(node)).cloned().unwrap_or(any));
         }

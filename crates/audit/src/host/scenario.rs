@@ -16,7 +16,7 @@ pub const EVERY_KIND: &str = "\
     crash:storage,freeze:storage,cut-off:storage,power-loss:storage,old-disk:storage,empty-disk:storage,\
     freeze:storage:replaced,\
     crash:manager,freeze:manager,cut-off:manager,power-loss:manager,old-disk:manager,empty-disk:manager,\
-    crash:manager+manager:long,\
+    crash:manager+manager:long,freeze:follower+follower:long,\
     crash:leader+memory,freeze:leader+memory,power-loss:leader+memory,\
     crash:leader+compute,freeze:leader+compute:long,power-loss:leader+compute:long,\
     freeze:leader+names-leader,power-loss:leader+names-leader,old-disk:leader+names-leader,\
@@ -40,6 +40,7 @@ pub enum Target {
     Storage,
     Manager,
     Leader,
+    Follower,
     NamesLeader,
     All,
 }
