@@ -6,7 +6,6 @@ mod cleanup;
 mod cpus;
 mod day;
 mod failover;
-mod file_history;
 mod files;
 mod fuzz;
 mod grow;
@@ -48,10 +47,6 @@ enum Benchmark {
     Suites(suites::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
     Transfer(transfer::Options),
-    /// Records clients' reads and syncs while nodes fail and lose power, and checks that none is lost
-    FileHistory(file_history::Options),
-    #[command(hide = true)]
-    FileHistoryWorker(file_history::Worker),
     /// A job's longest stall when a memory node crashes or goes silent, and the speed of the repair
     Failover(failover::Options),
     /// One compute node missing at random as fast as it can
@@ -81,8 +76,6 @@ fn main() -> ExitCode {
         Benchmark::Calls(options) => calls::run(options),
         Benchmark::Suites(options) => suites::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
-        Benchmark::FileHistory(options) => file_history::run(options),
-        Benchmark::FileHistoryWorker(worker) => worker.run(),
         Benchmark::Shared(options) => shared::run(options),
         Benchmark::Fuzz(options) => fuzz::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
