@@ -18,6 +18,14 @@ pub fn check(record: &Record, timeline: &Timeline, found: &mut Findings) {
     for job in record.jobs.iter().filter(|job| !matches!(job.exit, Exit::Done | Exit::Hung)) {
         check_death(job, timeline, found);
     }
+    for job in record.jobs.iter().filter(|job| job.exit == Exit::Done && !said_while_running(job).is_empty())
+    {
+        found.add(
+            Promise::OnlyItsJobsDie,
+            job.ended,
+            format!("{} was disturbed: {:?}", job.name, job.stderr),
+        );
+    }
     for (job, episode) in doomed(record, timeline) {
         let seconds = job.ended - episode.fault.struck;
         if seconds > REPORT_SECONDS {
@@ -38,11 +46,16 @@ pub fn check(record: &Record, timeline: &Timeline, found: &mut Findings) {
     }
 }
 
+/// Before that, `run` may say why the job has to wait. If it never ran, this is the last word on it.
+fn said_while_running(job: &Job) -> &str {
+    let last_line = || job.stderr.lines().last().unwrap_or_default();
+    job.stderr.split_once("ready\n").map_or_else(last_line, |(_, said)| said)
+}
+
 fn check_death(job: &Job, timeline: &Timeline, found: &mut Findings) {
     let evidence = format!("{} on {:?} ended with {:?} and {:?}", job.name, job.nodes, job.exit, job.stderr);
-    // While it was queued, `run` may have said why.
-    let said: Vec<_> = job.stderr.lines().filter(|line| !line.contains(" is PENDING: ")).collect();
-    let is_explained = matches!(said[..], [line] if line.starts_with("splitkernel: "));
+    let said = said_while_running(job);
+    let is_explained = said.starts_with("splitkernel: ") && said.lines().count() == 1;
     let in_recovery = timeline.during(job.submitted, job.ended).next().is_some();
     if job.started.is_none() && job.exit == REFUSED && is_explained && in_recovery {
         return;
@@ -50,7 +63,7 @@ fn check_death(job: &Job, timeline: &Timeline, found: &mut Findings) {
     let is_clear = match cause(timeline, &job.nodes, job.submitted, job.ended) {
         None => return found.add(Promise::OnlyItsJobsDie, job.ended, evidence),
         Some(Cause::ItsComputeNode) => true,
-        Some(Cause::BothCopies(nodes)) => nodes.iter().filter(|node| job.stderr.contains(*node)).count() > 1,
+        Some(Cause::BothCopies(nodes)) => nodes.iter().filter(|node| said.contains(*node)).count() > 1,
     };
     if !is_clear || !is_explained || job.exit != KILLED {
         found.add(Promise::ClearError, job.ended, evidence);

@@ -27,7 +27,15 @@ fn fault(kind: Kind, nodes: &str, began: Time, ended: Time) -> Fault {
 
 fn job_on_compute_0(ended: Time, exit: Exit, stderr: &str) -> Job {
     let (name, nodes) = ("job".into(), vec!["compute-0".into()]);
-    Job { name, nodes, submitted: 0.0, started: Some(1.0), ended, exit, stderr: stderr.into() }
+    Job {
+        name,
+        nodes,
+        submitted: 0.0,
+        started: Some(1.0),
+        ended,
+        exit,
+        stderr: format!("splitkernel: it waits\nready\n{stderr}"),
+    }
 }
 
 fn broken(record: &Record) -> Vec<Promise> {
@@ -124,6 +132,7 @@ fn a_death_must_be_reported_in_time_as_a_kill_with_a_reason() {
         assert_eq!(broken_by_job(&faults, 15.1, Exit::Signal(9), KILLED), [FiveSeconds]);
         assert_eq!(broken_by_job(&faults, 99.0, Exit::Done, ""), [FiveSeconds]);
         assert_eq!(broken_by_job(&faults, 12.0, Exit::Signal(9), ""), [ClearError]);
+        assert_eq!(broken_by_job(&faults, 12.0, Exit::Signal(9), &KILLED.repeat(2)), [ClearError]);
         assert_eq!(broken_by_job(&faults, 12.0, Exit::Code(0), KILLED), [ClearError]);
     }
     assert_eq!(broken_by_job(&[fault(Kind::Freeze, "compute-0", 10.0, 12.0)], 99.0, Exit::Done, ""), []);
@@ -137,6 +146,7 @@ fn a_bystanders_death_is_caught() {
             [OnlyItsJobsDie]
         );
     }
+    assert_eq!(broken_by_job(&[], 50.0, Exit::Done, "splitkernel: no leader\n"), [OnlyItsJobsDie]);
     let long_over = [fault(Kind::Freeze, "compute-0", 10.0, 11.0)];
     assert_eq!(broken_by_job(&long_over, 50.0, Exit::Signal(9), KILLED), [OnlyItsJobsDie]);
 }

@@ -116,6 +116,7 @@ impl Worker {
                 file.sync_all()?;
             }
         }
+        eprintln!("ready");
         println!("ready");
         for line in io::stdin().lines() {
             let answer = self.perform(serde_json::from_str(&line?)?);

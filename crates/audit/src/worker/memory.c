@@ -124,6 +124,7 @@ int main(void) {
     map(0, PAGES + COUNTER_PAGES);
     counters = pages + PAGES;
     setlinebuf(stdout);
+    fputs("ready\n", stderr);
     puts("ready");
     while (read_round()) {
         for (struct lane *lane = lanes; lane < lanes + THREADS; lane++)

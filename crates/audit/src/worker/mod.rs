@@ -1,4 +1,4 @@
-//! The programs that the load runs. Each says `ready`, and then answers every line with a line.
+//! The programs that the load runs. Each says `ready` on both its outputs, and then answers every line with a line.
 
 pub mod files;
 pub mod memory;
