@@ -3,12 +3,13 @@
 use std::io::{Read, Write};
 use std::sync::Arc;
 use std::sync::mpsc::RecvTimeoutError;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sk_memory_client::{JobPages, MemoryLost, Urgency};
 use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
 use sk_protocol::memory::{DEMAND_READS, JobKey, MemoryRpc, Query, ReadEntry, ReadRequest};
 use sk_protocol::page::{PAGE_BYTES, PageNumber, SpaceId};
+use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::stand_in::{Pages, StandIn};
 use sk_testkit::{PATIENCE, Rack, wait_until};
 use zerocopy::IntoBytes;
@@ -137,4 +138,52 @@ fn a_page_that_goes_bad_before_it_is_stored_ends_only_its_own_job() {
     assert!(matches!(refused.recv_timeout(PATIENCE).unwrap(), Err(MemoryLost::Damaged { .. })));
     wait_until_holding(&rack, &other, 100);
     good.read_back(&mut compute.client.reader(Urgency::Demand), &other, PARENT).unwrap();
+}
+
+#[test]
+fn thousands_of_pages_in_flight_to_a_node_that_dies_end_up_with_two_copies() {
+    let rack = Rack::up("--memory 3");
+    let compute = stand_in(&rack, "compute-0");
+    let job = compute.open_job(1, PLENTY);
+    let spread = || (0..6000).map(|page| page * 16);
+    let (old, new) = (Pages::new(spread(), 1), Pages::new(spread(), 2));
+    old.write(&job, PARENT).recv().unwrap().unwrap();
+
+    rack.freeze("memory-0");
+    job.fork(PARENT, CHILD);
+    new.write(&job, PARENT);
+    job.discard(CHILD, PageNumber(1000 * 16)..PageNumber(6000 * 16));
+    rack.kill("memory-0");
+    wait_until_holding(&rack, &job, 7000);
+    rack.wait_until_replicated();
+
+    rack.kill("memory-1");
+    let mut reader = compute.client.reader(Urgency::Demand);
+    new.read_back(&mut reader, &job, PARENT).unwrap();
+    Pages::new(spread().take(1000), 1).read_back(&mut reader, &job, CHILD).unwrap();
+}
+
+#[test]
+fn repair_is_shared_by_all_survivors_and_keeps_to_its_rate() {
+    let rack = Rack::up("--memory 4");
+    rack.reconfigure(|config| config.repair_rate = ByteSize(4 * MIB));
+    let compute = stand_in(&rack, "compute-0");
+    let job = compute.open_job(1, PLENTY);
+    Pages::new((0..8192).map(|page| page * 32), 1).write(&job, PARENT);
+    wait_until_holding(&rack, &job, 8192);
+
+    let (lost_bytes, began) = (rack.node("memory-0").used_bytes, Instant::now());
+    rack.kill("memory-0");
+    rack.wait_for_state("memory-0", "down");
+    rack.wait_until_replicated();
+    // A busy machine can only make it take longer.
+    let allowed_bytes = began.elapsed().as_secs_f64() * (3 * 4 * MIB) as f64 + MIB as f64;
+    assert!(lost_bytes as f64 <= allowed_bytes, "{lost_bytes} bytes in {:?}", began.elapsed());
+    wait_until_holding(&rack, &job, 8192);
+    let nodes = rack.json("nodes");
+    for survivor in
+        nodes.as_array().unwrap().iter().filter(|node| node["role"] == "memory" && node["state"] == "up")
+    {
+        assert!(survivor["details"]["repaired_bytes"].as_u64().unwrap() > lost_bytes / 8, "{survivor}");
+    }
 }
