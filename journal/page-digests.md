@@ -1,0 +1,34 @@
+# Knowing that a page is the right one
+
+A fetched page must be the one that was last written: of this job, at this place, in this version, and intact. The pager
+must also know whether a page that it evicts has changed. And all that it keeps for a page must fit in 0.5% of it,
+which is 20 bytes.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A version counter and a CRC-32C | Fast. But 32 bits are too few to decide that a page is unchanged: at a million evictions a second, a store would be lost every hour or so. It would need write protection, at 11 to 87 µs a fault |
+| A cryptographic hash | Only reasoned about. Several times the cost, on every fetch and every eviction, against nodes that are trusted anyway |
+| 96 bits of XXH3-128, seeded with the job's random salt and the page's number | Chosen |
+
+One value then does four jobs. It checks a read, since a stale, misplaced or foreign page fails just as a corrupt one
+does. It tells the pager that a page is clean. It names the frame on a memory node, so a read needs no ordering against
+forks, and siblings that write the same page share it. And it makes [repair](repairing-pages.md) safe.
+
+In a profile of `sk-bench transfer` (one busy host) it took 0.07 CPU seconds a GB, or 0.3 µs a page. That is half of
+what the copy out of the socket took.
+
+## What it risks
+
+If a changed page has its old digest, the store is lost silently. By chance that is one eviction in 2^96. XXH3 is not
+built to withstand an attacker, though. The salt is new for each job and never shown to it, so an input that collides on
+one run should not on the next, but that is no proof against someone who crafts a job's data for the purpose.
+
+## A hang that it hid
+
+Memory nodes check what they receive, and at first closed the link on a mismatch, so that the writer would send again.
+A page that had gone bad in the compute node's own buffer would have been sent for ever. We saw this while reading the
+code. Since d41cde6 the second mismatch kills the job, and says where to look.
