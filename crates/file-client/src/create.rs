@@ -19,11 +19,12 @@ impl Client {
         inode: NewInode,
         flags: OpenFlags,
     ) -> Result<Opened> {
-        let (stored_parent, sharing) = self.parent_for_change(parent).await?;
+        let (stored_parent, sharing) = self.parent_for_new_name(parent, &name).await?;
         loop {
             let asked_at = Instant::now();
             match self.session.create(stored_parent, name.clone(), inode.clone()).await {
-                Ok((attributes, hold)) => {
+                Ok((changed, hold)) => {
+                    let attributes = self.learn_change(changed, asked_at);
                     let node = self.nodes.remember(attributes, sharing, asked_at);
                     node.state.lock().learn_empty(attributes, asked_at);
                     return Ok((attributes, self.add_handle(node, flags.acc_mode(), hold)));

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, Change, FileError, FileKind, InodeId, Name, NewInode, RenameMode, SetTime,
-    Timestamp,
+    AttributeChanges, Attributes, Change, Changed, FileError, FileKind, InodeId, Name, NewInode, RenameMode,
+    SetTime, Timestamp,
 };
 
 use crate::client::{Client, Result};
@@ -27,11 +27,17 @@ impl Client {
         }
     }
 
-    pub async fn parent_for_change(&self, directory: InodeId) -> Result<(InodeId, Sharing)> {
+    async fn parent_for_change(&self, directory: InodeId) -> Result<(InodeId, Sharing)> {
         match self.scratch.get(directory) {
             Some(folder) => Ok((folder.store(&self.session).await?, folder.sharing())),
             None => Ok((directory, self.nodes.get(directory)?.sharing)),
         }
+    }
+
+    pub async fn parent_for_new_name(&self, directory: InodeId, name: &[u8]) -> Result<(InodeId, Sharing)> {
+        let (parent, sharing) = self.parent_for_change(directory).await?;
+        self.scratch.note_name(sharing, parent, name);
+        Ok((parent, sharing))
     }
 
     pub async fn lookup(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Attributes> {
@@ -54,6 +60,9 @@ impl Client {
 
     async fn lookup_at_storage(&self, parent: InodeId, name: &[u8]) -> Result<Option<Arc<Node>>> {
         let Some((parent, sharing)) = self.stored_directory(parent)? else { return Ok(None) };
+        if self.scratch.never_had(sharing, parent, name) {
+            return Ok(None);
+        }
         loop {
             let asked_at = Instant::now();
             let attributes = match self.session.lookup(parent, name).await {
@@ -82,8 +91,7 @@ impl Client {
             }
             (state.visible_attributes(), state.asked_at)
         };
-        // Our own changes to a directory are not answered with its attributes.
-        let trusted = attributes.kind != FileKind::Directory && !self.nodes.renamed_since(asked_at);
+        let trusted = !self.nodes.renamed_since(asked_at);
         let lifetime = if node.is_shared() { ATTRIBUTE_LIFETIME } else { SCRATCH_LIFETIME };
         Some((attributes, lifetime.checked_sub(asked_at.elapsed()).filter(|_| trusted)?))
     }
@@ -110,7 +118,7 @@ impl Client {
             self.commit_all(&node).await;
         }
         let asked_at = Instant::now();
-        let attributes = self.session.change(Change::SetAttributes { inode, changes }).await?;
+        let attributes = self.session.change(Change::SetAttributes { inode, changes }).await?.attributes;
         if let Some(size) = changes.size {
             let mut state = node.state.lock();
             state.twins.zero(size..u64::MAX);
@@ -145,18 +153,18 @@ impl Client {
     }
 
     pub async fn make(&self, parent: InodeId, name: Name, inode: NewInode) -> Result<Attributes> {
-        let (parent, sharing) = self.parent_for_change(parent).await?;
+        let (parent, sharing) = self.parent_for_new_name(parent, &name).await?;
         self.add_name(Change::Create { parent, name, inode }, sharing).await
     }
 
     pub async fn link(&self, inode: InodeId, parent: InodeId, name: Name) -> Result<Attributes> {
-        let (parent, sharing) = self.parent_for_change(parent).await?;
+        let (parent, sharing) = self.parent_for_new_name(parent, &name).await?;
         self.add_name(Change::Link { inode, parent, name }, sharing).await
     }
 
     async fn add_name(&self, change: Change, sharing: Sharing) -> Result<Attributes> {
         let asked_at = Instant::now();
-        let attributes = self.session.change(change).await?;
+        let attributes = self.learn_change(self.session.change(change).await?, asked_at);
         Ok(self.nodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
     }
 
@@ -172,7 +180,7 @@ impl Client {
 
     pub async fn rename(&self, from: (InodeId, Name), to: (InodeId, Name), mode: RenameMode) -> Result<()> {
         let (parent, _) = self.parent_for_change(from.0).await?;
-        let (new_parent, _) = self.parent_for_change(to.0).await?;
+        let (new_parent, _) = self.parent_for_new_name(to.0, &to.1).await?;
         let outcome =
             self.change(Change::Rename { parent, name: from.1, new_parent, new_name: to.1, mode }).await;
         self.nodes.note_rename();
@@ -181,11 +189,17 @@ impl Client {
 
     pub async fn change(&self, change: Change) -> Result<()> {
         let asked_at = Instant::now();
-        let attributes = self.session.change(change).await?;
-        if let Ok(node) = self.nodes.get(attributes.inode) {
-            node.learn(attributes, asked_at);
-        }
+        self.learn_change(self.session.change(change).await?, asked_at);
         Ok(())
+    }
+
+    pub fn learn_change(&self, changed: Changed, asked_at: Instant) -> Attributes {
+        for attributes in changed.directory.into_iter().chain([changed.attributes]) {
+            if let Ok(node) = self.nodes.get(attributes.inode) {
+                node.learn(attributes, asked_at);
+            }
+        }
+        changed.attributes
     }
 
     /// Reads what is committed of a file, apart from any mount. Gives its owner too.

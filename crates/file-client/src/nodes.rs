@@ -71,7 +71,7 @@ impl Nodes {
         }
     }
 
-    /// A rename may have taken a link from any file, and its answer does not say which.
+    /// A rename changes directories, and may have taken a link from any file. Its answer tells of none of them.
     pub fn note_rename(&self) {
         self.table.lock().renamed_at = Some(Instant::now());
     }

@@ -1,7 +1,8 @@
 //! Jobs' `/tmp` folders. Each exists only here until it is used, so a job that has no need of one costs the
 //! storage monitors nothing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -19,6 +20,8 @@ use crate::node::Sharing;
 
 /// The folders' own inode numbers start far above any that the storage monitors will give.
 const FIRST_FOLDER_INODE: u64 = 1 << 62;
+/// A job that has used this many names asks the storage monitors about all others too.
+const NAMES_NOTED_MAX: usize = 16_384;
 
 #[derive(Default)]
 pub struct ScratchFolders(Mutex<Folders>);
@@ -34,6 +37,8 @@ pub struct Folder {
     attempt: AttemptId,
     attributes: Attributes,
     stored: OnceCell<InodeId>,
+    /// Hashes of all names ever given anywhere below it. Nobody else gives any, so the rest are free.
+    names: Mutex<HashSet<u64>>,
 }
 
 impl Folder {
@@ -47,8 +52,13 @@ impl Folder {
 
     pub async fn store(&self, session: &Session) -> Result<InodeId> {
         let Attributes { uid, gid, .. } = self.attributes;
-        let make =
-            async || Ok(session.change(Change::MakeScratch { attempt: self.attempt, uid, gid }).await?.inode);
+        let make = async || {
+            Ok(session
+                .change(Change::MakeScratch { attempt: self.attempt, uid, gid })
+                .await?
+                .attributes
+                .inode)
+        };
         self.stored.get_or_try_init(make).await.copied()
     }
 }
@@ -61,7 +71,10 @@ impl ScratchFolders {
         let attributes =
             Attributes { uid: user.uid, gid: user.gid, ..directory(inode, 0o1777, SystemTime::now().into()) };
         folders.by_name.insert(scratch_name(attempt).into_bytes(), inode);
-        folders.by_inode.insert(inode, Arc::new(Folder { attempt, attributes, stored: OnceCell::new() }));
+        folders.by_inode.insert(
+            inode,
+            Arc::new(Folder { attempt, attributes, stored: OnceCell::new(), names: Mutex::default() }),
+        );
     }
 
     fn remove(&self, attempt: AttemptId) -> Option<Arc<Folder>> {
@@ -79,6 +92,28 @@ impl ScratchFolders {
         folders.by_name.get(name).map(|inode| folders.by_inode[inode].attributes).ok_or(FileError::NotFound)
     }
 
+    /// Call it before the name is given.
+    pub fn note_name(&self, sharing: Sharing, parent: InodeId, name: &[u8]) {
+        let Some(folder) = self.folder_of(sharing) else { return };
+        let mut names = folder.names.lock();
+        if names.len() < NAMES_NOTED_MAX {
+            names.insert(hash(parent, name));
+        }
+    }
+
+    pub fn never_had(&self, sharing: Sharing, parent: InodeId, name: &[u8]) -> bool {
+        self.folder_of(sharing).is_some_and(|folder| {
+            let names = folder.names.lock();
+            names.len() < NAMES_NOTED_MAX && !names.contains(&hash(parent, name))
+        })
+    }
+
+    fn folder_of(&self, sharing: Sharing) -> Option<Arc<Folder>> {
+        let Sharing::Scratch(attempt) = sharing else { return None };
+        let folders = self.0.lock();
+        folders.by_name.get(scratch_name(attempt).as_bytes()).map(|inode| folders.by_inode[inode].clone())
+    }
+
     /// For a job's folder, and for the root of the mount, which only root may enter.
     pub fn attributes(&self, inode: InodeId) -> Option<Attributes> {
         match inode {
@@ -86,6 +121,10 @@ impl ScratchFolders {
             _ => self.get(inode).map(|folder| folder.attributes),
         }
     }
+}
+
+fn hash(parent: InodeId, name: &[u8]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((parent, name))
 }
 
 /// A directory that the storage monitors have not described.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use sk_protocol::storage::{
-    Attributes, BLOCK_BYTES, Blocks, CHUNK_BYTES_MAX, Change, ChunkLocation, Commit, CommitMode, Extent,
-    FileError, InodeId, Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query,
+    Attributes, BLOCK_BYTES, Blocks, CHUNK_BYTES_MAX, Change, Changed, ChunkLocation, Commit, CommitMode,
+    Extent, FileError, InodeId, Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query,
     SessionHolder, SessionId, Space, blocks_of,
 };
 use tokio::sync::watch;
@@ -83,11 +83,11 @@ impl Session {
         self.0.ledger.hold(inode)
     }
 
-    pub async fn change(&self, change: Change) -> Result<Attributes, FileError> {
+    pub async fn change(&self, change: Change) -> Result<Changed, FileError> {
         if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
             self.0.client.expect_room();
         }
-        self.change_then(change, |attributes| attributes).await
+        self.change_then(change, |changed| changed).await
     }
 
     pub async fn create(
@@ -95,8 +95,8 @@ impl Session {
         parent: InodeId,
         name: Name,
         inode: NewInode,
-    ) -> Result<(Attributes, Hold), FileError> {
-        let hold = |attributes: Attributes| (attributes, self.hold(attributes.inode));
+    ) -> Result<(Changed, Hold), FileError> {
+        let hold = |changed: Changed| (changed, self.hold(changed.attributes.inode));
         self.change_then(Change::Create { parent, name, inode }, hold).await
     }
 
@@ -104,14 +104,14 @@ impl Session {
     async fn change_then<T>(
         &self,
         change: Change,
-        finish: impl FnOnce(Attributes) -> T,
+        finish: impl FnOnce(Changed) -> T,
     ) -> Result<T, FileError> {
         loop {
             let under_way = self.0.ledger.begin_change();
             match self.ask(NamesRequest::Change(under_way.id, change.clone())).await {
                 Err(FileError::Leased(inode)) => drop(self.ask(NamesRequest::Recall(inode)).await?),
                 reply => {
-                    return expect_reply!(reply?, NamesReply::Attributes(attributes) => finish(attributes));
+                    return expect_reply!(reply?, NamesReply::Changed(changed) => finish(changed));
                 }
             }
         }
@@ -197,9 +197,9 @@ impl Session {
             match self.change(change()).await {
                 Err(FileError::NotDurable) => self.store_again(chunks).await?,
                 Err(error) => return Err(error),
-                Ok(attributes) => {
+                Ok(changed) => {
                     chunks.iter().for_each(|chunk| chunk.uncommitted.mark_committed());
-                    return Ok(attributes);
+                    return Ok(changed.attributes);
                 }
             }
         }

@@ -107,8 +107,9 @@ impl Volume {
     pub fn mount(client: &Arc<Client>, root: InodeId, at: &Path) -> io::Result<Mount> {
         let root = Root(root);
         if !root.is_scratch() {
-            // The kernel never looks its root up. Any real attributes replace these.
-            client.nodes.remember(directory(root.0, 0, Default::default()), Sharing::Shared, Instant::now());
+            // The kernel never looks its root up. These attributes are too old to be shown.
+            let long_ago = Instant::now() - ATTRIBUTE_LIFETIME;
+            client.nodes.remember(directory(root.0, 0, Default::default()), Sharing::Shared, long_ago);
         }
         let volume = Self {
             client: client.clone(),

@@ -97,8 +97,8 @@ impl Client {
         loop {
             let asked_at = Instant::now();
             match (self.session.change(Change::SetLock { inode: node.id, lock }).await, interrupt) {
-                (Ok(attributes), _) => {
-                    node.learn(attributes, asked_at);
+                (Ok(changed), _) => {
+                    node.learn(changed.attributes, asked_at);
                     Self::note_owner(file, &lock, true);
                     return Ok(LockOutcome::Done);
                 }

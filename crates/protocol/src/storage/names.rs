@@ -34,7 +34,7 @@ pub struct ChangeId {
     pub finished_below: u64,
 }
 
-/// Each is answered with the [`Attributes`] that the inode in question has afterwards.
+/// Each is answered with [`Changed`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Fails with `Exists` if the name is taken.
@@ -103,6 +103,28 @@ pub enum Change {
     /// `Leased`. Fails with `Locked` if the inode is wanted for that.
     TakeLease(InodeId),
     GiveBackLease(InodeId),
+}
+
+impl Change {
+    /// The directory that gains or loses a name, unless it is a rename, which may have two.
+    pub fn directory(&self) -> Option<InodeId> {
+        match self {
+            Self::Create { parent, .. }
+            | Self::Link { parent, .. }
+            | Self::Unlink { parent, .. }
+            | Self::RemoveDirectory { parent, .. } => Some(*parent),
+            _ => None,
+        }
+    }
+}
+
+/// What is true after a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changed {
+    /// Of the inode in question.
+    pub attributes: Attributes,
+    /// See [`Change::directory`]. The kernel wants these before it lets anybody use the directory again.
+    pub directory: Option<Attributes>,
 }
 
 /// Puts new bytes into a file, atomically, and grows it to the end of the last.
@@ -258,6 +280,7 @@ pub enum NamesReply {
         map: Option<DiskMap>,
     },
     Attributes(Attributes),
+    Changed(Changed),
     Layout(Layout),
     Listing(Listing),
     Target(Vec<u8>),

@@ -33,6 +33,7 @@ async fn create(session: &Session, parent: InodeId) -> InodeId {
         .await
         .unwrap()
         .0
+        .attributes
         .inode
 }
 
@@ -51,7 +52,8 @@ async fn a_fenced_node_commits_nothing_and_its_locks_scratch_and_chunks_are_recl
     let compute = client(&rack, Peer::Node(COMPUTE.name));
     let session = Session::open(&compute, SessionHolder::Node(COMPUTE)).await.unwrap();
     let attempt = AttemptId { job: JobId(1), attempt: 0 };
-    let scratch = session.change(Change::MakeScratch { attempt, uid: 0, gid: 0 }).await.unwrap().inode;
+    let scratch =
+        session.change(Change::MakeScratch { attempt, uid: 0, gid: 0 }).await.unwrap().attributes.inode;
     commit(&session, create(&session, scratch).await, store(&session).await).await.unwrap();
     let file = create(&session, InodeId::FILES).await;
     session.change(Change::SetLock { inode: file, lock: LOCK }).await.unwrap();
@@ -62,7 +64,7 @@ async fn a_fenced_node_commits_nothing_and_its_locks_scratch_and_chunks_are_recl
     assert_eq!(commit(&session, file, uncommitted).await, Err(FileError::SessionEnded));
     assert!(Session::open(&compute, SessionHolder::Node(COMPUTE)).await.is_err());
     let locked = visitor(&rack).await.change(Change::SetLock { inode: file, lock: LOCK }).await;
-    assert_eq!(locked.unwrap().size, 0);
+    assert_eq!(locked.unwrap().attributes.size, 0);
     wait_until_stored(&rack, 0);
 }
 

@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use sk_consensus::StateMachine;
 use sk_protocol::ids::NodeId;
 use sk_protocol::storage::{
-    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, InodeId, Life, NamesReply, Receipt,
-    SessionHolder, SessionId, Timestamp,
+    Attributes, Change, ChangeId, Changed, ChunkId, Disk, DiskState, FileError, InodeId, Life, NamesReply,
+    Receipt, SessionHolder, SessionId, Timestamp,
 };
 
 pub use self::catalog::Catalog;
@@ -112,7 +112,10 @@ impl StateMachine for Names {
             Command::EndSession(session, now) => self.end_session(session, now),
             Command::Fence(node, now) => self.fence(node, now),
             Command::Change(id, change, now) => {
-                return self.change_once(id, change, now).map(NamesReply::Attributes);
+                let directory = change.directory();
+                let attributes = self.change_once(id, change, now)?;
+                let directory = directory.and_then(|id| Some(self.inode(id).ok()?.attributes));
+                return Ok(NamesReply::Changed(Changed { attributes, directory }));
             }
             Command::Recall(inode, now) => self.leases.recall(inode, now),
             Command::Abandon(session, sequences) => self.abandon(session, sequences)?,

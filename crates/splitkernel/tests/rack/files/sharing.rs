@@ -111,3 +111,24 @@ fn an_open_that_races_another_nodes_rename_or_creation_never_fails() {
     }
     assert_eq!([first.outcome(), second.outcome()], ["None", "None"]);
 }
+
+#[test]
+fn a_folder_shows_each_of_this_nodes_changes_at_once() {
+    let rack = sk_testkit::Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    for root in ["/rack", "/tmp"] {
+        job.run(&format!("chdir('{root}'); mkdir('other'); mkdir('top'); chdir('top'); new = stat('.')"));
+        let steps = [
+            ("mkdir('a')", 3),
+            ("symlink('a', 'b')", 3),
+            ("rename('a', '../other/a')", 2),
+            ("rename('../other/a', 'c')", 3),
+            ("unlink('b')", 3),
+            ("rmdir('c')", 2),
+        ];
+        for (step, links) in steps {
+            let check = "old, new = new, stat('.'); new.st_nlink, new.st_mtime_ns != old.st_mtime_ns";
+            assert_eq!(job.ask(&format!("{step}; {check}")), format!("({links}, True)"), "{root}: {step}");
+        }
+    }
+}
