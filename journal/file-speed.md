@@ -1,0 +1,49 @@
+# Files through FUSE, on the job's own cores
+
+## The problem
+
+The file client shares the job's CPUs, may cache 256 MiB, and starts cold. In a virtual machine, waking another CPU costs
+more than most requests do. All figures here are from one quiet host, three runs each.
+
+## Where a job's time goes
+
+We ran each job natively, on the rack with its files on the compute node's own disk, and on the rack proper (`64968b6`).
+
+| Seconds | Native | Rack, local input | Rack |
+|---|---|---|---|
+| sort | 4.7 to 5.4 | 3.6 to 3.8, writing no output | 4.3 to 5.0 |
+| SQLite | 4.1 to 4.3 | 4.4 to 5.0 | 5.2 to 5.5 |
+| DuckDB | 3.3 to 3.9 | 3.8 to 5.4 | 3.8 to 4.9 |
+| Polars | 3.0 to 4.2 | 3.0 to 4.0 | 3.0 to 4.4 |
+
+We had believed that files were most of the gap in all four. For DuckDB and Polars their share is lost in the noise. For
+SQLite it was [questions about names](name-leases.md), not data. For sort it is 30,000 writes of 8 KiB.
+
+## Small writes
+
+The kernel's write-back cache would gather them. But it then ignores other nodes' changes to a file's size, and writes
+whole pages, which undoes a neighbour's bytes. So `/tmp`, which nobody shares, has it, and `/rack` does not: a write costs
+14 to 17 µs on the one, 28 to 31 µs on the other, and 5 µs on the host. Passing a new file through to a second, caching mount
+was only reasoned about: it has the same trouble with pages, and the kernel then refuses other kinds of `open`.
+
+What we could remove is the wake-up. During a streak of small requests a FUSE thread moves to the asker's CPU, and the two
+take turns (`74c314d`).
+
+## Large writes
+
+Sending three copies took most of a writer's CPU, which is the job's. A large chunk is now sent once, and a storage node
+passes it on (`2dd266f`). Small ones still go to all three at once, since an `fsync` is waiting.
+
+## Cold reads
+
+The reader's own thread is the limit. The kernel caches FUSE files in 4 KiB pages, and allocates and charges each in the
+thread that reads ahead. In a profile that thread spent 0.66 s on a gigabyte, only a fifth of it copying. Pushing pages into
+the cache from the monitor would move that work to another core. We only reasoned about it: it would save about 0.1 s of sort's
+5, and a push that races a write puts old bytes over new.
+
+## New names
+
+Creating a file in `/tmp` took three round trips: the directory's attributes, which the kernel drops after every change, a
+lookup, and the change. Now a change is answered with its directory's attributes, and the client knows which names a job's
+`/tmp` never had. The one that is left waits for two disks. Writing names behind, with inode numbers given out in advance,
+is the next step for jobs that make many small files, and has not been tried.
