@@ -19,6 +19,8 @@ use crate::table::{Ledger, PAGE, Page, PageTable, REGION, Tick, overlap};
 
 /// An agent's own code, stack and message pages.
 const AGENT_PAGES: u64 = 16;
+/// Kept free for what cannot wait for room: urgent faults, and growth that we hear of afterwards.
+const MARGIN_PAGES: u64 = 192;
 
 pub struct JobState {
     pub geometry: Geometry,
@@ -136,7 +138,7 @@ impl JobState {
 
     /// How many more pages fit in the cache. It is negative while there are too many.
     pub fn room(&self) -> i64 {
-        let pageable = self.geometry.limit.saturating_sub(self.unpaged());
+        let pageable = self.geometry.limit.saturating_sub(self.unpaged() + MARGIN_PAGES);
         let buffers = (self.fill_buffers.paid_for() + self.eviction_buffers.paid_for()) * self.geometry.batch;
         let unborn = match self.ledger.inherited {
             0 => 0,

@@ -78,7 +78,13 @@ impl Readahead {
             false if miss.fits => whole.clone(),
             false => miss.page..miss.page + 1,
         };
-        let confident = |pages, ahead| Guess { pages, reason: Reason::Pattern, ahead };
+        let confident = |mut pages: Vec<Page>, ahead| {
+            // A first touch says little about stored pages beside it, which may belong to another mapping.
+            if is_first_touch && (pages.len() as u64) < REGION / 2 && !miss.fits {
+                pages.retain(|&page| !miss.table.entry(page).has(Entry::STORED));
+            }
+            Guess { pages, reason: Reason::Pattern, ahead }
+        };
         self.gambles.settle(miss);
         if crate::tune("FIXED", 0) > 0 {
             let pages = miss.absent(miss.aligned(crate::tune("FIXED", 0).min(miss.geometry.batch)));
