@@ -3,7 +3,7 @@
 ## The problem
 
 The file client shares the job's CPUs, may cache 256 MiB, and starts cold. In a virtual machine, waking another CPU costs
-more than most requests do. All figures here are from one quiet host, three runs each.
+more than most requests do. Unless they say otherwise, figures are from one quiet host, three runs each.
 
 ## Where a job's time goes
 
@@ -37,7 +37,7 @@ passes it on (`2dd266f`). Small ones still go to all three at once, since an `fs
 ## Cold reads
 
 The reader's own thread is the limit. The kernel caches FUSE files in 4 KiB pages, and allocates and charges each in the
-thread that reads ahead. In a profile that thread spent 0.66 s on a gigabyte, only a fifth of it copying. Pushing pages into
+thread that reads ahead. In a profile, on a busy host, that thread spent 0.66 s on a gigabyte, only a fifth of it copying. Pushing pages into
 the cache from the monitor would move that work to another core. We only reasoned about it: it would save about 0.1 s of sort's
 5, and a push that races a write puts old bytes over new.
 

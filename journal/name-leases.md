@@ -34,7 +34,7 @@ One host, quiet, three interleaved runs of each: `3b93270` before, `64968b6` aft
 
 | | Before | After | Native |
 |---|---|---|---|
-| `stat` of a path of four steps | 1,490 to 1,690 µs | 49 to 81 µs | 3 to 4 µs |
+| `stat` of a path of three steps | 1,490 to 1,690 µs | 49 to 81 µs | 3 to 4 µs |
 | A shared `fcntl` lock and its unlock | 613 to 626 µs | 25 to 32 µs | 2 to 3 µs |
 | `open` and `close` | 2,110 to 2,250 µs | 580 to 1,160 µs | 4 to 5 µs |
 | The SQLite job | 8.6 to 10.1 s | 5.2 to 5.5 s | 4.1 to 5.2 s |

@@ -43,14 +43,14 @@ clone that is encoded while commands go on (`562679a`).
 - **The first write to a new rack gave `EIO`.** A session that began before any disk had started had an empty map, and
   "every disk lacks it" is true of no disks (`2dd266f`). Since then, 120 new racks in a row on two busy CPUs took their
   first writes.
-- **A disk of 16 MiB took 32.** Chunks that arrived together each saw the same free space. A test failed only when the
+- **Three disks of 16 MiB took a file of 32.** Chunks that arrived together each saw the same free space. A test failed only when the
   machine was busy enough to bunch them. Room is now reserved first (`3b93270`).
 - **Clients ordered attributes by their change time,** which is the leader's clock. After an election, a slower clock would
   have hidden a `chmod`. One host has one clock, so only reading the code found it (`948edcc`).
 
 ## How we know
 
-A checker records eight clients, on compute nodes and login mounts, while storage, compute and manager nodes are killed,
+A checker, now part of `sk-audit`, records eight clients, on compute nodes and login mounts, while storage, compute and manager nodes are killed,
 paused, wiped and restored from old copies. Storage nodes have loop devices that drop unsynced writes when their power is
 cut. Twenty rounds on one host, at `64968b6`: 301 faults, 370,604 operations, 149,093 of them syncs, and no violation. The
 slowest operation took 2.7 s.
