@@ -76,12 +76,14 @@ long resident_bytes(const void *start, long bytes) {
     return resident;
 }
 
-void churn(void) {
+static char *crowd_the_cache(void) {
     char *other = map(CHURN_BYTES, 0);
     for (int round = 0; round < 2; round++)
         for (long at = 0; at < CHURN_BYTES; at += PAGE) other[at]++;
-    munmap(other, CHURN_BYTES);
+    return other;
 }
+
+void churn(void) { munmap(crowd_the_cache(), CHURN_BYTES); }
 
 static void *keep_churning(void *unused) {
     for (;;) churn();
@@ -90,10 +92,13 @@ static void *keep_churning(void *unused) {
 
 void churn_for_ever(void) { start_thread(keep_churning, NULL); }
 
+// It looks while the cache is still full. Once there is room, a miss next door may fetch some of the pages too.
 void evict(const void *start, long bytes) {
-    for (int rounds = 0; on_rack() && resident_bytes(start, bytes) > 0; rounds++) {
+    for (long rounds = 0, left = resident_bytes(start, bytes); on_rack() && left > 0; rounds++) {
         CHECK(rounds < 100);
-        churn();
+        char *other = crowd_the_cache();
+        left = resident_bytes(start, bytes);
+        munmap(other, CHURN_BYTES);
     }
 }
 

@@ -19,6 +19,9 @@ use crate::state::{JobState, Operation, SpaceState, Waiter};
 use crate::table::{PAGE, PageTable};
 use crate::{Account, KillReason, Node, Space, evict, worker};
 
+/// About 100 µs.
+const LOCK_SPINS: u32 = 2000;
+
 /// A handle to a job's memory. The job has no threads in the pager until it has an adopted space.
 #[derive(Clone)]
 pub struct JobMemory(Arc<Job>);
@@ -189,6 +192,9 @@ impl Job {
         if slot.is_none() {
             *slot = Some(Inbox::open(self)?);
             worker::start(self)?;
+        } else if self.state.lock().spaces.len() == 2 {
+            // One of the workers now has samples to take.
+            self.work.notify_all();
         }
         slot.as_ref().expect("it was just made").add(process)
     }
@@ -217,6 +223,17 @@ impl Job {
             body(job);
         });
         thread.map(drop)
+    }
+
+    /// Locks for a thread that serves a fault. Sleeping would cost it more than the lock is ever held for.
+    pub fn lock_urgently(&self) -> MutexGuard<'_, JobState> {
+        for _ in 0..LOCK_SPINS {
+            if let Some(state) = self.state.try_lock() {
+                return state;
+            }
+            std::hint::spin_loop();
+        }
+        self.state.lock()
     }
 
     /// Ends an operation on a space, and unlocks.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use sk_protocol::page::SpaceId;
@@ -14,7 +15,7 @@ use sk_protocol::page::SpaceId;
 use crate::job::Job;
 use crate::process::Process;
 use crate::state::JobState;
-use crate::table::{Entry, Page, REGION, Region, addresses_of, region_pages, runs};
+use crate::table::{Entry, PAGE, Page, REGION, Region, addresses_of, region_pages, runs};
 use sk_sys::pagemap::PageEntry;
 
 /// Settles inherited pages until there is room. Says whether it settled any.
@@ -97,6 +98,36 @@ fn shared_frames(process: &Process, pages: &Range<Page>) -> io::Result<Vec<Optio
             .and_then(|frame| frame.try_into().ok())
     };
     Ok(pages.clone().zip(entries).map(frame).collect())
+}
+
+const SHORTEST_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// Sampling takes at most one part in this many of one CPU.
+const SAMPLE_THRIFT: u32 = 30;
+
+/// Records how much memory the job really has, which the books cannot tell while processes may share pages.
+/// Returns when that is next worth doing.
+pub fn sample_peak(state: &mut MutexGuard<JobState>) -> Instant {
+    let began = Instant::now();
+    let agents = state.spaces.values().filter_map(|space| Some(space.process.inside()?.agent.pid()));
+    let (agents, spaces): (Vec<i32>, _) = (agents.collect(), state.spaces.len());
+    let resident = match state.ledger.inherited {
+        0 => u64::MAX,
+        _ => MutexGuard::unlocked(state, || agents.into_iter().filter_map(proportional_pages).sum()),
+    };
+    // A process that has just come or gone would have upset the shares.
+    if state.spaces.len() == spaces {
+        recount(state);
+        let overcharged = state.ledger.cached().saturating_sub(resident).min(state.ledger.inherited);
+        state.record_peaks_without(overcharged, true);
+    }
+    began + SHORTEST_SAMPLE_INTERVAL.max(began.elapsed() * SAMPLE_THRIFT)
+}
+
+/// A process's anonymous pages, each divided among those who share it.
+fn proportional_pages(pid: i32) -> Option<u64> {
+    let rollup = std::fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
+    let kib = rollup.lines().find_map(|line| line.strip_prefix("Pss_Anon:")?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<u64>().ok()? * 1024 / PAGE)
 }
 
 /// Finds how many stored pages are distinct, as the memory nodes hold them.

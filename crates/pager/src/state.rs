@@ -47,6 +47,10 @@ pub struct JobState {
     pub waiting_for_room: Vec<Waiter>,
     /// The total at the last recount.
     pub recounted: u64,
+    /// When to look again at how much memory several processes really have.
+    pub next_sample: Instant,
+    /// The same for when one of them ends, as that is often the peak.
+    pub next_parting_sample: Instant,
     pub may_have_pinned_pages: bool,
     pub closed: bool,
     pub statistics: Statistics,
@@ -121,6 +125,8 @@ impl JobState {
             immovable: 0,
             waiting_for_room: Vec::new(),
             recounted: 0,
+            next_sample: Instant::now(),
+            next_parting_sample: Instant::now(),
             may_have_pinned_pages: false,
             closed: false,
             statistics: Statistics::default(),
@@ -196,8 +202,14 @@ impl JobState {
     }
 
     pub fn record_peaks(&mut self) {
-        let local = self.local_pages().saturating_sub(self.ledger.inherited);
-        let total = self.total_pages().saturating_sub(self.ledger.inherited).min(self.reserved);
+        self.record_peaks_without(self.ledger.inherited, self.spaces.len() <= 1 || self.ledger.stored() == 0);
+    }
+
+    /// `overcharged` cached pages are really shared. `is_counted` says that no stored page is counted twice.
+    pub fn record_peaks_without(&mut self, overcharged: u64, is_counted: bool) {
+        let local = self.local_pages().saturating_sub(overcharged);
+        let total = if is_counted { self.total_pages() } else { self.ledger.cached() };
+        let total = total.saturating_sub(overcharged).min(self.reserved);
         let evictable = if self.may_have_pinned_pages { 0 } else { self.paged_by_others_bytes / PAGE };
         let pinned =
             self.spaces.values().map(|space| space.pinned_pages).sum::<u64>().min(self.ledger.cached());

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::MutexGuard;
 use sk_protocol::size::ByteSize;
@@ -15,9 +16,11 @@ use crate::{KillReason, sharing};
 use sk_memory_client::Urgency;
 
 pub fn start(job: &Arc<Job>) -> io::Result<()> {
-    (0..job.cpu_count.clamp(1, 8)).try_for_each(|_| {
-        job.spawn("paging", |job| {
-            job.node.with_reader(Urgency::Prefetch, |reader| run(&job, &mut Filler::new(&job, reader)))
+    (0..job.cpu_count.clamp(1, 8)).try_for_each(|index| {
+        job.spawn("paging", move |job| {
+            job.node.with_reader(Urgency::Prefetch, |reader| {
+                run(&job, &mut Filler::new(&job, reader), index == 0)
+            })
         })
     })
 }
@@ -38,12 +41,18 @@ pub fn out_of_memory(state: &JobState) -> KillReason {
     KillReason::OutOfMemory { limit: ByteSize(state.reserved * PAGE) }
 }
 
-fn run(job: &Arc<Job>, filler: &mut Filler) {
+fn run(job: &Arc<Job>, filler: &mut Filler, is_sampler: bool) {
     let mut state = job.state.lock();
     while !state.closed {
         let worked = !job.is_killed()
             && (filler.prefetch(&mut state) || (should_shrink(&state) && shrink(job, &mut state)));
-        if !worked {
+        let is_sampling = is_sampler && state.spaces.len() > 1;
+        if is_sampling && Instant::now() >= state.next_sample {
+            state.next_sample = sharing::sample_peak(&mut state);
+        } else if is_sampling && !worked {
+            let until = state.next_sample;
+            job.work.wait_until(&mut state, until);
+        } else if !worked {
             job.work.wait(&mut state);
         }
     }

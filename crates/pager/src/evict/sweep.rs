@@ -10,8 +10,9 @@ use crate::policy::replacement::{self, YOUNGEST_VICTIM};
 use crate::state::{JobState, SpaceState};
 use crate::table::{Entry, Page, REGION, overlap, region_pages};
 
-/// Stores wait while a batch's whole span is write-protected, so the span is kept to this many pages.
-const WIDEST_SPAN: u64 = 16 * REGION;
+/// Stores wait while a batch's whole span is write-protected, so it may cover only this many cached pages.
+const MOST_BYSTANDERS: u64 = 16 * REGION;
+const WIDEST_SPAN: u64 = 256 * REGION;
 
 #[derive(Default)]
 pub struct Sweep {
@@ -97,12 +98,13 @@ fn collect(
     is_victim: &dyn Fn(Entry) -> bool,
 ) -> Option<Vec<Page>> {
     let mut victims: Vec<Page> = Vec::new();
-    let mut end = Page::MAX;
+    let (mut end, mut bystanders) = (Page::MAX, 0);
     for (&index, region) in
         space.table.regions.range(from / REGION..).filter(|(_, region)| region.cached() > 0)
     {
         let pages = overlap(&region_pages(index), &(from..end));
-        if pages.is_empty() {
+        bystanders += if victims.is_empty() { 0 } else { region.cached() };
+        if pages.is_empty() || bystanders > MOST_BYSTANDERS {
             break;
         }
         if !space.may_protect(&(victims.first().copied().unwrap_or(pages.start)..pages.end)) {

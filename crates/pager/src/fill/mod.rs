@@ -59,7 +59,7 @@ impl<'a> Filler<'a> {
             since: Instant::now(),
         };
         self.last_thread = fault.thread;
-        let mut state = self.job.state.lock();
+        let mut state = self.job.lock_urgently();
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
             Plan::Fill(fill) => {
                 crate::trace(b'F', process.id, [waiter.page, fault.thread.into(), 0]);
@@ -150,7 +150,7 @@ impl<'a> Filler<'a> {
         };
 
         crate::spent(class[1], fill.pages.len(), loaded_at);
-        let mut state = self.job.state.lock();
+        let mut state = self.job.lock_urgently();
         state.statistics.misses += u64::from(fetched > 0 && waiter.is_some());
         state.statistics.fetched_pages += fetched;
         match &waiter {
@@ -190,7 +190,7 @@ impl<'a> Filler<'a> {
         let unprotect = |pages: &Range<Page>| process.uffd.unprotect(addresses_of(pages));
         let page = waiter.page;
         let failed = unprotect(&operation.pages).or_else(|_| unprotect(&(page..page + 1))).is_err();
-        end(self.job, self.job.state.lock(), &process, operation, Some(waiter), failed);
+        end(self.job, self.job.lock_urgently(), &process, operation, Some(waiter), failed);
     }
 }
 
@@ -226,7 +226,7 @@ fn land(job: &Job, process: &Process, parked: Parked, waiter: Option<Waiter>) {
     // The agent is dead, so the process is being killed.
     let Landing { huge, missing } =
         landing.unwrap_or_else(|_| Landing { huge: false, missing: pages.clone() });
-    let mut state = job.state.lock();
+    let mut state = job.lock_urgently();
     let (space, ledger) = state.space(process.id);
     space.staging.give_back(parked.slot, huge || !missing.is_empty());
     let now = ledger.now;

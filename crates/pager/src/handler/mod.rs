@@ -72,7 +72,7 @@ impl Inbox {
 }
 
 fn process_of(job: &Job, id: SpaceId) -> Option<Arc<Process>> {
-    job.state.lock().spaces.get(&id).map(|space| space.process.clone())
+    job.lock_urgently().spaces.get(&id).map(|space| space.process.clone())
 }
 
 /// Deals with one event of a space, and says whether there was one. `divert` may take a fault to serve later.

@@ -6,17 +6,18 @@ mod fork;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::Instant;
 
 pub use change::Change;
 pub use fork::{Fork, add_child};
 use parking_lot::MutexGuard;
 use sk_protocol::page::SpaceId;
 
-use crate::fill;
 use crate::job::Job;
 use crate::process::Process;
 use crate::state::{JobState, SpaceState};
 use crate::table::{ALL_PAGES, Page, pages_of};
+use crate::{fill, sharing};
 
 /// Dropping the last clone closes the space.
 #[derive(Clone)]
@@ -93,6 +94,9 @@ impl Handle {
         space.closing = true;
         crate::trace(b'X', self.process.id, [0; 3]);
         self.wait_for_quiet(&mut state, &ALL_PAGES);
+        if state.spaces.len() > 1 && Instant::now() >= state.next_parting_sample {
+            state.next_parting_sample = sharing::sample_peak(&mut state);
+        }
         let Some(mut space) = state.spaces.remove(&self.process.id) else { return };
         space.table.release(&mut state.ledger);
         state.waiting_for_room.retain(|waiter| waiter.process.id != self.process.id);
