@@ -40,6 +40,7 @@ struct Server {
     monitor: Arc<Monitor>,
     epoll: OwnedFd,
     spin: Duration,
+    crowded_until: Mutex<Instant>,
     /// Held by the thread that polls. It counts the requests in a row that were already waiting.
     polling: Mutex<u32>,
     /// A connection is taken out while a thread serves it.
@@ -64,7 +65,14 @@ pub fn serve(
     let cpus = std::thread::available_parallelism()?.get();
     let spin = if cpus > 1 { SPIN } else { Duration::ZERO };
     let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-    let server = Arc::new(Server { monitor, epoll, spin, polling: Mutex::new(0), idle: Mutex::default() });
+    let server = Arc::new(Server {
+        monitor,
+        epoll,
+        spin,
+        crowded_until: Mutex::new(Instant::now()),
+        polling: Mutex::new(0),
+        idle: Mutex::default(),
+    });
     for _ in 0..cpus.clamp(2, MAX_THREADS) {
         let server = server.clone();
         std::thread::Builder::new().name(name.into()).spawn(move || server.work())?;
@@ -99,10 +107,15 @@ impl Server {
 
     fn work(&self) {
         let mut polling = None;
+        let trial = std::env::var("SPLITKERNEL_TRIAL").unwrap_or_default();
+        if trial.contains("slice") {
+            let _ = sk_sys::scheduling::set_slice(0, Duration::from_micros(100));
+        }
+        let (backs_off, yields) = (trial.contains("back"), !trial.contains("keep"));
         let mut buffer = vec![0; MAX_REQUEST_BYTES];
         loop {
             let flood = polling.get_or_insert_with(|| self.polling.lock());
-            let token = self.next_event(flood);
+            let token = self.next_event(flood, backs_off, yields);
             let began = Instant::now();
             if **flood >= FLOOD {
                 **flood = 0;
@@ -120,7 +133,7 @@ impl Server {
         }
     }
 
-    fn next_event(&self, flood: &mut u32) -> u64 {
+    fn next_event(&self, flood: &mut u32, backs_off: bool, yields: bool) -> u64 {
         let poll = |timeout: Option<&Timespec>| {
             let mut room = [MaybeUninit::uninit()];
             let (events, _) = epoll::wait(&self.epoll, &mut room, timeout).ok()?;
@@ -136,12 +149,19 @@ impl Server {
         let mut last = began;
         loop {
             let now = Instant::now();
-            let keeps_spinning = now - began < self.spin && now - last < CROWDED;
+            let mut crowded_until = self.crowded_until.lock();
+            if backs_off && now - last > CROWDED {
+                *crowded_until = now + ((now - last) * 10).min(Duration::from_millis(50));
+            }
+            let keeps_spinning = now - began < self.spin && now - last < CROWDED && now >= *crowded_until;
+            drop(crowded_until);
             last = now;
             if let Some(token) = poll(at_once.filter(|_| keeps_spinning)) {
                 return token;
             }
-            std::thread::yield_now();
+            if yields {
+                std::thread::yield_now();
+            }
         }
     }
 
