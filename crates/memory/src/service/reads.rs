@@ -29,6 +29,11 @@ const SPIN: Duration = Duration::from_millis(3);
 const MAX_THREADS: usize = 4;
 /// If giving way to other threads takes this long, they need the CPU more.
 const CROWDED: Duration = Duration::from_micros(500);
+/// No request can wake a poller that has given way. So it then sleeps instead, for this many times as long.
+const BACKOFF: u32 = 10;
+const MAX_BACKOFF: Duration = Duration::from_millis(50);
+/// A short time slice lets a woken thread run at once on a busy CPU.
+const SLICE: Duration = Duration::from_micros(100);
 /// Sending this many takes about as long as waking another thread to poll.
 const SMALL_PAGES: usize = 128;
 const SMALL_ENCRYPTED_PAGES: usize = 8;
@@ -40,11 +45,16 @@ struct Server {
     monitor: Arc<Monitor>,
     epoll: OwnedFd,
     spin: Duration,
-    crowded_until: Mutex<Instant>,
-    /// Held by the thread that polls. It counts the requests in a row that were already waiting.
-    polling: Mutex<u32>,
+    /// Held by the thread that polls.
+    polling: Mutex<Pace>,
     /// A connection is taken out while a thread serves it.
     idle: Mutex<BTreeMap<u64, Box<Connection>>>,
+}
+
+struct Pace {
+    /// The requests in a row that were already waiting.
+    flood: u32,
+    crowded_until: Instant,
 }
 
 struct Connection {
@@ -65,14 +75,8 @@ pub fn serve(
     let cpus = std::thread::available_parallelism()?.get();
     let spin = if cpus > 1 { SPIN } else { Duration::ZERO };
     let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-    let server = Arc::new(Server {
-        monitor,
-        epoll,
-        spin,
-        crowded_until: Mutex::new(Instant::now()),
-        polling: Mutex::new(0),
-        idle: Mutex::default(),
-    });
+    let polling = Mutex::new(Pace { flood: 0, crowded_until: Instant::now() });
+    let server = Arc::new(Server { monitor, epoll, spin, polling, idle: Mutex::default() });
     for _ in 0..cpus.clamp(2, MAX_THREADS) {
         let server = server.clone();
         std::thread::Builder::new().name(name.into()).spawn(move || server.work())?;
@@ -106,19 +110,15 @@ impl Server {
     }
 
     fn work(&self) {
+        let _ = sk_sys::scheduling::set_slice(0, SLICE);
         let mut polling = None;
-        let trial = std::env::var("SPLITKERNEL_TRIAL").unwrap_or_default();
-        if trial.contains("slice") {
-            let _ = sk_sys::scheduling::set_slice(0, Duration::from_micros(100));
-        }
-        let (backs_off, yields) = (trial.contains("back"), !trial.contains("keep"));
         let mut buffer = vec![0; MAX_REQUEST_BYTES];
         loop {
-            let flood = polling.get_or_insert_with(|| self.polling.lock());
-            let token = self.next_event(flood, backs_off, yields);
+            let pace = polling.get_or_insert_with(|| self.polling.lock());
+            let token = self.next_event(pace);
             let began = Instant::now();
-            if **flood >= FLOOD {
-                **flood = 0;
+            if pace.flood >= FLOOD {
+                pace.flood = 0;
                 polling = None;
             }
             let mut connection = self.idle.lock().remove(&token).expect("an event is for an idle connection");
@@ -133,7 +133,7 @@ impl Server {
         }
     }
 
-    fn next_event(&self, flood: &mut u32, backs_off: bool, yields: bool) -> u64 {
+    fn next_event(&self, pace: &mut Pace) -> u64 {
         let poll = |timeout: Option<&Timespec>| {
             let mut room = [MaybeUninit::uninit()];
             let (events, _) = epoll::wait(&self.epoll, &mut room, timeout).ok()?;
@@ -141,27 +141,23 @@ impl Server {
         };
         let at_once = Some(&Timespec { tv_sec: 0, tv_nsec: 0 });
         if let Some(token) = poll(at_once) {
-            *flood += 1;
+            pace.flood += 1;
             return token;
         }
-        *flood = 0;
+        pace.flood = 0;
         let began = Instant::now();
         let mut last = began;
         loop {
             let now = Instant::now();
-            let mut crowded_until = self.crowded_until.lock();
-            if backs_off && now - last > CROWDED {
-                *crowded_until = now + ((now - last) * 10).min(Duration::from_millis(50));
+            if now - last > CROWDED {
+                pace.crowded_until = now + ((now - last) * BACKOFF).min(MAX_BACKOFF);
             }
-            let keeps_spinning = now - began < self.spin && now - last < CROWDED && now >= *crowded_until;
-            drop(crowded_until);
+            let keeps_spinning = now - began < self.spin && now >= pace.crowded_until;
             last = now;
             if let Some(token) = poll(at_once.filter(|_| keeps_spinning)) {
                 return token;
             }
-            if yields {
-                std::thread::yield_now();
-            }
+            std::thread::yield_now();
         }
     }
 
@@ -170,7 +166,7 @@ impl Server {
         &self,
         connection: &mut Connection,
         buffer: &mut [u8],
-        polling: &mut Option<MutexGuard<u32>>,
+        polling: &mut Option<MutexGuard<Pace>>,
     ) -> io::Result<EventFlags> {
         // In the clear, the socket's readiness tells of anything more, which saves a system call.
         let mut may_read = true;
