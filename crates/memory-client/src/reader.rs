@@ -157,10 +157,9 @@ impl Reader {
         let go_together =
             |&a: &usize, &b: &usize| is_first_try && wanted[a].number.region() == wanted[b].number.region();
         for run in places.chunk_by(go_together) {
-            let (group, region) =
-                (view.placement.group(read.group_of(view, run[0])), wanted[run[0]].number.region());
+            let (group, number) = (view.placement.group(read.group_of(view, run[0])), wanted[run[0]].number);
             let is_slow = |node| self.avoided.contains_key(&node);
-            let node = match read.search.next(&view.placement, group, run[0], region, is_slow) {
+            let node = match read.search.next(&view.placement, group, run[0], number, is_slow) {
                 Next::Ask(node) => node,
                 Next::GiveUp(loss) => return Err(loss),
             };

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sk_protocol::ids::{Epoch, NodeId};
+use sk_protocol::page::PageNumber;
 use sk_protocol::placement::{Group, PlacementMap};
 
 use crate::MemoryLost;
@@ -32,7 +33,7 @@ impl Search {
         map: &PlacementMap,
         group: &Group,
         page: usize,
-        region: u64,
+        number: PageNumber,
         is_slow: impl Fn(NodeId) -> bool,
     ) -> Next {
         if map.epoch > self.map_epoch {
@@ -45,8 +46,9 @@ impl Search {
             // The others have only some pages, so a holder gets a second chance before they get a first.
             let is_partial = position >= holders;
             let strikes = self.strikes(node) + usize::from(is_partial);
-            // A group's regions alternate between its holders, which spreads a hot group over both.
-            (strikes, is_partial, is_slow(node), (position as u64 + region) % holders.max(1) as u64)
+            // Both regions and pages alternate between holders, which spreads even one hot region over both.
+            let turn = position as u64 + number.region() + number.slot() as u64;
+            (strikes, is_partial, is_slow(node), turn % holders.max(1) as u64)
         };
         let candidates =
             group.keepers().enumerate().filter(|&(_, node)| !self.denials.contains(&(page, node)));
@@ -56,7 +58,7 @@ impl Search {
             None => {
                 self.denials.clear();
                 self.is_last_pass = true;
-                self.next(map, group, page, region, is_slow)
+                self.next(map, group, page, number, is_slow)
             }
         }
     }

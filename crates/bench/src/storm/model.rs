@@ -97,7 +97,7 @@ fn simulate(options: &Options, holders: &[[usize; 2]], phase: Phase) -> Outcome 
         // The workload's skew, with no cache to absorb the hottest pages.
         let region = (options.regions as f64 * random.random::<f64>().powi(4)) as u64;
         let mut pair = holders[GroupId::of(job, region, GROUP_COUNT).index()];
-        pair.rotate_left(region as usize % 2);
+        pair.rotate_left(random.random_range(0..2));
         pair.sort_by_key(|&node| avoided_until[reader][node] > now);
 
         let mut serve = |node: usize, arrival: f64| {
