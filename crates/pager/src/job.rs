@@ -151,6 +151,11 @@ impl JobMemory {
         self.0.kill(reason);
     }
 
+    /// Its processes may not have had the signal yet.
+    pub fn is_killed(&self) -> bool {
+        self.0.is_killed()
+    }
+
     /// Gives back everything that the job holds, here and on the memory nodes. Its processes must be dead.
     pub fn close(&self) {
         let job = &self.0;

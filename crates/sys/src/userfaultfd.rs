@@ -14,6 +14,7 @@ const API: u64 = request(3, 0x3F, 3);
 const WAKE: u64 = request(2, 0x02, 2);
 const COPY: u64 = request(3, 0x03, 5);
 const WRITE_PROTECT: u64 = request(3, 0x06, 3);
+const POISON: u64 = request(3, 0x08, 4);
 /// Takes `[start, length, mode, 0]`.
 pub const REGISTER: u64 = request(3, 0x00, 4);
 /// Takes `[to, from, length, mode, 0]`, and works only from inside the address space.
@@ -116,6 +117,11 @@ impl Userfaultfd {
     /// Allows stores again, and wakes every thread that waits in `range`.
     pub fn unprotect(&self, range: Range<u64>) -> io::Result<()> {
         self.control(WRITE_PROTECT, &mut [range.start, range.end - range.start, 0])
+    }
+
+    /// Makes every access to these missing pages fail, and wakes those that wait. Needs Linux 6.6.
+    pub fn poison(&self, range: Range<u64>) -> io::Result<()> {
+        self.control(POISON, &mut [range.start, range.end - range.start, 0, 0])
     }
 
     /// Makes the threads that wait in `range` try their access again.

@@ -5,6 +5,7 @@ mod load;
 pub mod plan;
 mod staging;
 
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -22,7 +23,7 @@ pub use staging::{Parked, Staging};
 use crate::KillReason;
 use crate::job::Job;
 use crate::process::Process;
-use crate::state::{ForkState, JobState, Operation, Waiter};
+use crate::state::{ForkState, JobState, Operation, SpaceState, Waiter};
 use crate::table::{Entry, PAGE, Page, addresses_of, overlap};
 
 /// Fills of up to this many pages need no buffer from the job's pool.
@@ -60,6 +61,12 @@ impl<'a> Filler<'a> {
         };
         self.last_thread = fault.thread;
         let mut state = self.job.lock_urgently();
+        if self.job.is_killed()
+            && !fault.protected
+            && state.spaces.get(&process.id).is_some_and(|space| refuse_if_pinned(space, waiter.page))
+        {
+            return;
+        }
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
             Plan::Fill(fill) => {
                 crate::trace(b'F', process.id, [waiter.page, fault.thread.into(), 0]);
@@ -264,6 +271,7 @@ fn end(
     let mut waiters = space.end(operation);
     if failed {
         waiters.extend(waiter);
+        waiters.retain(|waiter| !job.is_killed() || !refuse_if_pinned(space, waiter.page));
         // The kernel refuses us while it has an event to report, and it reports faults first. So a thread that
         // is woken before the fork or the change has ended could keep the event from ever being read.
         if space.change.is_some() || space.fork == ForkState::UnderWay || job.is_killed() {
@@ -274,4 +282,18 @@ fn end(
     }
     job.progress.notify_all();
     job.settle_waking(state, waiters);
+}
+
+/// A killed job's threads wait for their pages until the signal comes. The supervisor gets no signal, and the job
+/// cannot end without it, so its accesses must fail instead. Returns whether the waiter was woken.
+fn refuse_if_pinned(space: &SpaceState, page: Page) -> bool {
+    let pages = page..page + 1;
+    space.pins.iter().any(|pin| pin.contains(&page))
+        && match space.process.uffd.poison(addresses_of(&pages)).map_err(|error| error.kind()) {
+            Err(ErrorKind::AlreadyExists | ErrorKind::WouldBlock) => {
+                space.process.wake(&pages);
+                true
+            }
+            outcome => outcome.is_ok(),
+        }
 }

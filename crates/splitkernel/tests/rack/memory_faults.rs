@@ -167,6 +167,21 @@ fn losing_both_copies_kills_only_the_jobs_that_need_them() {
 }
 
 #[test]
+fn a_job_ends_though_the_words_that_its_exiting_threads_must_clear_are_lost() {
+    const SLEEPERS: &str = "import threading, time
+for _ in range(8): threading.Thread(target=time.sleep, args=[1e6], daemon=True).start()";
+    let rack = Rack::up("--memory 2");
+    let nodes = ["memory-0", "memory-1"];
+    let [mut reading, mut signalled] = [(); 2].map(|()| start(&rack, &format!("{SLEEPERS}{KEEPER}")));
+    assert_eq!([reading.read_line(), signalled.read_line()], ["right"; 2]);
+    nodes.into_iter().for_each(|node| rack.kill(node));
+    assert_killed_for(reading, &nodes);
+    // Here the supervisor is the first to miss a page.
+    signalled.signal(procfs::Signal::TERM);
+    assert!(signalled.finish_without_closing_input().status.signal().is_some());
+}
+
+#[test]
 fn a_job_waits_for_copies_that_may_be_alive_but_only_for_the_grace_time() {
     let rack = Rack::up("--memory 2");
     let nodes = ["memory-0", "memory-1"];

@@ -110,8 +110,12 @@ impl Tracer {
         let tid_address = self.task(tracee).tid_address;
         let space = self.space_of(tracee);
         let is_alone = space.paged().is_none() && space.users.len() == 1;
-        let words =
-            if is_alone { ExitWords::default() } else { ExitWords::hold(&self.reach(tracee), tid_address) };
+        // Nobody in a killed job waits for these words, and their pages may be lost.
+        let words = if is_alone || self.job.memory.is_killed() {
+            ExitWords::default()
+        } else {
+            ExitWords::hold(&self.reach(tracee), tid_address)
+        };
         self.task(tracee).exit_words = Some(words);
         self.retire_if_ending(self.tasks[&tracee].space);
         tracee.resume(Resume::Freely, 0)

@@ -200,6 +200,8 @@ impl Tracer {
             Stop::Exiting => self.on_exit(tracee),
             Stop::Dead => self.remove_task(tracee),
             Stop::Paused { job_control } => self.on_pause(tracee, job_control),
+            // It may have touched a page that the pager gave up. It stays stopped until it dies.
+            Stop::Signal(libc::SIGBUS) if self.job.memory.is_killed() => Ok(()),
             Stop::Signal(signal) => {
                 self.hide_interruption(tracee, Some(signal))?;
                 if self.space_of(tracee).paged().is_some() {
