@@ -55,6 +55,19 @@ would add a decompression to every miss, and rule out lending.
 For the last three, the runs with no variant gave 36,000 before and 45,000 after. If there is a gain, we could not see it,
 and the first two each cost a spinning core.
 
+## Polling on a crowded CPU
+
+A polling thread yields between polls. If another thread takes the CPU, requests wait out its whole time slice, since
+there is no sleeper for them to wake. Variants in 097579c, and the winner in bb0bcd3; four interleaved rounds on a host
+with a load average of about 50:
+
+| Demand reads of 2 MiB | GB/s |
+|---|---|
+| Poll and yield | 3.7, 1.5, 2.5, 2.2 |
+| Never yield | 2.3, 1.3, 2.3, 1.3 |
+| After a long yield, sleep between requests for ten times as long | 3.6, 2.7, 3.8, 3.1 |
+| The same, with a short time slice (kept) | 4.2, 2.8, 3.0, 3.4 |
+
 ## Cold frames
 
 A virtual machine gets memory that it has never used at 0.5 GB/s, and the pager saw writes wait 2 to 12 ms for it. A node
