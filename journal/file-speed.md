@@ -2,8 +2,10 @@
 
 ## The problem
 
-The file client shares the job's CPUs, may cache 256 MiB, and starts cold. In a virtual machine, waking another CPU costs
-more than most requests do. Unless they say otherwise, figures are from one quiet host, three runs each.
+The file client shares the job's CPUs, may cache 256 MiB, and starts cold. In a virtual machine, waking another CPU
+costs more than most requests do. Unless they say otherwise, figures are from one quiet host, three runs each. Those
+marked *busy* compare `3eae717` with and without the thing in question, three times in turn, on a Xeon host that had
+other work.
 
 ## Where a job's time goes
 
@@ -22,28 +24,36 @@ SQLite it was [questions about names](name-leases.md), not data. For sort it is 
 ## Small writes
 
 The kernel's write-back cache would gather them. But it then ignores other nodes' changes to a file's size, and writes
-whole pages, which undoes a neighbour's bytes. So `/tmp`, which nobody shares, has it, and `/rack` does not: a write costs
-14 to 17 µs on the one, 28 to 31 µs on the other, and 5 µs on the host. Passing a new file through to a second, caching mount
-was only reasoned about: it has the same trouble with pages, and the kernel then refuses other kinds of `open`.
+whole pages, which undoes a neighbour's bytes. So `/tmp`, which nobody shares, has it, and `/rack` does not: a write
+costs 14 to 17 µs on the one, 28 to 31 µs on the other, and 5 µs on the host. Passing a new file through to a second,
+caching mount was only reasoned about: it has the same trouble with pages, and the kernel then refuses other kinds of
+`open`.
 
-What we could remove is the wake-up. During a streak of small requests a FUSE thread moves to the asker's CPU, and the two
-take turns (`74c314d`).
+What we could remove is the wake-up. During a streak of small requests a FUSE thread moves to the asker's CPU, and the
+two take turns (`74c314d`). A write then costs 15 to 17 µs instead of 56 to 76, and a `stat` under a lease 20 to 27 µs
+instead of 122 to 217 (busy).
 
 ## Large writes
 
 Sending three copies took most of a writer's CPU, which is the job's. A large chunk is now sent once, and a storage node
-passes it on (`2dd266f`). Small ones still go to all three at once, since an `fsync` is waiting.
+passes it on (`2dd266f`). The rate is the same, but the compute monitor spends 1.0 to 1.1 s on a gigabyte instead of 1.7
+to 1.9 (busy). Small ones still go to all three at once, since an `fsync` is waiting.
 
 ## Cold reads
 
 The reader's own thread is the limit. The kernel caches FUSE files in 4 KiB pages, and allocates and charges each in the
-thread that reads ahead. In a profile, on a busy host, that thread spent 0.66 s on a gigabyte, only a fifth of it copying. Pushing pages into
-the cache from the monitor would move that work to another core. We only reasoned about it: it would save about 0.1 s of sort's
-5, and a push that races a write puts old bytes over new.
+thread that reads ahead. In a profile, on a busy host, that thread spent 0.66 s on a gigabyte, only a fifth of it
+copying.
+
+Bypassing the kernel's cache saves those pages, but loses its read-ahead: 0.52 to 0.66 GB/s against 1.17 to 1.39 (busy).
+With a read-ahead of our own it might win, but then every small `read` would be a round trip. Pushing pages into the
+cache from the monitor would move that work to another core. We only reasoned about it: it would save about 0.1 s of
+sort's 5, and a push that races a write puts old bytes over new.
 
 ## New names
 
-Creating a file in `/tmp` took three round trips: the directory's attributes, which the kernel drops after every change, a
-lookup, and the change. Now a change is answered with its directory's attributes, and the client knows which names a job's
-`/tmp` never had. The one that is left waits for two disks. Writing names behind, with inode numbers given out in advance,
-is the next step for jobs that make many small files, and has not been tried.
+Creating a file in `/tmp` took three round trips: the directory's attributes, which the kernel drops after every change,
+a lookup, and the change. Now a change is answered with its directory's attributes, and the client knows which names a
+job's `/tmp` never had (`b35e57d`). A small file now takes 1.2 to 1.6 ms there (busy), where it took 2.1 to 2.7 on the
+quiet host. The one trip that is left waits for two disks. Writing names behind, with inode numbers given out in
+advance, is the next step for jobs that make many small files, and has not been tried.

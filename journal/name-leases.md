@@ -8,14 +8,15 @@ of some 930 shared locks. Every step of each path went to the names group's lead
 still led. That is 0.5 ms a step on a quiet virtual machine, so one `stat` cost 1.5 ms. Builds and interpreters that
 search for modules have the same habit.
 
-The cure must keep two rules: another node's change is seen by the next use of the path, and safety never rests on timing.
+The cure must keep two rules: another node's change is seen by the next use of the path, and safety never rests on
+timing.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
 | Let the kernel cache names for a second, as NFS does | Only reasoned about. It breaks the first rule |
-| Let the leader answer without its quorum, while a timed lease lasts | It breaks the second, and a step would still cross the network |
+| Let the leader answer without its quorum, while a timed lease lasts | It breaks the second, and gains little: on a busy host an `open` took 280 to 560 µs instead of 450 to 830 |
 | A lease that covers only shared locks, and lasts 250 ms (`f925456`) | What we had. Each lock still asked for the file's version, and paths gained nothing |
 | Leases, with the answers cached by the kernel | Only reasoned about. Taking a name back from the kernel needs the directory's lock, which a `mkdir` holds while it waits for another node's lease: two nodes deadlock |
 | A lease for each name | Only reasoned about. Fewer recalls, but a directory's times would go stale |

@@ -3,7 +3,8 @@
 ## The problem
 
 Any one storage node may lose power, or come back with an empty or an old disk, and cannot tell which. Writers on
-different nodes may share a page. Space must come back. Most ways to lose data here are races between saving and deleting.
+different nodes may share a page. Space must come back. Most ways to lose data here are races between saving and
+deleting.
 
 ## Data apart from names
 
@@ -19,18 +20,22 @@ two syncs in a row for one `fsync` (the chunk's, then the log's), and a chore th
 ## When may a chunk be deleted?
 
 A chunk that no file names may be garbage, or about to be committed. The usual answer is to wait some hours, but then a
-writer that was frozen for longer commits a chunk that is gone. Recording each chunk before it is stored is safe, and costs
-a third sync. Both were only reasoned about.
+writer that was frozen for longer commits a chunk that is gone. Recording each chunk before it is stored is safe, and
+costs a third sync. Both were only reasoned about.
 
 Instead a chunk's id contains its writer's session, and the group remembers which of a session's chunks are *settled*,
-as runs of numbers. "Can never be committed" is then a fact of the replicated state, and once true it stays true. The same
-trick serves old disks: a receipt names the node's *life*, and a restart voids it.
+as runs of numbers. "Can never be committed" is then a fact of the replicated state, and once true it stays true. The
+same trick serves old disks: a receipt names the node's *life*, and a restart voids it.
 
 ## Small chunks
 
-A file for each chunk makes deleting easy, but each costs two syncs, its own and its directory's. So chunks of up to 128 KiB
-share packs, and all that arrive together share one sync. Appending to a pack and syncing ran at 483 to 1,290 a second, and
-overwriting zeros that were already there at 953 to 2,522, so packs now grow by half a megabyte of zeros at a time (`095ce6e`).
+A file for each chunk makes deleting easy, but each costs two syncs, its own and its directory's. So chunks of up to 128
+KiB share packs, and all that arrive together share one sync. On a busy host that gave 9,200 to 10,100 new 4 KiB files a
+second against 4,200 to 5,600, and an `fsync` of 1.5 to 1.7 ms against 2.5 to 2.9. Its p99 got worse, 5.2 to 6.1 ms
+against 3.9 to 4.9.
+
+Appending to a pack and syncing ran at 483 to 1,290 a second, and overwriting zeros that were already there at 953 to
+2,522, so packs now grow by half a megabyte of zeros at a time (`095ce6e`).
 
 ## Snapshots
 
@@ -50,7 +55,7 @@ clone that is encoded while commands go on (`562679a`).
 
 ## How we know
 
-A checker, now part of `sk-audit`, records eight clients, on compute nodes and login mounts, while storage, compute and manager nodes are killed,
-paused, wiped and restored from old copies. Storage nodes have loop devices that drop unsynced writes when their power is
-cut. Twenty rounds on one host, at `64968b6`: 301 faults, 370,604 operations, 149,093 of them syncs, and no violation. The
-slowest operation took 2.7 s.
+A checker, now part of `sk-audit`, records eight clients, on compute nodes and login mounts, while storage, compute and
+manager nodes are killed, paused, wiped and restored from old copies. Storage nodes have loop devices that drop unsynced
+writes when their power is cut. Twenty rounds on one host, at `64968b6`: 301 faults, 370,604 operations, 149,093 of them
+syncs, and no violation. The slowest operation took 2.7 s.
