@@ -3,63 +3,16 @@
 //! The thread always moves from one trapped call to the next, because there a call can be swapped for
 //! any other. Signals stay pending meanwhile.
 
-use std::collections::VecDeque;
 use std::io;
-use std::time::{Duration, Instant};
 
 use sk_sys::agent::{self, Area, FINAL_CALL, checked};
-use sk_sys::alarm::Alarm;
-use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
+use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use crate::call::{PAGE, answered, replaced};
 use crate::procfs;
+use crate::stops::{Stops, killed};
 
 const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
-
-/// The stops of a job's threads, with room to put back those that were taken too early.
-pub struct Stops {
-    alarm: Alarm,
-    backlog: VecDeque<(Tracee, Stop)>,
-}
-
-impl Stops {
-    pub fn new() -> io::Result<Self> {
-        Ok(Self { alarm: Alarm::for_this_thread()?, backlog: VecDeque::new() })
-    }
-
-    /// The next stop of any thread, or perhaps `None` once `deadline` has passed.
-    pub fn next(&mut self, deadline: Instant) -> io::Result<Option<(Tracee, Stop)>> {
-        match self.backlog.pop_front() {
-            Some(stop) => Ok(Some(stop)),
-            None => self.alarm.limit(deadline, || ptrace::wait(None, true)),
-        }
-    }
-
-    pub fn put_back(&mut self, tracee: Tracee, stop: Stop) {
-        self.backlog.push_back((tracee, stop));
-    }
-
-    /// Whether `tracee` has left the stop that we had it in, which only a kill can make it do.
-    pub fn was_killed(&mut self, tracee: Tracee) -> bool {
-        if tracee.registers().is_err() {
-            return true;
-        }
-        self.backlog.extend(ptrace::wait(Some(tracee), false).ok().flatten());
-        self.backlog.iter().any(|(other, _)| *other == tracee)
-    }
-
-    fn next_of(&mut self, tracee: Tracee) -> io::Result<Stop> {
-        loop {
-            let deadline = Instant::now() + Duration::from_millis(50);
-            match self.alarm.limit(deadline, || ptrace::wait(Some(tracee), true))? {
-                Some((_, stop)) => return Ok(stop),
-                // A leader's death is reported only after its threads', which we are not waiting for.
-                None if procfs::has_exited(tracee.0) => return Err(killed()),
-                None => {}
-            }
-        }
-    }
-}
 
 /// Where the thread was stopped when it was borrowed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -179,8 +132,4 @@ fn restartable_sequence_abort(tracee: Tracee, rip: u64) -> Option<u64> {
     let [_, section] = tracee.read_words(tracee.rseq_area().ok().filter(|&area| area != 0)?).ok()?;
     let [_, start, length, abort] = tracee.read_words(Some(section).filter(|&at| at != 0)?).ok()?;
     (rip.wrapping_sub(start) < length).then_some(abort)
-}
-
-fn killed() -> io::Error {
-    io::Error::from_raw_os_error(libc::ESRCH)
 }

@@ -31,12 +31,20 @@ impl Job {
 
     /// The most writable memory that a process may map before it is paged.
     pub fn light_process_limit(&self) -> u64 {
-        (self.memory.cache_bytes() / 16).clamp(2 << 20, 8 << 20)
+        let when_full = (self.memory.cache_bytes() / 16).clamp(2 << 20, 8 << 20);
+        (self.free_cache_bytes() / 4).clamp(when_full, 64 << 20)
     }
 
     /// The most that the job's light processes may hold together.
     pub fn light_total_limit(&self) -> u64 {
-        self.memory.cache_bytes() / 4
+        (self.memory.cache_bytes() / 4).max(self.free_cache_bytes())
+    }
+
+    fn free_cache_bytes(&self) -> u64 {
+        if std::env::var("SK_ROOMY").is_err() {
+            return 0;
+        }
+        self.memory.cache_bytes().saturating_sub(self.memory.cached_bytes())
     }
 
     /// The most that the job may have in System V segments, which cannot be paged.

@@ -65,6 +65,7 @@ pub fn mappings(pid: i32) -> io::Result<Vec<Mapping>> {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sizes {
+    pub mapped_bytes: u64,
     /// Private writable mappings and the stack, touched or not.
     pub writable_bytes: u64,
     pub anonymous_resident_bytes: u64,
@@ -73,8 +74,9 @@ pub struct Sizes {
 pub fn sizes(pid: i32) -> io::Result<Sizes> {
     let text = read(pid, "statm")?;
     let pages: Vec<u64> = text.split_ascii_whitespace().filter_map(|field| field.parse().ok()).collect();
-    let [_, resident, file_backed, _, _, writable, ..] = pages[..] else { return Err(malformed()) };
+    let [mapped, resident, file_backed, _, _, writable, ..] = pages[..] else { return Err(malformed()) };
     Ok(Sizes {
+        mapped_bytes: mapped * PAGE,
         writable_bytes: writable * PAGE,
         anonymous_resident_bytes: resident.saturating_sub(file_backed) * PAGE,
     })

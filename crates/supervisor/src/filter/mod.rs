@@ -63,7 +63,7 @@ fn layout_rules() -> Rules {
         (SYS_mremap, always(Trap)),
         (SYS_madvise, madvise),
         (SYS_process_madvise, vec![(hints.map(|hint| !argument(3).is(hint)).into(), Refuse(EINVAL))]),
-        (SYS_brk, trap_if_not_null(0)),
+        (SYS_brk, always(Trap)),
         (SYS_clone, clone),
         (SYS_ioctl, vec![(vec![argument(1).is(USERFAULTFD_IOC_NEW)], Refuse(EPERM))]),
     ]

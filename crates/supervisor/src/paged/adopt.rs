@@ -9,6 +9,7 @@ use sk_sys::agent::{Agent, Area, Equipment, Source};
 use sk_sys::userfaultfd::Userfaultfd;
 
 use super::Paged;
+use super::heap::Heap;
 use super::layout::{Layout, Traits};
 use super::limits::Lifted;
 use super::unpaged::Unpaged;
@@ -22,8 +23,7 @@ pub struct Bequest {
     space: Space,
     area: Area,
     layout: Layout,
-    program_break: u64,
-    heap_bytes: u64,
+    heap: Heap,
 }
 
 impl Paged {
@@ -42,12 +42,12 @@ impl Paged {
             agent,
             anchor,
             layout: Layout::default(),
-            program_break: 0,
-            heap_bytes: 0,
+            heap: Heap::default(),
             locks: Vec::new(),
             unpaged: Unpaged::new(false),
         };
-        paged.program_break = paged.call(libc::SYS_brk, &[0])? as u64;
+        paged.heap =
+            Heap::new(procfs::heap_start(paged.agent.pid())?, paged.call(libc::SYS_brk, &[0])? as u64);
 
         let mut mappings = procfs::mappings(paged.agent.pid())?;
         mappings.retain(|mapping| overlap(&mapping.range, &area.range()).is_none());
@@ -71,28 +71,18 @@ impl Paged {
             space,
             area: self.area(),
             layout: self.layout.inherited(),
-            program_break: self.program_break,
-            heap_bytes: self.heap_bytes,
+            heap: self.heap,
         })
     }
 
     /// Gives a forked child its agent, before its first instruction.
     pub fn inherit(job: &Job, thread: &mut Borrowed, bequest: Bequest) -> io::Result<Self> {
-        let Bequest { space, area, layout, program_break, heap_bytes } = bequest;
+        let Bequest { space, area, layout, heap } = bequest;
         let _limits = Lifted::new(thread.tracee().0)?;
         let (agent, Equipment { anchor, .. }) =
             start_agent(job, thread, area, Source::Fork(space.userfaultfd()))?;
         space.attach(agent.clone())?;
-        Ok(Self {
-            space,
-            agent,
-            anchor,
-            layout,
-            program_break,
-            heap_bytes,
-            locks: Vec::new(),
-            unpaged: Unpaged::new(true),
-        })
+        Ok(Self { space, agent, anchor, layout, heap, locks: Vec::new(), unpaged: Unpaged::new(true) })
     }
 }
 

@@ -15,12 +15,9 @@ use sk_sys::ptrace::{Registers, Tracee};
 use super::Paged;
 use super::files::{Backing, NAMELESS_FILE, SHARED_MEMORY_FOLDER};
 use super::layout::Traits;
-use crate::call::{LayoutCall, Map, PAGE, Remap, overlap, pages, replaced};
+use crate::call::{LayoutCall, Map, Remap, overlap, pages, replaced};
 use crate::job::Job;
 use crate::procfs;
-
-/// Beyond this, the heap stops counting as committed memory, or a large one could not be forked.
-const COMMITTED_HEAP: u64 = 256 << 20;
 
 pub enum Plan {
     /// It does not concern the pager.
@@ -45,7 +42,6 @@ enum Kind {
     },
     Unmap(Range<u64>),
     Remap(Remap),
-    Break,
     Discard(Range<u64>),
     Inherit(Range<u64>, i32),
     Lock(Range<u64>, Option<Pin>),
@@ -90,6 +86,7 @@ impl Paged {
             // As for a sealed mapping; see mseal(2).
             return Ok(refuse(EPERM));
         }
+        self.keep_heap_margin_out_of(&ranges)?;
         let is_paged = ranges.iter().any(|range| self.layout.touches(range));
         let mut registers = *entry;
         let kind = match call {
@@ -99,7 +96,9 @@ impl Paged {
             }
             LayoutCall::Unmap(range) => Kind::Unmap(range),
             LayoutCall::Remap(remap) => Kind::Remap(remap),
-            LayoutCall::Break(_) => Kind::Break,
+            LayoutCall::Break(new) => {
+                return self.move_break(job, tracee, new).map(|now| Plan::Answer(now as i64));
+            }
             LayoutCall::Advise(range, MADV_FREE) if !self.is_plain_anonymous(&range)? => {
                 return Ok(refuse(EINVAL));
             }
@@ -199,7 +198,6 @@ impl Paged {
             (Kind::Remap(remap), Some(Ok(to))) => {
                 self.finish_remap(self.guard(held.take(), &remap.from), &remap, to)?
             }
-            (Kind::Break, Some(Ok(new))) => self.finish_break(held.take(), new)?,
             (Kind::Discard(range), _) if !range.is_empty() && (advised || locks_may_differ) => {
                 self.guard(held.take(), &range).discarded(range);
             }
@@ -248,22 +246,6 @@ impl Paged {
         }
     }
 
-    fn finish_break(&mut self, held: Option<(Vec<Range<u64>>, Change)>, new: u64) -> io::Result<()> {
-        let (old_end, new_end) = (self.program_break.next_multiple_of(PAGE), new.next_multiple_of(PAGE));
-        self.program_break = new;
-        self.heap_bytes = (self.heap_bytes + new_end).saturating_sub(old_end);
-        if new_end < old_end {
-            self.remove(&mut self.guard(held, &(new_end..old_end)), new_end..old_end);
-        } else if new_end > old_end {
-            let mut change = self.guard(held, &(old_end..new_end));
-            if self.heap_bytes > COMMITTED_HEAP {
-                self.map_over(&(old_end..new_end), PROT_READ | PROT_WRITE)?;
-            }
-            self.add(&mut change, old_end..new_end, Traits::default())?;
-        }
-        Ok(())
-    }
-
     fn finish_inherit(&mut self, mut change: Change, range: &Range<u64>, advice: i32) {
         self.layout.update(range, |traits| match advice {
             MADV_DONTFORK | MADV_DOFORK => traits.omitted_on_fork = advice == MADV_DONTFORK,
@@ -291,9 +273,6 @@ impl Paged {
             LayoutCall::Map(map) => map.replaces().into_iter().collect(),
             LayoutCall::Unmap(range) | LayoutCall::Advise(range, _) => vec![range.clone()],
             LayoutCall::Remap(remap) => [remap.from.clone()].into_iter().chain(remap.onto.clone()).collect(),
-            LayoutCall::Break(new) if *new < self.program_break => {
-                vec![new.next_multiple_of(PAGE)..self.program_break.next_multiple_of(PAGE); 1]
-            }
             // The segment's size is not in the call, but it cannot be larger than the cache allows.
             LayoutCall::AttachOver { address, .. } => pages(*address, 1 << 32).into_iter().collect(),
             _ => Vec::new(),

@@ -112,8 +112,9 @@ impl Paged {
             // The kernel has cleared the end of the last page, where .bss begins.
             let range = start..end - PAGE;
             let mut change = self.space().change(std::slice::from_ref(&range));
-            self.map_over(&range, mapping.protection)?;
-            self.add(&mut change, range, Traits::of_file(Arc::new(file), mapping.offset, start))?;
+            if self.map_at(&range, mapping.protection, libc::MAP_FIXED)? {
+                self.add(&mut change, range, Traits::of_file(Arc::new(file), mapping.offset, start))?;
+            }
         }
         Ok(())
     }

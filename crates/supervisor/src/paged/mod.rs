@@ -3,6 +3,7 @@
 mod adopt;
 mod calls;
 mod files;
+mod heap;
 mod layout;
 mod limits;
 mod stack;
@@ -12,11 +13,12 @@ use std::io;
 use std::ops::Range;
 
 use sk_pager::{Change, Inheritance, Pin, Space};
-use sk_sys::agent::{Agent, Area, Syscall, checked};
+use sk_sys::agent::{Agent, Area, Syscall};
 
 pub use self::adopt::Bequest;
 pub use self::calls::{Effect, Plan};
 pub use self::files::must_be_paged;
+use self::heap::Heap;
 use self::layout::{Layout, Traits};
 pub use self::stack::allow_growing_stacks;
 use self::unpaged::Unpaged;
@@ -27,8 +29,7 @@ pub struct Paged {
     /// The page that keeps the userfaultfd open.
     anchor: Range<u64>,
     layout: Layout,
-    program_break: u64,
-    heap_bytes: u64,
+    heap: Heap,
     /// One for each locked range of the layout.
     locks: Vec<Pin>,
     unpaged: Unpaged,
@@ -61,11 +62,11 @@ impl Paged {
         Ok(self.agent.run(&[Syscall::new(number, arguments)], &[])?[0])
     }
 
-    /// Puts fresh anonymous memory in the place of `range`.
-    fn map_over(&self, range: &Range<u64>, protection: i32) -> io::Result<()> {
-        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED | libc::MAP_NORESERVE;
+    /// Maps fresh anonymous memory at `range`, and says whether the kernel agreed.
+    fn map_at(&self, range: &Range<u64>, protection: i32, placement: i32) -> io::Result<bool> {
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | placement;
         let arguments = [range.start, range.end - range.start, protection as u64, flags as u64, u64::MAX];
-        checked(self.call(libc::SYS_mmap, &arguments)?).map(drop)
+        Ok(self.call(libc::SYS_mmap, &arguments)? as u64 == range.start)
     }
 
     /// Records new paged memory, here and in the pager.

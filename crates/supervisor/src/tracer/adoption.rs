@@ -27,6 +27,7 @@ impl Tracer {
                     light.exceeds_with(tracee, map.length, limit)?
                 }
                 LayoutCall::Remap(remap) => light.exceeds_with(tracee, remap.new_length, limit)?,
+                LayoutCall::Break(0) => false,
                 LayoutCall::Break(new) => {
                     let start = light.heap_start.map_or_else(|| procfs::heap_start(tracee.0), Ok)?;
                     light.heap_start = Some(start);

@@ -17,12 +17,12 @@ use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use self::lifecycle::Unclaimed;
 use self::patrol::Patrol;
 use crate::exit_words::ExitWords;
-use crate::inject::Stops;
 use crate::job::Job;
 use crate::kernel_shared::KernelShared;
 use crate::paged::{Bequest, Effect, Paged};
 use crate::reach::Reach;
 use crate::restart::Restart;
+use crate::stops::Stops;
 
 pub struct Tracer {
     job: Job,

@@ -1,0 +1,153 @@
+//! `brk`, which we carry out ourselves with mappings that reach ahead of the break.
+//!
+//! Allocators move the break about 128 KiB at a time. This way most of those calls cost one stop instead of
+//! two, the pager can fill the heap in large units, and the heap asks this node for no RAM in a `fork`.
+
+use std::io;
+use std::ops::Range;
+
+use sk_sys::agent::Area;
+use sk_sys::ptrace::Tracee;
+
+use super::Paged;
+use super::layout::Traits;
+use crate::call::{PAGE, overlap};
+use crate::job::Job;
+use crate::procfs;
+
+const HUGE_PAGE: u64 = 2 << 20;
+const FURTHEST_AHEAD: u64 = 64 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Heap {
+    start: u64,
+    program_break: u64,
+    mapped_end: u64,
+}
+
+/// What it takes to move the break.
+#[derive(Debug, PartialEq, Eq)]
+enum Move {
+    Refused,
+    Free,
+    /// Mapping this, where nothing may be.
+    Extend(Range<u64>),
+    /// Mapping this afresh, so that it holds zeros when the break passes it again.
+    Clear(Range<u64>),
+}
+
+impl Heap {
+    pub fn new(start: u64, program_break: u64) -> Self {
+        Self { start, program_break, mapped_end: program_break.next_multiple_of(PAGE) }
+    }
+
+    /// What is mapped that the program does not know of.
+    fn ahead(&self) -> Range<u64> {
+        self.program_break.next_multiple_of(PAGE)..self.mapped_end
+    }
+
+    fn plan(&self, new: u64, largest_step: u64) -> Move {
+        if new < self.start || new.saturating_sub(self.program_break) > largest_step {
+            return Move::Refused;
+        }
+        let (end, ahead) = (new.next_multiple_of(PAGE), self.ahead());
+        if end < ahead.start {
+            Move::Clear(end..ahead.start)
+        } else if end <= ahead.end {
+            Move::Free
+        } else {
+            let margin = ((end - self.start) / 8).min(FURTHEST_AHEAD);
+            Move::Extend(ahead.end..(end + margin).next_multiple_of(HUGE_PAGE))
+        }
+    }
+
+    /// The heap once the break is at `new`, and it is mapped at least up to `mapped_end`.
+    fn moved(self, new: u64, mapped_end: u64) -> Self {
+        Self { program_break: new, mapped_end: self.mapped_end.max(mapped_end), ..self }
+    }
+
+    fn without_margin(self) -> Self {
+        Self::new(self.start, self.program_break)
+    }
+}
+
+impl Paged {
+    /// Does what `brk` does, and returns the break.
+    pub(super) fn move_break(&mut self, job: &Job, tracee: Tracee, new: u64) -> io::Result<u64> {
+        let mapped_end = match self.heap.plan(new, job.largest_commitment()) {
+            Move::Refused => None,
+            Move::Free => Some(0),
+            Move::Clear(range) => self.map_heap(range, libc::MAP_FIXED)?,
+            Move::Extend(range) => match self.extend_heap(tracee, range.clone())? {
+                // Only the margin may have met a limit or another mapping.
+                None => self.extend_heap(tracee, range.start..new.next_multiple_of(PAGE))?,
+                mapped_end => mapped_end,
+            },
+        };
+        self.heap = mapped_end.map_or(self.heap, |end| self.heap.moved(new, end));
+        Ok(self.heap.program_break)
+    }
+
+    /// Gives up the margin if a call names addresses there, which the program takes to be free.
+    pub(super) fn keep_heap_margin_out_of(&mut self, ranges: &[Range<u64>]) -> io::Result<()> {
+        let margin = self.heap.ahead();
+        if ranges.iter().any(|range| overlap(range, &margin).is_some()) {
+            let mut change = self.space().change(std::slice::from_ref(&margin));
+            self.call(libc::SYS_munmap, &[margin.start, margin.end - margin.start])?;
+            self.remove(&mut change, margin);
+            self.heap = self.heap.without_margin();
+        }
+        Ok(())
+    }
+
+    /// The agent makes the mapping, so the kernel would check the agent's limits and not the program's.
+    fn extend_heap(&mut self, tracee: Tracee, range: Range<u64>) -> io::Result<Option<u64>> {
+        let (limits, sizes) = (procfs::Limits::of(tracee.0)?, procfs::sizes(tracee.0)?);
+        for (name, used) in
+            [("Max address space", sizes.mapped_bytes), ("Max data size", sizes.writable_bytes)]
+        {
+            let wanted = used.saturating_sub(Area::BYTES) + (range.end - range.start);
+            if limits.get(name)?.current.is_some_and(|limit| wanted > limit) {
+                return Ok(None);
+            }
+        }
+        self.map_heap(range, libc::MAP_FIXED_NOREPLACE)
+    }
+
+    /// Returns the end of `range` if it could be mapped.
+    fn map_heap(&mut self, range: Range<u64>, placement: i32) -> io::Result<Option<u64>> {
+        let mut change = self.space().change(std::slice::from_ref(&range));
+        if !self.map_at(&range, libc::PROT_READ | libc::PROT_WRITE, placement)? {
+            return Ok(None);
+        }
+        self.add(&mut change, range.clone(), Traits::default())?;
+        drop(change);
+        if !self.locks.is_empty() {
+            self.pin_locked_ranges();
+        }
+        Ok(Some(range.end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_heap_that_grows_in_small_steps_is_seldom_mapped() {
+        let (mut heap, mut mappings) = (Heap::new(PAGE, PAGE), 0);
+        for new in (PAGE..1 << 30).step_by(128 << 10) {
+            let mapped_end = if let Move::Extend(range) = heap.plan(new, 1 << 40) { range.end } else { 0 };
+            mappings += usize::from(mapped_end != 0);
+            heap = heap.moved(new, mapped_end);
+        }
+        assert!(mappings < 60, "{mappings}");
+    }
+
+    #[test]
+    fn pages_above_a_lowered_break_are_cleared() {
+        let heap = Heap::new(PAGE, 10 * PAGE + 1).moved(10 * PAGE + 1, HUGE_PAGE);
+        assert_eq!(heap.plan(3 * PAGE + 1, PAGE), Move::Clear(4 * PAGE..11 * PAGE));
+        assert_eq!(heap.plan(0, PAGE), Move::Refused);
+    }
+}

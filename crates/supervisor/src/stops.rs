@@ -1,0 +1,90 @@
+//! Waits for tracees to stop.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::{Duration, Instant};
+
+use sk_sys::alarm::Alarm;
+use sk_sys::ptrace::{self, Stop, Tracee};
+
+use crate::procfs;
+
+/// The stops of a job's threads, with room to put back those that were taken too early.
+pub struct Stops {
+    alarm: Alarm,
+    /// How many waits in a row have spun in vain, and how many more will therefore not spin.
+    vain_spins: u32,
+    rest: u32,
+    spin: Duration,
+    backlog: VecDeque<(Tracee, Stop)>,
+}
+
+impl Stops {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            alarm: Alarm::for_this_thread()?,
+            vain_spins: 0,
+            rest: 0,
+            spin: Duration::from_micros(std::env::var("SK_SPIN").map_or(0, |it| it.parse().unwrap())),
+            backlog: VecDeque::new(),
+        })
+    }
+
+    /// The next stop of any thread, or perhaps `None` once `deadline` has passed.
+    pub fn next(&mut self, deadline: Instant) -> io::Result<Option<(Tracee, Stop)>> {
+        match self.backlog.pop_front() {
+            Some(stop) => Ok(Some(stop)),
+            None => self.wait(None, deadline),
+        }
+    }
+
+    pub fn put_back(&mut self, tracee: Tracee, stop: Stop) {
+        self.backlog.push_back((tracee, stop));
+    }
+
+    /// Whether `tracee` has left the stop that we had it in, which only a kill can make it do.
+    pub fn was_killed(&mut self, tracee: Tracee) -> bool {
+        if tracee.registers().is_err() {
+            return true;
+        }
+        self.backlog.extend(ptrace::wait(Some(tracee), false).ok().flatten());
+        self.backlog.iter().any(|(other, _)| *other == tracee)
+    }
+
+    pub fn next_of(&mut self, tracee: Tracee) -> io::Result<Stop> {
+        loop {
+            let deadline = Instant::now() + Duration::from_millis(50);
+            match self.wait(Some(tracee), deadline)? {
+                Some((_, stop)) => return Ok(stop),
+                // A leader's death is reported only after its threads', which we are not waiting for.
+                None if procfs::has_exited(tracee.0) => return Err(killed()),
+                None => {}
+            }
+        }
+    }
+
+    /// Stops come in bursts, and waking a thread on an idle CPU costs more than the stop itself.
+    ///
+    /// Spinning is in vain when stops are rare, or when it keeps the tracee from this CPU.
+    fn wait(&mut self, which: Option<Tracee>, deadline: Instant) -> io::Result<Option<(Tracee, Stop)>> {
+        if self.rest > 0 {
+            self.rest -= 1;
+        } else if !self.spin.is_zero() {
+            let until = Instant::now() + self.spin;
+            while Instant::now() < until {
+                if let Some(stop) = ptrace::wait(which, false)? {
+                    self.vain_spins = 0;
+                    return Ok(Some(stop));
+                }
+                std::thread::yield_now();
+            }
+            self.rest = (1 << self.vain_spins.saturating_sub(2).min(7)) - 1;
+            self.vain_spins = self.vain_spins.saturating_add(1);
+        }
+        self.alarm.limit(deadline, || ptrace::wait(which, true))
+    }
+}
+
+pub fn killed() -> io::Error {
+    io::Error::from_raw_os_error(libc::ESRCH)
+}
