@@ -151,3 +151,22 @@ PROMISE(shared_memory_is_shared_with_children) {
     CHECK(status_of(IN_CHILD(for (int i = 0; i < 4; i++) fill(all[i], sizes[i], i))) == 0);
     for (int i = 0; i < 4; i++) CHECK(holds(all[i], sizes[i], i));
 }
+
+PROMISE(the_break_moves_as_far_as_asked_and_allowed) {
+    churn();
+    char *start = (char *)(((long)sbrk(0) + PAGE - 1) / PAGE * PAGE);
+    CHECK(brk(start + 3 * MIB) == 0 && syscall(SYS_brk, 0) == (long)start + 3 * MIB);
+    fill(start, 3 * MIB, 1);
+    evict(start + MIB, 2 * MIB);
+    CHECK(brk(start + MIB) == 0 && brk(start + 3 * MIB) == 0 && holds(start, MIB, 1) && is_zero(start + MIB, 2 * MIB));
+
+    char *above = start + 3 * MIB + 16 * PAGE;
+    CHECK(mmap(above, PAGE, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) == above);
+    fill(above, PAGE, 2);
+    FAILS(brk(above + PAGE), ENOMEM);
+    CHECK(holds(above, PAGE, 2) && munmap(above, PAGE) == 0 && brk(above + PAGE) == 0 && is_zero(above, PAGE));
+
+    CHECK(setrlimit(RLIMIT_DATA, &(struct rlimit){200 * MIB, RLIM_INFINITY}) == 0);
+    FAILS(brk(start + 201 * MIB), ENOMEM);
+    CHECK(brk(start + 100 * MIB) == 0);
+}

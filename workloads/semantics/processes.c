@@ -2,6 +2,8 @@
 #include "check.h"
 
 #include <dirent.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <spawn.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
@@ -183,4 +185,26 @@ PROMISE(raising_the_stack_limit_while_the_cache_is_full_does_not_hang) {
     pid_t raiser = IN_CHILD(churn_for_ever(); churn_for_ever(); raise_stack_limit_for_ever());
     for (int i = 0; i < 10; i++) churn();
     CHECK(kill(raiser, SIGTERM) == 0 && WTERMSIG(status_of(raiser)) == SIGTERM);
+}
+
+PROMISE(a_process_may_grow_under_a_seccomp_filter_of_its_own) {
+    struct sock_filter no_clone[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_clone, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+    CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, no_clone}) == 0);
+    churn();
+}
+
+// While nothing has been evicted, a child runs for a moment before it is fully paged.
+PROMISE(a_child_that_makes_no_call_is_paged_all_the_same) {
+    char *a = map(64 * MIB, 0);
+    fill(a, MIB, 1);
+    CHECK(status_of(IN_CHILD({
+        fill(a + MIB, 63 * MIB, 2);
+        CHECK(holds(a, MIB, 1) && holds(a + MIB, 63 * MIB, 2) && (!on_rack() || resident_bytes(a, 64 * MIB) <= 16 * MIB));
+    })) == 0);
 }

@@ -18,9 +18,15 @@ pub enum LayoutCall {
     Advise(Range<u64>, i32),
     Lock(Range<u64>),
     Unlock(Range<u64>),
-    AttachOver { address: u64 },
-    CreateMemfd { flags: u32 },
+    AttachOver {
+        address: u64,
+    },
+    CreateMemfd {
+        flags: u32,
+    },
     SetStackLimit,
+    /// Adds a seccomp filter, which may forbid the calls that create an agent.
+    AddFilter,
     Fork,
 }
 
@@ -93,6 +99,11 @@ impl Map {
         pages(self.address, self.length)
             .filter(|_| self.has(libc::MAP_FIXED) && !self.has(libc::MAP_FIXED_NOREPLACE))
     }
+
+    /// Where the program would like it.
+    pub fn names(&self) -> Option<Range<u64>> {
+        pages(self.address, self.length).filter(|_| self.address != 0)
+    }
 }
 
 impl Call {
@@ -129,6 +140,7 @@ impl Call {
             libc::SYS_shmat => Self::Layout(AttachOver { address: b - b % PAGE }),
             libc::SYS_memfd_create => Self::Layout(CreateMemfd { flags: b as u32 }),
             libc::SYS_setrlimit | libc::SYS_prlimit64 => Self::Layout(SetStackLimit),
+            libc::SYS_seccomp | libc::SYS_prctl => Self::Layout(AddFilter),
             libc::SYS_fork => Self::Layout(Fork),
             libc::SYS_clone if a as i32 & CLONE_VM == 0 => Self::Layout(Fork),
             libc::SYS_mlockall => Self::LockAll { flags: a as i32 },

@@ -40,6 +40,11 @@ impl Job {
         (self.memory.cache_bytes() / 4).max(self.free_cache_bytes())
     }
 
+    pub fn has_never_been_short_of_cache(&self) -> bool {
+        self.free_cache_bytes() >= self.memory.cache_bytes() / 4
+            && self.memory.report().written_back_bytes == 0
+    }
+
     fn free_cache_bytes(&self) -> u64 {
         if std::env::var("SK_ROOMY").is_err() {
             return 0;

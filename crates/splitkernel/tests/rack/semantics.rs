@@ -45,6 +45,7 @@ promises! {
     mappings: [
         heap_mappings_and_stacks_are_all_paged,
         the_main_stack_grows_to_its_limit_and_no_further,
+        the_break_moves_as_far_as_asked_and_allowed,
         replaced_and_unmapped_pages_never_come_back,
         mremap_carries_evicted_pages_along,
         advice_drops_exactly_what_it_names,
@@ -74,6 +75,8 @@ promises! {
         tight_limits_do_not_keep_a_process_from_forking_or_growing,
         a_process_has_let_go_of_its_files_when_its_parent_hears_of_its_exit,
         raising_the_stack_limit_while_the_cache_is_full_does_not_hang,
+        a_process_may_grow_under_a_seccomp_filter_of_its_own,
+        a_child_that_makes_no_call_is_paged_all_the_same,
         stop_and_continue_work_on_a_paging_process,
     ],
     interruptions: [

@@ -90,6 +90,8 @@ fn process_rules() -> Rules {
         (SYS_shmat, vec![(vec![argument(2).has_any(SHM_REMAP)], Trap)]),
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_prlimit64, prlimit),
+        (SYS_seccomp, vec![(vec![argument(0).is(SECCOMP_SET_MODE_FILTER as i32)], Trap)]),
+        (SYS_prctl, vec![(vec![argument(0).is(PR_SET_SECCOMP)], Trap)]),
         (SYS_sched_setaffinity, always(Trap)),
         (SYS_pidfd_send_signal, unblockable(1)),
         (SYS_kill, unblockable(1)),

@@ -24,6 +24,8 @@ pub struct Bequest {
     area: Area,
     layout: Layout,
     heap: Heap,
+    /// It is to get its agent at its next stop. Most children exit or execute first, and never need one.
+    pub is_wanted: bool,
 }
 
 impl Paged {
@@ -66,18 +68,21 @@ impl Paged {
     }
 
     /// Ends a fork that [`Paged::plan`] began. Gives nothing if the fork failed.
-    pub fn bequeath(&self, fork: Fork) -> Option<Bequest> {
+    pub fn bequeath(&self, job: &Job, fork: Fork) -> Option<Bequest> {
+        // With no agent there is no eviction and no anchor, so every absent page must really be zeros.
+        let may_wait = job.has_never_been_short_of_cache() && !self.layout.has_files();
         fork.finish().map(|space| Bequest {
             space,
             area: self.area(),
             layout: self.layout.inherited(),
             heap: self.heap,
+            is_wanted: !may_wait,
         })
     }
 
-    /// Gives a forked child its agent, before its first instruction.
+    /// Gives a forked child its agent. None of its threads may be in a layout call.
     pub fn inherit(job: &Job, thread: &mut Borrowed, bequest: Bequest) -> io::Result<Self> {
-        let Bequest { space, area, layout, heap } = bequest;
+        let Bequest { space, area, layout, heap, .. } = bequest;
         let _limits = Lifted::new(thread.tracee().0)?;
         let (agent, Equipment { anchor, .. }) =
             start_agent(job, thread, area, Source::Fork(space.userfaultfd()))?;

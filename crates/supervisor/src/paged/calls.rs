@@ -86,7 +86,8 @@ impl Paged {
             // As for a sealed mapping; see mseal(2).
             return Ok(refuse(EPERM));
         }
-        self.keep_heap_margin_out_of(&ranges)?;
+        let named = if let LayoutCall::Map(map) = &call { map.names() } else { None };
+        self.keep_heap_margin_out_of(ranges.iter().chain(&named))?;
         let is_paged = ranges.iter().any(|range| self.layout.touches(range));
         let mut registers = *entry;
         let kind = match call {
@@ -123,6 +124,7 @@ impl Paged {
                 Kind::Nothing
             }
             LayoutCall::SetStackLimit => Kind::SetStackLimit,
+            LayoutCall::AddFilter => return Ok(Plan::Ignore),
             LayoutCall::Fork => Kind::Fork(self.space().begin_fork()),
         };
         Ok(Plan::Run(Box::new(registers), Effect { kind, held: self.hold(ranges) }))
@@ -210,7 +212,7 @@ impl Paged {
                 locks_may_differ = false;
             }
             (Kind::SetStackLimit, Some(Ok(_))) => self.follow_stack_limit(job, tracee)?,
-            (Kind::Fork(fork), _) => drop(self.bequeath(fork)),
+            (Kind::Fork(fork), _) => drop(fork),
             (Kind::Discard(_) | Kind::Inherit(..), _) => {}
             // A call that fails may still have unmapped what it was to replace.
             _ => self.forget_what_is_gone(held.take())?,

@@ -89,9 +89,12 @@ impl Paged {
     }
 
     /// Gives up the margin if a call names addresses there, which the program takes to be free.
-    pub(super) fn keep_heap_margin_out_of(&mut self, ranges: &[Range<u64>]) -> io::Result<()> {
+    pub(super) fn keep_heap_margin_out_of<'a>(
+        &mut self,
+        mut ranges: impl Iterator<Item = &'a Range<u64>>,
+    ) -> io::Result<()> {
         let margin = self.heap.ahead();
-        if ranges.iter().any(|range| overlap(range, &margin).is_some()) {
+        if ranges.any(|range| overlap(range, &margin).is_some()) {
             let mut change = self.space().change(std::slice::from_ref(&margin));
             self.call(libc::SYS_munmap, &[margin.start, margin.end - margin.start])?;
             self.remove(&mut change, margin);

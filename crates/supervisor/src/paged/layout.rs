@@ -81,6 +81,10 @@ impl Layout {
         parts.filter_map(|(part, traits)| Some((overlap(part, range)?, traits.clone()))).collect()
     }
 
+    pub fn has_files(&self) -> bool {
+        self.0.iter().any(|(_, traits)| traits.file.is_some())
+    }
+
     pub fn locked(&self) -> impl Iterator<Item = Range<u64>> {
         self.0.iter().filter(|(_, traits)| traits.locked).map(|(range, _)| range.clone())
     }

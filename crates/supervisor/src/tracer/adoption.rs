@@ -11,8 +11,11 @@ use crate::paged::{self, Paged};
 use crate::procfs;
 
 impl Tracer {
-    /// Whether a light process must be adopted before it makes this call.
-    pub(super) fn outgrows_lightness(&mut self, tracee: Tracee, call: &LayoutCall) -> io::Result<bool> {
+    /// Whether a process must be adopted before it makes this call.
+    pub(super) fn needs_adopting(&mut self, tracee: Tracee, call: &LayoutCall) -> io::Result<bool> {
+        if let Memory::Bequeathed(_) = self.space_of(tracee).memory {
+            return Ok(true);
+        }
         let limit = self.job.light_process_limit();
         if *call == LayoutCall::Fork && self.is_crowded_by_a_copy_of(tracee)? {
             return Ok(true);
@@ -36,6 +39,7 @@ impl Tracer {
                 LayoutCall::Advise(_, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) => false,
                 // Adoption could not find out afterwards what these have done.
                 LayoutCall::Advise(..) | LayoutCall::Lock(_) | LayoutCall::CreateMemfd { .. } => true,
+                LayoutCall::AddFilter => true,
                 _ => false,
             })
     }
@@ -56,7 +60,7 @@ impl Tracer {
         let space = self.space_of(tracee);
         let is_due = match &space.memory {
             Memory::Light(light) => light.is_wanted && space.turn.is_none(),
-            Memory::Bequeathed(_) => true,
+            Memory::Bequeathed(bequest) => bequest.is_wanted,
             Memory::Paged(_) | Memory::Ending => false,
         };
         if is_due {

@@ -59,11 +59,11 @@ impl Tracer {
 
     /// Ends the parent's turn.
     fn memory_for_child(&mut self, parent: Tracee) -> io::Result<Memory> {
-        let space = self.space_of(parent);
+        let (job, space) = self.job_and_space_of(parent);
         let turn = space.turn.take_if(|turn| turn.tracee == parent);
         let bequest = match &space.memory {
             Memory::Light(light) => return Ok(Memory::Light(Light { is_wanted: false, ..*light })),
-            Memory::Paged(paged) => turn.and_then(|turn| paged.bequeath(turn.effect?.into_fork()?)),
+            Memory::Paged(paged) => turn.and_then(|turn| paged.bequeath(job, turn.effect?.into_fork()?)),
             Memory::Bequeathed(_) | Memory::Ending => None,
         };
         bequest.map(Memory::Bequeathed).ok_or_else(|| io::Error::other("a process was forked unseen"))

@@ -67,7 +67,7 @@ struct AddressSpace {
 
 enum Memory {
     Light(Light),
-    /// A forked child of a paged process, before its first stop.
+    /// A forked child of a paged process, until it has an agent.
     Bequeathed(Bequest),
     Paged(Paged),
     /// All its threads are exiting.

@@ -94,20 +94,26 @@ impl Tracer {
         self.charge();
     }
 
-    /// Interrupts light processes that are too large, alone or together, the largest first.
+    /// Interrupts light processes that are too large, alone or together, the largest first, and forked
+    /// children that still have no agent.
     fn choose_processes_to_page(&mut self) {
         if self.patrol.paging_request.is_none() {
             self.patrol.paging_request = self.patrol.paging_requests.try_recv().ok();
         }
         let (mut total, wants_all) = (self.light_bytes(), self.patrol.paging_request.is_some());
-        let mut lights = Vec::new();
+        let (mut lights, mut has_heirs) = (Vec::new(), false);
         for space in self.spaces.values_mut() {
             let user = space.users.iter().find(|user| self.tasks[user].exit_words.is_none());
-            if let (Memory::Light(light), Some(&user)) = (&mut space.memory, user) {
-                lights.push((light, user));
+            match (&mut space.memory, user) {
+                (Memory::Light(light), Some(&user)) => lights.push((light, user)),
+                (Memory::Bequeathed(bequest), Some(&user)) => {
+                    (bequest.is_wanted, has_heirs) = (true, true);
+                    self.tasks.get_mut(&user).expect("it is a user").pause(user);
+                }
+                _ => {}
             }
         }
-        if lights.is_empty() {
+        if lights.is_empty() && !has_heirs {
             self.patrol.paging_request.take().map(|report| report.try_send(()));
         }
         lights.sort_by_key(|(light, _)| std::cmp::Reverse(light.resident_bytes));

@@ -80,7 +80,7 @@ impl Tracer {
         entry: &Registers,
         call: LayoutCall,
     ) -> io::Result<Option<i64>> {
-        if self.outgrows_lightness(tracee, &call)? {
+        if self.needs_adopting(tracee, &call)? {
             self.adopt(tracee, Position::Trapped)?;
         }
         let (job, space) = self.job_and_space_of(tracee);
