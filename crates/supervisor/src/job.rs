@@ -46,9 +46,6 @@ impl Job {
     }
 
     fn free_cache_bytes(&self) -> u64 {
-        if std::env::var("SK_ROOMY").is_err() {
-            return 0;
-        }
         self.memory.cache_bytes().saturating_sub(self.memory.cached_bytes())
     }
 

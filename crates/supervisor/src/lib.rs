@@ -61,10 +61,6 @@ impl Supervisor {
         let (report, seized) = mpsc::sync_channel(1);
         let trace = move || match Tracer::seize(host_pid, job, requests) {
             Ok(tracer) => {
-                if std::env::var("SK_FIRST").is_ok() {
-                    let _ = sk_sys::scheduling::set_slice(0, Duration::from_micros(400));
-                    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -10);
-                }
                 let _ = report.send(Ok(()));
                 tracer.run();
             }

@@ -12,22 +12,12 @@ use crate::procfs;
 /// The stops of a job's threads, with room to put back those that were taken too early.
 pub struct Stops {
     alarm: Alarm,
-    /// How many waits in a row have spun in vain, and how many more will therefore not spin.
-    vain_spins: u32,
-    rest: u32,
-    spin: Duration,
     backlog: VecDeque<(Tracee, Stop)>,
 }
 
 impl Stops {
     pub fn new() -> io::Result<Self> {
-        Ok(Self {
-            alarm: Alarm::for_this_thread()?,
-            vain_spins: 0,
-            rest: 0,
-            spin: Duration::from_micros(std::env::var("SK_SPIN").map_or(0, |it| it.parse().unwrap())),
-            backlog: VecDeque::new(),
-        })
+        Ok(Self { alarm: Alarm::for_this_thread()?, backlog: VecDeque::new() })
     }
 
     /// The next stop of any thread, or perhaps `None` once `deadline` has passed.
@@ -63,24 +53,7 @@ impl Stops {
         }
     }
 
-    /// Stops come in bursts, and waking a thread on an idle CPU costs more than the stop itself.
-    ///
-    /// Spinning is in vain when stops are rare, or when it keeps the tracee from this CPU.
     fn wait(&mut self, which: Option<Tracee>, deadline: Instant) -> io::Result<Option<(Tracee, Stop)>> {
-        if self.rest > 0 {
-            self.rest -= 1;
-        } else if !self.spin.is_zero() {
-            let until = Instant::now() + self.spin;
-            while Instant::now() < until {
-                if let Some(stop) = ptrace::wait(which, false)? {
-                    self.vain_spins = 0;
-                    return Ok(Some(stop));
-                }
-                std::thread::yield_now();
-            }
-            self.rest = (1 << self.vain_spins.saturating_sub(2).min(7)) - 1;
-            self.vain_spins = self.vain_spins.saturating_add(1);
-        }
         self.alarm.limit(deadline, || ptrace::wait(which, true))
     }
 }
