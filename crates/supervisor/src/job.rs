@@ -40,9 +40,8 @@ impl Job {
         (self.memory.cache_bytes() / 4).max(self.free_cache_bytes())
     }
 
-    pub fn has_never_been_short_of_cache(&self) -> bool {
+    pub fn has_cache_to_spare(&self) -> bool {
         self.free_cache_bytes() >= self.memory.cache_bytes() / 4
-            && self.memory.report().written_back_bytes == 0
     }
 
     fn free_cache_bytes(&self) -> u64 {

@@ -47,6 +47,13 @@ impl Space {
         self.0.process.uffd.as_fd()
     }
 
+    /// Whether any of its pages has a version on the memory nodes, or on its way there.
+    pub fn has_stored_pages(&self) -> bool {
+        let state = self.0.job.state.lock();
+        let tables = state.spaces.get(&self.id()).map(|space| &space.table);
+        tables.is_some_and(|table| table.regions.values().any(|region| region.stored() > 0))
+    }
+
     /// Stops evictions from `range`. It fetches nothing: touch the pages afterwards to bring them in.
     pub fn pin(&self, range: Range<u64>) -> Pin {
         let pages = pages_of(&range);

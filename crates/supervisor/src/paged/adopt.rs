@@ -69,14 +69,13 @@ impl Paged {
 
     /// Ends a fork that [`Paged::plan`] began. Gives nothing if the fork failed.
     pub fn bequeath(&self, job: &Job, fork: Fork) -> Option<Bequest> {
-        // With no agent there is no eviction and no anchor, so every absent page must really be zeros.
-        let may_wait = job.has_never_been_short_of_cache() && !self.layout.has_files();
         fork.finish().map(|space| Bequest {
+            // With no agent there is no eviction and no anchor, so every absent page must really be zeros.
+            is_wanted: !job.has_cache_to_spare() || space.has_stored_pages() || self.layout.has_files(),
             space,
             area: self.area(),
             layout: self.layout.inherited(),
             heap: self.heap,
-            is_wanted: !may_wait,
         })
     }
 
