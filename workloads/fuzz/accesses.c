@@ -1,5 +1,6 @@
 // Loads and stores, by the program and by the kernel on its behalf.
 #include "fuzz.h"
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -31,7 +32,9 @@ void check_everything(struct actor *actor) {
 // The kernel reads some pages and writes others, and the program touches neither first.
 void pipe_through(struct actor *actor) {
     struct span from, to;
-    if (!pick(actor, PROT_READ, PIPE_PAGES, &from) || !pick(actor, PROT_WRITE, from.pages, &to)) return;
+    // A user who has many pipes gets small ones (pipe(7)), and a write that did not fit would block.
+    size_t fits = fcntl(actor->pipe[1], F_GETPIPE_SZ) / PAGE;
+    if (!pick(actor, PROT_READ, fits < PIPE_PAGES ? fits : PIPE_PAGES, &from) || !pick(actor, PROT_WRITE, from.pages, &to)) return;
     struct page models[PIPE_PAGES];
     for (size_t n = 0; n < to.pages; n++) {
         models[n] = from.region->model[from.first + n];

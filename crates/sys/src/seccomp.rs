@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 pub use libc::sock_filter as Instruction;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 
 const SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP: u64 = 1;
 
@@ -60,7 +60,7 @@ impl Hatch {
             match unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut caller) } {
                 Ok(()) if caller.pid == pid as u32 => break caller.id,
                 Ok(()) => _ = self.dismiss(caller.id, -libc::ENOSYS),
-                Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EINTR)) => {}
+                Err(error) if error.raw_os_error() == Some(libc::ENOENT) => {}
                 Err(error) => return Err(error),
             }
         };
@@ -83,10 +83,13 @@ impl Hatch {
     /// # Safety
     /// `request` must take a pointer to one `T`.
     unsafe fn request<T>(&self, request: libc::Ioctl, argument: &mut T) -> io::Result<()> {
-        // SAFETY: by the caller's promise.
-        match unsafe { libc::ioctl(self.0.as_raw_fd(), request, std::ptr::from_mut(argument)) } {
-            ..0 => Err(io::Error::last_os_error()),
-            _ => Ok(()),
-        }
+        // A signal ends even the wait for the listener's lock, before anything has been done.
+        Ok(retry_on_intr(|| {
+            // SAFETY: by the caller's promise.
+            match unsafe { libc::ioctl(self.0.as_raw_fd(), request, std::ptr::from_mut(argument)) } {
+                ..0 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+                _ => Ok(()),
+            }
+        })?)
     }
 }

@@ -13,7 +13,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Signal, pidfd_send_signal};
 
 use self::code::{ANY_RESULT, CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
@@ -114,14 +114,13 @@ impl Agent {
         }
         let mut channel = self.channel();
         channel.send(calls, data)?;
-        channel.receive(calls.len())
+        channel.receive(calls.len(), self.pidfd())
     }
 
     /// Returns when it no longer uses the address space, or after a second.
     pub fn kill_and_wait(&self) {
         let _ = pidfd_send_signal(&self.0.pidfd, Signal::KILL);
-        let patience = Timespec { tv_sec: 1, tv_nsec: 0 };
-        let _ = retry_on_intr(|| poll(&mut [PollFd::new(&self.0.pidfd, PollFlags::IN)], Some(&patience)));
+        has_died(self.pidfd(), 1);
     }
 
     fn channel(&self) -> MutexGuard<'_, Channel> {
@@ -147,14 +146,25 @@ impl Channel {
         self.socket.write_all(&self.buffer)
     }
 
-    fn receive(&mut self, count: usize) -> io::Result<Vec<i64>> {
+    fn receive(&mut self, count: usize, agent: BorrowedFd) -> io::Result<Vec<i64>> {
         self.buffer.resize(count * 8, 0);
-        let length = retry_on_intr(|| rustix::io::read(&self.socket, &mut self.buffer[..]))?;
+        let length = loop {
+            match retry_on_intr(|| rustix::io::read(&self.socket, &mut self.buffer[..])) {
+                Err(Errno::AGAIN) if has_died(agent, 0) => break 0,
+                Err(Errno::AGAIN) => {}
+                length => break length?,
+            }
+        };
         if length < 8 {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the agent is dead"));
         }
         Ok(self.buffer[..length].as_chunks().0.iter().map(|bytes| i64::from_ne_bytes(*bytes)).collect())
     }
+}
+
+fn has_died(agent: BorrowedFd, patience_seconds: i64) -> bool {
+    let patience = Timespec { tv_sec: patience_seconds, tv_nsec: 0 };
+    retry_on_intr(|| poll(&mut [PollFd::new(&agent, PollFlags::IN)], Some(&patience))) == Ok(1)
 }
 
 impl Drop for Task {

@@ -6,7 +6,9 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
@@ -42,7 +44,10 @@ impl Agent {
     /// Takes charge of the agent that a thread has just created by running [`super::code`] in `area`.
     pub fn connect(host_pid: i32, area: Area) -> io::Result<Self> {
         let pidfd = pidfd_open(Pid::from_raw(host_pid).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
-        let socket = pidfd_getfd(&pidfd, FAR_END as i32, PidfdGetfdFlags::empty())?.into();
+        let socket = UnixStream::from(pidfd_getfd(&pidfd, FAR_END as i32, PidfdGetfdFlags::empty())?);
+        // The program can take a copy of the agent's end, which then stays open when the agent dies.
+        socket.set_read_timeout(Some(Duration::from_millis(500)))?;
+        socket.set_write_timeout(Some(Duration::from_secs(5)))?;
         let channel = Mutex::new(Channel { socket, buffer: Vec::new() });
         Ok(Self(Arc::new(Task { pid: host_pid, pidfd, area, channel })))
     }
@@ -70,7 +75,7 @@ impl Agent {
         let mut channel = self.channel();
         channel.send(&calls, b"/\0")?;
         hatch.hand(self.pid(), self.pidfd(), &[(file, USERFAULTFD), (anchor.as_fd(), ANCHOR)])?;
-        let mut results = channel.receive(calls.len())?;
+        let mut results = channel.receive(calls.len(), self.pidfd())?;
         drop(channel);
         let vast = results.pop().map(checked);
         results.into_iter().try_for_each(|result| checked(result).map(drop))?;
