@@ -99,7 +99,7 @@ fn userfaultfd() -> Outcome {
     })?;
     demand(
         support.write_protect && support.fork_events,
-        "this kernel's userfaultfd cannot write-protect or follow forks; use Linux 6.1 or later",
+        "this kernel's userfaultfd cannot write-protect or follow forks; use Linux 6.11 or later",
     )
 }
 
@@ -138,6 +138,9 @@ fn namespaces() -> Outcome {
 fn supervision() -> Outcome {
     let has_filters = setting("/proc/self/status").contains("Seccomp_filters:");
     demand(has_filters, "jobs need seccomp filters; use a kernel with CONFIG_SECCOMP_FILTER")?;
+    let own = std::process::id() as i32;
+    let translates = sk_sys::ptrace::Tracee(own).can_see(own);
+    demand(translates, "this kernel cannot translate pids between namespaces; use Linux 6.11 or later")?;
     let forbidden = setting("/proc/sys/kernel/yama/ptrace_scope") == "3";
     demand(!forbidden, "ptrace is switched off; boot with kernel.yama.ptrace_scope below 3")
 }

@@ -1,0 +1,62 @@
+# How calls are supervised
+
+The pager keeps a table of every page of a process. `munmap`, `mremap`, `madvise` and `fork` change what that table must
+say. If it learns of a change late, it fills a page that was just discarded with its old contents, or evicts from a
+mapping that is no longer there.
+
+## Options
+
+Costs of one `mmap` are from a probe made before the project began, on a shared virtual machine. A bare call took 2.3 µs.
+
+| Option | Verdict |
+|---|---|
+| userfaultfd's own events | Only reasoned about. `mmap`, `brk` and `exec` send none, and faults are delivered ahead of earlier events |
+| Seccomp notification | 9.5 µs. Not built. It cannot see a call's result, a signal can abort it, and it does not report a thread's exit or let us borrow a thread |
+| ptrace at every call | Only reasoned about. Every `read` and `futex` would pay |
+| A seccomp filter that stops chosen calls in a tracer | 126 µs for entry and exit, or 25 µs on one core. Chosen |
+
+It is the slowest of the real candidates, and it won because one mechanism gives the result of a call, new threads and
+processes, `exec`, and the moment before a thread exits. It keeps debuggers out, and ignored signals wake a traced thread.
+
+## How often real programs stop
+
+Counted with `strace` on the benchmark's jobs, which each run for several seconds:
+
+| | `brk` | `mmap` | `munmap` | `madvise` |
+|---|---|---|---|---|
+| SQLite | 4,440 | 42 | 6 | 0 |
+| DuckDB | 100 | 550 | 226 | 5,152 |
+| Polars | 58 | 382 | 98 | 1,630 |
+| JVM | 7 | 2,529 | 40 | 19 |
+| The forked pool | 22 | 534 | 470 | 3 |
+
+## Making a stop cheaper
+
+Nearly all of a stop is waking two idle CPUs. We built three remedies in a7ea44a, and removed two in 42375b2. The figures are
+from a quiet 32-CPU virtual machine: the median of three runs, with their range, in µs.
+
+| | Before | `brk` in the tracer | Also spinning for 60 µs | Also a higher priority |
+|---|---|---|---|---|
+| `brk` | 154 (132–168) | 86 (73–92) | 31 (28–38) | 28 (27–29) |
+| `madvise` | 171 (161–186) | 144 (136–160) | 53 (47–70) | 51 (46–62) |
+| `mmap` and `munmap` | 236 (223–374) | 275 (260–304) | 129 (124–166) | 152 (136–163) |
+| A short process, more than natively | 829 (790–998) | 568 (519–988) | 1,100 (932–1,465) | 1,055 (999–1,177) |
+| Twenty compilations, four at once, ms | 793 (745–921) | 783 (746–824) | 1,199 (1,162–1,205) | 925 (814–972) |
+| DuckDB with a cache that fits, slowdown | 1.23 (1.20–1.24) | 1.06 (0.94–1.41) | 1.14 (0.92–1.21) | 1.16 (1.10–1.20) |
+
+The last two columns also have [larger light processes](when-paging-starts.md).
+
+- **`brk` in the tracer stayed.** The heap is mapped an eighth ahead of the break, so most calls stop once and tell the
+  pager nothing, and the pager can fill the heap in huge pages instead of 128 KiB at a time.
+- **Spinning went.** We expected it to win, and on the calls themselves it did, by two to three times. But processes
+  started more slowly and a parallel build lost half as much again, and DuckDB's gain was within the noise. Our guess is that
+  a spinning tracer hides an idle CPU from the scheduler, and on a busy one yields a whole time slice.
+- **The priority went** with it, since it only repaired part of that damage.
+
+## What bit
+
+- An exiting thread's faults are not delivered, which we knew, so its words were fetched and pinned. We had missed that
+  the same goes for *write-protect* faults. With a sibling forking, `pthread_join` hung within about 200 rounds. Since
+  4d7504c those pages are made writable, and the pager protects no range that covers them.
+- We had finished interrupted writes, and forgotten that `sendmsg`, `MSG_WAITALL` and reads of `/dev/urandom` are cut short
+  by an ignored signal too.
