@@ -27,10 +27,12 @@ One quiet host, `sk-bench failover`: four memory nodes, and a job that dirties r
 |---|---|---|---|
 | 1.5 GiB/s (1529205) | 2.5, 2.7 GB/s | 1.01, 0.99 | 24%, 26% |
 | 768 MiB/s (0c3f58e) | 1.9, 2.2, 2.1, 2.2 GB/s | 0.99 to 1.00 | 27%, 24%, 12%, 10% |
+| The same, later (03af674) | 2.1 to 2.3 GB/s | 0.99 to 1.00 | 47%, 25%, 35%, 40%, 11%, 43% |
 
-The target is 1 GB/s for at most 25%. We took the lower rate, which still meets it with only two survivors.
+The target is 1 GB/s for at most 25%. We took the lower rate on the first two rows, and the third shows that they were
+too few to decide anything. The slowdown is still missed, and its cause is not known.
 
 ## A wrong guess
 
-The first runs had the job 42% and 49% slower, and we looked for the cause in the memory nodes. About half of it was the
+The first runs had the job 42% and 49% slower, and we looked for the cause in the memory nodes. Some of it was the
 benchmark, which started a `splitkernel status` every 15 ms during the repair, and let those run on the job's CPUs.
