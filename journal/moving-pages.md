@@ -77,4 +77,8 @@ change by itself. Touching the whole capacity at the start would suit a real mac
 ## A wrong guess
 
 For a while a 2 MiB prefetch seemed to cost 2.5 times what the same demand read did, and we blamed its sleeping. It
-still did when both ran the same code. The benchmark's first buffer was a `Vec` that began 16 bytes into a page.
+still did when both ran the same code. The benchmark's first buffer was a `Vec` that began 16 bytes into a page. With an
+aligned one the prefetch went from 1.6 to 3.5 GB/s.
+
+We also gave each sending thread a pipe of 1 MiB. Linux counts pipes against their user, and once root had 64 MiB of them,
+root's jobs got pipes of only 8 KiB. Ours are now a quarter of that size, which moves the limit but does not remove it.

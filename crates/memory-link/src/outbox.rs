@@ -18,7 +18,7 @@ const MAX_ENCRYPTED_SLICES: usize = 32;
 /// Lending takes two more system calls than copying.
 const MIN_LENT_PAGES: usize = 8;
 /// As many as a splicer's pipe holds.
-const MAX_LENT_SLICES: usize = 256;
+const MAX_LENT_SLICES: usize = 64;
 
 thread_local! {
     static SPLICER: RefCell<Option<Splicer>> = RefCell::new(Splicer::new().ok());

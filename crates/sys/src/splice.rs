@@ -5,7 +5,8 @@ use std::io::{self, IoSlice, PipeReader, PipeWriter};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr;
 
-const PIPE_BYTES: i32 = 1 << 20;
+/// Pipes count against their user, and past a limit that user's jobs get tiny ones. See pipe(7).
+const PIPE_BYTES: i32 = 256 << 10;
 
 /// The peer gets whatever the memory holds when the kernel reads it, which can be long after the call.
 pub struct Splicer {
