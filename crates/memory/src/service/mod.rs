@@ -140,7 +140,14 @@ impl Monitor {
         let mut views = self.membership.watch();
         loop {
             let view = views.borrow_and_update().clone();
-            self.act(|node| node.follow(view.clone()));
+            self.act(|node| {
+                node.follow(view.clone());
+                // A write that a vanished node left half sent would keep its frames.
+                let mut upstream = self.upstream.lock();
+                upstream
+                    .extract_if(.., |&node, _| view.is_fenced(node))
+                    .for_each(|(_, sender)| sender.close());
+            });
             self.dialer.forget(|node| view.is_fenced(node));
             if view.is_fenced(self.membership.id()) {
                 self.rejoin().await?;
