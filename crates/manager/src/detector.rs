@@ -81,8 +81,12 @@ impl Detector {
         for (&name, member) in &view.members {
             self.entry(NodeId { name, incarnation: member.incarnation });
         }
-        let is_outage = self.clock - self.leader_seen > OUTAGE;
         let silent: Vec<_> = self.nodes.keys().copied().filter(|&name| !self.is_alive(name)).collect();
+        // A replica that has lost its leader and most nodes at once is the one that is cut off, however briefly.
+        let members = || self.nodes.values().filter(|heard| !view.is_fenced(heard.node));
+        let unheard = members().filter(|heard| silent.contains(&heard.node.name)).count();
+        let is_deaf = !has_leader && 2 * unheard > members().count();
+        let is_outage = is_deaf || self.clock - self.leader_seen > OUTAGE;
         for (name, heard) in &mut self.nodes {
             if is_outage && silent.contains(name) {
                 // Running jobs must outlive the outage, so every node gets its full time again, to reconnect.

@@ -122,6 +122,19 @@ fn after_an_outage_of_the_managers_every_node_gets_time_to_reconnect() {
 }
 
 #[test]
+fn a_leader_that_was_briefly_cut_off_blames_nobody_for_the_silence() {
+    let mut watched = Watched::new();
+    watched.silent.extend(watched.rack.state.members.view.members.keys());
+    watched.run(1000);
+    watched.has_leader = false;
+    watched.run(2000);
+    // It leads again before the nodes have reconnected.
+    watched.has_leader = true;
+    watched.run(2000);
+    assert_eq!(watched.state("compute-0"), Suspected);
+}
+
+#[test]
 fn a_silent_memory_node_keeps_its_data_for_the_grace_time() {
     let mut watched = Watched::new();
     watched.silent.insert(name("memory-0"));
