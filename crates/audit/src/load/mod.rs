@@ -144,8 +144,8 @@ impl Load {
         let log = files::read_log(&folder)?;
         let starts = fs::read_to_string(folder.join(batch::STARTS))?.lines().map(String::from).collect();
         fs::remove_dir_all(folder)?;
-        // Each batch job keeps its log, in a folder of its user's.
-        let kept = self.inodes_before + submissions + 1;
+        // Each batch job keeps its log, and there is a folder for each thousand that they reach into.
+        let kept = self.inodes_before + submissions + submissions / 1000 + 2;
         let inodes = dwindle(rack, |status| Some(status.inodes()?.saturating_sub(kept)));
         events.note(&Event::Ending(Ending {
             memory_bytes,
