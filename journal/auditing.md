@@ -1,0 +1,88 @@
+# Auditing the promises
+
+Each part had fault tests, written by its author, with one fault and one idle or well-behaved job at a time. None could
+say whether the whole rack keeps its promises under load. `sk-audit` was written from the documents alone, and knows the
+rack only through the command line. [promises.md](../docs/promises.md) has its results.
+
+## Three parts that share only a record
+
+The **load** writes down what clients send and get back, with times. The **faults** are a second list. The **checker**
+reads both afterwards. So the same load and checker serve a rack on separate machines, whose faults come from outside,
+and a verdict can be worked out again without running anything.
+
+The load has memory jobs, eight file clients (four jobs, and four on login mounts), a stream of batch jobs that each
+leave a mark when they start, and five samples of `status` a second. One memory job is the child of a job on another node.
+
+### Who knows what a load should see?
+
+| Option | Verdict |
+|---|---|
+| The job checks itself, as in the other tests | Only reasoned about. Its record of what is right is paged like the data, and nothing is left for a checker |
+| Record every load and store | Only reasoned about. A round touches about 1,500 pages, and a long run has tens of thousands of rounds |
+| The job is told what to do and answers with digests. The checker replays the steps on a model | Chosen. A round is a seed and 24 numbers, and the job holds no expectation that could go stale with its data |
+
+Four threads swap their shares of 64 MiB every round, under a cache of 16 MiB. They load, store, fork, move, discard and
+unmap, and all store to the same counter pages. A job that keeps rewriting its pages would hide a bad repair, so two
+others only read what they wrote at their start.
+
+### Faults on one host
+
+`splitkernel up` puts all nodes on loopback, where nothing can be cut. The tests' relay cuts one link, but the kernel goes
+on acknowledging its packets. So each node gets a network namespace and an ext4 disk of its own, and is started as the
+operator's guide says. Our kernel has no netem, so a cut is a wrong entry in the neighbour table, which also works one way.
+A power loss stops the file system without flushing it, and unplugs the node before killing it, so that no peer gets a reset.
+
+### What a fault excuses
+
+A death is excused only by a fault of the job's own compute node, or by two memory nodes that lost their pages together.
+"Together" is taken from the rack's own word: a fault lasts until `status` says that all copies are present. A rack that
+says so too early loses the excuse, and one scenario kills a second node at that very moment.
+
+## Does it catch anything?
+
+The checker's tests plant each kind of violation in an innocent record. We also planted bugs in the product, and ran the
+whole audit on one host:
+
+| Planted bug | Faults | Reported |
+|---|---|---|
+| Pages' digests are not checked | Bits flipped in a memory node | `LatestStore`, in all four jobs, the first after 0.1 s |
+| Small chunks are not synced | Power loss of all nodes | `SyncedData`, `WholeAgain` |
+| A compute node is fenced 2 s later | A freeze | `FiveSeconds`: 5.45 s |
+| A fenced node's pages are kept | Two compute crashes | `Reclaimed`: 391 MB |
+| Repeated submissions are not recognised | Ten losses of the leader | **Nothing** |
+| The same | Both followers frozen, twice | `RunsOnce`, four times |
+
+We had guessed that killing the leader would catch a submission between its commit and its answer. With one submission in
+400 ms it never did. Freezing both followers holds that window open for seconds, so that is now in every round.
+
+## What it found
+
+1. **`pthread_join` could hang, with no fault at all.** The first two long runs hung within a minute. The kernel clears a
+   word for an exiting thread, and gives up if the pager has left that page write-protected, as a fork or an eviction can. The
+   supervisor's author had just found the same. Fixed in 4d7504c.
+2. **A job that had lost both copies could hang instead of dying.** The supervisor reads that same word for each exiting
+   thread. If its page was lost, the supervisor waited for it for ever, and no signal reaches the supervisor. The earlier
+   tests' jobs had one thread, whose word was always cached. Now a killed job's words are not read, and a lost page that
+   the supervisor is already waiting for is poisoned, so that its read fails. Zeros would work on older kernels too, but a
+   thread that has not yet had its signal could read them. Fixed in 49b8abd.
+
+3. **A leader that had been cut off blamed everybody else.** A replica forgave silence only after 3 s without a leader. This
+   one was deaf for 3 s but leaderless for only 2, and no other could be elected, since the third was restarting. It led
+   again, and 0.4 s later fenced all four compute nodes, which had not yet been heard again. 550 single faults had not shown
+   it; faults in bursts of four did. Now a replica that has lost its leader and most nodes takes itself to be cut off.
+4. **256 KiB were left behind,** once, after many losses of both copies. That is still open.
+
+None gave a wrong answer.
+
+## Where the audit was wrong, or is weak
+
+- It took `run`'s reason for waiting, printed before a job began, for a second line about the job's death. Now it ignores
+  what comes before the start, and insists on silence afterwards (aa80ad0).
+- On a host with a load average above 100, memory rounds took up to 5.5 s while two managers were down, which it reported
+  as `ThreeSeconds`. They had taken 2.7 s just before the fault. The limit stayed, and long runs moved to quiet machines.
+- It took the second folder of logs, which begins at job 1,000, for a leaked inode. It now allows for those. A leaked
+  scratch folder has eleven inodes.
+- Leaks are looked for at the end of a round, and restarting a memory node hides them. So the long audit has extra rounds
+  in which no memory node fails.
+- It does not cover shared memory, `--requeue`, full disks, slow or lossy links, or clocks that jump.
+- It replaced `sk-bench file-history` (removed in b36eea0), whose file clients, checks and disks it took over.
