@@ -1,0 +1,47 @@
+# What would break first at ten times the size
+
+Ten times is 640 compute, 480 memory and 160 storage machines, jobs of 2 TB, and 50,000 starts a minute. We have run
+128 machines and 200 GB ([figures](../docs/performance.md)). Everything beyond that is only reasoned about, from those
+runs and from the code.
+
+## What the real runs taught
+
+We expected trouble from a network thirty times slower than loopback and from one-core nodes: false suspicions, and
+timeouts tuned on one host. There was none that cost a job. The faults were elsewhere, and all are fixed:
+
+| Found by | Fault |
+|---|---|
+| 128 machines starting at once | A storage node that was half a second late lost its seat in the names group, was never told, and said "no leader" for ever. We first took that for five lost elections |
+| The same | One lost node gave `status` up to 50 lines that said the same thing |
+| A second job after the 200 GB one | The monitor had kept 1 GB of freed records, and new ones came on top of them, in other arenas of `malloc` |
+| Churn on an overloaded host | A patrol could page a job's first process before its seccomp filter existed, which killed about one job in a hundred |
+
+Reading 200 GB back was three times slower than writing it, and we suspected the prefetcher. Plain TCP into the same
+machine was slower still.
+
+## In the order in which they would break
+
+1. **The 512 placement groups.** Each of 480 memory nodes would hold two or three of the 1,024 copies. The fullest
+   would have 1.4 times its share, where admission allows for a sixteenth more, so a nearly full rack would overflow
+   some nodes. A lost node would be rebuilt by two or three pairs, where ours had 64 groups in flight: at the 1.5 GB/s
+   that a node may copy, 80 GB a group takes about a minute. The cure is a count of groups that grows with the rack.
+   `GroupId::of` takes the count, but nothing splits a group under a running job.
+2. **Admission stops during every repair.** While any group lacks a copy, no job starts anywhere. That is a second or
+   two for small jobs and 13 s for the 200 GB one, but with ten times the failures and the repairs of item 1 it becomes
+   a real share of the day. New jobs could be let in as long as the memory that is left still protects them.
+3. **Connections.** Each of a compute node's fault threads has its own link to each memory node. Under churn our 64 by
+   48 nodes held 26,000 of them, about 550 at each memory node. At 640 by 480 that is 5,500 a node and 2.6 million in
+   all, each with buffers and each begun by a TLS handshake inside somebody's fault.
+4. **One group holds all names.** Every create, close and unlink in the rack, `/tmp` included, is an entry in one Raft
+   log. Short jobs already wait for it more than for anything else ([a day's work](a-days-work.md)). `/tmp` needs no
+   shared names at all, and should go first.
+5. **Views are sent whole, to everyone.** A repair makes a new view for each batch of finished groups. With ten times
+   the members, the groups and the receivers, each change costs the leader a hundred times the bytes. They would have
+   to be sent as differences.
+6. **A 2 TB job's records,** at 16 bytes a page, are 8 GB, or half of a 16 GB cache. A fork copies a quarter of them:
+   0.3 s at 200 GB, so 3 s.
+7. **The manager comes last.** It used 0.36 cores for 735 starts a second, and 0.07 to hear 128 idle nodes. But each
+   scheduling pass looks at every compute node for every job that it considers, so its cost a second grows a hundredfold.
+
+Two copies also wear thin. A job of more than a few gigabytes is on every node, so any second loss among a failed
+node's partners, during its repair, kills all large jobs. That window comes ten times as often, and lasts longer.
