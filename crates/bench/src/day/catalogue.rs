@@ -23,7 +23,7 @@ pub struct Size {
 }
 
 /// Each is four times larger than the last, and about four times rarer.
-pub const SIZES: [Size; 4] = [
+pub static SIZES: [Size; 4] = [
     Size { scale: 1.0 / 256.0, frequency: 750, cpus: 1, memory_bytes: 256 * MIB },
     Size { scale: 1.0 / 64.0, frequency: 190, cpus: 1, memory_bytes: 384 * MIB },
     Size { scale: 1.0 / 16.0, frequency: 48, cpus: 2, memory_bytes: 640 * MIB },
