@@ -70,8 +70,8 @@ We had guessed that killing the leader would catch a submission between its comm
    one was deaf for 3 s but leaderless for only 2, and no other could be elected, since the third was restarting. It led
    again, and 0.4 s later fenced all four compute nodes, which had not yet been heard again. 550 single faults had not shown
    it; faults in bursts of four did. Now a replica that has lost its leader and most nodes takes itself to be cut off (f188c50).
-4. **256 KiB were left behind,** once, after many losses of both copies. The likely cause, a link from a fenced node
-   that held a half-sent write, was fixed in ea27875.
+4. **256 KiB were left behind,** once, after many losses of both copies. That is still open. One possible cause, a link
+   from a fenced node that held a half-sent write, was removed in ea27875.
 
 None gave a wrong answer.
 
