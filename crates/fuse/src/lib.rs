@@ -1,11 +1,13 @@
 //! What any FUSE file system inside a monitor needs: a mount that dies with the process, and a bound on
 //! what the kernel caches of it.
 
+mod attributes;
 pub mod escort;
 mod ledger;
 mod mount;
 mod page_cache;
 mod watchdog;
 
+pub use attributes::fresh_attributes;
 pub use mount::{Mount, MountSettings};
 pub use page_cache::{PageCache, PageCacheLimits};

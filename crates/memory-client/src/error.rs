@@ -1,3 +1,5 @@
+//! The failures that two copies cannot hide, in the words that the job's user sees.
+
 use sk_protocol::ids::NodeName;
 use sk_protocol::size::ByteSize;
 

@@ -5,6 +5,7 @@ use std::ffi::{OsStr, OsString};
 use std::time::SystemTime;
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
+use sk_fuse::fresh_attributes;
 
 const NAME_BYTES_MAX: usize = 255;
 /// Like tmpfs's `nr_inodes`, this counts hard links too.
@@ -31,24 +32,7 @@ pub struct Tree {
 
 impl Node {
     pub fn new(ino: INodeNo, kind: FileType, perm: u16, uid: u32, gid: u32) -> Self {
-        let now = SystemTime::now();
-        let attributes = FileAttr {
-            ino,
-            size: 0,
-            blocks: 0,
-            atime: now,
-            mtime: now,
-            ctime: now,
-            crtime: now,
-            kind,
-            perm,
-            nlink: 0,
-            uid,
-            gid,
-            rdev: 0,
-            blksize: 4096,
-            flags: 0,
-        };
+        let attributes = FileAttr { nlink: 0, uid, gid, ..fresh_attributes(ino, kind, perm) };
         Self {
             attributes,
             link_target: OsString::new(),

@@ -9,7 +9,6 @@ pub mod buffer;
 pub mod descriptors;
 pub mod frames;
 pub mod heap;
-pub mod kcmp;
 pub mod launch;
 pub mod lifeline;
 pub mod measuring;

@@ -53,15 +53,6 @@ pub fn private_bytes(pid: u32) -> u64 {
     bytes_in(pid, "status", &["RssAnon", "RssShmem", "VmSwap"])
 }
 
-/// The same for several processes, with shared pages and shared address spaces counted once.
-pub fn private_bytes_together(pids: &[u32]) -> u64 {
-    let is_first_in_its_space = |&(index, &pid): &(usize, &u32)| {
-        !pids[..index].iter().any(|&other| sk_sys::kcmp::share_memory(other, pid))
-    };
-    let spaces = pids.iter().enumerate().filter(is_first_in_its_space);
-    spaces.map(|(_, &pid)| bytes_in(pid, "smaps_rollup", &["Pss_Anon", "Pss_Shmem", "SwapPss"])).sum()
-}
-
 /// The addresses of the resident pages in a process's writable mappings.
 pub fn resident_pages(pid: u32) -> Vec<u64> {
     const PAGE: u64 = 4096;

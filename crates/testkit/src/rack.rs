@@ -229,11 +229,6 @@ impl Rack {
         wait_until("the rack is fully replicated", || self.json("status")["fully_replicated"] == true);
     }
 
-    /// The private memory of all the jobs on a compute node, as the kernel counts it.
-    pub fn job_resident_bytes(&self, compute: &str) -> u64 {
-        procfs::private_bytes_together(&procfs::descendants(self.pid(compute)))
-    }
-
     /// The private memory of a node's own process, as the kernel counts it.
     pub fn monitor_resident_bytes(&self, name: &str) -> u64 {
         procfs::private_bytes(self.pid(name))

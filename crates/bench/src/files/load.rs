@@ -8,9 +8,9 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use sk_protocol::page::PAGE_BYTES;
 
 const NOISE_BYTES: usize = 1 << 20;
-const PAGE_BYTES: usize = 4096;
 
 #[derive(clap::Subcommand)]
 pub enum Load {

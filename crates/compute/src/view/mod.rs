@@ -8,13 +8,13 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, LockOwner, OpenFlags,
     ReplyAttr, ReplyData, ReplyDirectory, ReplyEntry, ReplyOpen, Request,
 };
-use sk_fuse::{Mount, MountSettings};
+use sk_fuse::{Mount, MountSettings, fresh_attributes};
 
 use self::contents::Machine;
 use crate::jobs::Jobs;
@@ -77,24 +77,9 @@ fn render_of(ino: INodeNo) -> Option<Render> {
 }
 
 fn attributes(ino: INodeNo) -> FileAttr {
-    let is_file = render_of(ino).is_some();
-    let now = SystemTime::now();
-    FileAttr {
-        ino,
-        size: 0,
-        blocks: 0,
-        atime: now,
-        mtime: now,
-        ctime: now,
-        crtime: now,
-        kind: if is_file { FileType::RegularFile } else { FileType::Directory },
-        perm: if is_file { 0o444 } else { 0o555 },
-        nlink: 1,
-        uid: 0,
-        gid: 0,
-        rdev: 0,
-        blksize: 4096,
-        flags: 0,
+    match render_of(ino) {
+        Some(_) => fresh_attributes(ino, FileType::RegularFile, 0o444),
+        None => fresh_attributes(ino, FileType::Directory, 0o555),
     }
 }
 

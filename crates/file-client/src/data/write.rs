@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{Change, FILE_BYTES_MAX, FileError};
 
 use super::batch::{Batch, BatchKind, Stroke};
@@ -13,7 +14,6 @@ use crate::handles::OpenFile;
 use crate::node::{Node, State};
 
 const PRESSURE_CHECK_PERIOD: Duration = Duration::from_millis(10);
-const PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {

@@ -142,8 +142,9 @@ impl PlacementMap {
         self.groups.iter().all(|group| group.holders.len() == COPIES)
     }
 
-    /// Whether every new write reaches two nodes. If not, new jobs must wait.
-    pub fn protects_writes(&self) -> bool {
+    /// Whether every new write reaches two nodes.
+    #[cfg(test)]
+    fn protects_writes(&self) -> bool {
         self.groups.iter().all(|group| group.chain().count() >= COPIES)
     }
 
