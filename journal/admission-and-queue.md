@@ -30,7 +30,7 @@ memory holds up everything behind it until the running jobs end.
 
 A job that holds every CPU and calls `run` would wait for ever. Lending the parent's CPUs to one child at a time still
 deadlocks `run a | run b`, so children may overfill CPUs freely, and go first in the queue. Memory is never lent. If
-every running job waits for a child and none fits, the oldest child fails with a reason. I first missed that a draining
+every running job waits for a child and none fits, the oldest child fails with a reason. We first missed that a draining
 node must take children too, or the drain waits for a parent that waits for the drain.
 
 ## Memory

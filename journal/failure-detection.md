@@ -24,7 +24,7 @@ that send and hear heartbeats do nothing else, and run at nice -15 where they ma
 **A long time without a leader forgives all silence.** If the managers were the ones cut off, the first leader after
 the cut would otherwise fence the whole rack, though running jobs must outlive a lost quorum.
 
-**A cut link is confirmed by pings.** My first plan was to count a node's repeated complaints, but then a run of
+**A cut link is confirmed by pings.** Our first plan was to count a node's repeated complaints, but then a run of
 timeouts on a busy host would fence a healthy node. Now one complaint starts pings, and stands only until one gets
 through. After 5 s in which both ends were heard, one end is fenced: the memory node, unless it holds a last copy. It
 may not join again while the complaint stands, or it would stall jobs anew every few seconds.

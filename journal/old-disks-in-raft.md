@@ -36,7 +36,7 @@ A replica that restarts while another is down waits, even though its disk is alm
 quorum meanwhile. `status` says so and names `splitkernel recover --without NODE`. The argument is for three voters:
 with five, a leader's quorum might leave out a candidate that holds our forgotten vote.
 
-A gain that I had not expected: since any disk may be old, a damaged log needs no repair. It is cut at the first bad checksum.
+A gain that we had not expected: since any disk may be old, a damaged log needs no repair. It is cut at the first bad checksum.
 
 ## Evidence
 
@@ -44,7 +44,7 @@ Six seeds of 150 faults each (power loss of one or all replicas with torn writes
 cuts), under eight writers, kept every confirmed command in its place:
 `SEED=2 FAULTS=150 cargo test --release -p sk-consensus every_confirmed`.
 
-Then I planted five bugs:
+Then we planted five bugs:
 
 | Planted | Caught by |
 |---|---|
@@ -52,7 +52,7 @@ Then I planted five bugs:
 | Vote for a log older than the census's | one scripted test |
 | Found a group with one node unheard | one scripted test |
 | Acknowledge before the sync | the random test |
-| Do not adopt the highest vote | **nothing**, until I wrote `having_heard_of_a_later_term_a_member_refuses_the_deposed_leader` |
+| Do not adopt the highest vote | **nothing**, until we wrote `having_heard_of_a_later_term_a_member_refuses_the_deposed_leader` |
 
 In its short form the random test found none of the four census bugs. They need an exact order of cuts and restarts.
 

@@ -1,6 +1,6 @@
 # Where a page lives
 
-Three of the mission's failures bear on this. 5,000 new processes a minute must not swamp the manager. A hot range must
+Three needs bear on this. 5,000 new processes a minute must not swamp the manager. A hot range must
 not pile onto one node. And a lost node must be rebuilt in seconds.
 
 ## Options

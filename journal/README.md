@@ -1,0 +1,54 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the wrong guesses, and why the winner won.
+Designs that lost are in the history, under the commits that the files name. [docs/internals](../docs/internals) says how
+each part works now.
+
+## The pager
+
+- [baseline](baseline.md): the first version that worked, against which the rest is measured
+- [the-path-of-a-miss](the-path-of-a-miss.md): which thread serves a fault, and on which CPU
+- [unit-of-transfer](unit-of-transfer.md): how much to fetch at a miss
+- [eviction](eviction.md): how pages leave a process, and how changed ones are found
+- [replacement](replacement.md): which pages leave
+- [compression](compression.md): whether to keep evicted pages compressed on the compute node
+- [forks-and-the-cache](forks-and-the-cache.md): charging once for what forked processes share
+- [sizing-the-cache](sizing-the-cache.md): dividing a node's cache among its jobs
+
+## Running unchanged programs
+
+- [supervising-calls](supervising-calls.md): how the pager learns of `munmap`, `fork` and their kin, and what a stop costs
+- [the-agent](the-agent.md): acting inside an address space unseen, and keeping its userfaultfd open
+- [when-paging-starts](when-paging-starts.md): why small processes are not paged
+- [shared-memory-through-fuse](shared-memory-through-fuse.md): why `/dev/shm` is a file system of our own
+- [sandbox-and-virtual-node](sandbox-and-virtual-node.md): what a job sees, and how it starts in milliseconds
+
+## Memory nodes
+
+- [placement](placement.md): where a page lives
+- [replicating-pages](replicating-pages.md): who writes the second copy
+- [repairing-pages](repairing-pages.md): rebuilding a copy while it changes
+- [page-digests](page-digests.md): knowing that a fetched page is the right one
+- [moving-pages](moving-pages.md): what it costs to send and receive a page
+
+## Files
+
+- [storage-design](storage-design.md): immutable chunks and replicated names, so that no synced byte is lost
+- [name-leases](name-leases.md): not asking the same question again, while staying exactly right
+- [file-speed](file-speed.md): reading and writing through FUSE on the job's own cores
+
+## The manager, consensus and links
+
+- [failure-detection](failure-detection.md): telling dead from slow
+- [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
+- [old-disks-in-raft](old-disks-in-raft.md): replicas that may have forgotten their votes and logs
+- [transport](transport.md): authenticated links, and what encryption costs
+
+## Checking and measuring
+
+- [auditing](auditing.md): checking the whole rack's promises under faults, and what that found
+- [simulating-memory](simulating-memory.md): the memory protocol under seeded faults
+- [measuring-slowdown](measuring-slowdown.md): how not to fool ourselves
+- [the-floor](the-floor.md): how good any pager could be
+- [a-days-work](a-days-work.md): why a day of short jobs runs at half speed
+- [ten-times-the-size](ten-times-the-size.md): what would break first
