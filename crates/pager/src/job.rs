@@ -19,6 +19,8 @@ use crate::state::{JobState, Operation, SpaceState, Waiter};
 use crate::table::{PAGE, PageTable};
 use crate::{Account, KillReason, Node, Space, evict, worker};
 
+/// The job's threads wait for ours, so ours go first. They use the job's CPUs, and take from no other job.
+const NICENESS: i32 = -10;
 /// About 100 µs.
 const LOCK_SPINS: u32 = 2000;
 
@@ -30,7 +32,6 @@ pub struct Job {
     pub(crate) node: Arc<Node>,
     pub pages: JobPages,
     pub salt: Salt,
-    pub tier: crate::tier::Tier,
     pub cpu_count: u32,
     pub cpus: OnceLock<Vec<usize>>,
     pub state: Mutex<JobState>,
@@ -55,7 +56,6 @@ impl JobMemory {
             pages: node.client.open_job(granted.attempt, salt, resources.memory.0),
             node: node.clone(),
             salt,
-            tier: Default::default(),
             cpu_count: resources.cpus,
             cpus: OnceLock::new(),
             state: Mutex::new(JobState::new(Geometry::new(0), resources.memory.0 / PAGE)),
@@ -172,7 +172,6 @@ impl JobMemory {
         }
         job.node.cache.remove(job);
         job.pages.close();
-        crate::print_times();
     }
 }
 
@@ -221,10 +220,7 @@ impl Job {
             if let Some(cpus) = job.cpus.get() {
                 confine_to(cpus);
             }
-            let _ = rustix::process::setpriority_process(
-                Some(rustix::thread::gettid()),
-                -(crate::tune("NICE", 10) as i32),
-            );
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
             body(job);
         });
         thread.map(drop)
@@ -255,11 +251,9 @@ impl Job {
 
     pub fn settle_waking(&self, mut state: MutexGuard<JobState>, mut waiters: Vec<Waiter>) {
         state.record_peaks();
-        waiters.iter().for_each(|waiter| crate::spent("wait busy", 0, waiter.since));
         if !state.waiting_for_room.is_empty() && state.room() >= state.geometry.batch as i64 {
             for waiter in std::mem::take(&mut state.waiting_for_room) {
                 state.statistics.record_delay(waiter.thread, waiter.since.elapsed());
-                crate::spent("wait room", 0, waiter.since);
                 waiters.push(waiter);
             }
         }

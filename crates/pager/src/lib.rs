@@ -13,14 +13,12 @@ mod job;
 mod kill;
 mod policy;
 mod process;
-pub mod replay;
 mod sharing;
 mod sizing;
 mod space;
 mod state;
 mod statistics;
 mod table;
-mod tier;
 mod worker;
 
 use std::sync::Arc;
@@ -80,57 +78,5 @@ impl Node {
         if idle.len() < MOST_IDLE_READERS {
             idle.push((urgency, reader));
         }
-    }
-}
-
-/// An experiment's setting, from the environment.
-fn tune(name: &'static str, default: u64) -> u64 {
-    thread_local!(static SEEN: std::cell::RefCell<Vec<(&'static str, u64)>> = const { std::cell::RefCell::new(Vec::new()) });
-    SEEN.with_borrow_mut(|seen| {
-        seen.iter().find(|(known, _)| *known == name).map(|(_, value)| *value).unwrap_or_else(|| {
-            let value =
-                std::env::var(format!("SK_{name}")).map_or(default, |text| text.parse().expect("a number"));
-            seen.push((name, value));
-            value
-        })
-    })
-}
-
-static TRACE: std::sync::LazyLock<Option<Mutex<std::io::BufWriter<std::fs::File>>>> =
-    std::sync::LazyLock::new(|| {
-        Some(Mutex::new(std::io::BufWriter::new(
-            std::fs::File::create(std::env::var("SK_TRACE").ok()?).ok()?,
-        )))
-    });
-
-/// Records faults and changes of layout, for `replay`.
-fn trace(kind: u8, space: sk_protocol::page::SpaceId, words: [u64; 3]) {
-    use std::io::Write;
-    if let Some(file) = &*TRACE {
-        let record = [u64::from(kind) | space.0 << 8, words[0], words[1], words[2]];
-        let _ = file.lock().write_all(zerocopy::IntoBytes::as_bytes(&record));
-    }
-}
-
-static TIMES: Mutex<std::collections::BTreeMap<&str, (u64, u64, std::time::Duration)>> =
-    Mutex::new(std::collections::BTreeMap::new());
-
-/// Adds up where the time goes, for experiments.
-fn spent(name: &'static str, pages: usize, since: std::time::Instant) {
-    if tune("TIMES", 0) == 1 {
-        let mut times = TIMES.lock();
-        let entry = times.entry(name).or_default();
-        *entry = (entry.0 + 1, entry.1 + pages as u64, entry.2 + since.elapsed());
-    }
-}
-
-fn print_times() {
-    TRACE.iter().for_each(|file| drop(std::io::Write::flush(&mut *file.lock())));
-    for (name, (count, pages, time)) in std::mem::take(&mut *TIMES.lock()) {
-        eprintln!(
-            "TIME {name:16} n {count:8} pages {pages:8} {:7.2} s {:6.0} us each",
-            time.as_secs_f64(),
-            time.as_micros() as f64 / count as f64
-        );
     }
 }

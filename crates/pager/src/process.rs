@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use sk_protocol::page::SpaceId;
@@ -11,7 +12,6 @@ use sk_sys::pagemap::Pagemap;
 use sk_sys::process_memory::ProcessMemory;
 use sk_sys::scheduling;
 use sk_sys::userfaultfd::{Features, Userfaultfd};
-use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use crate::table::{Page, addresses_of};
@@ -47,9 +47,7 @@ impl Process {
     }
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
-        if crate::tune("SLICE", 1) == 1 {
-            let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
-        }
+        let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
         let (memory, pagemap) = (ProcessMemory::of(agent.pid()), Pagemap::open(agent.pid())?);
         let inside =
             Inside { agent, memory, pagemap, move_target: Mutex::new(()), staging_prepared: OnceLock::new() };
@@ -57,7 +55,7 @@ impl Process {
     }
 
     pub fn is_attached(&self) -> bool {
-        self.inside.get().is_some() || crate::replay::ON.load(std::sync::atomic::Ordering::Relaxed)
+        self.inside.get().is_some()
     }
 
     pub fn inside(&self) -> Option<&Inside> {

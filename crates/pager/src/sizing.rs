@@ -75,9 +75,7 @@ impl NodeCache {
         let needs = share_fairly(supply, &needs);
         let extras = share_fairly(supply - needs.iter().sum::<u64>(), &extras);
         for (index, tenant) in tenants.iter().enumerate() {
-            let geometry = Geometry::new(
-                tenant.pinned.unwrap_or(needs[index] + extras[index]) * (100 - crate::tune("TIER", 0)) / 100,
-            );
+            let geometry = Geometry::new(tenant.pinned.unwrap_or(needs[index] + extras[index]));
             let mut state = tenant.job.state.lock();
             if std::mem::replace(&mut state.geometry, geometry) != geometry {
                 tenant.job.settle(state);

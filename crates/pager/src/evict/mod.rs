@@ -65,18 +65,6 @@ pub fn one_batch(job: &Arc<Job>, state: &mut MutexGuard<JobState>, aim: Aim) -> 
     true
 }
 
-/// Evicts a batch in the books alone.
-pub fn pretend(state: &mut JobState, mut is_blank: impl FnMut(u64, Page) -> bool) -> Option<Vec<Page>> {
-    let batch = sweep::next_batch(state, Aim::Stale)?;
-    let fate = |&page| {
-        if is_blank(batch.process.id.0, page) { Fate::Blank } else { Fate::Version(Digest([1; 12]), 0) }
-    };
-    let fates: Vec<Fate> = batch.pages.iter().map(fate).collect();
-    record(state, &batch, &fates);
-    state.space(batch.process.id).0.end(&batch.operation);
-    Some(batch.pages)
-}
-
 /// Writes back every page that has changed, and evicts none.
 pub fn flush(job: &Arc<Job>) {
     let mut state = job.state.lock();
@@ -110,7 +98,6 @@ fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
         job.work.notify_one();
     }
     MutexGuard::unlocked(state, || {
-        let began = Instant::now();
         let taken = detach::detach(&batch, &mut buffer).unwrap_or_else(|error| {
             // We cannot tell which pages are gone, so the job's memory is unknown.
             if !job.state.lock().space(batch.process.id).0.closing {
@@ -118,23 +105,7 @@ fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
             }
             vec![false; batch.pages.len()]
         });
-        let is_dense = batch.operation.pages.end - batch.operation.pages.start == batch.pages.len() as u64;
-        crate::spent(if is_dense { "detach dense" } else { "detach sparse" }, batch.pages.len(), began);
-        let began = Instant::now();
-        let fates = judge(job, &batch, &taken, &buffer);
-        let share = crate::tune("TIER", 0);
-        if share > 0 {
-            let capacity = geometry.limit as usize * PAGE_BYTES * share as usize / (100 - share as usize);
-            for fate in &fates {
-                if let Fate::Version(digest, slot) = *fate {
-                    job.tier.keep(digest, &buffer[slot * PAGE_BYTES..][..PAGE_BYTES], capacity);
-                }
-            }
-        }
-        crate::spent("hash", batch.pages.len(), began);
-        let began = Instant::now();
-        write_back(job, &batch, &fates, buffer);
-        crate::spent("write", 0, began);
+        write_back(job, &batch, &judge(job, &batch, &taken, &buffer), buffer);
     });
 }
 
@@ -178,14 +149,8 @@ fn write_back(job: &Arc<Job>, batch: &Batch, fates: &[Fate], buffer: PageBuffer)
     }
     if let Some(outgoing) = outgoing {
         let write = WriteBatch { spaces: vec![id], pages: outgoing.versions(), data: outgoing.clone() };
-        let (owner, began, count) = (job.clone(), Instant::now(), write.pages.len());
-        job.pages.write(
-            write,
-            Box::new(move |result| {
-                crate::spent("ack", count, began);
-                outgoing::acknowledged(&owner, outgoing, result)
-            }),
-        );
+        let owner = job.clone();
+        job.pages.write(write, Box::new(move |result| outgoing::acknowledged(&owner, outgoing, result)));
     }
     job.finish(job.state.lock(), id, &batch.operation);
 }

@@ -7,7 +7,7 @@ use sk_memory_client::Reader;
 use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_BYTES, SpaceId};
 use sk_sys::buffer::PageBuffer;
 
-use super::plan::Fill;
+use super::claim::Fill;
 use crate::KillReason;
 use crate::job::Job;
 use crate::table::{Origin, PAGE, Page};
@@ -27,15 +27,7 @@ pub fn load<'a>(
     if fill.is_blank() {
         return Ok((&ZEROS[..length], 0));
     }
-    let kept = fill.versions.iter().flatten().filter(|_| crate::tune("TIER", 0) > 0);
-    let kept: std::collections::HashMap<_, _> =
-        kept.filter_map(|version| Some((version.digest, job.tier.find(version.digest)?))).collect();
-    let unsent = |version: &PageVersion| {
-        fill.outgoing
-            .iter()
-            .find_map(|batch| batch.find(version))
-            .or_else(|| kept.get(&version.digest).map(|page| &page[..]))
-    };
+    let unsent = |version: &PageVersion| fill.outgoing.iter().find_map(|batch| batch.find(version));
     let is_remote = |version: &PageVersion| unsent(version).is_none();
     let wanted: Vec<PageVersion> = fill.versions.iter().flatten().copied().filter(is_remote).collect();
     if !wanted.is_empty() {

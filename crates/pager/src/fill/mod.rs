@@ -1,19 +1,22 @@
 //! Serves faults, and fetches ahead of them.
 
+mod claim;
 mod install;
 mod load;
-pub mod plan;
+mod plan;
 mod staging;
+mod unprotect;
 
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use claim::Fill;
 use install::LeftOut;
 use parking_lot::MutexGuard;
 pub use plan::Hint;
-use plan::{Fill, Plan};
+use plan::Plan;
 use sk_memory_client::Reader;
 use sk_sys::buffer::PageBuffer;
 use sk_sys::userfaultfd::Fault;
@@ -69,7 +72,6 @@ impl<'a> Filler<'a> {
         }
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
             Plan::Fill(fill) => {
-                crate::trace(b'F', process.id, [waiter.page, fault.thread.into(), 0]);
                 self.job.settle(state);
                 self.fill(process, fill, Some(waiter));
             }
@@ -134,15 +136,6 @@ impl<'a> Filler<'a> {
         let loaded = load::load(self.job, self.reader, process.id, &fill, space)
             .map_err(|reason| self.job.kill(reason));
         let fetched = loaded.map_or(0, |(_, fetched)| fetched);
-        let class = match (waiter.is_some(), fill.pages.len(), fill.slot) {
-            (true, 1..=2, _) => ["load one", "install one"],
-            (true, _, None) => ["load many", "install many"],
-            (true, _, _) => ["load huge", "stage"],
-            (false, _, None) => ["pre load many", "pre install"],
-            (false, _, _) => ["pre load huge", "pre stage"],
-        };
-        crate::spent(class[0], fetched as usize, began);
-        let loaded_at = Instant::now();
         let (staged, LeftOut { missing, present }) = match loaded {
             Ok((contents, _)) => {
                 let stage = |slot: &staging::Slot| {
@@ -156,7 +149,6 @@ impl<'a> Filler<'a> {
             Err(()) => (None, LeftOut { missing: fill.pages.clone(), present: Vec::new() }),
         };
 
-        crate::spent(class[1], fill.pages.len(), loaded_at);
         let mut state = self.job.lock_urgently();
         state.statistics.misses += u64::from(fetched > 0 && waiter.is_some());
         state.statistics.fetched_pages += fetched;
@@ -223,13 +215,7 @@ pub fn land_parked(
 
 fn land(job: &Job, process: &Process, parked: Parked, waiter: Option<Waiter>) {
     let pages: Vec<Page> = parked.operation.pages.clone().collect();
-    let began = Instant::now();
     let landing = parked.slot.land(process.inside().expect("it has slots"), &parked.operation.pages);
-    crate::spent(
-        if landing.as_ref().is_ok_and(|landing| landing.huge) { "land" } else { "land badly" },
-        0,
-        began,
-    );
     // The agent is dead, so the process is being killed.
     let Landing { huge, missing } =
         landing.unwrap_or_else(|_| Landing { huge: false, missing: pages.clone() });

@@ -134,7 +134,6 @@ impl Pollers {
             if is_stuck && !poller.promoted.load(SeqCst) {
                 poller.promote();
                 // In the last step it has most likely just been preempted by the thread that it woke.
-                crate::spent(if steps % 3 == 1 { "rescue" } else { "rescue late" }, 0, Instant::now());
                 round.rescued += u32::from(steps % 3 == 1);
             }
             round.busy |= steps % 3 == 1;
@@ -224,8 +223,7 @@ impl Poller {
 
     /// Passes a fault to the poller on its thread's CPU, if that is another and is there to take it.
     fn forward(&self, pollers: &Pollers, process: &Arc<Process>, fault: Fault) -> bool {
-        let home =
-            pollers.homes.of(fault.thread).filter(|&home| home != self.index && crate::tune("MAIL", 1) == 1);
+        let home = pollers.homes.of(fault.thread).filter(|&home| home != self.index);
         home.is_some_and(|home| pollers.pollers[home].mailbox.post(process, fault))
     }
 
@@ -242,7 +240,6 @@ impl Poller {
             let before = scheduling::preemptions();
             filler.wake_served();
             let is_here = scheduling::preemptions() != before;
-            crate::spent(if is_here { "woke here" } else { "woke there" }, 0, Instant::now());
             if !is_here {
                 pollers.homes.set(thread, None);
             }

@@ -65,10 +65,9 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
         let now = Instant::now();
         pace.recent_faults = if now - pace.last_fault < QUIET { pace.recent_faults + 1 } else { 0 };
         pace.last_fault = now;
-        if pace.recent_faults >= BUSY_FAULTS && now >= pace.crowded_until && crate::tune("POLL", 1) == 1 {
+        if pace.recent_faults >= BUSY_FAULTS && now >= pace.crowded_until {
             pace.recent_faults = 0;
             if inbox.pollers.turn_on(job, inbox).is_err() || !watch(inbox, filler) {
-                crate::spent("crowded", 0, now);
                 let lasted = now.elapsed() > 10 * SHORTEST_PAUSE;
                 pace.pause = if lasted { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(2 * pace.pause) };
                 pace.crowded_until = Instant::now() + pace.pause;

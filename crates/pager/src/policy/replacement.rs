@@ -16,36 +16,30 @@ const ELIGIBLE_SHARE: usize = 8;
 /// The heat of the part of a loop that is kept.
 const KEPT: u32 = 4;
 
+/// The hottest page may stay 64 times as long as a cold one, and so may one that is no longer used.
+const MOST_HEAT: u32 = 6;
+/// One early return may be luck.
+const FASTEST_WARMING: u32 = 3;
+
 /// Why a page is filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
-    /// It alone was missed.
+    /// It was missed, or its neighbours were in no order.
     Miss,
     /// A scan or a walk is about to pass over it.
     Pattern,
-    Gamble,
 }
 
 /// The entry of a page that comes back into the cache.
 pub fn refilled(entry: Entry, page: Page, now: Tick, geometry: &Geometry, reason: Reason) -> Entry {
     let (heat, absence) = (entry.heat(), entry.age(now));
-    let reason = if reason == Reason::Pattern && crate::tune("LOOP", 1) == 0 { Reason::Miss } else { reason };
-    let earned = (crate::tune("EARN", 4) * geometry.limit / absence.max(1))
-        .max(1)
-        .ilog2()
-        .min(crate::tune("HOT", 6) as u32);
+    let earned = (4 * geometry.limit / absence.max(1)).max(1).ilog2().min(MOST_HEAT);
     let averaged = if earned > heat { (heat + earned).div_ceil(2) } else { (heat + earned) / 2 };
     let heat = match reason {
-        _ if crate::tune("HEAT", 1) == 0 => 0,
-        _ if !entry.has(Entry::STORED) => crate::tune("NEW", 0) as u32,
-        Reason::Gamble => {
-            averaged.min(heat + crate::tune("GSTEP", 3) as u32).saturating_sub(crate::tune("GSUB", 0) as u32)
-        }
-        Reason::Miss => averaged.min(heat + crate::tune("STEP", 3) as u32),
-        Reason::Pattern if heat > 0 && is_kept(page, absence, geometry) => {
-            crate::tune("KEPT", KEPT.into()) as u32
-        }
-        Reason::Pattern => crate::tune("PAT", 1) as u32,
+        _ if !entry.has(Entry::STORED) => 0,
+        Reason::Miss => averaged.min(heat + FASTEST_WARMING),
+        Reason::Pattern if heat > 0 && is_kept(page, absence, geometry) => KEPT,
+        Reason::Pattern => 1,
     };
     entry.with_heat(heat).stamped(now)
 }
@@ -81,5 +75,35 @@ pub fn threshold<'a>(tables: impl Iterator<Item = &'a PageTable>, cached: u64, n
         skip -= region.cached();
     }
     samples.sort_unstable_by(|a, b| b.cmp(a));
-    samples.get(samples.len() / crate::tune("ELIGIBLE", ELIGIBLE_SHARE as u64) as usize).copied().unwrap_or(0)
+    samples.get(samples.len() / ELIGIBLE_SHARE).copied().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: u64 = 1 << 16;
+
+    /// A stored page that comes back after each of `absences`.
+    fn after(absences: &[u64], page: Page, reason: Reason) -> Entry {
+        let (mut entry, mut now) = (Entry::default().with(Entry::STORED), Tick(0));
+        for absence in absences {
+            now.0 += absence;
+            entry = refilled(entry, page, now, &Geometry::new(LIMIT), reason);
+        }
+        entry.with(Entry::CACHED).stamped(Tick(0))
+    }
+
+    #[test]
+    fn a_page_that_keeps_coming_back_at_once_outlasts_a_scan() {
+        let (hot, scanned) = (after(&[100, 100], 0, Reason::Miss), after(&[8 * LIMIT], 0, Reason::Pattern));
+        assert!(staleness(hot, Tick(4 * LIMIT)) < staleness(scanned, Tick(LIMIT / 2)));
+    }
+
+    #[test]
+    fn a_loop_of_twice_the_cache_keeps_a_part_that_fits() {
+        let is_kept = |region: &u64| after(&[LIMIT, LIMIT], region * REGION, Reason::Pattern).heat() == KEPT;
+        let kept = (0..2 * LIMIT / REGION).filter(is_kept).count() as u64 * REGION;
+        assert!((LIMIT / 2..LIMIT).contains(&kept), "{kept}");
+    }
 }

@@ -34,7 +34,6 @@ impl Change {
         }
         let (process, range) = (&self.0.0.process, pages.start * PAGE..pages.end * PAGE);
         process.uffd.register(range.clone())?;
-        crate::trace(b'M', process.id, [pages.start, pages.end, 0]);
         let populated = process.inside().ok_or(io::ErrorKind::NotConnected)?.pagemap.populated(range)?;
         let resident: Vec<Page> = populated.iter().flat_map(pages_of).collect();
         self.edit(&[], |table, ledger| {
@@ -48,7 +47,6 @@ impl Change {
 
     pub fn unmapped(&mut self, range: Range<u64>) {
         let pages = pages_of(&range);
-        crate::trace(b'U', self.0.id(), [pages.start, pages.end, 0]);
         let discards = self.edit(&[&pages], |table, ledger| table.unmap(&pages, ledger));
         self.discard(discards);
     }
@@ -56,7 +54,6 @@ impl Change {
     /// The kernel dropped the pages of `range`, so they read as their origin again.
     pub fn discarded(&mut self, range: Range<u64>) {
         let pages = pages_of(&range);
-        crate::trace(b'D', self.0.id(), [pages.start, pages.end, 0]);
         let discards = self.edit(&[&pages], |table, ledger| table.forget(&pages, ledger));
         self.discard(discards);
     }
@@ -66,7 +63,6 @@ impl Change {
         if from.start != to {
             self.unmapped(to..to + (from.end - from.start));
             let from = pages_of(&from);
-            crate::trace(b'R', self.0.id(), [from.start, from.end, to / PAGE]);
             self.edit(&[&from], |table, ledger| table.relocate(&from, to / PAGE, ledger));
         }
     }

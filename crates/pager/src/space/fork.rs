@@ -87,7 +87,6 @@ pub fn add_child(job: &Arc<Job>, parent: &Process, uffd: Userfaultfd) -> io::Res
         return Err(io::Error::other("a process forked unseen"));
     };
     space.fork = ForkState::Born(child.id);
-    crate::trace(b'K', parent.id, [child.id.0, 0, 0]);
     let (cached_before, stored_before) = (state.ledger.cached(), state.ledger.stored());
     let (table, discards) = space.table.fork(&mut state.ledger);
     // These only queue, and the lock keeps them ahead of any later write by either process.

@@ -99,7 +99,6 @@ impl Handle {
         let mut state = self.job.state.lock();
         let Some(space) = state.spaces.get_mut(&self.process.id) else { return };
         space.closing = true;
-        crate::trace(b'X', self.process.id, [0; 3]);
         self.wait_for_quiet(&mut state, &ALL_PAGES);
         if state.spaces.len() > 1 && Instant::now() >= state.next_parting_sample {
             state.next_parting_sample = sharing::sample_peak(&mut state);

@@ -13,7 +13,7 @@ use crate::table::{Page, REGION, Tick};
 /// The first is only for regions that were whole when they left.
 const LEVELS: [u32; 3] = [1, 4, 16];
 const PROBES: usize = 2;
-/// With this reward, gambles break even when two in five of their pages are used.
+/// With this reward, gambles break even when five in eight of their pages are used.
 const PROBE_REWARD: f32 = 0.8;
 /// Success at one level suggests that it would have paid to gamble sooner.
 const SOONER_REWARD: f32 = 0.1;
@@ -70,7 +70,7 @@ impl Gambles {
         (0..LEVELS.len()).for_each(|level| self.reward(level, MISS_REWARD[level]));
         let hit = self.probes.iter().position(|probe| probe.page == miss.page);
         if let Some(Probe { level, .. }) = hit.and_then(|index| self.probes.remove(index)) {
-            self.reward(level, crate::tune("PROBE", (PROBE_REWARD * 100.0) as u64) as f32 / 100.0);
+            self.reward(level, PROBE_REWARD);
             level.checked_sub(1).into_iter().for_each(|sooner| self.reward(sooner, SOONER_REWARD));
         }
     }

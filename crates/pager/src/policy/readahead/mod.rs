@@ -60,24 +60,7 @@ pub struct Guess {
 impl Readahead {
     pub fn guess(&mut self, miss: &Miss) -> Guess {
         let is_first_touch = !miss.table.entry(miss.page).has(Entry::STORED);
-        let whole = miss.aligned(miss.geometry.batch);
-        let least = match is_first_touch {
-            true if miss.table.entry(miss.page).has_been_cached()
-                && !miss.fits
-                && crate::tune("WASTE", 1) == 1 =>
-            {
-                miss.page..miss.page + 1
-            }
-            true if miss.is_roomy && miss.mapping.end - miss.mapping.start >= LARGE_MAPPING => whole.clone(),
-            true if miss.recent_in_region
-                >= crate::tune("FIRSTW", FIRST_TOUCHES_BEFORE_WHOLE_REGION.into()) as u32 =>
-            {
-                whole.clone()
-            }
-            true => miss.aligned(crate::tune("FIRST", FIRST_TOUCH_PAGES)),
-            false if miss.fits => whole.clone(),
-            false => miss.page..miss.page + 1,
-        };
+        let least = miss.least_window();
         let confident = |mut pages: Vec<Page>, ahead| {
             // A first touch says little about stored pages beside it, which may belong to another mapping.
             if is_first_touch && (pages.len() as u64) < REGION / 2 && !miss.fits {
@@ -86,28 +69,18 @@ impl Readahead {
             Guess { pages, reason: Reason::Pattern, ahead }
         };
         self.gambles.settle(miss);
-        if crate::tune("FIXED", 0) > 0 {
-            let pages = miss.absent(miss.aligned(crate::tune("FIXED", 0).min(miss.geometry.batch)));
-            return Guess { pages, reason: Reason::Miss, ahead: Vec::new() };
-        }
         if let Some((window, ahead)) = self.runs.follow(miss, &least, true) {
-            crate::replay::KIND.set(if is_first_touch { "zrun" } else { "run" });
             return confident(miss.absent(window), ahead);
         }
         if is_first_touch || miss.fits {
-            crate::replay::KIND.set("zero");
             return confident(miss.absent(least), Vec::new());
         }
-        if let Some(pages) = self.strides.follow(miss).filter(|_| crate::tune("STRIDE", 1) == 1) {
-            crate::replay::KIND.set("stride");
+        if let Some(pages) = self.strides.follow(miss) {
             return confident(pages, Vec::new());
         }
-        let gamble = self.gambles.place(miss, whole).filter(|_| crate::tune("GAMBLE", 1) == 1);
-        crate::replay::KIND.set(if gamble.is_some() { "gamble" } else { "one" });
-        match gamble {
-            Some(pages) => Guess { pages, reason: Reason::Gamble, ahead: Vec::new() },
-            None => Guess { pages: vec![miss.page], reason: Reason::Miss, ahead: Vec::new() },
-        }
+        let pages =
+            self.gambles.place(miss, miss.aligned(miss.geometry.batch)).unwrap_or_else(|| vec![miss.page]);
+        Guess { pages, reason: Reason::Miss, ahead: Vec::new() }
     }
 
     pub fn expects_batch_at(&self, page: Page) -> bool {
@@ -124,6 +97,22 @@ impl Readahead {
 }
 
 impl Miss<'_> {
+    /// What is worth filling even if the miss follows no pattern.
+    fn least_window(&self) -> Range<Page> {
+        let entry = self.table.entry(self.page);
+        let is_large = self.is_roomy && self.mapping.end - self.mapping.start >= LARGE_MAPPING;
+        self.aligned(match entry.has(Entry::STORED) {
+            true if self.fits => self.geometry.batch,
+            true => 1,
+            // It was filled ahead once before, and evicted untouched.
+            false if entry.has_been_cached() && !self.fits => 1,
+            false if is_large || self.recent_in_region >= FIRST_TOUCHES_BEFORE_WHOLE_REGION => {
+                self.geometry.batch
+            }
+            false => FIRST_TOUCH_PAGES,
+        })
+    }
+
     /// The pages that one fill may cover.
     fn bounds(&self) -> Range<Page> {
         overlap(&region_pages(self.page / REGION), &self.mapping)

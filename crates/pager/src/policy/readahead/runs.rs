@@ -43,7 +43,7 @@ impl Runs {
         let Stream { upwards, run, depth, .. } =
             resumed.filter(is_long).or_else(|| start_by_regions(miss)).or(resumed).or_else(|| start(miss))?;
         let (page, batch) = (miss.page, miss.geometry.batch);
-        let length = if run < crate::tune("SLOW", 8) { run } else { 2 * run }.clamp(2, batch);
+        let length = if run < 8 { run } else { 2 * run }.clamp(2, batch);
         let window = match upwards {
             _ if length == REGION => miss.bounds(),
             true => page..page + length,
@@ -54,8 +54,7 @@ impl Runs {
             window = miss.aligned(batch);
         }
         let run = (run + (window.end - window.start).min(length)).min(LONGEST_RUN);
-        let deepest =
-            DEEPEST.min((miss.geometry.limit / REGION / 12) as f32).min(crate::tune("DEPTH", 8) as f32);
+        let deepest = DEEPEST.min((miss.geometry.limit / REGION / 12) as f32);
         let depth = match waits {
             _ if batch < REGION || run < 2 * REGION => 0.0,
             true => (depth + 1.0).min(deepest),
@@ -112,7 +111,7 @@ impl Runs {
 /// Threads that share a scan miss its pages in no order, but they still use up one region after another.
 fn start_by_regions(miss: &Miss) -> Option<Stream> {
     let region = |step: i64| miss.table.regions.get(&(miss.page / REGION).checked_add_signed(step)?);
-    if miss.geometry.batch < REGION || region(0)?.cached() > REGION / 8 || crate::tune("REGIONS", 1) == 0 {
+    if miss.geometry.batch < REGION || region(0)?.cached() > REGION / 8 {
         return None;
     }
     let age = |step| {
