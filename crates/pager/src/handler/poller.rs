@@ -30,6 +30,8 @@ const PREEMPTED: Duration = Duration::from_micros(4);
 const COURTESY: Duration = Duration::from_micros(15);
 /// How long a fault waits in a poller's mailbox before another takes it.
 const ABANDONED: Duration = Duration::from_micros(60);
+/// A poller that has had no fault for this many checks, while others have, rests until one comes from its CPU.
+const IDLE_CHECKS: u32 = 4;
 
 pub struct Pollers {
     on: AtomicBool,
@@ -37,6 +39,8 @@ pub struct Pollers {
     started: AtomicBool,
     pollers: Vec<Poller>,
     homes: Homes,
+    /// A fault was served on another CPU than its own since the last check.
+    strayed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -51,6 +55,7 @@ struct Poller {
     steps: AtomicU64,
     steps_at_last_check: AtomicU64,
     served: AtomicU32,
+    idle_checks: AtomicU32,
     promoted: AtomicBool,
 }
 
@@ -78,6 +83,7 @@ impl Pollers {
             started: false.into(),
             pollers,
             homes: Homes::new(),
+            strayed: false.into(),
         }
     }
 
@@ -122,7 +128,10 @@ impl Pollers {
     }
 
     fn unpark(&self) {
-        self.pollers.iter().filter_map(|poller| poller.thread.get()).for_each(Thread::unpark);
+        for poller in &self.pollers {
+            poller.idle_checks.store(0, Relaxed);
+            poller.thread.get().into_iter().for_each(Thread::unpark);
+        }
     }
 
     /// Promotes each poller that is still in the step that it was in last time.
@@ -137,7 +146,13 @@ impl Pollers {
                 round.rescued += u32::from(steps % 3 == 1);
             }
             round.busy |= steps % 3 == 1;
-            round.served += poller.served.swap(0, Relaxed);
+            let served = poller.served.swap(0, Relaxed);
+            let idle_checks = if served > 0 { 0 } else { poller.idle_checks.load(Relaxed).saturating_add(1) };
+            poller.idle_checks.store(idle_checks, Relaxed);
+            round.served += served;
+        }
+        if self.strayed.swap(false, Relaxed) || round.served == 0 {
+            self.unpark();
         }
         round
     }
@@ -178,7 +193,7 @@ impl Poller {
         let mut clock = Instant::now();
         // How many faults had been taken when one was last seen waiting.
         let mut seen_waiting = None;
-        while pollers.are_on() {
+        while pollers.are_on() && !self.may_rest() {
             if self.promoted.load(Relaxed) && self.promoted.swap(false, SeqCst) {
                 let _ = scheduling::set_idle(0, true);
                 continue;
@@ -221,9 +236,16 @@ impl Poller {
         }
     }
 
+    fn may_rest(&self) -> bool {
+        self.idle_checks.load(Relaxed) >= IDLE_CHECKS
+    }
+
     /// Passes a fault to the poller on its thread's CPU, if that is another and is there to take it.
     fn forward(&self, pollers: &Pollers, process: &Arc<Process>, fault: Fault) -> bool {
-        let home = pollers.homes.of(fault.thread).filter(|&home| home != self.index);
+        let home = pollers
+            .homes
+            .of(fault.thread)
+            .filter(|&home| home != self.index && !pollers.pollers[home].may_rest());
         home.is_some_and(|home| pollers.pollers[home].mailbox.post(process, fault))
     }
 
@@ -232,7 +254,10 @@ impl Poller {
         self.steps.fetch_add(1, SeqCst);
         // If polling has just ended, whoever ended it may have missed our last demotion.
         let served = pollers.are_on() && serve(filler);
-        self.served.fetch_add(served.into(), Relaxed);
+        if served {
+            self.served.fetch_add(1, Relaxed);
+            self.idle_checks.store(0, Relaxed);
+        }
         self.steps.fetch_add(1, SeqCst);
         if let Some(thread) = filler.served_thread() {
             // If the thread lives here, it will fault again before we next run.
@@ -242,6 +267,7 @@ impl Poller {
             let is_here = scheduling::preemptions() != before;
             if !is_here {
                 pollers.homes.set(thread, None);
+                pollers.strayed.store(true, Relaxed);
             }
         }
         self.steps.fetch_add(1, SeqCst);

@@ -38,10 +38,7 @@ impl Runs {
         least: &Range<Page>,
         waits: bool,
     ) -> Option<(Range<Page>, Vec<Range<Page>>)> {
-        let resumed = self.resume(miss);
-        let is_long = |stream: &Stream| stream.run >= REGION / 2;
-        let Stream { upwards, run, depth, .. } =
-            resumed.filter(is_long).or_else(|| start_by_regions(miss)).or(resumed).or_else(|| start(miss))?;
+        let Stream { upwards, run, depth, .. } = self.resume(miss).or_else(|| start(miss))?;
         let (page, batch) = (miss.page, miss.geometry.batch);
         let length = if run < 8 { run } else { 2 * run }.clamp(2, batch);
         let window = match upwards {
@@ -106,23 +103,6 @@ impl Runs {
         let median = *ticks.select_nth_unstable(MOST_STREAMS / 2).1;
         self.by_frontier.retain(|_, stream| stream.seen.0 > median);
     }
-}
-
-/// Threads that share a scan miss its pages in no order, but they still use up one region after another.
-fn start_by_regions(miss: &Miss) -> Option<Stream> {
-    let region = |step: i64| miss.table.regions.get(&(miss.page / REGION).checked_add_signed(step)?);
-    if miss.geometry.batch < REGION || region(0)?.cached() > REGION / 8 {
-        return None;
-    }
-    let age = |step| {
-        Some(region(step).filter(|region| region.cached() > REGION - REGION / 8)?.typical()?.age(miss.now))
-    };
-    let recent = (miss.geometry.limit / 16).min(32 * REGION);
-    let leads_here = |step: i64| {
-        age(-step).zip(age(-2 * step)).is_some_and(|(last, before)| last <= recent && before <= 2 * recent)
-    };
-    let upwards = [true, false].into_iter().find(|&upwards| leads_here(if upwards { 1 } else { -1 }))?;
-    Some(Stream { upwards, run: REGION, depth: 0.0, seen: miss.now })
 }
 
 /// A stream starts with a miss that has two fresh pages behind it.
