@@ -49,6 +49,7 @@ pub struct Reader {
     avoided: BTreeMap<NodeId, Instant>,
     /// A moving average of the time to an answer's first bytes.
     usual_wait: Duration,
+    spin: Duration,
 }
 
 /// One call's pages, and how far the search for them has come.
@@ -75,7 +76,12 @@ struct Request {
 impl Reader {
     pub(crate) fn new(client: Arc<Shared>, urgency: Urgency) -> Self {
         let usual_wait = Duration::from_millis(1);
-        Self { client, urgency, lines: BTreeMap::new(), avoided: BTreeMap::new(), usual_wait }
+        Self { client, urgency, lines: BTreeMap::new(), avoided: BTreeMap::new(), usual_wait, spin: SPIN }
+    }
+
+    /// Says whether the caller has a CPU that nobody else wants, so that it need not sleep for an answer.
+    pub fn set_cpu_is_spare(&mut self, is_spare: bool) {
+        self.spin = if is_spare { MIN_PATIENCE } else { SPIN };
     }
 
     /// Fills `into` with exactly these versions, in this order, or says why the job cannot go on.
@@ -230,7 +236,7 @@ impl Reader {
     fn pause(&mut self, requests: &[Request]) {
         let Some(latest) = requests.iter().map(|request| request.last_heard).max() else { return };
         let pages: usize = requests.iter().map(|request| request.places.len() - request.checked).sum();
-        if latest.elapsed() < SPIN + SPIN_PER_PAGE * pages as u32 {
+        if latest.elapsed() < self.spin + SPIN_PER_PAGE * pages as u32 {
             return std::hint::spin_loop();
         }
         requests.iter().for_each(|request| self.line(request.node).prepare_to_wait());

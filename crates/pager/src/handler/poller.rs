@@ -98,7 +98,9 @@ impl Pollers {
                 let inbox = inbox.clone();
                 job.spawn("poller", move |job| {
                     job.node.with_reader(Urgency::Demand, |reader| {
+                        reader.set_cpu_is_spare(true);
                         inbox.pollers.pollers[index].run(&job, &inbox, &mut Filler::new(&job, reader));
+                        reader.set_cpu_is_spare(false);
                     });
                 })?;
             }
