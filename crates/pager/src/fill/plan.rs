@@ -18,7 +18,7 @@ use crate::table::{Entry, Inheritance, Origin, Page, REGION};
 const MOST_STALE_FAULTS: u32 = 10_000;
 const MOST_HINTS: usize = 32;
 /// A fill this small is no evidence of a pattern, so the page that faulted earns heat as if missed alone.
-const FEW_PAGES: u64 = 8;
+const FEW_PAGES: u64 = 16;
 
 pub enum Plan {
     Fill(Fill),
@@ -120,12 +120,10 @@ fn with_readahead<T>(
     fault: &Waiter,
     ask: impl FnOnce(&mut Readahead, &Miss) -> T,
 ) -> T {
-    let (geometry, serial, total) = (state.geometry, state.statistics.faults, state.total_pages());
+    let (geometry, total) = (state.geometry, state.total_pages());
     let is_roomy =
         state.room() > geometry.limit as i64 / 2 && total > 8 * REGION && total < state.reserved / 4 * 3;
     let (space, ledger) = state.space(fault.process.id);
-    let region = space.table.region_mut(fault.page, ledger);
-    let recent_in_region = region.misses.record(serial, region.cached() == 0, &geometry);
     let miss = Miss {
         table: &space.table,
         page: fault.page,
@@ -133,7 +131,6 @@ fn with_readahead<T>(
         mapping: space.table.layout.at(fault.page).expect("the page is mapped").pages.clone(),
         now: ledger.now,
         geometry,
-        recent_in_region,
         is_roomy,
         fits: total < geometry.limit,
     };

@@ -7,5 +7,4 @@ pub mod replacement;
 mod writes;
 
 pub use geometry::{Geometry, Headroom};
-pub use readahead::MissHistory;
 pub use writes::WriteHistory;

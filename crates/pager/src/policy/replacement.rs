@@ -24,7 +24,7 @@ const FASTEST_WARMING: u32 = 3;
 /// Why a page is filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
-    /// It was missed, or its neighbours were in no order.
+    /// It was missed, or came along with a neighbour that was.
     Miss,
     /// A scan or a walk is about to pass over it.
     Pattern,

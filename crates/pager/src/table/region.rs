@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sk_protocol::page::{Digest, REGION_PAGES};
 
 use super::{Entry, Ledger, Page, REGION};
-use crate::policy::{MissHistory, WriteHistory};
+use crate::policy::WriteHistory;
 
 pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
@@ -21,7 +21,6 @@ pub struct Region {
     pub whole: bool,
     /// The kernel would not take a huge page here, as when the region spans two of its mappings.
     pub refuses_huge: bool,
-    pub misses: MissHistory,
     pub writes: WriteHistory,
 }
 
@@ -41,7 +40,6 @@ impl Region {
             unwritten: 0,
             whole: false,
             refuses_huge: false,
-            misses: MissHistory::default(),
             writes: WriteHistory::default(),
         }
     }

@@ -3,15 +3,13 @@
 //! A page in a large fill costs a tenth of one that is missed alone, but a wrong guess also pushes out a page
 //! that was of use. So every kind of guess starts small, and grows only on evidence that its last one was used.
 
-mod density;
+mod clusters;
 mod runs;
 mod strides;
 
 use std::ops::Range;
 
-pub use density::MissHistory;
-
-use self::density::Gambles;
+use self::clusters::{CLUSTER, Clusters};
 use self::runs::Runs;
 use self::strides::Strides;
 use super::Geometry;
@@ -22,15 +20,15 @@ use crate::table::{Entry, Page, PageTable, REGION, Tick, overlap, region_pages};
 const FIRST_TOUCH_PAGES: u64 = 16;
 /// While there is room, first touches in a mapping of this many pages get huge pages at once.
 const LARGE_MAPPING: u64 = 16 * REGION;
-/// First touches in no particular order fill their whole region after this many.
-const FIRST_TOUCHES_BEFORE_WHOLE_REGION: u32 = 6;
+/// First touches in no particular order fill the rest of a new region once it has this many pages.
+const FILLING_UP: u64 = 5 * FIRST_TOUCH_PAGES;
 
 /// What has been learnt of one address space's habits.
 #[derive(Default)]
 pub struct Readahead {
     runs: Runs,
     strides: Strides,
-    gambles: Gambles,
+    clusters: Clusters,
 }
 
 pub struct Miss<'a> {
@@ -41,8 +39,6 @@ pub struct Miss<'a> {
     pub mapping: Range<Page>,
     pub now: Tick,
     pub geometry: Geometry,
-    /// What [`MissHistory::record`] said.
-    pub recent_in_region: u32,
     /// The job is large, and has plenty of cache and reservation to spare.
     pub is_roomy: bool,
     /// The cache has grown to hold the whole job, so nothing fetched can be wasted.
@@ -60,7 +56,7 @@ pub struct Guess {
 impl Readahead {
     pub fn guess(&mut self, miss: &Miss) -> Guess {
         let is_first_touch = !miss.table.entry(miss.page).has(Entry::STORED);
-        let least = miss.least_window();
+        let least = miss.least_window(self.clusters.pay());
         let confident = |mut pages: Vec<Page>, ahead| {
             // A first touch says little about stored pages beside it, which may belong to another mapping.
             if is_first_touch && (pages.len() as u64) < REGION / 2 && !miss.fits {
@@ -68,8 +64,11 @@ impl Readahead {
             }
             Guess { pages, reason: Reason::Pattern, ahead }
         };
-        self.gambles.settle(miss);
+        self.clusters.settle(miss, &(miss.page..miss.page + 1));
         if let Some((window, ahead)) = self.runs.follow(miss, &least, true) {
+            if !self.clusters.pay() {
+                self.clusters.settle(miss, &window);
+            }
             return confident(miss.absent(window), ahead);
         }
         if is_first_touch || miss.fits {
@@ -78,9 +77,7 @@ impl Readahead {
         if let Some(pages) = self.strides.follow(miss) {
             return confident(pages, Vec::new());
         }
-        let pages =
-            self.gambles.place(miss, miss.aligned(miss.geometry.batch)).unwrap_or_else(|| vec![miss.page]);
-        Guess { pages, reason: Reason::Miss, ahead: Vec::new() }
+        Guess { pages: self.clusters.pages(miss), reason: Reason::Miss, ahead: Vec::new() }
     }
 
     pub fn expects_batch_at(&self, page: Page) -> bool {
@@ -98,17 +95,21 @@ impl Readahead {
 
 impl Miss<'_> {
     /// What is worth filling even if the miss follows no pattern.
-    fn least_window(&self) -> Range<Page> {
+    fn least_window(&self, clusters_pay: bool) -> Range<Page> {
         let entry = self.table.entry(self.page);
         let is_large = self.is_roomy && self.mapping.end - self.mapping.start >= LARGE_MAPPING;
+        let is_filling_up = self
+            .table
+            .regions
+            .get(&(self.page / REGION))
+            .is_some_and(|region| region.stored() == 0 && region.cached() >= FILLING_UP);
         self.aligned(match entry.has(Entry::STORED) {
             true if self.fits => self.geometry.batch,
+            true if clusters_pay => CLUSTER,
             true => 1,
             // It was filled ahead once before, and evicted untouched.
             false if entry.has_been_cached() && !self.fits => 1,
-            false if is_large || self.recent_in_region >= FIRST_TOUCHES_BEFORE_WHOLE_REGION => {
-                self.geometry.batch
-            }
+            false if is_large || is_filling_up => self.geometry.batch,
             false => FIRST_TOUCH_PAGES,
         })
     }

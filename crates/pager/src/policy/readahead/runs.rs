@@ -1,7 +1,7 @@
 //! Follows any number of sequential streams, upwards and downwards.
 //!
 //! A stream is known by its *frontier*, the page that it will miss next. Reaching it in good time shows that the
-//! last window was used, and triples the next. A slow stream's window shrinks, so that all windows together take
+//! last window was used, and doubles the next. A slow stream's window shrinks, so that all windows together take
 //! only a share of the cache.
 
 use std::collections::BTreeMap;
@@ -40,7 +40,7 @@ impl Runs {
     ) -> Option<(Range<Page>, Vec<Range<Page>>)> {
         let Stream { upwards, run, depth, .. } = self.resume(miss).or_else(|| start(miss))?;
         let (page, batch) = (miss.page, miss.geometry.batch);
-        let length = if run < 8 { run } else { 2 * run }.clamp(2, batch);
+        let length = run.clamp(2, batch);
         let window = match upwards {
             _ if length == REGION => miss.bounds(),
             true => page..page + length,
@@ -118,9 +118,9 @@ fn start(miss: &Miss) -> Option<Stream> {
     let is_whole = |page: Page| miss.table.regions.get(&(page / REGION)).is_some_and(|region| region.whole);
     let behind = if upwards { miss.page - 1 } else { miss.page + 1 };
     let run = match miss.table.entry(miss.page).has(Entry::STORED) {
-        _ if behind / REGION != miss.page / REGION && is_whole(behind) => REGION / 2,
+        _ if behind / REGION != miss.page / REGION && is_whole(behind) => REGION,
         true => 2,
-        false => 32,
+        false => 64,
     };
     Some(Stream { upwards, run, depth: 0.0, seen: miss.now })
 }

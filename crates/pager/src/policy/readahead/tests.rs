@@ -35,20 +35,8 @@ impl Program {
         }
         self.misses += 1;
         let (geometry, now) = (Geometry::new(32 << 10), self.ledger.now);
-        let region = self.table.region_mut(page, &mut self.ledger);
-        let recent_in_region = region.misses.record(self.misses, region.cached() == 0, &geometry);
         let (table, mapping) = (&self.table, 0..self.pages);
-        let miss = Miss {
-            table,
-            page,
-            thread: 1,
-            mapping,
-            now,
-            geometry,
-            recent_in_region,
-            is_roomy: false,
-            fits: false,
-        };
+        let miss = Miss { table, page, thread: 1, mapping, now, geometry, is_roomy: false, fits: false };
         let pages = self.readahead.guess(&miss).pages;
         assert!(pages.contains(&page) && pages.is_sorted());
         self.fetched += pages.len() as u64;
@@ -76,12 +64,13 @@ fn scattered_misses_fetch_little_that_was_not_asked_for() {
 }
 
 #[test]
-fn a_region_that_is_missed_densely_in_no_order_is_fetched_in_bulk() {
-    let (mut program, mut random) = (Program::evicted(100 * REGION), StdRng::seed_from_u64(1));
-    for index in 0..100 {
-        let mut pages: Vec<Page> = region_pages(index).collect();
+fn blocks_that_are_used_in_no_order_are_fetched_a_cluster_at_a_time() {
+    let (mut program, mut random) = (Program::evicted(1000 * REGION), StdRng::seed_from_u64(1));
+    for _ in 0..1000 {
+        let first = random.random_range(0..1000 * REGION / 64) * 64;
+        let mut pages: Vec<Page> = (first..first + 64).collect();
         pages.shuffle(&mut random);
         pages.into_iter().for_each(|page| program.touch(page));
     }
-    assert!(program.misses < 100 * 40, "{program:?}");
+    assert!(program.misses < 8000 && program.fetched < 100_000, "{program:?}");
 }

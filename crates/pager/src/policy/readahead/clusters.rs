@@ -1,0 +1,57 @@
+//! Decides whether a miss that follows no pattern should bring its neighbours along.
+//!
+//! Many programs work in blocks of tens of kilobytes, which are over before a stream could get going. To learn
+//! whether this one does, a neighbour of some misses is left out as a *probe*, to see if it is soon missed too.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use super::Miss;
+use crate::table::{Page, Tick};
+
+pub const CLUSTER: u64 = 16;
+/// A neighbour costs a sixth of a miss, and pushes out a page that might have been of use.
+const WORTHWHILE: f32 = 0.25;
+const MISSES_PER_PROBE: u32 = 8;
+const MOST_PROBES: usize = 256;
+/// How much of the evidence is left after each new probe.
+const MEMORY: f32 = 0.98;
+
+#[derive(Default)]
+pub struct Clusters {
+    probes: VecDeque<(Page, Tick)>,
+    misses: u32,
+    /// The share of recent probes that were wanted.
+    wanted: f32,
+}
+
+impl Clusters {
+    pub fn pay(&self) -> bool {
+        self.wanted > WORTHWHILE
+    }
+
+    /// The program has missed one of `pages`, or is about to.
+    pub fn settle(&mut self, miss: &Miss, pages: &Range<Page>) {
+        while self.probes.pop_front_if(|(_, placed)| !miss.is_soon_after(*placed)).is_some() {}
+        let before = self.probes.len();
+        self.probes.retain(|(page, _)| !pages.contains(page));
+        self.wanted += (1.0 - MEMORY) * (before - self.probes.len()) as f32;
+    }
+
+    pub fn pages(&mut self, miss: &Miss) -> Vec<Page> {
+        self.misses = self.misses.wrapping_add(1);
+        let is_probing = self.misses.is_multiple_of(MISSES_PER_PROBE);
+        if !is_probing && !self.pay() {
+            return vec![miss.page];
+        }
+        let mut pages = miss.absent(miss.aligned(CLUSTER));
+        if is_probing && pages.len() > 1 {
+            let place = pages.binary_search(&miss.page).expect("the page is absent");
+            let other = (place + rand::random_range(1..pages.len())) % pages.len();
+            self.probes.drain(..(self.probes.len() + 1).saturating_sub(MOST_PROBES));
+            self.probes.push_back((pages.remove(other), miss.now));
+            self.wanted *= MEMORY;
+        }
+        if self.pay() { pages } else { vec![miss.page] }
+    }
+}
