@@ -96,6 +96,7 @@ PROMISE(no_call_changes_memory_unseen) {
     FAILS(syscall(0x40000000 | SYS_munmap, a, MIB), ENOSYS);
     FAILS(syscall(SYS_userfaultfd, 1), EPERM);
     FAILS(syscall(SYS_io_uring_setup, 1, a), EPERM);
+    FAILS(madvise(a, MIB, MADV_MERGEABLE), EINVAL);
     long own = syscall(SYS_pidfd_open, getpid(), 0);
     FAILS(syscall(SYS_process_madvise, own, (long[]){(long)a, MIB}, 1, MADV_DONTNEED, 0), EINVAL);
     pid_t child = syscall(SYS_clone, CLONE_UNTRACED | SIGCHLD, 0, 0, 0, 0);

@@ -163,8 +163,7 @@ impl JobMemory {
         if std::mem::replace(&mut state.closed, true) {
             return;
         }
-        state.fill_buffers.free_idle();
-        state.eviction_buffers.free_idle();
+        state.free_idle_buffers();
         drop(state);
         job.work.notify_all();
         if let Some(inbox) = &*job.inbox.lock() {

@@ -175,6 +175,11 @@ impl JobState {
         self.eviction_buffers.free_one_idle_since(then);
     }
 
+    pub fn free_idle_buffers(&mut self) {
+        self.fill_buffers.free_idle();
+        self.eviction_buffers.free_idle();
+    }
+
     pub fn has_eviction_buffer(&self) -> bool {
         self.eviction_buffers.available(&self.geometry, self.room()) > 0
     }

@@ -117,3 +117,9 @@ pub fn die_of(signal: i32) -> ! {
     }
     std::process::exit(128 + signal)
 }
+
+/// Undoes an inherited wish to have all memory merged with equal pages, which the pager cannot follow.
+pub fn refuse_page_merging() {
+    // SAFETY: takes no pointer, and changes no contents. It fails only on kernels that never merge so.
+    unsafe { libc::prctl(libc::PR_SET_MEMORY_MERGE, 0u64, 0u64, 0u64, 0u64) };
+}

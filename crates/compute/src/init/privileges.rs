@@ -43,6 +43,7 @@ pub fn become_user(user: &User) -> Result<()> {
     set_thread_res_gid(gid, gid, gid)?;
     set_thread_res_uid(uid, uid, uid)?;
     keep(kept)?;
+    sk_sys::launch::refuse_page_merging();
     set_no_new_privs(true)
 }
 

@@ -52,6 +52,9 @@ enum Fate {
 /// Evicts one batch, if there is one to be had. The caller has checked that a buffer is free.
 pub fn one_batch(job: &Arc<Job>, state: &mut MutexGuard<JobState>, aim: Aim) -> bool {
     let Some(batch) = sweep::next_batch(state, aim) else {
+        if !state.waiting_for_room.is_empty() {
+            state.free_idle_buffers();
+        }
         let has_room = state.room() >= state.geometry.batch as i64;
         if has_room && !state.waiting_for_room.is_empty() {
             MutexGuard::unlocked(state, || job.settle(job.state.lock()));

@@ -261,7 +261,11 @@ fn end(
         // The kernel refuses us while it has an event to report, and it reports faults first. So a thread that
         // is woken before the fork or the change has ended could keep the event from ever being read.
         if space.change.is_some() || space.fork == ForkState::UnderWay || job.is_killed() {
-            space.waiting.append(&mut waiters);
+            // The supervisor is the one who ends those, so it must try again instead.
+            let may_wait =
+                |waiter: &mut Waiter| job.is_killed() || !space.is_in_hand(&(waiter.page..waiter.page + 1));
+            let mut parked: Vec<_> = waiters.extract_if(.., may_wait).collect();
+            space.waiting.append(&mut parked);
         }
     } else if let Some(waiter) = waiter {
         state.statistics.record_stall(waiter.since.elapsed());

@@ -47,7 +47,7 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
     let entry = space.table.entry(page);
     let is_mapped = space.table.layout.at(page).is_some();
     let forking = space.fork == ForkState::UnderWay;
-    if entry.has(Entry::BUSY) && !protected {
+    if entry.has(Entry::BUSY) {
         let parked = space.staging.unpark(|parked| parked.operation.pages.contains(&page));
         if space.operations_on(&(page..page + 1)).any(|operation| operation.is_whole_fill()) {
             let ahead =
@@ -56,11 +56,7 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
         }
         return parked.map_or(Plan::Wait, Plan::Land);
     }
-    if entry.has(Entry::BUSY)
-        || space.is_changing(&(page..page + 1))
-        || (!is_mapped && space.change.is_some())
-        || (forking && !alone)
-    {
+    if space.is_changing(&(page..page + 1)) || (!is_mapped && space.change.is_some()) || (forking && !alone) {
         return Plan::Wait;
     }
     // Neither can evict yet, and what they wait for is needed before they can.
@@ -158,7 +154,9 @@ pub fn for_hint(state: &mut JobState) -> Option<(Arc<Process>, Fill)> {
         let Some(space) = state.spaces.get(&id) else { continue };
         let is_mapped =
             space.table.layout.at(window.start).is_some_and(|extent| window.end <= extent.pages.end);
-        if !is_mapped || !space.takes_background_work() || space.is_changing(&window) {
+        // The cache may have shrunk since the hint was given.
+        let fits_a_buffer = window.end - window.start <= state.geometry.batch;
+        if !is_mapped || !fits_a_buffer || !space.takes_background_work() || space.is_changing(&window) {
             continue;
         }
         let (process, pages) = (space.process.clone(), absent(state, id, &window));

@@ -6,8 +6,7 @@ use super::plan::Plan;
 use crate::state::JobState;
 use crate::table::{Entry, Page, REGION, overlap, region_pages};
 
-/// When room is short, a store to a shared page is taken to be the first of this many. While a census
-/// could still make room at no cost to the job, it is taken for more.
+/// When room is short, a store to a shared page is taken to be the first of this many.
 const UNSHARED_TOGETHER: u64 = 4;
 
 /// The page is shared and about to be copied, or was expected to stay unwritten, or an
@@ -24,8 +23,7 @@ pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan
     let mut pages = if spare_room > (geometry.limit / 32 + REGION) as i64 {
         whole
     } else if is_shared(page) {
-        let pages =
-            if ledger.inherited > geometry.limit / 8 { 8 * UNSHARED_TOGETHER } else { UNSHARED_TOGETHER };
+        let pages = UNSHARED_TOGETHER;
         overlap(&(page / pages * pages..(page / pages + 1) * pages), &whole)
     } else {
         let start =

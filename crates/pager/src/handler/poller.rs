@@ -23,6 +23,7 @@ use super::{Inbox, Mail, process_of, serve};
 use crate::fill::Filler;
 use crate::job::{Job, confine_to};
 use crate::process::Process;
+use crate::table::pages_of;
 
 /// A gap this long between two polls means that another thread had the CPU, and it has probably just faulted.
 const PREEMPTED: Duration = Duration::from_micros(4);
@@ -116,7 +117,7 @@ impl Pollers {
     }
 
     /// A fault that has waited too long for its own poller.
-    pub fn abandoned(&self) -> Option<Letter> {
+    fn abandoned(&self) -> Option<Letter> {
         self.pollers.iter().find_map(|poller| poller.mailbox.take(ABANDONED))
     }
 
@@ -152,6 +153,11 @@ impl Pollers {
             let idle_checks = if served > 0 { 0 } else { poller.idle_checks.load(Relaxed).saturating_add(1) };
             poller.idle_checks.store(idle_checks, Relaxed);
             round.served += served;
+        }
+        // The watcher must not get stuck serving it, so its thread faults again, for whoever is free.
+        while let Some(Letter { process, fault, .. }) = self.abandoned() {
+            self.homes.set(fault.thread, None);
+            process.wake(&pages_of(&(fault.address..fault.address + 1)));
         }
         if self.strayed.swap(false, Relaxed) || round.served == 0 {
             self.unpark();
@@ -278,7 +284,7 @@ impl Poller {
 }
 
 /// Serves a letter, if there is one.
-pub fn open(letter: Option<Letter>, filler: &mut Filler) -> bool {
+fn open(letter: Option<Letter>, filler: &mut Filler) -> bool {
     letter.map(|letter| filler.serve(&letter.process, letter.fault, false)).is_some()
 }
 

@@ -67,7 +67,7 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
         pace.last_fault = now;
         if pace.recent_faults >= BUSY_FAULTS && now >= pace.crowded_until {
             pace.recent_faults = 0;
-            if inbox.pollers.turn_on(job, inbox).is_err() || !watch(inbox, filler) {
+            if inbox.pollers.turn_on(job, inbox).is_err() || !watch(inbox) {
                 let lasted = now.elapsed() > 10 * SHORTEST_PAUSE;
                 pace.pause = if lasted { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(2 * pace.pause) };
                 pace.crowded_until = Instant::now() + pace.pause;
@@ -78,14 +78,11 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
 }
 
 /// Returns when the faults have died down (true), or when the pollers cannot get the CPU time (false).
-fn watch(inbox: &Inbox, filler: &mut Filler) -> bool {
+fn watch(inbox: &Inbox) -> bool {
     let (mut quiet_checks, mut trouble) = (0, 0u32);
     while quiet_checks < QUIET_CHECKS {
         std::thread::sleep(WATCH_INTERVAL);
         let round = inbox.pollers.inspect();
-        if super::poller::open(inbox.pollers.abandoned(), filler) {
-            filler.wake_served();
-        }
         let is_neglected = round.served == 0 && inbox.check(false).is_some();
         quiet_checks = if round.served == 0 && !round.busy { quiet_checks + 1 } else { 0 };
         // Many faults served make up for one that was held up.

@@ -160,3 +160,17 @@ fn killing_the_monitor_and_the_agents_never_turns_an_evicted_page_into_zeros() {
     std::thread::sleep(std::time::Duration::from_millis(500));
     assert!(outsider.is_running() && is_waiting(), "{:?}", outsider.finish());
 }
+
+#[test]
+fn a_job_that_has_locked_more_than_its_cache_can_still_page() {
+    let program = "
+import ctypes, mmap
+paged, locked = bytearray(b'p') * (48 << 20), mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)
+start = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(locked)))
+assert paged.count(b'p') == len(paged) and ctypes.CDLL(None).mlock(start, len(locked)) == 0
+assert all(paged.count(b'p') == len(paged) for _ in range(3))";
+    let rack = Rack::up("");
+    for cache in ["8M", "12M"] {
+        rack.run(&format!("-c 2 --cache {cache}"), &["/usr/bin/python3", "-c", program]).succeeded();
+    }
+}

@@ -53,6 +53,8 @@ fn layout_rules() -> Rules {
     ];
     let mut madvise = any_of(TRACKED_ADVICE.map(|advice| argument(2).is(advice)), Trap);
     madvise.push((vec![argument(2).is(MADV_GUARD_INSTALL)], Refuse(EINVAL)));
+    // Merging a page loses its write protection, and with it our only sign of a store.
+    madvise.push((vec![argument(2).is(MADV_MERGEABLE)], Refuse(EINVAL)));
     // What kernels before 6.13 accepted.
     let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
     let clone =
@@ -91,7 +93,13 @@ fn process_rules() -> Rules {
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_prlimit64, prlimit),
         (SYS_seccomp, vec![(vec![argument(0).is(SECCOMP_SET_MODE_FILTER as i32)], Trap)]),
-        (SYS_prctl, vec![(vec![argument(0).is(PR_SET_SECCOMP)], Trap)]),
+        (
+            SYS_prctl,
+            vec![
+                (vec![argument(0).is(PR_SET_SECCOMP)], Trap),
+                (vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)),
+            ],
+        ),
         (SYS_sched_setaffinity, always(Trap)),
         (SYS_pidfd_send_signal, unblockable(1)),
         (SYS_kill, unblockable(1)),
