@@ -137,6 +137,7 @@ impl Attempt {
         monitor.cpus.lock().give_back(&cpus);
         let was_large =
             outcome.report.as_ref().is_some_and(|report| report.peak_memory_bytes > LARGE_JOB_BYTES);
+        let ending = memory.clone();
         let release = tokio::task::spawn_blocking(move || {
             // A flush may still hold the supervisor, whose thread has nothing left to do by now anyway.
             supervisor.and_then(Arc::into_inner).into_iter().for_each(Supervisor::join);
@@ -148,7 +149,7 @@ impl Attempt {
         });
         // This also proves that the job did not end because its node was fenced.
         monitor.publish_files().await;
-        _ = release.await;
+        _ = see_out(&ending, release).await;
         outcome
     }
 
@@ -193,7 +194,7 @@ impl Attempt {
         } else {
             init.kill();
             shared_memory.abandon();
-            init.reap().await;
+            see_out(memory, init.reap()).await;
         }
         exit
     }
@@ -226,5 +227,18 @@ impl Attempt {
                 ..Outcome::killed(JobState::Failed, format!("it could not start: {error:#}"))
             },
         }
+    }
+}
+
+/// Waits for a step in the end of a job that has been killed or has exited. If that is slow, a thread of ours may be
+/// waiting for one of the job's pages.
+async fn see_out<T>(memory: &JobMemory, step: impl Future<Output = T>) -> T {
+    let mut step = std::pin::pin!(step);
+    loop {
+        if let Ok(outcome) = tokio::time::timeout(Duration::from_secs(1), &mut step).await {
+            return outcome;
+        }
+        let memory = memory.clone();
+        _ = tokio::task::spawn_blocking(move || memory.end_waits()).await;
     }
 }

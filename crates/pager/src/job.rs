@@ -17,7 +17,7 @@ use crate::policy::Geometry;
 use crate::process::Process;
 use crate::state::{JobState, Operation, SpaceState, Waiter};
 use crate::table::{PAGE, PageTable};
-use crate::{Account, KillReason, Node, Space, evict, worker};
+use crate::{Account, KillReason, Node, Space, evict, rescue, worker};
 
 /// The job's threads wait for ours, so ours go first. They use the job's CPUs, and take from no other job.
 const NICENESS: i32 = -10;
@@ -154,6 +154,12 @@ impl JobMemory {
     /// Its processes may not have had the signal yet.
     pub fn is_killed(&self) -> bool {
         self.0.is_killed()
+    }
+
+    /// Makes the monitor's own accesses to the job's memory fail instead of waiting. The job must have had `SIGKILL`.
+    pub fn end_waits(&self) {
+        self.0.killed.store(true, Ordering::Relaxed);
+        rescue::end_waits(&self.0);
     }
 
     /// Gives back everything that the job holds, here and on the memory nodes. Its processes must be dead.

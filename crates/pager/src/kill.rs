@@ -13,3 +13,9 @@ pub enum KillReason {
     #[error("{0}")]
     Supervision(String),
 }
+
+impl KillReason {
+    pub(crate) fn dropped_unseen(address: u64) -> Self {
+        Self::Supervision(format!("its page at {address:#x} was dropped unseen"))
+    }
+}

@@ -13,6 +13,7 @@ mod job;
 mod kill;
 mod policy;
 mod process;
+mod rescue;
 mod sharing;
 mod sizing;
 mod space;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -39,6 +39,8 @@ pub struct Inside {
     /// Held while the end of the agent's staging area receives evicted pages.
     pub move_target: Mutex<()>,
     pub staging_prepared: OnceLock<bool>,
+    /// The addresses that each eviction is reading at this moment.
+    pub being_copied: Mutex<Vec<Arc<[Range<u64>]>>>,
 }
 
 impl Process {
@@ -49,8 +51,14 @@ impl Process {
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
         let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
         let (memory, pagemap) = (ProcessMemory::of(agent.pid()), Pagemap::open(agent.pid())?);
-        let inside =
-            Inside { agent, memory, pagemap, move_target: Mutex::new(()), staging_prepared: OnceLock::new() };
+        let inside = Inside {
+            agent,
+            memory,
+            pagemap,
+            move_target: Mutex::new(()),
+            staging_prepared: OnceLock::new(),
+            being_copied: Mutex::default(),
+        };
         self.inside.set(inside).map_err(|_| io::ErrorKind::AlreadyExists.into())
     }
 

@@ -10,6 +10,7 @@ use zerocopy::IntoBytes;
 
 use super::Batch;
 use crate::process::{Inside, Process};
+use crate::rescue::copy_out;
 use crate::table::{PAGE, Page, addresses_of, pages_of, runs};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +46,7 @@ pub fn detach(batch: &Batch, buffer: &mut [u8]) -> io::Result<Vec<bool>> {
             taken
         }
         Method::Move => move_out(process, inside, pages, buffer),
-        Method::Copy => Ok(vec![inside.memory.gather(&address_runs(pages), buffer).is_ok(); pages.len()]),
+        Method::Copy => Ok(vec![copy_out(inside, &address_runs(pages), buffer).is_ok(); pages.len()]),
     }
 }
 
@@ -58,7 +59,7 @@ fn protect_and_copy(process: &Process, inside: &Inside, pages: &[Page], buffer: 
     let (Some(first), Some(last)) = (runs.first(), runs.last()) else { return Ok(()) };
     let protected = process.uffd.protect(first.start..last.end);
     protected.or_else(|_| runs.iter().try_for_each(|run| process.uffd.protect(run.clone())))?;
-    inside.memory.gather(&runs, buffer)
+    copy_out(inside, &runs, buffer)
 }
 
 fn protect_and_drop(

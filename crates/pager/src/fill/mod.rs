@@ -26,6 +26,7 @@ pub use staging::{Parked, Staging};
 use crate::KillReason;
 use crate::job::Job;
 use crate::process::Process;
+use crate::rescue::kill_if_being_copied;
 use crate::state::{ForkState, JobState, Operation, SpaceState, Waiter};
 use crate::table::{Entry, PAGE, Page, addresses_of, overlap};
 
@@ -87,6 +88,9 @@ impl<'a> Filler<'a> {
             Plan::Wait => {
                 state.space(process.id).0.waiting.push(waiter);
                 self.job.settle(state);
+                if !fault.protected {
+                    kill_if_being_copied(self.job, process, fault.address / PAGE);
+                }
             }
             Plan::WaitForRoom => {
                 state.ran_out_of_room();
@@ -97,9 +101,7 @@ impl<'a> Filler<'a> {
             Plan::Ignore => {}
             Plan::Vanished => {
                 drop(state);
-                let address = fault.address;
-                self.job
-                    .kill(KillReason::Supervision(format!("its page at {address:#x} was dropped unseen")));
+                self.job.kill(KillReason::dropped_unseen(fault.address));
             }
         }
     }
