@@ -2,6 +2,7 @@
 
 pub mod appetite;
 mod geometry;
+pub mod pointers;
 pub mod readahead;
 pub mod replacement;
 mod writes;
