@@ -14,7 +14,6 @@ use sk_sys::scheduling;
 use sk_sys::userfaultfd::{Features, Userfaultfd};
 use zerocopy::IntoBytes;
 
-use crate::fill::Trails;
 use crate::table::{Page, addresses_of};
 
 /// Threads of the job wait for its agent, which should not in turn wait for the others.
@@ -29,7 +28,6 @@ pub struct Process {
     /// During a fork it is held exclusively from reading an event until that is dealt with. No fill is then
     /// half done when the fork's event is read, so the table that the child gets is exact.
     pub forking: RwLock<bool>,
-    pub trails: Mutex<Trails>,
     inside: OnceLock<Inside>,
 }
 
@@ -47,14 +45,7 @@ pub struct Inside {
 
 impl Process {
     pub fn new(id: SpaceId, uffd: Userfaultfd, features: Features) -> Self {
-        Self {
-            id,
-            uffd,
-            features,
-            forking: RwLock::new(false),
-            trails: Mutex::default(),
-            inside: OnceLock::new(),
-        }
+        Self { id, uffd, features, forking: RwLock::new(false), inside: OnceLock::new() }
     }
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {

@@ -4,20 +4,18 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::OnceLock;
 
 const MOST_VECTORS: usize = 1024;
 
 pub struct ProcessMemory {
     pid: i32,
-    file: OnceLock<Option<File>>,
 }
 
 impl ProcessMemory {
     /// The caller keeps `pid` from being reused for as long as this lives.
     pub fn of(pid: i32) -> Self {
         assert_ne!(pid as u32, std::process::id());
-        Self { pid, file: OnceLock::new() }
+        Self { pid }
     }
 
     /// Fills `into` from `ranges`, in order, whatever their protection. The pages must be resident.
@@ -47,12 +45,6 @@ impl ProcessMemory {
             into = rest;
         }
         Ok(())
-    }
-
-    /// Reads up to the first page that is missing, and never waits for one. Returns how many bytes it read.
-    pub fn peek(&self, address: u64, into: &mut [u8]) -> usize {
-        let file = self.file.get_or_init(|| File::open(format!("/proc/{}/mem", self.pid)).ok());
-        file.as_ref().and_then(|file| file.read_at(into, address).ok()).unwrap_or(0)
     }
 
     pub fn write(&self, address: u64, bytes: &[u8]) -> io::Result<()> {

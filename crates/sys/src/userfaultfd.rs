@@ -25,7 +25,6 @@ const FEATURE_WRITE_PROTECT: u64 = 1 << 0;
 const FEATURE_EVENT_FORK: u64 = 1 << 1;
 const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
-const FEATURE_EXACT_ADDRESS: u64 = 1 << 11;
 const FEATURE_MOVE: u64 = 1 << 16;
 const COPY_WITHOUT_WAKING: u64 = 1;
 const COPY_PROTECTED: u64 = 2;
@@ -79,11 +78,7 @@ impl AsFd for Userfaultfd {
 impl Userfaultfd {
     /// Agrees on features with the kernel. It must come first, and only once; forks inherit the result.
     pub fn enable(&self) -> io::Result<Features> {
-        let needed = FEATURE_WRITE_PROTECT
-            | FEATURE_EVENT_FORK
-            | FEATURE_EVENT_REMAP
-            | FEATURE_THREAD_ID
-            | FEATURE_EXACT_ADDRESS;
+        let needed = FEATURE_WRITE_PROTECT | FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_THREAD_ID;
         // SAFETY: sets a flag on a descriptor that we own.
         if unsafe { libc::fcntl(self.0.as_raw_fd(), libc::F_SETFL, libc::O_NONBLOCK) } < 0 {
             return Err(io::Error::last_os_error());

@@ -4,7 +4,6 @@ mod claim;
 mod install;
 mod load;
 mod plan;
-mod scattered;
 mod staging;
 mod unprotect;
 
@@ -18,7 +17,6 @@ use install::LeftOut;
 use parking_lot::MutexGuard;
 pub use plan::Hint;
 use plan::Plan;
-pub use scattered::Trails;
 use sk_memory_client::Reader;
 use sk_sys::buffer::PageBuffer;
 use sk_sys::userfaultfd::Fault;
@@ -27,7 +25,6 @@ pub use staging::{Parked, Staging};
 
 use crate::KillReason;
 use crate::job::Job;
-use crate::policy::pointers::MOST_PAGES_AHEAD;
 use crate::process::Process;
 use crate::rescue::kill_if_being_copied;
 use crate::state::{ForkState, JobState, Operation, SpaceState, Waiter};
@@ -41,8 +38,6 @@ pub struct Filler<'a> {
     job: &'a Job,
     reader: &'a mut Reader,
     small: PageBuffer,
-    /// What was last read of the program's memory.
-    words: Vec<u64>,
     served: Option<(Arc<Process>, Range<Page>)>,
     last_thread: u32,
 }
@@ -52,8 +47,7 @@ impl<'a> Filler<'a> {
         Self {
             job,
             reader,
-            small: PageBuffer::new(SMALL_FILL.max(MOST_PAGES_AHEAD as u64 + 1) as usize * PAGE as usize),
-            words: Vec::new(),
+            small: PageBuffer::new((SMALL_FILL * PAGE) as usize),
             served: None,
             last_thread: 0,
         }
@@ -78,10 +72,6 @@ impl<'a> Filler<'a> {
             return;
         }
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
-            Plan::Fill(fill) if !alone && matches!(fill.versions[..], [Some(_)]) => {
-                self.job.settle(state);
-                self.fill_by_pointers(fill, waiter, fault.address);
-            }
             Plan::Fill(fill) => {
                 self.job.settle(state);
                 self.fill(process, fill, Some(waiter));

@@ -2,7 +2,6 @@
 
 pub mod appetite;
 mod geometry;
-pub mod pointers;
 pub mod readahead;
 pub mod replacement;
 mod writes;
