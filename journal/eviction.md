@@ -1,0 +1,33 @@
+# Taking pages out, and finding which have changed
+
+Every miss is also an eviction, on the job's own cores. A TLB shootdown costs 30 to 45 µs, and a write-protect fault 11
+to 87, so neither may happen for each page.
+
+## Taking them out
+
+| Way | µs a scattered page, in an early trial | Verdict |
+|---|---|---|
+| Protect, copy and drop each page | 52 | |
+| `UFFDIO_MOVE` each page out | 29 | Used only once a job may have pinned pages, since it refuses those |
+| Protect one wide span, copy the victims, drop them in one call | 5.6 | Chosen. It costs 4 to 5 in the pager |
+| `vmsplice`, drop, then read the pipe | 3.6 | Not built. It loses a store whenever the frame is replaced in between, and checking for that costs what it saves |
+
+Stores to the rest of the span wait for about a millisecond. That is some 5% of a random job's time.
+
+The span was first limited to 32 MiB of addresses. In a large job with a small cache that held only some 60 victims, so
+it is now limited by the cached pages in it (`8507650`). With that, and spinning for the job's lock, 16 threads went from
+56,000 to 75,000 misses a second.
+
+## Finding the changed ones
+
+| Way | Verdict |
+|---|---|
+| Protect every page, and note its first store | A fault for each page: 426,000 for a matrix product in the trial |
+| Asynchronous protection, and a scan | Only reasoned about. It cannot be mixed with the blocking kind, which eviction needs |
+| Copy and hash every victim, and compare digests (`badc031`) | Chosen. A write-back needs the digest anyway. It also finds pages that were written and put back, as by reference counts |
+| Also protect regions that seem only to be read, and drop those with no copy (`6f6e0ae`) | Kept. A wrong guess costs one fault for the region |
+
+CLEAN_FIGURES
+
+A review found that KSM drops a page's protection when it merges it, which would have lost a store. Jobs may now not ask
+for merging (`5193ba5`).
