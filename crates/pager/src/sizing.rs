@@ -93,7 +93,7 @@ impl Tenant {
         let elapsed = std::mem::replace(&mut self.reviewed, Instant::now()).elapsed();
         let mut state = self.job.state.lock();
         self.appetite.observe(elapsed, state.statistics.take_delay(self.job.cpu_count));
-        let want = self.appetite.pages(state.total_pages());
+        let want = self.appetite.pages(state.pages_to_fit());
         let need = want.min(state.local_pages() / 4 * 5 + ROOM_TO_GROW);
         (need, want - need)
     }

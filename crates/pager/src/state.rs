@@ -206,6 +206,11 @@ impl JobState {
         self.ledger.total() + self.others.total_bytes.div_ceil(PAGE)
     }
 
+    /// The cache that would hold the whole job. Forked processes each fetch their own copy of a stored page.
+    pub fn pages_to_fit(&self) -> u64 {
+        self.ledger.unshared_total() + self.others.total_bytes.div_ceil(PAGE)
+    }
+
     pub fn record_peaks(&mut self) {
         self.record_peaks_without(self.ledger.inherited, self.spaces.len() <= 1 || self.ledger.stored() == 0);
     }

@@ -117,6 +117,7 @@ fn with_readahead<T>(
     ask: impl FnOnce(&mut Readahead, &Miss) -> T,
 ) -> T {
     let (geometry, total) = (state.geometry, state.total_pages());
+    let fits = state.pages_to_fit() < geometry.limit;
     let is_roomy =
         state.room() > geometry.limit as i64 / 2 && total > 8 * REGION && total < state.reserved / 4 * 3;
     let (space, ledger) = state.space(fault.process.id);
@@ -128,7 +129,7 @@ fn with_readahead<T>(
         now: ledger.now,
         geometry,
         is_roomy,
-        fits: total < geometry.limit,
+        fits,
     };
     ask(&mut space.readahead, &miss)
 }

@@ -42,6 +42,11 @@ impl Ledger {
         self.stored.saturating_sub(self.duplicates) + self.fresh + self.fresh_frames + 2 * self.regions
     }
 
+    /// The same, but with each process's own copy of what is stored, as a cache that held it all would need.
+    pub fn unshared_total(&self) -> u64 {
+        self.total() + self.duplicates.min(self.stored)
+    }
+
     pub fn stored(&self) -> u64 {
         self.stored
     }
