@@ -72,6 +72,11 @@ We had guessed that killing the leader would catch a submission between its comm
    it; faults in bursts of four did. Now a replica that has lost its leader and most nodes takes itself to be cut off (f188c50).
 4. **256 KiB were left behind,** once, after many losses of both copies. That is still open. One possible cause, a link
    from a fenced node that held a half-sent write, was removed in ea27875.
+5. **A fenced compute monitor died of `SIGPIPE`** instead of rejoining. It replaces itself with `exec`, and Rust's
+   `Command::exec` first gives `SIGPIPE` its default action, while other threads are still writing to links that their peers
+   have closed. 288 further freezes did not bring it back, so we widened that moment to 0.3 s with a preloaded library. Then
+   the old code died at its 11th fence. With `execv`, which leaves the signal ignored, it passed 24 of 24, for part of which
+   we also sent it the signal 50 times a second.
 
 None gave a wrong answer.
 
