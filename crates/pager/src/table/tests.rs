@@ -92,3 +92,14 @@ fn every_page_keeps_its_version_through_maps_moves_and_forks_and_the_books_balan
         assert_eq!((ledger.cached(), ledger.total(), ledger.inherited), (0, 0, 0), "seed {seed}");
     }
 }
+
+#[test]
+fn a_forked_child_needs_cache_for_stored_pages_but_no_reservation() {
+    let (mut table, mut ledger) = (PageTable::default(), Ledger::default());
+    table.layout.add(0..PAGES, Origin::Zero, Inheritance::Copy);
+    for page in 0..PAGES {
+        table.region_mut(page, &mut ledger).set_digest(page, Some(Digest::default()), &mut ledger);
+    }
+    let _child = table.fork(&mut ledger);
+    assert!(ledger.total() < PAGES + 100 && ledger.unshared_total() >= 2 * PAGES);
+}

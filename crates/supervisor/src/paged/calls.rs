@@ -162,7 +162,7 @@ impl Paged {
             let dropped = MAP_POPULATE | MAP_LOCKED;
             registers.r10 = (map.flags & !dropped | MAP_ANONYMOUS | MAP_NORESERVE) as u64;
         } else {
-            self.unpaged.note_change();
+            self.unpaged.note_change(if map.protection & libc::PROT_WRITE != 0 { map.length } else { 0 });
             if held.is_none() {
                 return Ok(Plan::Ignore);
             }

@@ -12,6 +12,8 @@ use crate::procfs::{self, Mapping};
 
 /// The most that one process may have in small shared mappings. Further ones get files.
 const SHARED_BUDGET: u64 = 2 << 20;
+/// The most that is charged for new mappings before they have been measured.
+const MOST_EXPECTED: u64 = 2 << 20;
 const AFTER_A_CHANGE: Duration = Duration::from_millis(100);
 /// A measurement may take at most this share of the time.
 const TIME_SHARE: u32 = 2000;
@@ -24,16 +26,23 @@ pub struct Unpaged {
     /// Never less than the truth, because unmapping does not lower it.
     shared_bytes: u64,
     bytes: u64,
+    /// What new mappings may come to hold. Charging it at once keeps the cache from filling up first.
+    expected_bytes: u64,
+    changed: Instant,
     due: Instant,
 }
 
 impl Unpaged {
     pub fn new(is_forked: bool) -> Self {
-        Self { is_forked, shared_bytes: 0, bytes: 0, due: Instant::now() + AFTER_A_CHANGE }
+        let changed = Instant::now();
+        let due = if is_forked { changed + AFTER_A_CHANGE } else { changed };
+        Self { is_forked, shared_bytes: 0, bytes: 0, expected_bytes: 0, changed, due }
     }
 
-    pub fn note_change(&mut self) {
-        self.due = self.due.min(Instant::now() + AFTER_A_CHANGE);
+    pub fn note_change(&mut self, writable_bytes: u64) {
+        self.expected_bytes = MOST_EXPECTED.min(self.expected_bytes.saturating_add(writable_bytes));
+        self.changed = Instant::now();
+        self.due = self.due.min(self.changed + AFTER_A_CHANGE);
     }
 
     /// Whether another small shared mapping may stay in the kernel.
@@ -77,7 +86,12 @@ impl Paged {
             unpaged.bytes = unpaged.measure(self.agent.pid()).unwrap_or(unpaged.bytes);
             unpaged.due =
                 now + (started.elapsed() * TIME_SHARE).clamp(AFTER_A_CHANGE, Duration::from_secs(5));
+            if started >= unpaged.changed + AFTER_A_CHANGE {
+                unpaged.expected_bytes = 0;
+            } else {
+                unpaged.due = unpaged.changed + AFTER_A_CHANGE;
+            }
         }
-        unpaged.bytes
+        unpaged.bytes + unpaged.expected_bytes
     }
 }
