@@ -4,16 +4,16 @@
 //! once, which kills the jobs; every socket and mount closes; and nothing that the old incarnation knew can
 //! reach a file, a log or a parent.
 
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::ffi::CString;
+use std::os::unix::ffi::OsStringExt;
 
 use rustix::process::{Pid, WaitOptions};
 
 /// Returns only if that failed.
 pub fn start_afresh() -> anyhow::Error {
-    let mut arguments = std::env::args_os();
-    let name = arguments.next().unwrap_or_default();
-    let error = Command::new("/proc/self/exe").arg0(name).args(arguments).exec();
+    let arguments: Vec<_> = std::env::args_os().flat_map(|word| CString::new(word.into_vec())).collect();
+    // `Command::exec` would first make `SIGPIPE` deadly, while other threads still write to closed links.
+    let Err(error) = nix::unistd::execv(c"/proc/self/exe", &arguments);
     anyhow::Error::new(error).context("this node was fenced and could not restart itself; start it again")
 }
 
