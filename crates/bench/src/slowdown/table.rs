@@ -145,7 +145,8 @@ pub fn costs(results: &Results, cache: Cache) -> String {
     for job in jobs(results) {
         let middle = |decimals: usize, figure: &dyn Fn(&Run) -> Option<f64>| {
             let figures: Vec<f64> = results.select(System::Rack, cache, job).filter_map(figure).collect();
-            format!("{:.decimals$}", median(&figures))
+            // A run that was stopped leaves no report.
+            if figures.is_empty() { "-".into() } else { format!("{:.decimals$}", median(&figures)) }
         };
         let mut row = vec![job.to_string()];
         row.push(middle(1, &|run| Some(run.native.seconds)));
