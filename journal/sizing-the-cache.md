@@ -13,8 +13,12 @@ A job starts with 55% of its memory local, and may lose a tenth of its time to p
 shrinks by 15% a second. Once it has overspent, the share grows within a fraction of a second, up to everything. Jobs
 under 128 MiB are left alone. When the node is short, each job gets what it needs now before any gets room to grow.
 
-AUTO_FIGURES
+**It missed both aims.** The mix ran at 1.23x, and the compute node held 6% *more* than the jobs' native peaks, since first
+touches get huge pages. Every job overspent its allowance early and was given all it wanted.
 
-We built only this one design. It suits long jobs with cold memory, which the mix does not have: these jobs last 2 to 5
+One bug is worth remembering. The share was of the job's memory with equal stored pages counted once, so a pool of forked
+workers looked as if it fitted when it did not, and ran at 21x. It is now of what the processes would each hold (`cbd1cab`).
+
+We built only this one design. It suits long jobs with cold memory, which the mix does not have: these jobs last 2 to 6
 seconds and use nearly all that they allocate. Evicting 40% of such a job once, at about 4 µs a page, already costs it a
 tenth of its time, before any of it comes back.
