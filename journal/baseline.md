@@ -1,8 +1,8 @@
 # The baseline, and how far we came from it
 
 The `baseline` commit is 2884c0b, the first that did the main job from start to finish. It installs pages 4 KiB at a
-time, its fault handlers sleep, and its readahead is simple. Here it is beside the final commit, dac88b9 (the pager had a
-small change after that, which this does not measure).
+time, its fault handlers sleep, and its readahead is simple. Here it is beside dac88b9, here called the final commit (three
+small fixes came after it, which this does not measure).
 
 ## How this was measured
 
