@@ -21,7 +21,7 @@ use self::client::{Client, Seat, Work};
 use self::mount::Mount;
 use self::status::Status;
 use crate::command::{Rack, copy_stripped};
-use crate::record::{EVENTS, Ending, Event, Recorder};
+use crate::record::{EVENTS, Ending, Event, Listing, Recorder};
 use crate::worker::files::{self, CLIENTS, Operation, Register};
 use crate::worker::memory;
 
@@ -144,16 +144,12 @@ impl Load {
         let log = files::read_log(&folder)?;
         let starts = fs::read_to_string(folder.join(batch::STARTS))?.lines().map(String::from).collect();
         fs::remove_dir_all(folder)?;
-        // Each batch job keeps its log, and there is a folder for each thousand that they reach into.
-        let kept = self.inodes_before + submissions + submissions / 1000 + 2;
+        let listings: Vec<Listing> = rack.json("jobs")?;
+        // Each batch job keeps its log, and there is a folder for each thousand that the ids reach into.
+        let last_id = listings.iter().map(|listing| listing.id).max().unwrap_or(0);
+        let kept = self.inodes_before + submissions + last_id / 1000 + 1;
         let inodes = dwindle(rack, |status| Some(status.inodes()?.saturating_sub(kept)));
-        events.note(&Event::Ending(Ending {
-            memory_bytes,
-            inodes,
-            log,
-            starts,
-            listings: rack.json("jobs")?,
-        }));
+        events.note(&Event::Ending(Ending { memory_bytes, inodes, log, starts, listings }));
         Ok(())
     }
 }
