@@ -25,7 +25,7 @@ it is now limited by the cached pages in it (`8507650`). With that, and spinning
 | Protect every page, and note its first store | A fault for each page: 426,000 for a matrix product in the trial |
 | Asynchronous protection, and a scan | Only reasoned about. It cannot be mixed with the blocking kind, which eviction needs |
 | Copy and hash every victim, and compare digests (`badc031`) | Chosen. A write-back needs the digest anyway. It also finds pages that were written and put back, as by reference counts |
-| Also protect regions that seem only to be read, and drop those with no copy (`6f6e0ae`) | Still in. A wrong guess costs one fault for the region |
+| Also protect regions that seem only to be read, and drop those with no copy (`6f6e0ae`) | Removed. A wrong guess costs one fault for the region |
 
 We expected the last to save a fifth of a read-mostly job's paging. **We could not show that it saves anything.**
 
@@ -35,8 +35,7 @@ We expected the last to save a fifth of a read-mostly job's paging. **We could n
 | DuckDB at 40%, seconds | 19.4, 18.6 | 18.6, 17.4 |
 | sort at 25%, thousands of misses served in 20 s | 790, 760 | 691, 795 |
 
-Perhaps these jobs leave CPUs idle while they wait, so that eviction's CPU time is not what holds them up. The comparison came
-after the last full audit, so the code is still there. It should go unless a job is found that gains from it.
+Perhaps these jobs leave CPUs idle while they wait, so that eviction's CPU time is not what holds them up.
 
 A review found that KSM drops a page's protection when it merges it, which would have lost a store. Jobs may now not ask
 for merging (`5193ba5`).

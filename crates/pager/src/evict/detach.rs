@@ -30,18 +30,18 @@ impl Method {
     }
 }
 
-/// Puts the pages that the batch must copy side by side in `buffer`, and says which of all its pages it got.
+/// Puts the batch's pages side by side in `buffer`, and says which of them it got.
 ///
 /// An error means that some pages may be gone with their contents unknown.
 pub fn detach(batch: &Batch, buffer: &mut [u8]) -> io::Result<Vec<bool>> {
     let (process, pages) = (&*batch.process, &batch.pages[..]);
     let inside = process.inside().expect("only attached spaces are swept");
-    let buffer = &mut buffer[..batch.to_copy.len() * PAGE_BYTES];
+    let buffer = &mut buffer[..pages.len() * PAGE_BYTES];
     match batch.method {
         Method::Protect { lift } => {
-            let taken = protect_and_drop(process, inside, pages, &batch.to_copy, buffer);
-            if let (true, Some(&first), Some(&last)) = (lift, batch.to_copy.first(), batch.to_copy.last()) {
-                let _ = process.uffd.unprotect(addresses_of(&(first..last + 1)));
+            let taken = protect_and_drop(process, inside, pages, buffer);
+            if lift {
+                let _ = process.uffd.unprotect(addresses_of(&batch.operation.pages));
             }
             taken
         }
@@ -54,25 +54,18 @@ fn address_runs(pages: &[Page]) -> Vec<Range<u64>> {
     runs(pages.iter().copied()).iter().map(addresses_of).collect()
 }
 
-fn protect_and_copy(process: &Process, inside: &Inside, pages: &[Page], buffer: &mut [u8]) -> io::Result<()> {
-    let runs = address_runs(pages);
-    let (Some(first), Some(last)) = (runs.first(), runs.last()) else { return Ok(()) };
-    let protected = process.uffd.protect(first.start..last.end);
-    protected.or_else(|_| runs.iter().try_for_each(|run| process.uffd.protect(run.clone())))?;
-    copy_out(inside, &runs, buffer)
-}
-
 fn protect_and_drop(
     process: &Process,
     inside: &Inside,
     pages: &[Page],
-    to_copy: &[Page],
     buffer: &mut [u8],
 ) -> io::Result<Vec<bool>> {
-    if protect_and_copy(process, inside, to_copy, buffer).is_err() {
+    let runs = address_runs(pages);
+    let protected = process.uffd.protect(runs[0].start..runs[runs.len() - 1].end);
+    let protected = protected.or_else(|_| runs.iter().try_for_each(|run| process.uffd.protect(run.clone())));
+    if protected.and_then(|()| copy_out(inside, &runs, buffer)).is_err() {
         return Ok(vec![false; pages.len()]);
     }
-    let runs = address_runs(pages);
     let mut taken = Vec::with_capacity(pages.len());
     for (run, dropped) in runs.iter().zip(inside.drop_pages(&runs)?) {
         // A run that crosses into a locked or sealed mapping is dropped only in part.
@@ -117,8 +110,7 @@ fn move_out(process: &Process, inside: &Inside, pages: &[Page], buffer: &mut [u8
     {
         let run = run.start as usize..run.end as usize;
         let part = &mut buffer[run.start * PAGE_BYTES..run.end * PAGE_BYTES];
-        let pages = &pages[run.clone()];
-        taken[run].copy_from_slice(&protect_and_drop(process, inside, pages, pages, part)?);
+        taken[run.clone()].copy_from_slice(&protect_and_drop(process, inside, &pages[run], part)?);
     }
     Ok(taken)
 }

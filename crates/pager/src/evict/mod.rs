@@ -1,7 +1,7 @@
 //! Takes pages out of the cache, and writes back those that have changed.
 //!
-//! An evicted page is hashed, which its write-back would need anyway, and it is clean if the digest is that of the
-//! version that the memory nodes have. Stores are tracked only where none are expected, to save even that.
+//! Nothing tracks stores. An evicted page is hashed, which its write-back would need anyway, and it is clean if
+//! the digest is that of the version that the memory nodes have.
 
 mod detach;
 mod outgoing;
@@ -31,8 +31,6 @@ struct Batch {
     operation: Operation,
     extent: Extent,
     pages: Vec<Page>,
-    /// Those of `pages` that may have changed.
-    to_copy: Vec<Page>,
     method: Method,
 }
 
@@ -43,10 +41,7 @@ enum Fate {
     Untouched,
     /// It holds its origin, so nobody need store it.
     Blank,
-    /// It was write-protected all along.
-    Unwritten,
-    /// With its place in the buffer.
-    Version(Digest, usize),
+    Version(Digest),
 }
 
 /// Evicts one batch, if there is one to be had. The caller has checked that a buffer is free.
@@ -113,20 +108,16 @@ fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
 }
 
 fn judge(job: &Job, batch: &Batch, taken: &[bool], buffer: &[u8]) -> Vec<Fate> {
-    let mut copies = batch.to_copy.iter().zip(buffer.chunks(PAGE_BYTES)).enumerate().peekable();
-    let fate = |(&page, &taken): (&Page, &bool)| match copies.next_if(|(_, (copied, _))| **copied == page) {
-        _ if !taken => Fate::Untouched,
-        None => Fate::Unwritten,
-        Some((_, (_, contents)))
-            if matches!(batch.extent.origin, Origin::Zero) && contents == [0; PAGE_BYTES] =>
-        {
+    let fate = |((&page, &taken), contents): ((&Page, &bool), &[u8])| {
+        if !taken {
+            Fate::Untouched
+        } else if matches!(batch.extent.origin, Origin::Zero) && contents == [0; PAGE_BYTES] {
             Fate::Blank
-        }
-        Some((slot, (_, contents))) => {
-            Fate::Version(Digest::of(job.salt, batch.extent.number(page), contents), slot)
+        } else {
+            Fate::Version(Digest::of(job.salt, batch.extent.number(page), contents))
         }
     };
-    batch.pages.iter().zip(taken).map(fate).collect()
+    batch.pages.iter().zip(taken).zip(buffer.chunks(PAGE_BYTES)).map(fate).collect()
 }
 
 fn write_back(job: &Arc<Job>, batch: &Batch, fates: &[Fate], buffer: PageBuffer) {
@@ -165,25 +156,21 @@ fn record(state: &mut JobState, batch: &Batch, fates: &[Fate]) -> (Vec<(PageVers
     state.trim_slack();
     state.sweep.careless -= u32::from(batch.method.is_careless());
     let (space, ledger) = state.space(batch.process.id);
-    let mut fates = fates.iter();
+    let mut fates = fates.iter().enumerate();
     for group in batch.pages.chunk_by(|a, b| a / REGION == b / REGION) {
         let region = space.table.region_mut(group[0], ledger);
-        for (&page, &fate) in group.iter().zip(&mut fates) {
+        for (&page, (slot, &fate)) in group.iter().zip(&mut fates) {
             let (number, old) = (batch.extent.number(page), region.digest(page));
             match fate {
                 Fate::Blank if old.is_some() => {
                     blanked.push(number.0);
                     region.set_digest(page, None, ledger);
                 }
-                Fate::Version(digest, slot) if old != Some(digest) => {
+                Fate::Version(digest) if old != Some(digest) => {
                     changed.push((PageVersion { number, digest }, slot));
                     region.set_digest(page, Some(digest), ledger);
                 }
                 _ => {}
-            }
-            if old.is_some() {
-                let is_changed = region.digest(page) != old;
-                region.writes.evicted(is_changed);
             }
             let entry = region.entry(page);
             let entry = match (batch.method, fate) {

@@ -161,22 +161,11 @@ fn claim(state: &mut JobState, id: SpaceId, pages: Vec<Page>, mut method: Method
     let (space, ledger) = state.space(id);
     let span = pages[0]..pages[pages.len() - 1] + 1;
     space.table.update(&pages, ledger, |entry| entry.with(Entry::BUSY));
-    let is_unwritten = |page| method.is_careless() && space.table.entry(page).has(Entry::UNWRITTEN);
-    let to_copy: Vec<Page> = pages.iter().copied().filter(|&page| !is_unwritten(page)).collect();
-    if let (Method::Protect { lift }, Some(&first), Some(&last)) =
-        (&mut method, to_copy.first(), to_copy.last())
-    {
-        let has_bystanders = last - first >= to_copy.len() as u64;
-        let mut regions = space.table.regions.range(crate::table::regions_of(&(first..last + 1)));
-        *lift = has_bystanders && !regions.any(|(_, region)| region.has_guarded_pages());
+    if let Method::Protect { lift } = &mut method {
+        let has_bystanders = span.end - span.start > pages.len() as u64;
+        let mut regions = space.table.regions.range(crate::table::regions_of(&span));
+        *lift = has_bystanders && !regions.any(|(_, region)| region.has_shared_pages());
     }
     let extent = space.table.layout.at(span.start).expect("a cached page is mapped").part(span.clone());
-    Batch {
-        process: space.process.clone(),
-        operation: space.begin(span, true),
-        extent,
-        pages,
-        to_copy,
-        method,
-    }
+    Batch { process: space.process.clone(), operation: space.begin(span, true), extent, pages, method }
 }

@@ -24,8 +24,6 @@ pub struct Fill {
     pub buffer: Option<PageBuffer>,
     /// Where to stage it, if it is a whole region.
     pub slot: Option<Slot>,
-    /// Whether to install it write-protected.
-    pub protected: bool,
 }
 
 pub fn needs_buffer(state: &JobState, id: SpaceId, pages: &[Page]) -> bool {
@@ -47,25 +45,12 @@ pub fn claim(
 ) -> Fill {
     let geometry = state.geometry;
     let buffer = needs_buffer(state, id, &pages).then(|| state.fill_buffers.lend(&geometry));
-    let may_be_pinned = state.may_have_pinned_pages;
     let (space, ledger) = state.space(id);
     let span = pages[0]..pages[pages.len() - 1] + 1;
     let extent = space.table.layout.at(span.start).expect("the pages are mapped").part(span.clone());
-    // An operation that is under way could lift the protection, and a huge page cannot be given it in time.
-    let may_protect = space.may_protect(&span)
-        && !space.is_in_hand(&span)
-        && !may_be_pinned
-        && space.takes_background_work()
-        && (pages.len() as u64) < REGION;
     let region = space.table.region_mut(span.start, ledger);
-    let protected = may_protect
-        && region.writes.expects_none()
-        && pages.iter().all(|&page| region.entry(page).has(Entry::STORED));
     ledger.now.0 += pages.len() as u64;
-    let flags = Entry::CACHED
-        | Entry::BUSY
-        | if pages.len() > 1 { Entry::GUESSED } else { 0 }
-        | if protected { Entry::UNWRITTEN } else { 0 };
+    let flags = Entry::CACHED | Entry::BUSY | if pages.len() > 1 { Entry::GUESSED } else { 0 };
     let mut versions = Vec::with_capacity(pages.len());
     for &page in &pages {
         versions.push(region.digest(page).map(|digest| PageVersion { number: extent.number(page), digest }));
@@ -82,5 +67,5 @@ pub fn claim(
     let slot = may_be_huge.then(|| space.staging.take_slot(prefetching)).flatten();
     let operation = space.begin(span, false);
     let outgoing = state.outgoing.iter().filter(|batch| batch.may_have(&extent.numbers())).cloned().collect();
-    Fill { operation, extent, pages, versions, outgoing, buffer, slot, protected }
+    Fill { operation, extent, pages, versions, outgoing, buffer, slot }
 }

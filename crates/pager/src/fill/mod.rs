@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use claim::Fill;
-use install::LeftOut;
 use parking_lot::MutexGuard;
 pub use plan::Hint;
 use plan::Plan;
@@ -138,17 +137,17 @@ impl<'a> Filler<'a> {
         let loaded = load::load(self.job, self.reader, process.id, &fill, space)
             .map_err(|reason| self.job.kill(reason));
         let fetched = loaded.map_or(0, |(_, fetched)| fetched);
-        let (staged, LeftOut { missing, present }) = match loaded {
+        let (staged, missing) = match loaded {
             Ok((contents, _)) => {
                 let stage = |slot: &staging::Slot| {
                     slot.fill(process.inside().expect("it has slots"), (!fill.is_blank()).then_some(contents))
                 };
                 match fill.slot.filter(stage) {
-                    Some(slot) => (Some(slot), LeftOut::default()),
-                    None => (None, install::install(process, &fill.pages, contents, fill.protected)),
+                    Some(slot) => (Some(slot), Vec::new()),
+                    None => (None, install::install(process, &fill.pages, contents)),
                 }
             }
-            Err(()) => (None, LeftOut { missing: fill.pages.clone(), present: Vec::new() }),
+            Err(()) => (None, fill.pages.clone()),
         };
 
         let mut state = self.job.lock_urgently();
@@ -164,7 +163,6 @@ impl<'a> Filler<'a> {
             state.fill_buffers.take_back(buffer, now);
         }
         let (space, ledger) = state.space(process.id);
-        space.table.update(&present, ledger, |entry| entry.without(Entry::UNWRITTEN));
         if let Some(slot) = staged {
             let parked = Parked { operation: fill.operation, slot, since: ledger.now };
             let pages = &parked.operation.pages;

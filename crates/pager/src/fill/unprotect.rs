@@ -9,8 +9,7 @@ use crate::table::{Entry, Page, REGION, overlap, region_pages};
 /// When room is short, a store to a shared page is taken to be the first of this many.
 const UNSHARED_TOGETHER: u64 = 4;
 
-/// The page is shared and about to be copied, or was expected to stay unwritten, or an
-/// eviction left it so.
+/// The page is shared and about to be copied, or an eviction left it so.
 pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan {
     let (geometry, room, spare_room) = (state.geometry, state.room(), state.spare_room());
     let (space, ledger) = state.space(id);
@@ -43,12 +42,6 @@ pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool) -> Plan
     space
         .table
         .update(&shared, ledger, |entry| entry.without(Entry::SHARED).with(Entry::INHERITED).stamped(now));
-    let region = space.table.region_mut(page, ledger);
-    if region.entry(page).has(Entry::UNWRITTEN) {
-        region.writes.faulted();
-    }
-    let unwritten = space.table.select(&pages, |entry| entry.has(Entry::UNWRITTEN));
-    space.table.update(&unwritten, ledger, |entry| entry.without(Entry::UNWRITTEN));
     let operation = space.begin(pages, true);
     state.statistics.faults += 1;
     Plan::Unprotect(operation)

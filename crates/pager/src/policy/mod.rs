@@ -4,7 +4,5 @@ pub mod appetite;
 mod geometry;
 pub mod readahead;
 pub mod replacement;
-mod writes;
 
 pub use geometry::{Geometry, Headroom};
-pub use writes::WriteHistory;

@@ -26,11 +26,8 @@ impl Entry {
     pub const INHERITED: u32 = 1 << 4;
     /// Write-protected, and charged through the frame that it shares.
     pub const SHARED: u32 = 1 << 5;
-    /// Write-protected ever since it was filled, so it is still its stored version.
-    pub const UNWRITTEN: u32 = 1 << 6;
     /// Everything that is true only while the page is cached.
-    pub const RESIDENCY: u32 =
-        Self::CACHED | Self::BUSY | Self::GUESSED | Self::INHERITED | Self::SHARED | Self::UNWRITTEN;
+    pub const RESIDENCY: u32 = Self::CACHED | Self::BUSY | Self::GUESSED | Self::INHERITED | Self::SHARED;
     pub const HOTTEST: u32 = 7;
 
     pub fn has(self, any_of: u32) -> bool {

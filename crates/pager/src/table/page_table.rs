@@ -88,7 +88,7 @@ impl PageTable {
                 (source.entry(page), source.digest(page), source.frame(page), source.whole);
             let region = self.region_mut(target(page), ledger);
             region.set_digest(target(page), digest, ledger);
-            region.set(target(page), entry.without(Entry::SHARED | Entry::UNWRITTEN), ledger);
+            region.set(target(page), entry.without(Entry::SHARED), ledger);
             if let Some(frame) = frame {
                 region.share(target(page), frame, ledger);
             }

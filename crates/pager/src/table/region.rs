@@ -5,7 +5,6 @@ use std::sync::Arc;
 use sk_protocol::page::{Digest, REGION_PAGES};
 
 use super::{Entry, Ledger, Page, REGION};
-use crate::policy::WriteHistory;
 
 pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
@@ -16,12 +15,10 @@ pub struct Region {
     cached: u16,
     stored: u16,
     shared: u16,
-    unwritten: u16,
     /// It was last filled in bulk. So it leaves the cache in one piece, and can come back as a huge page.
     pub whole: bool,
     /// The kernel would not take a huge page here, as when the region spans two of its mappings.
     pub refuses_huge: bool,
-    pub writes: WriteHistory,
 }
 
 fn slot(page: Page) -> usize {
@@ -37,10 +34,8 @@ impl Region {
             cached: 0,
             stored: 0,
             shared: 0,
-            unwritten: 0,
             whole: false,
             refuses_huge: false,
-            writes: WriteHistory::default(),
         }
     }
 
@@ -66,9 +61,8 @@ impl Region {
         self.stored.into()
     }
 
-    /// Whether any page relies on staying write-protected.
-    pub fn has_guarded_pages(&self) -> bool {
-        self.shared > 0 || self.unwritten > 0
+    pub fn has_shared_pages(&self) -> bool {
+        self.shared > 0
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,7 +100,6 @@ impl Region {
         count(&mut self.cached, Entry::CACHED);
         count(&mut self.stored, Entry::STORED);
         count(&mut self.shared, Entry::SHARED);
-        count(&mut self.unwritten, Entry::UNWRITTEN);
         if self.shared == 0 {
             self.frames = None;
         }
@@ -167,7 +160,7 @@ impl Region {
                 entry = entry.with(Entry::INHERITED);
                 self.set(page, entry, ledger);
             }
-            child.set(page, entry.without(Entry::SHARED | Entry::UNWRITTEN), ledger);
+            child.set(page, entry.without(Entry::SHARED), ledger);
             if let Some(frame) = self.frame(page) {
                 child.share(page, frame, ledger);
             }

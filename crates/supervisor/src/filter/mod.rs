@@ -53,7 +53,7 @@ fn layout_rules() -> Rules {
     ];
     let mut madvise = any_of(TRACKED_ADVICE.map(|advice| argument(2).is(advice)), Trap);
     madvise.push((vec![argument(2).is(MADV_GUARD_INSTALL)], Refuse(EINVAL)));
-    // Merging a page loses its write protection, and with it our only sign of a store.
+    // Merging a page loses its write protection, so a store could slip in while it is evicted.
     madvise.push((vec![argument(2).is(MADV_MERGEABLE)], Refuse(EINVAL)));
     // What kernels before 6.13 accepted.
     let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
