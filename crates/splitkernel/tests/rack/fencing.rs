@@ -3,6 +3,7 @@
 use std::os::unix::process::ExitStatusExt;
 use std::time::{Duration, Instant};
 
+use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{CuttableLink, Rack, Running, wait_until};
 
 const PROMISE: Duration = Duration::from_secs(5);
@@ -83,6 +84,27 @@ fn parents_learn_within_five_seconds_though_both_leaders_crash_too() {
 #[test]
 fn parents_learn_within_five_seconds_though_both_leaders_freeze_too() {
     check_parents_learn_in_time(true, Rack::freeze, Rack::resume);
+}
+
+/// Its threads write to links that their peers have closed, up to the moment when it replaces itself.
+#[test]
+fn a_fenced_monitor_rejoins_though_it_gets_sigpipe_all_the_while() {
+    let rack = Rack::up("--compute 1");
+    let monitor = rack.pid("compute-0");
+    rack.freeze("compute-0");
+    rack.wait_for_state("compute-0", "down");
+    std::thread::scope(|scope| {
+        let rejoining = scope.spawn(|| {
+            rack.resume("compute-0");
+            rack.wait_for_state("compute-0", "up");
+        });
+        while !rejoining.is_finished() {
+            assert!(procfs::is_alive(monitor), "the monitor died");
+            procfs::signal(monitor, Signal::PIPE);
+            std::thread::sleep(Duration::from_micros(100));
+        }
+    });
+    assert_eq!(rack.shell("", "echo back"), "back\n");
 }
 
 #[test]
