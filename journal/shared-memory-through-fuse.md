@@ -5,7 +5,7 @@ also `read` and `write` it as a file.
 
 | Option | Verdict |
 |---|---|
-| Keep it local, and count it | Shared memory could then never exceed the cache. Kept for mappings under 1 MiB, which are locks and counters, and for what only the kernel can provide: System V segments and sealed memfds |
+| Keep it local, and count it | Shared memory could then never exceed the cache. Kept for mappings under 1 MiB, which are locks and counters |
 | tmpfs, with userfaultfd in every process, and holes punched to evict | Only reasoned about. `read` and `write` go round userfaultfd, so an evicted page would read as zeros. Every process that maps the file would have to be paged, and protected before each eviction |
 | Put it on the storage nodes, like `/tmp` | Only reasoned about. It is memory: it belongs in the job's reservation, and a miss should not cost a disk |
 | A FUSE file system whose files live on the memory nodes | Chosen. The kernel's page cache does the sharing, futexes work, and every way in asks us for a missing page |
@@ -15,9 +15,30 @@ also `read` and `write` it as a file.
 - **The kernel owns the cache.** It does not say what it holds or what is in use. We count what it asked for, and
   invalidate the oldest blocks. So replacement is first in, first out, where private memory has a real policy.
 - **A miss is a FUSE request,** on top of the fetch. `sk-bench shared` measures it.
-- **Invalidation ignores pins.** Direct I/O into a dropped page would be lost, and we cannot tell which pages are pinned. So
-  a job that has used direct I/O keeps all its shared memory local.
-- **It is not tmpfs.** There are no seals, and a memfd cannot be executed while it is open for writing.
+- **It is not tmpfs.** A memfd cannot be executed while it is open for writing.
+
+## Pins, seals and segments
+
+These three kept shared memory local at first. The options that lost were only reasoned about.
+
+**Invalidation ignores pins,** so a direct read into a dropped page would be lost. At first a job that had used direct I/O kept
+all its shared memory local. `POSIX_FADV_DONTNEED` does spare pinned pages, but mapped ones too, and we found no way to unmap a
+file's pages from every process without dropping them. Stopping at every `read` to see whether it is direct would tax all
+programs. So now nothing is pinned: a readable file loses `O_DIRECT` as it is opened. A job's files are FUSE or read-only, so the
+flag changed no result. That also spares private memory its slow eviction. `process_vm_writev` is trapped anyway, and eviction
+pauses for it.
+
+Listing what pins showed that we did so ourselves. `/proc/meminfo` and its kin were one set of FUSE files that answered by who
+asked, which needs direct reads. A test that read it into cold buffers while another thread churned lost a read within 0.3 s,
+three times of three. Each job now has its own inodes, read through the cache.
+
+**Seals.** Refusing a FUSE write is too late, as the kernel has already changed the cached page, which others may map. Direct
+FUSE I/O would avoid that, but is not coherent with mappings. The one request that precedes a write is the removal of file
+capabilities, so a sealed file claims to have some, and refuses to lose them.
+
+**Segments.** Emulating `shmget` and `shmctl` would mean keeping keys, permissions and counts of attachments through `fork`, `exec`
+and death. Instead the kernel attaches its own segment, and we map a file over all but the first page. That page keeps the
+kernel's count right, and the rest of its segment is never touched.
 
 ## What we got wrong first
 

@@ -2,6 +2,7 @@
 #include "check.h"
 
 #include <alloca.h>
+#include <setjmp.h>
 #include <sys/sysinfo.h>
 
 static void survives_eviction(void *start, long bytes) {
@@ -126,6 +127,68 @@ PROMISE(a_large_private_file_mapping_is_paged_and_leaves_its_file_alone) {
     CHECK(holds(mmap(NULL, 12 * MIB, PROT_READ, MAP_SHARED, file, 0), 12 * MIB, 1));
 }
 
+static sigjmp_buf after_bus_error;
+static siginfo_t bus_error;
+
+static void note_bus_error(int signal, siginfo_t *information, void *context) {
+    bus_error = *information;
+    siglongjmp(after_bus_error, 1);
+}
+
+static bool is_bus_error(volatile char *address) {
+    sigaction(SIGBUS, &(struct sigaction){.sa_sigaction = note_bus_error, .sa_flags = SA_SIGINFO}, NULL);
+    bool is_caught = sigsetjmp(after_bus_error, 1) != 0;
+    if (!is_caught) (void)*address;
+    signal(SIGBUS, SIG_DFL);
+    return is_caught && bus_error.si_code == BUS_ADRERR && bus_error.si_addr == address;
+}
+
+PROMISE(a_private_mapping_ends_where_its_file_does) {
+    int file = filled_file(3 * MIB + 8, 1), ends[2];
+    char *a = mmap(NULL, 12 * MIB, READ_WRITE, MAP_PRIVATE, file, 0), *past = a + 3 * MIB + PAGE;
+    CHECK(holds(a, 3 * MIB + 8, 1) && is_zero(a + 3 * MIB + 8, PAGE - 8));
+    CHECK(is_bus_error(past) && is_bus_error(past + 1) && is_bus_error(a + 11 * MIB));
+    CHECK(pipe(ends) == 0);
+    FAILS(write(ends[1], past + PAGE, 1), EFAULT);
+    CHECK(status_of(IN_CHILD(CHECK(is_bus_error(past + PAGE) && is_bus_error(a + 8 * MIB)))) == 0);
+
+    CHECK(pwrite(file, "ab", 2, 3 * MIB + 2 * PAGE - 1) == 2);
+    CHECK(past[PAGE] == 'b' && past[PAGE - 1] == 'a' && is_bus_error(past + 2 * PAGE));
+    CHECK(madvise(a, 12 * MIB, MADV_DONTNEED) == 0 && ftruncate(file, MIB) == 0);
+    CHECK(holds(a, MIB, 1) && is_bus_error(a + MIB));
+}
+
+static void *keep_reading(void *start) {
+    for (;;) CHECK(holds(start, 2 * PAGE, 2));
+}
+
+PROMISE(a_file_mapping_that_is_made_writable_later_is_paged) {
+    char *a = mmap(NULL, 96 * MIB, PROT_READ, MAP_PRIVATE, filled_file(96 * MIB, 1), 0);
+    CHECK(mprotect(a, 2 * PAGE, READ_WRITE) == 0);
+    fill(a, 2 * PAGE, 2);
+    CHECK(mprotect(a, PAGE, PROT_READ) == 0);
+    start_thread(keep_reading, a);
+    CHECK(mprotect(a, 2 * PAGE, PROT_READ) == 0 && mprotect(a, 96 * MIB, READ_WRITE) == 0);
+    fill(a + MIB, 90 * MIB, 3);
+    CHECK(!on_rack() || resident_bytes(a, 96 * MIB) < 16 * MIB);
+    CHECK(holds_at(a + 2 * PAGE, MIB - 2 * PAGE, 1, 2 * PAGE) && holds(a + MIB, 90 * MIB, 3));
+    CHECK(holds_at(a + 91 * MIB, 5 * MIB, 1, 91 * MIB));
+}
+
+static void *keep_counting(void *counter) {
+    for (long count = 0;; count++) CHECK((*(volatile long *)counter)++ == count);
+}
+
+PROMISE(a_file_mapping_that_is_made_writable_bit_by_bit_is_paged) {
+    char *a = mmap(NULL, 8 * MIB, PROT_READ, MAP_PRIVATE, filled_file(8 * MIB, 1), 0);
+    for (long at = 0; at < 8 * MIB; at += 16 * PAGE) CHECK(mprotect(a + at, 16 * PAGE, READ_WRITE) == 0);
+    *(long *)a = 0;
+    start_thread(keep_counting, a);
+    fill(a + MIB, 6 * MIB, 2);
+    for (double end = now() + 60; on_rack() && resident_bytes(a + MIB, 6 * MIB) > 0; churn()) CHECK(now() < end);
+    CHECK(holds(a + MIB, 6 * MIB, 2) && holds_at(a + 7 * MIB, MIB, 1, 7 * MIB));
+}
+
 PROMISE(locked_pages_stay_local_until_unlocked) {
     char *a = map(4 * MIB, 0);
     fill(a, 4 * MIB, 1);
@@ -138,18 +201,6 @@ PROMISE(locked_pages_stay_local_until_unlocked) {
     CHECK(munlock(a, 4 * MIB) == 0);
     evict(a, 4 * MIB);
     CHECK(is_zero(a, MIB) && holds_at(a + MIB, 3 * MIB, 1, MIB));
-}
-
-PROMISE(shared_memory_is_shared_with_children) {
-    int memfd = memfd_create("test", MFD_CLOEXEC), zero = open("/dev/zero", O_RDWR);
-    CHECK(fcntl(memfd, F_GETFD) == FD_CLOEXEC && zero == memfd + 1 && ftruncate(memfd, 24 * MIB) == 0);
-    long sizes[] = {PAGE, 24 * MIB, 24 * MIB, 4 * MIB};
-    char *all[] = {map(sizes[0], MAP_SHARED), map(sizes[1], MAP_SHARED),
-                   mmap(NULL, sizes[2], READ_WRITE, MAP_SHARED, memfd, 0),
-                   mmap(NULL, sizes[3], READ_WRITE, MAP_SHARED, zero, 0)};
-    CHECK(dup(0) == zero + 1);
-    CHECK(status_of(IN_CHILD(for (int i = 0; i < 4; i++) fill(all[i], sizes[i], i))) == 0);
-    for (int i = 0; i < 4; i++) CHECK(holds(all[i], sizes[i], i));
 }
 
 PROMISE(the_break_moves_as_far_as_asked_and_allowed) {

@@ -104,13 +104,22 @@ PROMISE(no_call_changes_memory_unseen) {
     CHECK(status_of(child) == 0 && holds(a, MIB, 1));
 }
 
-PROMISE(system_v_memory_is_shared_and_bounded) {
-    char *a = map(2 * MIB, 0);
-    fill(a, 2 * MIB, 1);
-    evict(a, 2 * MIB);
-    CHECK(shmat(shmget(IPC_PRIVATE, MIB, 0600), a, SHM_REMAP) == a && is_zero(a, MIB));
-    CHECK(status_of(IN_CHILD(fill(a, MIB, 2))) == 0 && holds(a, MIB, 2) && holds_at(a + MIB, MIB, 1, MIB));
-    FAILS(shmget(IPC_PRIVATE, 64 * MIB, 0600), ENOMEM);
+PROMISE(a_segment_may_exceed_the_nodes_ram) {
+    char *a = shmat(shmget(IPC_PRIVATE, 900 * GIB, 0600), NULL, 0);
+    fill(a + 899 * GIB, MIB, 1);
+    CHECK(holds(a + 899 * GIB, MIB, 1));
+}
+
+// Those files are ours, and a direct read of them would pin its buffer.
+PROMISE(reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted) {
+    int file = open("/proc/meminfo", O_RDONLY);
+    char *a = map(12 * MIB, 0);
+    churn_for_ever();
+    for (int round = 0; round < 20000; round++) {
+        char *buffer = a + rand() % (11 * MIB / PAGE) * PAGE;
+        *(volatile char *)buffer = 0;
+        CHECK(pread(file, buffer, MIB, 0) > 0 && memcmp(buffer, "MemTotal:", 9) == 0);
+    }
 }
 
 // The next two are for tests that kill what pages a program.

@@ -114,6 +114,7 @@ impl Attempt {
         init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
         let shared_memory = monitor.shared_memory.open(memory.clone(), node.resources.memory.0);
         monitor.files.create_scratch(node.attempt, &node.user);
+        let view = monitor.views.open(memory.clone(), node.resources.memory.0, cpus.clone());
         let (streams, batch) = match wiring {
             Wiring::Attached(streams) => (streams.into(), None),
             Wiring::Batch(batch) => (Vec::new(), Some(batch)),
@@ -125,6 +126,7 @@ impl Attempt {
             files: monitor.mounts.files(),
             scratch: monitor.mounts.scratch(node.attempt),
             shared_memory: shared_memory.path().into(),
+            view: view.path.clone(),
             mounts: monitor.context.config.mounts.clone(),
             batch,
         };
@@ -141,7 +143,7 @@ impl Attempt {
         let release = tokio::task::spawn_blocking(move || {
             // A flush may still hold the supervisor, whose thread has nothing left to do by now anyway.
             supervisor.and_then(Arc::into_inner).into_iter().for_each(Supervisor::join);
-            drop(shared_memory);
+            drop((shared_memory, view));
             memory.close();
             if was_large {
                 sk_sys::heap::give_back_free_memory();
@@ -173,15 +175,11 @@ impl Attempt {
             };
             let pid_namespace = pid_namespace_of(init.pid())?;
             let (memory, cpus) = (memory.clone(), launch.cpus.clone());
-            _ = self.job.running.set(Running {
-                memory: memory.clone(),
-                cpus: cpus.clone(),
-                since,
-                pid_namespace,
-            });
+            _ = self.job.running.set(Running { memory: memory.clone(), since, pid_namespace });
             let machine = Machine { memory_bytes: self.job.node.resources.memory.0, cpus };
+            let files = shared_memory.files();
             let start =
-                tokio::task::spawn_blocking(move || Supervisor::start(first_process, memory, machine));
+                tokio::task::spawn_blocking(move || Supervisor::start(first_process, memory, files, machine));
             let supervisor = start.await?.context("cannot trace its first process")?;
             *self.job.supervisor.lock() = Some(Arc::new(supervisor));
             self.monitor.jobs_started.inc();

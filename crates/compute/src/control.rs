@@ -35,6 +35,8 @@ pub struct Launch {
     pub files: PathBuf,
     pub scratch: PathBuf,
     pub shared_memory: PathBuf,
+    /// The folder of files that describe its machine.
+    pub view: PathBuf,
     /// Rack folders, by the path at which the job also sees them.
     pub mounts: BTreeMap<PathBuf, PathBuf>,
     /// Without this, the monitor has sent the three standard streams.

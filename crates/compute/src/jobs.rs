@@ -42,7 +42,6 @@ struct Fate {
 
 pub struct Running {
     pub memory: JobMemory,
-    pub cpus: Vec<usize>,
     pub since: Instant,
     pub pid_namespace: u64,
 }

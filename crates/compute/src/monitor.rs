@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::Context;
 use parking_lot::Mutex;
 use sk_file_client::{FileClient, Mounts};
-use sk_fuse::Mount;
 use sk_membership::Membership;
 use sk_memory_client::MemoryClient;
 use sk_pager::Pager;
@@ -26,7 +25,8 @@ use crate::attempt::Attempt;
 use crate::cpus::CpuPool;
 use crate::jobs::{Job, Jobs};
 use crate::sandbox::{SHARED_MEMORY_DIR, STORAGE_DIR, Sandbox, VIEW_DIR, image};
-use crate::{attach, restart, service, view};
+use crate::view::Views;
+use crate::{attach, restart, service};
 
 pub const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const DEFAULT_CACHE_BYTES: u64 = GIB;
@@ -39,7 +39,7 @@ pub struct Monitor {
     pub sandbox: Sandbox,
     pub mounts: Mounts,
     pub shared_memory: SharedMemory,
-    _view: Mount,
+    pub views: Views,
     pub cpus: Mutex<CpuPool>,
     pub jobs: Arc<Jobs>,
     pub jobs_started: Counter,
@@ -86,16 +86,16 @@ impl Monitor {
             FileClient::start(endpoint.clone(), &config, SessionHolder::Node(membership.id())).await?;
         let jobs = Arc::new(Jobs::default());
 
-        let (for_mount, for_view, secrets) = (files.clone(), jobs.clone(), secret_folders(&context));
+        let (for_mount, secrets) = (files.clone(), secret_folders(&context));
         let build = move || {
             let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
             let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR), memory)?;
-            let view = view::mount(Path::new(VIEW_DIR), for_view)?;
+            let views = Views::mount(Path::new(VIEW_DIR))?;
             let relay = image::build(&config, &secrets).context("cannot build the jobs' system image")?;
             relay.set_nonblocking(true)?;
-            anyhow::Ok((mounts, shared_memory, view, relay))
+            anyhow::Ok((mounts, shared_memory, views, relay))
         };
-        let (mounts, shared_memory, _view, relay) = sandbox.inside(build).await?;
+        let (mounts, shared_memory, views, relay) = sandbox.inside(build).await?;
 
         let monitor = Arc::new(Self {
             jobs_started: context.metrics.counter("jobs_started", "Jobs that this node has started"),
@@ -108,7 +108,7 @@ impl Monitor {
             sandbox,
             mounts,
             shared_memory,
-            _view,
+            views,
             jobs,
         });
         monitor.offer_services(UnixListener::from_std(relay)?);

@@ -3,10 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use crate::job::Job;
+use crate::state::JobState;
 use crate::table::PAGE;
+
+/// An eviction may be waiting for the very thread that wants room.
+const PATIENCE_FOR_ROOM: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
@@ -31,10 +35,28 @@ impl Account {
 
     /// The pager makes room in the background, so a holder that grows fast should charge ahead.
     pub fn set(&self, usage: Usage) {
+        self.replace(usage, 0);
+    }
+
+    /// For a holder that has yet to grow: waits until the cache has room for `usage`.
+    pub fn set_when_there_is_room(&self, usage: Usage) {
+        let pages = usage.local_bytes.saturating_sub(self.usage.lock().local_bytes).div_ceil(PAGE);
+        if pages > 0 {
+            let mut state = self.job.state.lock();
+            state.promised += pages;
+            self.job.settle(state);
+            let is_full = |state: &mut JobState| state.room() < 0 && !self.job.is_killed();
+            self.job.progress.wait_while_for(&mut self.job.state.lock(), is_full, PATIENCE_FOR_ROOM);
+        }
+        self.replace(usage, pages);
+    }
+
+    fn replace(&self, usage: Usage, promised: u64) {
         let mut current = self.usage.lock();
         let old = std::mem::replace(&mut *current, usage);
-        if old != usage {
+        if old != usage || promised > 0 {
             let mut state = self.job.state.lock();
+            state.promised -= promised;
             state.others.local_bytes = state.others.local_bytes - old.local_bytes + usage.local_bytes;
             state.others.total_bytes = state.others.total_bytes - old.total_bytes + usage.total_bytes;
             if self.is_paged {
@@ -57,18 +79,6 @@ impl Account {
 
     pub fn record_write_back(&self, bytes: u64) {
         self.job.state.lock().statistics.written_pages += bytes / PAGE;
-    }
-
-    /// Runs an eviction that would lose a write to a pinned page, unless the job may have such pages. None
-    /// are pinned until it is over.
-    pub fn unless_pinned(&self, evict: impl FnOnce()) {
-        let mut state = self.job.state.lock();
-        if !state.may_have_pinned_pages {
-            state.sweep.careless += 1;
-            MutexGuard::unlocked(&mut state, evict);
-            state.sweep.careless -= 1;
-            self.job.progress.notify_all();
-        }
     }
 }
 

@@ -108,10 +108,6 @@ impl JobMemory {
         }
     }
 
-    pub fn may_have_pinned_pages(&self) -> bool {
-        self.0.state.lock().may_have_pinned_pages
-    }
-
     /// Gives the memory nodes every layout and every page that has changed. The pages stay cached.
     pub fn flush(&self) -> Result<(), MemoryLost> {
         evict::flush(&self.0);

@@ -33,6 +33,8 @@ pub struct JobState {
     pub others: Usage,
     /// The part of what others hold here that they could evict.
     pub paged_by_others_bytes: u64,
+    /// Room that is being made for others, before they take it.
+    pub promised: u64,
     pub fill_buffers: BufferPool,
     pub eviction_buffers: BufferPool,
     /// Evicted pages that two memory nodes do not hold yet.
@@ -116,6 +118,7 @@ impl JobState {
             spaces: BTreeMap::new(),
             others: Usage::default(),
             paged_by_others_bytes: 0,
+            promised: 0,
             fill_buffers: BufferPool::default(),
             eviction_buffers: BufferPool::default(),
             outgoing: Vec::new(),
@@ -144,7 +147,7 @@ impl JobState {
 
     /// How many more pages fit in the cache. It is negative while there are too many.
     pub fn room(&self) -> i64 {
-        let pageable = self.geometry.limit.saturating_sub(self.unpaged() + MARGIN_PAGES);
+        let pageable = self.geometry.limit.saturating_sub(self.unpaged() + self.promised + MARGIN_PAGES);
         let buffers = (self.fill_buffers.paid_for() + self.eviction_buffers.paid_for()) * self.geometry.batch;
         let unborn = match self.ledger.inherited {
             0 => 0,
@@ -220,10 +223,9 @@ impl JobState {
         let local = self.local_pages().saturating_sub(overcharged);
         let total = if is_counted { self.total_pages() } else { self.ledger.cached() };
         let total = total.saturating_sub(overcharged).min(self.reserved);
-        let evictable = if self.may_have_pinned_pages { 0 } else { self.paged_by_others_bytes / PAGE };
         let pinned =
             self.spaces.values().map(|space| space.pinned_pages).sum::<u64>().min(self.ledger.cached());
-        let unpaged = self.unpaged() + self.immovable.max(pinned) - evictable;
+        let unpaged = self.unpaged() + self.immovable.max(pinned) - self.paged_by_others_bytes / PAGE;
         let peaks = &mut self.statistics;
         peaks.peak_cached_pages = peaks.peak_cached_pages.max(local);
         peaks.peak_total_pages = peaks.peak_total_pages.max(total);

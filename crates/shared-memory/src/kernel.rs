@@ -10,11 +10,12 @@ use std::time::{Duration, Instant, SystemTime};
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
     InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
-    SecurityContext, SetAttr, TimeOrNow, WriteFlags,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    Request, SecurityContext, SetAttr, TimeOrNow, WriteFlags, XattrFlags,
 };
 
 use crate::contents::{FILE_BYTES_MAX, PAGE};
+use crate::seals::{self, AGAINST_WRITES, CAPABILITY_ATTRIBUTE, SEALS_ATTRIBUTE, Seals};
 use crate::tree::{NAMES_MAX, Node};
 use crate::volume::{DataRequest, Kind, State, Volume};
 use crate::{LOCAL_INODE_BITS, Volumes};
@@ -122,6 +123,8 @@ impl Filesystem for Kernel {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // Background reads that wait for room would take the slots of the write-backs that make it.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_READ | InitFlags::FUSE_ASYNC_DIO);
+        // Or the kernel would ask about capabilities before every write.
+        _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
         _ = config.set_max_write(WRITE_BYTES_MAX);
         _ = config.set_max_background(WRITE_BACKS_MAX);
         Ok(())
@@ -147,15 +150,38 @@ impl Filesystem for Kernel {
         reply_attributes(reply, self.with(ino, |state| state.attributes(ino)));
     }
 
-    fn setattr(&self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
+    fn setattr(&self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, clears_set_id: bool,
+        reply: ReplyAttr) {
         let changed = self.with(ino, |state| {
-            apply(&changes, &mut state.tree.node(ino)?.attributes);
+            let node = state.tree.node(ino)?;
+            if seals::forbid_changes(node.seals, &node.attributes, &changes) {
+                return Err(Errno::EPERM);
+            }
+            apply(&changes, &mut node.attributes);
+            if clears_set_id {
+                node.clear_set_id_bits();
+            }
             state.attributes(ino)
         });
-        match changes.size {
+        match changes.size.filter(|_| changed.is_ok()) {
             Some(size) => self.submit(request, ino, size, Kind::Resize(reply)),
             None => reply_attributes(reply, changed),
         }
+    }
+
+    fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
+        let is_sealed = || self.with(ino, |state| Ok(state.tree.node(ino)?.seals.intersects(AGAINST_WRITES))) == Ok(true);
+        if name == CAPABILITY_ATTRIBUTE && size == 0 && is_sealed() { reply.size(1) } else { reply.error(Errno::ENODATA) }
+    }
+
+    fn removexattr(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        reply_empty(reply, if name == CAPABILITY_ATTRIBUTE { Ok(()) } else { Err(Errno::ENODATA) });
+    }
+
+    fn setxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, value: &[u8], _: XattrFlags, _: u32, _: bool, reply: ReplyEmpty) {
+        let (true, Ok(bits)) = (name == SEALS_ATTRIBUTE, value.try_into()) else { return reply.error(Errno::EOPNOTSUPP) };
+        let seals = Seals::from_bits_retain(u32::from_ne_bytes(bits));
+        reply_empty(reply, self.with(ino, |state| state.tree.node(ino).map(|node| node.seals = seals)));
     }
 
     fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
@@ -224,6 +250,9 @@ impl Filesystem for Kernel {
 
     fn write(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], flags: WriteFlags,
         _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
+        if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+            _ = self.with(ino, |state| state.tree.node(ino).map(Node::clear_set_id_bits));
+        }
         let is_write_back = flags.contains(WriteFlags::FUSE_WRITE_CACHE);
         self.submit(request, ino, offset, Kind::Write { data, is_write_back, reply });
     }
@@ -235,8 +264,9 @@ impl Filesystem for Kernel {
         }
         // The job's reservation already guarantees the room.
         reply_empty(reply, self.with(ino, |state| {
-            let attributes = &mut state.tree.node(ino)?.attributes;
+            let Node { attributes, seals, .. } = state.tree.node(ino)?;
             match mode {
+                _ if offset + length > attributes.size && seals.contains(Seals::GROW) => return Err(Errno::EPERM),
                 FallocateFlags::FALLOC_FL_KEEP_SIZE => {}
                 _ if !mode.is_empty() => return Err(Errno::EOPNOTSUPP),
                 _ if offset + length > FILE_BYTES_MAX => return Err(Errno::EFBIG),

@@ -1,4 +1,4 @@
-//! Jobs' shared memory, paged: `/dev/shm`, and through it `memfd_create` and shared anonymous mappings.
+//! Jobs' shared memory, paged: `/dev/shm`, and through it memfds, System V segments and shared anonymous mappings.
 //!
 //! It is a file system, because `read` and `write` on a tmpfs file would go round userfaultfd. The kernel's
 //! page cache is the cache, so mapped pages are truly shared and futexes work. Each file is a space on the
@@ -12,8 +12,10 @@
 //! ```
 
 mod contents;
+mod files;
 mod kernel;
 mod page_cache;
+mod seals;
 mod tree;
 mod volume;
 
@@ -28,8 +30,10 @@ use sk_fuse::{Mount, MountSettings};
 use sk_memory_client::MemoryClient;
 use sk_pager::JobMemory;
 
+pub use crate::files::{Pinned, SharedFiles};
 use crate::kernel::Kernel;
 use crate::page_cache::PageCache;
+pub use crate::seals::{AGAINST_WRITES, Seals};
 use crate::volume::Volume;
 
 /// An inode's number is its volume's, followed by this many bits that count within the volume.
@@ -86,6 +90,10 @@ pub struct JobFolder {
 impl JobFolder {
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn files(&self) -> SharedFiles {
+        SharedFiles(self.volume.clone())
     }
 
     /// Fails every request, so that killed processes which wait for one can die. Kill them first.

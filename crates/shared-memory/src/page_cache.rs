@@ -1,22 +1,30 @@
-//! Makes the kernel give up pages of our files.
+//! Reaches our own files through the kernel, above all to make it give up their pages.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 
 use fuser::{INodeNo, Notifier};
 use rustix::fs::{Mode, OFlags};
 use sk_fuse::Mount;
 
 pub struct PageCache {
+    pub device: u64,
     root: File,
     notifier: Notifier,
 }
 
 impl PageCache {
     pub fn of(mount: &Mount) -> io::Result<Self> {
-        Ok(Self { root: File::open(mount.directory())?, notifier: mount.notifier() })
+        let root = File::open(mount.directory())?;
+        Ok(Self { device: root.metadata()?.dev(), root, notifier: mount.notifier() })
+    }
+
+    pub fn create_in(&self, folder: INodeNo) -> io::Result<File> {
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        Ok(rustix::fs::openat(&self.root, folder.0.to_string(), flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 
     /// Unmaps the pages, writes the dirty ones back, and drops them. It waits for our own answers to the

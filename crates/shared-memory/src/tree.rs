@@ -7,6 +7,8 @@ use std::time::SystemTime;
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 use sk_fuse::fresh_attributes;
 
+use crate::seals::Seals;
+
 const NAME_BYTES_MAX: usize = 255;
 /// Like tmpfs's `nr_inodes`, this counts hard links too.
 pub const NAMES_MAX: u64 = 1 << 18;
@@ -14,6 +16,7 @@ pub const NAMES_MAX: u64 = 1 << 18;
 pub struct Node {
     pub attributes: FileAttr,
     pub link_target: OsString,
+    pub seals: Seals,
     /// A folder's entries, each with its place in `listing`.
     entries: HashMap<OsString, (INodeNo, u64)>,
     /// In order of creation, so that a listing can be resumed while entries are being removed.
@@ -36,10 +39,16 @@ impl Node {
         Self {
             attributes,
             link_target: OsString::new(),
+            seals: Seals::SEAL,
             entries: HashMap::new(),
             listing: BTreeMap::new(),
             lookups: 0,
         }
+    }
+
+    /// As after a write or a change of owner; see chmod(2).
+    pub fn clear_set_id_bits(&mut self) {
+        self.attributes.perm &= if self.attributes.perm & 0o010 == 0 { !0o4000 } else { !0o6000 };
     }
 
     pub fn touch(&mut self) {

@@ -18,9 +18,10 @@ pub enum LayoutCall {
     Advise(Range<u64>, i32),
     Lock(Range<u64>),
     Unlock(Range<u64>),
-    AttachOver {
-        address: u64,
-    },
+    /// An `mprotect` of a large range.
+    MakeWritable(Range<u64>),
+    Attach(Attach),
+    Detach(u64),
     CreateMemfd {
         flags: u32,
     },
@@ -37,8 +38,12 @@ pub enum Call {
         flags: i32,
     },
     CreateSegment {
-        key: i32,
         bytes: u64,
+    },
+    GetSeals(i32),
+    AddSeals {
+        descriptor: i32,
+        seals: u32,
     },
     SetTidAddress(u64),
     SystemInformation(u64),
@@ -55,7 +60,15 @@ pub enum Call {
         mask_bytes: usize,
     },
     TimedWait,
-    MayPinPages,
+    /// `vmsplice`.
+    LendPages,
+    /// `process_vm_writev`.
+    WriteRemotely,
+    OpenDirect,
+    SetDirect {
+        descriptor: i32,
+        flags: i32,
+    },
     OpenHow(u64),
     /// One that the kernel will reject or that changes nothing.
     Other,
@@ -70,6 +83,13 @@ pub struct Map {
     pub flags: i32,
     pub descriptor: i32,
     pub offset: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attach {
+    pub id: i32,
+    pub address: u64,
+    pub flags: i32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -137,14 +157,19 @@ impl Call {
             libc::SYS_mlock | libc::SYS_mlock2 => Self::Layout(Lock(covering()?)),
             libc::SYS_munlock => Self::Layout(Unlock(covering()?)),
             libc::SYS_munlockall => Self::Layout(Unlock(0..ADDRESS_LIMIT)),
-            libc::SYS_shmat => Self::Layout(AttachOver { address: b - b % PAGE }),
+            libc::SYS_mprotect => Self::Layout(MakeWritable(pages(a, b)?)),
+            libc::SYS_shmat => {
+                Self::Layout(LayoutCall::Attach(self::Attach { id: a as i32, address: b, flags: c as i32 }))
+            }
+            libc::SYS_shmdt => Self::Layout(Detach(a)),
+            libc::SYS_memfd_create if !is_plain_memfd(b as u32) => return None,
             libc::SYS_memfd_create => Self::Layout(CreateMemfd { flags: b as u32 }),
             libc::SYS_setrlimit | libc::SYS_prlimit64 => Self::Layout(SetStackLimit),
             libc::SYS_seccomp | libc::SYS_prctl => Self::Layout(AddFilter),
             libc::SYS_fork => Self::Layout(Fork),
             libc::SYS_clone if a as i32 & CLONE_VM == 0 => Self::Layout(Fork),
             libc::SYS_mlockall => Self::LockAll { flags: a as i32 },
-            libc::SYS_shmget => Self::CreateSegment { key: a as i32, bytes: b },
+            libc::SYS_shmget => Self::CreateSegment { bytes: b },
             libc::SYS_set_tid_address => Self::SetTidAddress(a),
             libc::SYS_sysinfo => Self::SystemInformation(a),
             libc::SYS_kill | libc::SYS_tkill => Self::Kill { target: a as i32, signal: b as i32 },
@@ -155,12 +180,24 @@ impl Call {
             }
             libc::SYS_epoll_wait | libc::SYS_epoll_pwait | libc::SYS_epoll_pwait2 => Self::TimedWait,
             libc::SYS_rt_sigtimedwait | libc::SYS_semtimedop | libc::SYS_io_getevents => Self::TimedWait,
-            libc::SYS_open | libc::SYS_openat | libc::SYS_fcntl => Self::MayPinPages,
-            libc::SYS_io_setup | libc::SYS_vmsplice | libc::SYS_process_vm_writev => Self::MayPinPages,
+            libc::SYS_fcntl => match b as i32 {
+                F_GET_SEALS => Self::GetSeals(a as i32),
+                F_ADD_SEALS => Self::AddSeals { descriptor: a as i32, seals: c as u32 },
+                _ => Self::SetDirect { descriptor: a as i32, flags: c as i32 },
+            },
+            libc::SYS_vmsplice => Self::LendPages,
+            libc::SYS_process_vm_writev => Self::WriteRemotely,
+            libc::SYS_open | libc::SYS_openat => Self::OpenDirect,
             libc::SYS_openat2 => Self::OpenHow(c),
             _ => return None,
         })
     }
+}
+
+/// Whether these flags are valid, and ask for no huge pages.
+fn is_plain_memfd(flags: u32) -> bool {
+    let opposites = libc::MFD_EXEC | libc::MFD_NOEXEC_SEAL;
+    flags & !(libc::MFD_CLOEXEC | libc::MFD_ALLOW_SEALING | opposites) == 0 && flags & opposites != opposites
 }
 
 pub fn arguments(registers: &Registers) -> [u64; 6] {

@@ -1,17 +1,21 @@
 //! What all of a job's address spaces have in common.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::fs::File;
 use std::io;
 
 use rustix::thread::CpuSet;
 use sk_pager::{JobMemory, KillReason};
+use sk_shared_memory::SharedFiles;
 use sk_sys::seccomp::Hatch;
 
 use crate::Machine;
+use crate::segments::Segments;
 
 pub struct Job {
     pub memory: JobMemory,
+    pub shared_files: SharedFiles,
+    pub segments: RefCell<Segments>,
     pub machine: Machine,
     pub userfaultfd_device: File,
     /// Taken from the first process when it has installed the filter.
@@ -19,14 +23,19 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new(memory: JobMemory, machine: Machine) -> io::Result<Self> {
+    pub fn new(memory: JobMemory, shared_files: SharedFiles, machine: Machine) -> io::Result<Self> {
         let userfaultfd_device = File::open("/dev/userfaultfd").map_err(|error| {
             let text =
                 format!("cannot open /dev/userfaultfd ({error}); run `splitkernel doctor` on this node");
             io::Error::new(error.kind(), text)
         })?;
         crate::paged::allow_growing_stacks()?;
-        Ok(Self { memory, machine, userfaultfd_device, hatch: OnceCell::new() })
+        let (segments, hatch) = Default::default();
+        Ok(Self { memory, shared_files, segments, machine, userfaultfd_device, hatch })
+    }
+
+    pub fn hatch(&self) -> io::Result<&Hatch> {
+        self.hatch.get().ok_or(io::ErrorKind::NotConnected.into())
     }
 
     /// The most writable memory that a process may map before it is paged.
@@ -46,11 +55,6 @@ impl Job {
 
     fn free_cache_bytes(&self) -> u64 {
         self.memory.cache_bytes().saturating_sub(self.memory.cached_bytes())
-    }
-
-    /// The most that the job may have in System V segments, which cannot be paged.
-    pub fn segment_limit(&self) -> u64 {
-        self.memory.cache_bytes() / 2
     }
 
     /// The largest writable mapping that is not refused out of hand.

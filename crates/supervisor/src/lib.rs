@@ -13,11 +13,11 @@ mod exit_words;
 mod filter;
 mod inject;
 mod job;
-mod kernel_shared;
 mod paged;
 mod procfs;
 mod reach;
 mod restart;
+mod segments;
 mod stops;
 mod tracer;
 
@@ -27,6 +27,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use sk_pager::JobMemory;
+use sk_shared_memory::SharedFiles;
 
 use crate::job::Job;
 use crate::tracer::Tracer;
@@ -55,8 +56,13 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// Returns once `host_pid` is traced.
-    pub fn start(host_pid: i32, memory: JobMemory, machine: Machine) -> io::Result<Self> {
-        let job = Job::new(memory, machine)?;
+    pub fn start(
+        host_pid: i32,
+        memory: JobMemory,
+        shared_files: SharedFiles,
+        machine: Machine,
+    ) -> io::Result<Self> {
+        let job = Job::new(memory, shared_files, machine)?;
         let (paging_requests, requests) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);
         let trace = move || match Tracer::seize(host_pid, job, requests) {

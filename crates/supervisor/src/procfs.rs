@@ -3,7 +3,9 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::process::Rlimit;
@@ -82,14 +84,43 @@ pub fn sizes(pid: i32) -> io::Result<Sizes> {
     })
 }
 
-pub fn peek(pid: i32, address: u64) -> io::Result<()> {
-    File::open(format!("/proc/{pid}/mem"))?.read_exact_at(&mut [0], address)
+/// Reads even what the task may not, but fails at a page that is evicted.
+pub fn peek(pid: i32, address: u64, into: &mut [u8]) -> io::Result<()> {
+    File::open(format!("/proc/{pid}/mem"))?.read_exact_at(into, address)
+}
+
+pub fn descriptor_path(pid: i32, descriptor: i32) -> PathBuf {
+    format!("/proc/{pid}/fd/{descriptor}").into()
+}
+
+pub fn own_path(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+pub fn mapped_file_path(pid: i32, mapping: &Mapping) -> PathBuf {
+    format!("/proc/{pid}/map_files/{:x}-{:x}", mapping.range.start, mapping.range.end).into()
+}
+
+/// Whether `mprotect` could make a shared mapping writable.
+pub fn may_write(pid: i32, mapping: &Mapping) -> bool {
+    std::fs::symlink_metadata(mapped_file_path(pid, mapping)).is_ok_and(|link| link.mode() & 0o200 != 0)
+}
+
+/// Whether a mapping is not locked, not kept from children, and has no protection key.
+pub fn is_plain(pid: i32, mapping: &Mapping) -> bool {
+    let smaps = read(pid, "smaps").unwrap_or_default();
+    let start = format!("{:08x}-", mapping.range.start);
+    let field = |label| {
+        smaps.lines().skip_while(|line| !line.starts_with(&start)).find_map(|line| line.strip_prefix(label))
+    };
+    field("VmFlags:").is_some_and(|flags| !flags.contains(" lo") && !flags.contains(" dc"))
+        && field("ProtectionKey:").is_none_or(|key| key.trim() == "0")
 }
 
 /// The type and device number of one of the task's open files. Its file system is not asked.
 pub fn open_file(pid: i32, descriptor: i32) -> Option<(FileType, (u32, u32))> {
-    let path = format!("/proc/{pid}/fd/{descriptor}");
-    let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+    let status =
+        statx(CWD, descriptor_path(pid, descriptor), AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
     Some((FileType::from_raw_mode(status.stx_mode.into()), (status.stx_rdev_major, status.stx_rdev_minor)))
 }
 
@@ -114,6 +145,11 @@ pub fn heap_start(pid: i32) -> io::Result<u64> {
 
 pub fn has_exited(pid: i32) -> bool {
     stat_field(pid, 3).map_or(true, |state| state == "Z" || state == "X")
+}
+
+/// Whether it is stopped for its tracer, or dead.
+pub fn is_still(pid: i32) -> bool {
+    stat_field(pid, 3).map_or(true, |state| matches!(&*state, "t" | "Z" | "X"))
 }
 
 /// Whether delivering `signal` would do nothing at all.

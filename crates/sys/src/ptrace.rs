@@ -140,6 +140,26 @@ impl Tracee {
         check(unsafe { libc::ptrace(libc::PTRACE_SETSIGMASK, self.0, size_of::<u64>(), &mask) }).map(drop)
     }
 
+    /// At a [`Stop::Signal`] for `SIGBUS`: the address, if the cause may be a poisoned page. Which code the kernel
+    /// gives for that depends on `CONFIG_MEMORY_FAILURE`.
+    pub fn poisoned_address(self) -> io::Result<Option<u64>> {
+        let [_, code, address, ..] = self.signal_information()?;
+        Ok(matches!(code as i32, libc::BUS_ADRERR | libc::BUS_MCEERR_AR).then_some(address))
+    }
+
+    /// At a [`Stop::Signal`]: changes the `si_code` that the handler will see.
+    pub fn set_signal_code(self, code: i32) -> io::Result<()> {
+        let mut information = self.signal_information()?;
+        information[1] = code as u32 as u64;
+        // SAFETY: this request only reads a `siginfo_t`, which is 128 bytes.
+        check(unsafe { libc::ptrace(libc::PTRACE_SETSIGINFO, self.0, 0usize, &information) }).map(drop)
+    }
+
+    fn signal_information(self) -> io::Result<[u64; 16]> {
+        // SAFETY: this request fills a `siginfo_t`, which is 128 bytes.
+        unsafe { self.get(libc::PTRACE_GETSIGINFO, 0) }
+    }
+
     /// The address of its `struct rseq`, or 0.
     pub fn rseq_area(self) -> io::Result<u64> {
         // SAFETY: this request fills as many bytes as we say, and the address comes first.

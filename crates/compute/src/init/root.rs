@@ -11,8 +11,8 @@ use rustix::mount::MountFlags;
 
 use crate::control::Launch;
 use crate::sandbox::mounts::{Access, bind, bind_open};
-use crate::sandbox::{IMAGE_DIR, VIEW_DIR, in_image};
-use crate::view::PROC_FILES;
+use crate::sandbox::{IMAGE_DIR, in_image};
+use crate::view::{PROC_FILES, SYS_PATHS};
 
 /// The parts of `/proc` through which user 0 could change the machine, even with no capabilities.
 const MACHINE_CONTROLS: [&str; 8] =
@@ -38,7 +38,10 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
         c"newinstance,ptmxmode=0666,mode=0620",
     )
     .context("cannot mount /dev/pts")?;
-    mount_proc(launch.user.uid == 0)?;
+    mount_proc(&launch.view, launch.user.uid == 0)?;
+    for (name, path) in SYS_PATHS.into_iter().filter(|(_, path)| in_image(path).exists()) {
+        bind(launch.view.join(name), in_image(path), Access::ReadOnly)?;
+    }
 
     // Unlike `pivot_root`, this needs no unmounting. It also makes the kernel refuse new user namespaces,
     // in which a job could mount a local tmpfs (user_namespaces(7)).
@@ -46,12 +49,12 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
     Ok(rustix::process::chdir("/")?)
 }
 
-fn mount_proc(user_is_root: bool) -> anyhow::Result<()> {
+fn mount_proc(view: &Path, user_is_root: bool) -> anyhow::Result<()> {
     let proc = in_image("/proc");
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
     rustix::mount::mount("proc", &proc, "proc", flags, None).context("cannot mount /proc")?;
     for name in PROC_FILES {
-        bind(Path::new(VIEW_DIR).join(name), proc.join(name), Access::ReadOnly)?;
+        bind(view.join(name), proc.join(name), Access::ReadOnly)?;
     }
     if user_is_root {
         for control in MACHINE_CONTROLS.iter().map(|name| proc.join(name)).filter(|path| path.exists()) {

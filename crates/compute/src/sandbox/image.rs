@@ -16,8 +16,7 @@ use sk_protocol::compute::{JOB_RACK_DIR, RELAY_SOCKET};
 use sk_protocol::config::RackConfig;
 
 use super::mounts::{Access, bind};
-use super::{IMAGE_DIR, VIEW_DIR, in_image};
-use crate::view::SYS_PATHS;
+use super::{IMAGE_DIR, in_image};
 
 /// Jobs get their own. The host's `/run` is full of sockets, which a read-only mount doesn't protect.
 const NOT_FROM_HOST: [&str; 6] = ["/dev", "/proc", "/rack", "/run", "/sys", "/tmp"];
@@ -46,9 +45,6 @@ pub fn build(config: &RackConfig, secrets: &[PathBuf]) -> anyhow::Result<UnixLis
     }
     make_devices()?;
     bind("/sys", in_image("/sys"), Access::ReadOnly)?;
-    for (name, path) in SYS_PATHS.into_iter().filter(|(_, path)| in_image(path).exists()) {
-        bind(Path::new(VIEW_DIR).join(name), in_image(path), Access::ReadOnly)?;
-    }
     keep_resolver()?;
     for secret in secrets.iter().map(in_image).filter(|path| path.is_dir()) {
         rustix::mount::mount("hidden", &secret, "tmpfs", MountFlags::RDONLY, c"mode=0")?;

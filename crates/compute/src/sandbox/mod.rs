@@ -8,7 +8,7 @@
 //!   image/                   the root of every job, read-only
 //!   storage/                 the file client's mounts
 //!   shared-memory/           a folder a job
-//!   view/                    meminfo, cpuinfo and their kin
+//!   view/                    a folder a job, with meminfo, cpuinfo and their kin
 //! ```
 
 pub mod image;

@@ -1,23 +1,26 @@
 //! The files from which programs learn the size of their machine, served so that each job reads its own.
 //!
-//! One tiny file system serves all jobs and answers by who asks, so starting a job adds nothing to it.
+//! One tiny file system serves all jobs, with a folder for each. The files go through the kernel's cache, because a direct
+//! read would pin the reader's buffer, and an eviction meanwhile would lose what was read.
 
 mod contents;
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, LockOwner, OpenFlags,
-    ReplyAttr, ReplyData, ReplyDirectory, ReplyEntry, ReplyOpen, Request,
+    Errno, FileAttr, FileHandle, FileType, Filesystem, Generation, INodeNo, InitFlags, KernelConfig,
+    LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEntry, Request,
 };
+use parking_lot::Mutex;
 use sk_fuse::{Mount, MountSettings, fresh_attributes};
+use sk_pager::JobMemory;
 
 use self::contents::Machine;
-use crate::jobs::Jobs;
 
 /// What is bound over the files of the same names in `/proc`.
 pub const PROC_FILES: [&str; 3] = ["meminfo", "cpuinfo", "stat"];
@@ -27,14 +30,18 @@ pub const SYS_PATHS: [(&str, &str); 2] =
     [("online", "/sys/devices/system/cpu/online"), ("cgroup", "/sys/fs/cgroup")];
 
 const FOREVER: Duration = Duration::from_secs(u32::MAX as u64);
-const ROOT: INodeNo = INodeNo::ROOT;
-const CGROUP: INodeNo = INodeNo(2);
+/// A file's contents are made anew at most this often, so that the reads of one reader seldom mix two versions.
+const SNAPSHOT_LIFE: Duration = Duration::from_millis(10);
+/// An inode's number is its folder's, plus its place in [`INODES`].
+const INODES_EACH: u64 = 16;
+const ROOT: usize = 0;
+const CGROUP: usize = 1;
 
 type Render = fn(&View, &Machine) -> String;
 
-/// The parent, name and contents of each inode from 1 on. Folders have no contents.
-const INODES: [(INodeNo, &str, Option<Render>); 13] = [
-    (INodeNo(0), "", None),
+/// The parent, name and contents of a job's inodes. Folders have no contents.
+const INODES: [(usize, &str, Option<Render>); 13] = [
+    (usize::MAX, "", None),
     (ROOT, "cgroup", None),
     (ROOT, "meminfo", Some(|_, machine| machine.meminfo())),
     (ROOT, "cpuinfo", Some(|view, machine| machine.cpuinfo(&view.host_cpuinfo))),
@@ -53,55 +60,141 @@ const INODES: [(INodeNo, &str, Option<Render>); 13] = [
     (CGROUP, "memory.swap.max", Some(|_, _| "0\n".into())),
 ];
 
+type Folders = Arc<Mutex<HashMap<u64, Folder>>>;
+
+struct Folder {
+    memory: JobMemory,
+    memory_bytes: u64,
+    cpus: Vec<usize>,
+    snapshots: HashMap<usize, Snapshot>,
+}
+
+struct Snapshot {
+    text: String,
+    taken: Instant,
+    /// When this changes, the kernel drops what it has cached.
+    modified: SystemTime,
+}
+
+pub struct Views {
+    mount: Mount,
+    folders: Folders,
+    opened: Mutex<u64>,
+}
+
+/// One job's folder, until this is dropped.
+pub struct JobView {
+    pub path: PathBuf,
+    number: u64,
+    folders: Folders,
+    notifier: Notifier,
+}
+
+impl Views {
+    pub fn mount(directory: &Path) -> io::Result<Self> {
+        let folders = Folders::default();
+        let view = View { folders: folders.clone(), host_cpuinfo: std::fs::read_to_string("/proc/cpuinfo")? };
+        let settings = MountSettings {
+            name: "splitkernel-view",
+            threads: 1,
+            read_ahead_bytes: 128 << 10,
+            dirty_bytes: None,
+        };
+        Ok(Self { mount: Mount::new(view, directory, &settings)?, folders, opened: Mutex::new(0) })
+    }
+
+    pub fn open(&self, memory: JobMemory, memory_bytes: u64, cpus: Vec<usize>) -> JobView {
+        let mut number = self.opened.lock();
+        *number += 1;
+        self.folders.lock().insert(*number, Folder { memory, memory_bytes, cpus, snapshots: HashMap::new() });
+        let path = self.mount.directory().join(number.to_string());
+        JobView { path, number: *number, folders: self.folders.clone(), notifier: self.mount.notifier() }
+    }
+}
+
+impl Drop for JobView {
+    fn drop(&mut self) {
+        self.folders.lock().remove(&self.number);
+        _ = self.notifier.inval_entry(INodeNo::ROOT, self.number.to_string().as_ref());
+    }
+}
+
 struct View {
-    jobs: Arc<Jobs>,
+    folders: Folders,
     host_cpuinfo: String,
 }
 
-pub fn mount(directory: &Path, jobs: Arc<Jobs>) -> io::Result<Mount> {
-    let view = View { jobs, host_cpuinfo: std::fs::read_to_string("/proc/cpuinfo")? };
-    let settings =
-        MountSettings { name: "splitkernel-view", threads: 1, read_ahead_bytes: 0, dirty_bytes: None };
-    Mount::new(view, directory, &settings)
+fn place_of(ino: INodeNo) -> usize {
+    (ino.0 % INODES_EACH) as usize
 }
 
 fn children(parent: INodeNo) -> impl Iterator<Item = (INodeNo, &'static str)> {
-    (1..)
-        .zip(INODES)
-        .filter(move |(_, inode)| inode.0 == parent)
+    let all = (parent.0 - parent.0 % INODES_EACH..).zip(INODES);
+    all.filter(move |(_, inode)| inode.0 == place_of(parent))
         .map(|(number, inode)| (INodeNo(number), inode.1))
 }
 
-fn render_of(ino: INodeNo) -> Option<Render> {
-    INODES[ino.0 as usize - 1].2
-}
-
-fn attributes(ino: INodeNo) -> FileAttr {
-    match render_of(ino) {
+/// With no size yet.
+fn blank_attributes(ino: INodeNo) -> FileAttr {
+    match INODES[place_of(ino)].2 {
         Some(_) => fresh_attributes(ino, FileType::RegularFile, 0o444),
         None => fresh_attributes(ino, FileType::Directory, 0o555),
     }
 }
 
+/// The kernel asks for a file's attributes before every read.
+fn life_of(attributes: &FileAttr) -> Duration {
+    if attributes.kind == FileType::Directory { FOREVER } else { Duration::ZERO }
+}
+
+impl View {
+    fn attributes(&self, ino: INodeNo) -> Option<FileAttr> {
+        let Some(render) = INODES[place_of(ino)].2 else { return Some(blank_attributes(ino)) };
+        let mut folders = self.folders.lock();
+        let Folder { memory, memory_bytes, cpus, snapshots } = folders.get_mut(&(ino.0 / INODES_EACH))?;
+        if snapshots.get(&place_of(ino)).is_none_or(|snapshot| snapshot.taken.elapsed() > SNAPSHOT_LIFE) {
+            let text =
+                render(self, &Machine { memory_bytes: *memory_bytes, used_bytes: memory.used_bytes(), cpus });
+            snapshots
+                .insert(place_of(ino), Snapshot { text, taken: Instant::now(), modified: SystemTime::now() });
+        }
+        let snapshot = &snapshots[&place_of(ino)];
+        Some(FileAttr { size: snapshot.text.len() as u64, mtime: snapshot.modified, ..blank_attributes(ino) })
+    }
+}
+
 impl Filesystem for View {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        config
+            .add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA)
+            .map_err(|_| io::ErrorKind::Unsupported.into())
+    }
+
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        match children(parent).find(|(_, child)| *child == name) {
-            Some((ino, _)) => reply.entry(&FOREVER, &attributes(ino), Generation(0)),
+        let found = match parent {
+            INodeNo::ROOT => {
+                name.to_str().and_then(|name| Some(INodeNo(name.parse::<u64>().ok()? * INODES_EACH)))
+            }
+            _ => children(parent).find(|(_, child)| *child == name).map(|(ino, _)| ino),
+        };
+        match found.map(blank_attributes) {
+            Some(attributes) => {
+                reply.entry_with_ttls(&life_of(&attributes), &FOREVER, &attributes, Generation(0))
+            }
             None => reply.error(Errno::ENOENT),
         }
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        reply.attr(&FOREVER, &attributes(ino));
-    }
-
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.opened(FileHandle(0), FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH);
+        match self.attributes(ino) {
+            Some(attributes) => reply.attr(&life_of(&attributes), &attributes),
+            None => reply.error(Errno::ESRCH),
+        }
     }
 
     fn read(
         &self,
-        request: &Request,
+        _: &Request,
         ino: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -110,21 +203,17 @@ impl Filesystem for View {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let job = self.jobs.of_process(request.pid() as i32);
-        let found = job.as_ref().and_then(|job| Some((job, job.running.get()?, render_of(ino)?)));
-        let Some((job, running, render)) = found else { return reply.error(Errno::ESRCH) };
-        let memory_bytes = job.node.resources.memory.0;
-        let text = render(
-            self,
-            &Machine { memory_bytes, used_bytes: running.memory.used_bytes(), cpus: &running.cpus },
-        );
-        let rest = text.as_bytes().get(offset as usize..).unwrap_or_default();
+        let folders = self.folders.lock();
+        let snapshot =
+            folders.get(&(ino.0 / INODES_EACH)).and_then(|folder| folder.snapshots.get(&place_of(ino)));
+        let Some(snapshot) = snapshot else { return reply.error(Errno::ESRCH) };
+        let rest = snapshot.text.as_bytes().get(offset as usize..).unwrap_or_default();
         reply.data(&rest[..rest.len().min(size as usize)]);
     }
 
     fn readdir(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, mut reply: ReplyDirectory) {
         for (child, name) in children(ino).filter(|(child, _)| child.0 > offset) {
-            if reply.add(child, child.0, attributes(child).kind, name) {
+            if reply.add(child, child.0, blank_attributes(child).kind, name) {
                 break;
             }
         }

@@ -2,8 +2,9 @@
 
 use sk_protocol::page::PAGE_BYTES;
 
+use super::load::Loaded;
 use crate::process::Process;
-use crate::table::{PAGE, Page};
+use crate::table::{PAGE, Page, addresses_of};
 
 /// Installs `contents` at ascending `pages`, and wakes nobody. Returns the pages that did not go in.
 pub fn install(process: &Process, pages: &[Page], mut contents: &[u8]) -> Vec<Page> {
@@ -13,6 +14,28 @@ pub fn install(process: &Process, pages: &[Page], mut contents: &[u8]) -> Vec<Pa
         install_run(process, run[0], part, &mut missing);
         contents = rest;
     }
+    missing
+}
+
+/// The same for a fill that crosses the end of its file. If the `awaited` page is beyond it, the access fails, as
+/// mmap(2) says. A later fill replaces the poison, if the file has grown by then.
+pub fn install_within_file(
+    process: &Process,
+    pages: &[Page],
+    loaded: Loaded,
+    awaited: Option<Page>,
+) -> Vec<Page> {
+    let mut missing = Vec::new();
+    for (&page, contents) in pages.iter().zip(loaded.contents.chunks(PAGE_BYTES)) {
+        if !loaded.past_end.contains(&page) {
+            install_run(process, page, contents, &mut missing);
+        }
+    }
+    if let Some(page) = awaited.filter(|page| loaded.past_end.contains(page)) {
+        let _ = process.uffd.poison(addresses_of(&(page..page + 1)));
+    }
+    missing.extend(loaded.past_end);
+    missing.sort_unstable();
     missing
 }
 

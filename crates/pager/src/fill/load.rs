@@ -15,17 +15,25 @@ use crate::table::{Origin, PAGE, Page};
 /// Never written, so it takes no memory.
 static ZEROS: LazyLock<PageBuffer> = LazyLock::new(|| PageBuffer::new(REGION_BYTES));
 
-/// Returns the fill's pages side by side, and how many came from the memory nodes.
+pub struct Loaded<'a> {
+    /// The fill's pages, side by side.
+    pub contents: &'a [u8],
+    /// How many came from the memory nodes.
+    pub fetched: u64,
+    /// Those that lie beyond the end of their file, and so have no contents.
+    pub past_end: Vec<Page>,
+}
+
 pub fn load<'a>(
     job: &Job,
     reader: &mut Reader,
     space: SpaceId,
     fill: &Fill,
     buffer: &'a mut [u8],
-) -> Result<(&'a [u8], u64), KillReason> {
+) -> Result<Loaded<'a>, KillReason> {
     let length = fill.pages.len() * PAGE_BYTES;
     if fill.is_blank() {
-        return Ok((&ZEROS[..length], 0));
+        return Ok(Loaded { contents: &ZEROS[..length], fetched: 0, past_end: Vec::new() });
     }
     let unsent = |version: &PageVersion| fill.outgoing.iter().find_map(|batch| batch.find(version));
     let is_remote = |version: &PageVersion| unsent(version).is_none();
@@ -34,7 +42,7 @@ pub fn load<'a>(
         reader.read(&job.pages, space, &wanted, &mut buffer[..wanted.len() * PAGE_BYTES])?;
     }
     // The fetched pages are packed at the front. Spread them out from the back, and fill the gaps.
-    let mut packed = wanted.len();
+    let (mut packed, mut past_end) = (wanted.len(), Vec::new());
     for (index, version) in fill.versions.iter().enumerate().rev() {
         if packed == index + 1 {
             break;
@@ -46,26 +54,29 @@ pub fn load<'a>(
                 packed -= 1;
                 buffer.copy_within(packed * PAGE_BYTES..(packed + 1) * PAGE_BYTES, slot.start);
             }
-            None => read_origin(fill, fill.pages[index], &mut buffer[slot])?,
+            None if read_origin(fill, fill.pages[index], &mut buffer[slot])? => {}
+            None => past_end.push(fill.pages[index]),
         }
     }
-    Ok((&buffer[..length], wanted.len() as u64))
+    Ok(Loaded { contents: &buffer[..length], fetched: wanted.len() as u64, past_end })
 }
 
-fn read_origin(fill: &Fill, page: Page, mut into: &mut [u8]) -> Result<(), KillReason> {
+/// Says whether the page exists.
+fn read_origin(fill: &Fill, page: Page, mut into: &mut [u8]) -> Result<bool, KillReason> {
     if let Origin::File { file, offset } = &fill.extent.origin {
         let mut offset = offset + (page - fill.extent.pages.start) * PAGE;
         while !into.is_empty() {
             let failed =
                 |error| KillReason::Supervision(format!("a file that it maps could not be read: {error}"));
             match file.read_at(into, offset).map_err(failed)? {
+                0 if into.len() == PAGE_BYTES => return Ok(false),
                 0 => break,
                 read => (into, offset) = (&mut into[read..], offset + read as u64),
             }
         }
     }
     into.fill(0);
-    Ok(())
+    Ok(true)
 }
 
 impl Fill {

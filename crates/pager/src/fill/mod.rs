@@ -136,9 +136,13 @@ impl<'a> Filler<'a> {
         let space = buffer.as_deref_mut().unwrap_or(&mut self.small);
         let loaded = load::load(self.job, self.reader, process.id, &fill, space)
             .map_err(|reason| self.job.kill(reason));
-        let fetched = loaded.map_or(0, |(_, fetched)| fetched);
+        let fetched = loaded.as_ref().map_or(0, |loaded| loaded.fetched);
         let (staged, missing) = match loaded {
-            Ok((contents, _)) => {
+            Ok(loaded) if !loaded.past_end.is_empty() => {
+                let awaited = waiter.as_ref().map(|waiter| waiter.page);
+                (None, install::install_within_file(process, &fill.pages, loaded, awaited))
+            }
+            Ok(load::Loaded { contents, .. }) => {
                 let stage = |slot: &staging::Slot| {
                     slot.fill(process.inside().expect("it has slots"), (!fill.is_blank()).then_some(contents))
                 };

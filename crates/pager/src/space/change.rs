@@ -67,6 +67,11 @@ impl Change {
         }
     }
 
+    /// Whether the page at `address` has no place in the cache, so that the kernel holds nothing of value there.
+    pub fn is_absent(&self, address: u64) -> bool {
+        self.edit(&[], |table, _| !table.entry(address / PAGE).has(Entry::CACHED))
+    }
+
     pub fn set_inheritance(&mut self, range: Range<u64>, inheritance: Inheritance) {
         self.edit(&[], |table, _| table.set_inheritance(&pages_of(&range), inheritance));
     }

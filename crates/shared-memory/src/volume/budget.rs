@@ -13,9 +13,6 @@ pub struct Budget {
     pub kernel_bytes: u64,
     /// For pages that memory nodes don't hold yet.
     pub buffer_bytes: u64,
-    /// The kernel may be writing to pages behind the page tables. Dropping one would lose that write, so
-    /// all stay, whatever the budget.
-    pub is_pinned: bool,
 }
 
 impl Budget {
@@ -24,11 +21,7 @@ impl Budget {
     pub fn new(cache_bytes: u64, used_by_others: u64) -> Self {
         let share = cache_bytes.saturating_sub(used_by_others + cache_bytes / 8).max(cache_bytes / 2);
         let buffer_bytes = (cache_bytes / 16).clamp(BUFFER_BYTES.0, BUFFER_BYTES.1);
-        Self {
-            kernel_bytes: share.saturating_sub(buffer_bytes).max(KERNEL_BYTES_MIN),
-            buffer_bytes,
-            is_pinned: false,
-        }
+        Self { kernel_bytes: share.saturating_sub(buffer_bytes).max(KERNEL_BYTES_MIN), buffer_bytes }
     }
 
     pub fn batch_bytes(&self) -> u64 {

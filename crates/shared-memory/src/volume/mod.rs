@@ -41,6 +41,7 @@ pub struct Volume {
     to_fetch: Condvar,
     to_send: Condvar,
     to_evict: Condvar,
+    evicted: Condvar,
     /// Held by fetches. Memory nodes may not be told to replace a page while it is being read from them.
     fetching: RwLock<()>,
 }
@@ -49,6 +50,9 @@ pub struct State {
     pub tree: Tree,
     pub contents: Contents,
     budget: Budget,
+    /// Calls that write to pages behind the page tables. Dropping a page could lose that write, so while there
+    /// are any, all pages stay.
+    pub pins: u32,
     /// What counts against the reservation.
     charged_bytes: u64,
     /// For the fetchers, which also try again what has waited.
@@ -78,6 +82,7 @@ impl Volume {
             tree: Tree::new(INodeNo(number << LOCAL_INODE_BITS)),
             contents: Contents::new(memory.salt()),
             budget: Budget::new(memory.cache_bytes(), 0),
+            pins: 0,
             charged_bytes: 0,
             ready: VecDeque::new(),
             waiting: Vec::new(),
@@ -85,7 +90,7 @@ impl Volume {
             has_threads: false,
             is_abandoned: false,
         };
-        let (to_fetch, to_send, to_evict, fetching) = Default::default();
+        let (to_fetch, to_send, to_evict, evicted, fetching) = Default::default();
         let (account, state) = (memory.paged_account(), Mutex::new(state));
         Arc::new(Self {
             number,
@@ -98,6 +103,7 @@ impl Volume {
             to_fetch,
             to_send,
             to_evict,
+            evicted,
             fetching,
         })
     }
@@ -146,7 +152,26 @@ impl Volume {
     ) {
         self.settle(&mut state);
         drop(state);
-        request.reply(answer);
+        match answer {
+            Answer::Cut { size, .. } if size % PAGE != 0 && request.offset < size.next_multiple_of(PAGE) => {
+                self.reply_without_page(request.into_owned(), answer, size / PAGE);
+            }
+            _ => request.reply(answer),
+        }
+    }
+
+    pub fn pin(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        // Or a stream of such calls would keep eviction from ever running.
+        let excess = (state.contents.blocks.cached_pages * PAGE).saturating_sub(state.budget.kernel_bytes);
+        for _ in 0..excess.div_ceil(state.budget.batch_bytes()) {
+            if state.must_evict() && !state.is_abandoned {
+                self.evicted.wait(&mut state);
+            }
+        }
+        state.pins += 1;
+        self.settle(&mut state);
+        self.evicted.wait_while(&mut state, |state| state.contents.blocks.leaving_pages > 0);
     }
 
     pub fn abandon(&self) {
@@ -156,7 +181,9 @@ impl Volume {
         let State { ready, waiting, doomed, .. } = &mut *state;
         let unanswered = (take(ready), take(waiting), take(doomed));
         drop((state, unanswered));
-        [&self.to_fetch, &self.to_send, &self.to_evict].iter().for_each(|signal| _ = signal.notify_all());
+        [&self.to_fetch, &self.to_send, &self.to_evict, &self.evicted]
+            .iter()
+            .for_each(|signal| _ = signal.notify_all());
     }
 
     /// After any change: frees what is dead, charges the job, and wakes whoever has work.
@@ -181,7 +208,6 @@ impl Volume {
         }
         let others = self.memory.cached_bytes().saturating_sub(local_bytes);
         state.budget = Budget::new(self.memory.cache_bytes().min(self.size_bytes), others + names);
-        state.budget.is_pinned = self.memory.may_have_pinned_pages();
 
         let mut waiting = take(&mut state.waiting);
         let admitted: Vec<_> = waiting.extract_if(.., |request| request.has_room(state)).collect();
@@ -211,6 +237,6 @@ impl State {
 
     fn must_evict(&self) -> bool {
         let staying = self.contents.blocks.cached_pages - self.contents.blocks.leaving_pages;
-        !self.budget.is_pinned && staying * PAGE > self.budget.eviction_start_bytes()
+        self.pins == 0 && staying * PAGE > self.budget.eviction_start_bytes()
     }
 }

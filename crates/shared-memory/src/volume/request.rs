@@ -8,6 +8,7 @@ use fuser::{Errno, FileAttr, INodeNo, ReplyAttr, ReplyData, ReplyEmpty, ReplyWri
 use super::{State, space_of};
 use crate::contents::{FILE_BYTES_MAX, Fetched, Missing, PAGE, pages_of};
 use crate::kernel::FOREVER;
+use crate::seals::{self, Seals};
 
 pub struct DataRequest<Data = Vec<u8>> {
     pub ino: INodeNo,
@@ -49,6 +50,11 @@ impl From<Missing> for Obstacle {
 
 pub enum Answer {
     Done,
+    /// A write met the end of a file that may not grow, after so many bytes.
+    Cut {
+        written: u32,
+        size: u64,
+    },
     Data(Vec<u8>),
     Attributes(FileAttr),
     Failed(Errno),
@@ -76,7 +82,7 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
     pub(super) fn has_room(&self, state: &State) -> bool {
         let (blocks, budget) = (&state.contents.blocks, &state.budget);
         let kernel_has_room = self.cached_pages().is_none_or(|pages| {
-            budget.is_pinned
+            state.pins > 0
                 || blocks.cached_pages * PAGE <= budget.kernel_bytes
                 || blocks.is_leaving(space_of(self.ino), &pages)
         });
@@ -108,6 +114,13 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
                 let within = size.saturating_sub(offset).min(data.as_ref().len() as u64);
                 contents.write(file, offset, &data.as_ref()[..within as usize], fetched)?;
             }
+            Kind::Write { data, .. }
+                if offset + data.as_ref().len() as u64 > size && node.seals.contains(Seals::GROW) =>
+            {
+                let within = &data.as_ref()[..size.saturating_sub(offset) as usize];
+                contents.write(file, offset, within, fetched)?;
+                return Ok(Answer::Cut { written: within.len() as u32, size });
+            }
             Kind::Write { data, .. } => {
                 let end = offset + data.as_ref().len() as u64;
                 if end > FILE_BYTES_MAX {
@@ -116,6 +129,9 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
                 contents.write(file, offset, data.as_ref(), fetched)?;
                 node.attributes.size = size.max(end);
                 node.touch();
+            }
+            Kind::Resize(_) if seals::forbid_size(node.seals, size, offset) => {
+                return Ok(Answer::Failed(Errno::EPERM));
             }
             Kind::Resize(_) if offset > FILE_BYTES_MAX => return Ok(Answer::Failed(Errno::EFBIG)),
             Kind::Resize(_) => {
@@ -143,6 +159,8 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
         match (self.kind, answer) {
             (Kind::Read { reply, .. }, Answer::Data(data)) => reply.data(&data),
             (Kind::Write { reply, data, .. }, Answer::Done) => reply.written(data.as_ref().len() as u32),
+            (Kind::Write { reply, .. }, Answer::Cut { written: 0, .. }) => reply.error(Errno::EPERM),
+            (Kind::Write { reply, .. }, Answer::Cut { written, .. }) => reply.written(written),
             (Kind::Resize(reply), Answer::Attributes(attributes)) => reply.attr(&FOREVER, &attributes),
             (Kind::PunchHole { reply, .. }, Answer::Done) => reply.ok(),
             (Kind::Read { reply, .. }, _) => reply.error(error),

@@ -1,6 +1,6 @@
 //! A volume's own threads: they fetch pages, send pages, and make the kernel drop pages.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
@@ -8,7 +8,7 @@ use sk_memory_client::{MemoryLost, PageSource, Reader, Urgency, WriteBatch};
 use sk_pager::KillReason;
 use sk_protocol::page::PAGE_BYTES;
 
-use super::request::{DataRequest, Kind, Obstacle};
+use super::request::{Answer, DataRequest, Kind, Obstacle};
 use super::{Volume, space_of};
 use crate::contents::{Fetched, Outgoing, PAGE, Release};
 
@@ -16,6 +16,7 @@ const FETCHERS: usize = 3;
 const SEND_BATCH_PAGES: usize = 256;
 /// The budget changes with the rest of the job, also while no shared page is touched.
 const BUDGET_REVIEW: Duration = Duration::from_millis(50);
+const PATIENCE_FOR_A_LOCK: Duration = Duration::from_millis(200);
 
 impl PageSource for Outgoing {
     fn page(&self, index: usize) -> &[u8] {
@@ -129,6 +130,7 @@ impl Volume {
         let mut state = self.state.lock();
         while !state.is_abandoned {
             if !state.must_evict() {
+                self.evicted.notify_all();
                 self.to_evict.wait_for(&mut state, BUDGET_REVIEW);
                 self.settle(&mut state);
                 continue;
@@ -139,10 +141,25 @@ impl Volume {
             for victim in victims {
                 let bytes = victim.pages.start * PAGE..victim.pages.end * PAGE;
                 let evict = || self.page_cache.evict(self.inode_of(victim.file), bytes);
-                MutexGuard::unlocked(&mut state, || self.account.unless_pinned(evict));
+                MutexGuard::unlocked(&mut state, evict);
                 state.contents.blocks.end_eviction(&victim);
                 self.settle(&mut state);
             }
+            self.evicted.notify_all();
         }
+    }
+
+    /// After a write that falls short, the kernel forgets that the page is valid, and would read it again over any
+    /// stores through a mapping. So the page goes first. If it never was valid, the write has it locked, and cannot wait.
+    pub(super) fn reply_without_page(self: &Arc<Self>, request: DataRequest, answer: Answer, page: u64) {
+        let (volume, ino, (evicting, evicted)) = (self.clone(), request.ino, mpsc::channel::<()>());
+        _ = self.memory.spawn_thread("shm-evict", move || {
+            volume.page_cache.evict(ino, page * PAGE..(page + 1) * PAGE);
+            drop(evicting);
+        });
+        _ = self.memory.spawn_thread("shm-reply", move || {
+            _ = evicted.recv_timeout(PATIENCE_FOR_A_LOCK);
+            request.reply(answer);
+        });
     }
 }

@@ -51,8 +51,19 @@ promises! {
         advice_drops_exactly_what_it_names,
         protected_pages_and_generated_code_survive_eviction,
         a_large_private_file_mapping_is_paged_and_leaves_its_file_alone,
+        a_private_mapping_ends_where_its_file_does,
+        a_file_mapping_that_is_made_writable_later_is_paged,
+        a_file_mapping_that_is_made_writable_bit_by_bit_is_paged,
         locked_pages_stay_local_until_unlocked,
+    ],
+    shared: [
         shared_memory_is_shared_with_children,
+        a_sealed_memfd_is_paged_and_cannot_be_changed,
+        each_seal_forbids_only_what_it_names,
+        a_system_v_segment_is_paged_and_lasts_as_long_as_on_linux,
+        removed_segments_give_their_memory_back,
+        shared_memory_is_paged_during_direct_io,
+        shared_memory_is_paged_between_calls_that_pin_it,
     ],
     segments: [
         large_bss_and_data_are_paged,
@@ -94,7 +105,8 @@ promises! {
         a_program_cannot_choose_cpus_outside_its_job,
         no_core_file_shows_zeros_for_evicted_pages,
         no_call_changes_memory_unseen,
-        system_v_memory_is_shared_and_bounded,
+        a_segment_may_exceed_the_nodes_ram,
+        reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted,
     ],
 }
 

@@ -50,9 +50,7 @@ fn gives_the_native_output(preparation: &str) {
         "the outputs differ after {preparation}"
     );
     let figure = |name: &str| report[name].as_u64().unwrap();
-    // Libraries' written pages cannot be paged, and may exceed the cache until room has been made for them.
-    let bound = peak / 4 + figure("peak_unpaged_bytes");
-    assert!(figure("peak_cache_bytes") <= bound, "a quarter is {}: {report}", peak / 4);
+    assert!(figure("peak_cache_bytes") <= peak / 4, "a quarter is {}: {report}", peak / 4);
     assert!(figure("fetched_bytes") > peak / 4, "it hardly paged: {report}");
 }
 

@@ -8,6 +8,7 @@ use sk_sys::seccomp::{Hatch, Instruction};
 
 use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
 use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, argument, argument_high};
+use crate::paged::LARGE_FILE_MAPPING;
 use crate::restart::SHORTEST_TIMED_EPOLL_MS;
 
 const MADV_GUARD_INSTALL: i32 = 102;
@@ -46,11 +47,14 @@ fn layout_rules() -> Rules {
     let mmap = vec![
         (vec![flags.has_any(MAP_DROPPABLE)], Refuse(EINVAL)),
         (vec![flags.has_any(MAP_HUGETLB)], Refuse(ENOMEM)),
-        (vec![flags.has_any(MAP_ANONYMOUS | MAP_FIXED)], Trap),
+        (vec![flags.has_any(MAP_ANONYMOUS | MAP_FIXED | MAP_SHARED)], Trap),
         (vec![protection.has_any(PROT_WRITE)], Trap),
         // Reservations of /dev/zero.
         (vec![protection.is(PROT_NONE)], Trap),
     ];
+    // Allocators and compilers make small ones all the time. The patrol finds what those add up to.
+    let large = [argument(1).is_at_least(LARGE_FILE_MAPPING as u32), !argument_high(1).is(0)];
+    let mprotect = large.map(|large| (vec![protection.has_any(PROT_WRITE), large], Trap)).into();
     let mut madvise = any_of(TRACKED_ADVICE.map(|advice| argument(2).is(advice)), Trap);
     madvise.push((vec![argument(2).is(MADV_GUARD_INSTALL)], Refuse(EINVAL)));
     // Merging a page loses its write protection, so a store could slip in while it is evicted.
@@ -63,6 +67,7 @@ fn layout_rules() -> Rules {
         (SYS_mmap, mmap),
         (SYS_munmap, always(Trap)),
         (SYS_mremap, always(Trap)),
+        (SYS_mprotect, mprotect),
         (SYS_madvise, madvise),
         (SYS_process_madvise, vec![(hints.map(|hint| !argument(3).is(hint)).into(), Refuse(EINVAL))]),
         (SYS_brk, always(Trap)),
@@ -75,7 +80,10 @@ fn process_rules() -> Rules {
     let unblockable = |index| any_of([SIGKILL, SIGSTOP].map(|signal| argument(index).is(signal)), Trap);
     let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
     prlimit.extend(trap_if_not_null(2));
+    let mut fcntl = any_of([F_ADD_SEALS, F_GET_SEALS].map(|command| argument(1).is(command)), Trap);
+    fcntl.push((vec![argument(1).is(F_SETFL), argument(2).has_any(O_DIRECT)], Trap));
     vec![
+        (SYS_fcntl, fcntl),
         (SYS_fork, always(Trap)),
         (SYS_set_tid_address, always(Trap)),
         (SYS_sysinfo, always(Trap)),
@@ -89,7 +97,8 @@ fn process_rules() -> Rules {
             SYS_shmget,
             vec![(vec![argument(2).has_any(IPC_CREAT)], Trap), (vec![argument(0).is(IPC_PRIVATE)], Trap)],
         ),
-        (SYS_shmat, vec![(vec![argument(2).has_any(SHM_REMAP)], Trap)]),
+        (SYS_shmat, always(Trap)),
+        (SYS_shmdt, always(Trap)),
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_prlimit64, prlimit),
         (SYS_seccomp, vec![(vec![argument(0).is(SECCOMP_SET_MODE_FILTER as i32)], Trap)]),
@@ -128,8 +137,6 @@ fn pinning_rules() -> Rules {
         (SYS_open, vec![(vec![argument(1).has_any(O_DIRECT)], Trap)]),
         (SYS_openat, vec![(vec![argument(2).has_any(O_DIRECT)], Trap)]),
         (SYS_openat2, always(Trap)),
-        (SYS_fcntl, vec![(vec![argument(1).is(F_SETFL), argument(2).has_any(O_DIRECT)], Trap)]),
-        (SYS_io_setup, always(Trap)),
         (SYS_vmsplice, always(Trap)),
         (SYS_process_vm_writev, always(Trap)),
     ]

@@ -9,6 +9,7 @@ use sk_sys::agent::{Agent, Area, Equipment, Source};
 use sk_sys::userfaultfd::Userfaultfd;
 
 use super::Paged;
+use super::files::large_file_parts;
 use super::heap::Heap;
 use super::layout::{Layout, Traits};
 use super::limits::Lifted;
@@ -16,7 +17,7 @@ use super::unpaged::Unpaged;
 use crate::call::overlap;
 use crate::inject::Borrowed;
 use crate::job::Job;
-use crate::procfs;
+use crate::procfs::{self, Mapping};
 
 /// What a forked child gets from a paged parent. The pager serves its faults already, but it has no agent.
 pub struct Bequest {
@@ -62,7 +63,9 @@ impl Paged {
         }
         drop(change);
         if is_fresh {
-            paged.page_initialised_data(&mappings)?;
+            for part in large_file_parts(paged.agent.pid(), &(0..u64::MAX), Mapping::is_writable)? {
+                paged.page_file_part(part)?;
+            }
         }
         Ok(paged)
     }
@@ -100,6 +103,6 @@ fn start_agent(
     let agent = Agent::connect(thread.tracee().resolve(own_pid)?, area)?;
     // That one thread may have tied itself to one CPU.
     let _ = rustix::thread::sched_setaffinity(Pid::from_raw(agent.pid()), &job.cpu_set());
-    let equipment = agent.equip(job.hatch.get().ok_or(io::ErrorKind::NotConnected)?, source, own_pid)?;
+    let equipment = agent.equip(job.hatch()?, source, own_pid)?;
     Ok((agent, equipment))
 }

@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use libc::*;
 use sk_pager::{Change, Fork, Pin};
+use sk_shared_memory::Seals;
 use sk_sys::agent::checked;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::Paged;
-use super::files::{Backing, NAMELESS_FILE, SHARED_MEMORY_FOLDER};
+use super::files::Backing;
 use super::layout::Traits;
-use crate::call::{LayoutCall, Map, Remap, overlap, pages, replaced};
+use crate::call::{Attach, LayoutCall, Map, PAGE, Remap, overlap, pages};
 use crate::job::Job;
 use crate::procfs;
 
@@ -45,11 +46,12 @@ enum Kind {
     Discard(Range<u64>),
     Inherit(Range<u64>, i32),
     Lock(Range<u64>, Option<Pin>),
-    /// Only `/proc` can say what it replaced.
-    Unknown,
+    Attach(Attach),
+    /// With the mappings that cover the segment.
+    Detach(Vec<Range<u64>>),
+    CreateMemfd(Seals),
     SetStackLimit,
     Fork(Fork),
-    Nothing,
 }
 
 enum Source {
@@ -72,6 +74,21 @@ fn refuse(errno: i32) -> Plan {
     Plan::Answer(-i64::from(errno))
 }
 
+/// The memory whose contents or existence a call may change.
+fn at_stake(job: &Job, call: &LayoutCall) -> Vec<Range<u64>> {
+    let mut ranges = match call {
+        LayoutCall::Map(map) => map.replaces().into_iter().collect(),
+        LayoutCall::Unmap(range) | LayoutCall::Advise(range, _) => vec![range.clone()],
+        LayoutCall::Remap(remap) => [remap.from.clone()].into_iter().chain(remap.onto.clone()).collect(),
+        LayoutCall::Attach(Attach { id, address, flags }) if flags & SHM_REMAP != 0 => {
+            pages(address - address % PAGE, job.segments.borrow().bytes(*id)).into_iter().collect()
+        }
+        _ => Vec::new(),
+    };
+    ranges.retain(|range| !range.is_empty());
+    ranges
+}
+
 impl Paged {
     pub fn plan(
         &mut self,
@@ -80,7 +97,7 @@ impl Paged {
         entry: &Registers,
         call: LayoutCall,
     ) -> io::Result<Plan> {
-        let ranges = self.at_stake(&call);
+        let ranges = at_stake(job, &call);
         let is_ours = |range| overlap(range, &self.area().range()).or(overlap(range, &self.anchor)).is_some();
         if ranges.iter().any(is_ours) {
             // As for a sealed mapping; see mseal(2).
@@ -116,15 +133,18 @@ impl Paged {
             LayoutCall::Advise(range, advice) => Kind::Inherit(range, advice),
             LayoutCall::Lock(range) => Kind::Lock(range.clone(), Some(self.space().pin(range))),
             LayoutCall::Unlock(range) => Kind::Lock(range, None),
-            LayoutCall::AttachOver { .. } => Kind::Unknown,
+            LayoutCall::Attach(attach) => Kind::Attach(attach),
+            LayoutCall::Detach(start) => Kind::Detach(self.covers_at(job, start)?),
             LayoutCall::CreateMemfd { flags } => {
-                tracee.write(self.area().scratch(), SHARED_MEMORY_FOLDER)?;
-                let flags = NAMELESS_FILE | if flags & MFD_CLOEXEC != 0 { O_CLOEXEC } else { 0 };
-                registers = replaced(entry, SYS_open, &[self.area().scratch(), flags as u64, 0o777]);
-                Kind::Nothing
+                registers = self.open_memfd(tracee, entry, flags)?;
+                Kind::CreateMemfd(match flags {
+                    _ if flags & MFD_NOEXEC_SEAL != 0 => Seals::EXEC,
+                    _ if flags & MFD_ALLOW_SEALING != 0 => Seals::empty(),
+                    _ => Seals::SEAL,
+                })
             }
             LayoutCall::SetStackLimit => Kind::SetStackLimit,
-            LayoutCall::AddFilter => return Ok(Plan::Ignore),
+            LayoutCall::AddFilter | LayoutCall::MakeWritable(_) => return Ok(Plan::Ignore),
             LayoutCall::Fork => Kind::Fork(self.space().begin_fork()),
         };
         Ok(Plan::Run(Box::new(registers), Effect { kind, held: self.hold(ranges) }))
@@ -138,8 +158,10 @@ impl Paged {
         map: &Map,
         replaces: Vec<Range<u64>>,
     ) -> io::Result<Plan> {
-        let backing = Backing::of(tracee, map);
-        let commits = !matches!(backing, Backing::Other) && map.is_writable() && !map.has(MAP_NORESERVE);
+        let backing = Backing::of(job, tracee, map);
+        let commits = !matches!(backing, Backing::Other | Backing::Sealable(..))
+            && map.is_writable()
+            && !map.has(MAP_NORESERVE);
         if commits && map.length > job.largest_commitment() {
             return Ok(refuse(ENOMEM));
         }
@@ -147,11 +169,12 @@ impl Paged {
             Backing::Anonymous => Some(Source::Zero),
             Backing::LargePrivateFile(file) => Some(Source::File(file, map.offset)),
             Backing::SharedAnonymous if self.wants_file_for(map)? => {
-                let effect =
-                    Effect { kind: Kind::Map { length: map.length, paged: None }, held: self.hold(replaces) };
-                let result = self.map_shared_file(map)?;
-                self.finish(job, tracee, effect, Some(result))?;
-                return Ok(Plan::Answer(result));
+                return self.map_instead(job, tracee, map, replaces, |paged| paged.map_new_file(job, map));
+            }
+            Backing::Sealable(file, seals) => {
+                return self.map_instead(job, tracee, map, replaces, |paged| {
+                    paged.map_sealable(job, &file, seals, map)
+                });
             }
             Backing::SharedAnonymous | Backing::Other => None,
         };
@@ -162,12 +185,29 @@ impl Paged {
             let dropped = MAP_POPULATE | MAP_LOCKED;
             registers.r10 = (map.flags & !dropped | MAP_ANONYMOUS | MAP_NORESERVE) as u64;
         } else {
-            self.unpaged.note_change(if map.protection & libc::PROT_WRITE != 0 { map.length } else { 0 });
+            let is_own = map.has(MAP_ANONYMOUS) || !map.is_shared();
+            self.unpaged.note_change(if is_own && map.is_writable() { map.length } else { 0 });
             if held.is_none() {
                 return Ok(Plan::Ignore);
             }
         }
         Ok(Plan::Run(Box::new(registers), Effect { kind: Kind::Map { length: map.length, paged }, held }))
+    }
+
+    /// Answers an `mmap` with a shared mapping that the agent makes.
+    fn map_instead(
+        &mut self,
+        job: &Job,
+        tracee: Tracee,
+        map: &Map,
+        replaces: Vec<Range<u64>>,
+        make: impl FnOnce(&Self) -> io::Result<i64>,
+    ) -> io::Result<Plan> {
+        let effect =
+            Effect { kind: Kind::Map { length: map.length, paged: None }, held: self.hold(replaces) };
+        let result = make(self)?;
+        self.finish(job, tracee, effect, Some(result))?;
+        Ok(Plan::Answer(result))
     }
 
     /// Records what a call did. `result` is `None` if the thread died before we saw it.
@@ -210,6 +250,17 @@ impl Paged {
                 self.layout.update(&range, |traits| traits.locked = pin.is_some());
                 self.pin_locked_ranges();
                 locks_may_differ = false;
+            }
+            (Kind::Attach(attach), Some(Ok(start))) => {
+                self.cover_segment(job, &attach, start)?;
+                let range = start..start + job.segments.borrow().bytes(attach.id);
+                self.remove(&mut self.guard(held.take(), &range), range);
+            }
+            (Kind::Detach(covers), Some(Ok(_))) => self.uncover(&covers)?,
+            (Kind::CreateMemfd(seals), Some(Ok(descriptor))) if seals != Seals::SEAL => {
+                // It fails only if the file is closed already.
+                let _ =
+                    job.shared_files.set_seals(&procfs::descriptor_path(tracee.0, descriptor as i32), seals);
             }
             (Kind::SetStackLimit, Some(Ok(_))) => self.follow_stack_limit(job, tracee)?,
             (Kind::Fork(fork), _) => drop(fork),
@@ -269,20 +320,6 @@ impl Paged {
         Ok(())
     }
 
-    /// The memory whose contents or existence a call may change.
-    fn at_stake(&self, call: &LayoutCall) -> Vec<Range<u64>> {
-        let mut ranges = match call {
-            LayoutCall::Map(map) => map.replaces().into_iter().collect(),
-            LayoutCall::Unmap(range) | LayoutCall::Advise(range, _) => vec![range.clone()],
-            LayoutCall::Remap(remap) => [remap.from.clone()].into_iter().chain(remap.onto.clone()).collect(),
-            // The segment's size is not in the call, but it cannot be larger than the cache allows.
-            LayoutCall::AttachOver { address, .. } => pages(*address, 1 << 32).into_iter().collect(),
-            _ => Vec::new(),
-        };
-        ranges.retain(|range| !range.is_empty());
-        ranges
-    }
-
     fn hold(&self, ranges: Vec<Range<u64>>) -> Option<(Vec<Range<u64>>, Change)> {
         let is_paged = ranges.iter().any(|range| self.layout.touches(range));
         is_paged.then(|| self.space().change(&ranges)).map(|change| (ranges, change))
@@ -305,7 +342,7 @@ impl Paged {
         if parts.iter().any(|(_, traits)| traits.file.is_some()) {
             return Ok(false);
         }
-        if parts.iter().map(|(part, _)| part.end - part.start).sum::<u64>() == range.end - range.start {
+        if self.layout.covers(range) {
             return Ok(true);
         }
         let mappings = procfs::mappings(self.agent.pid())?;

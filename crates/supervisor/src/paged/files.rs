@@ -1,27 +1,28 @@
-//! Memory that has a file behind it, or that we put one behind.
+//! Private mappings of files.
 //!
-//! A userfaultfd cannot serve a private file mapping, so a large writable one becomes anonymous memory
-//! that the pager fills from the file. Shared memory becomes a nameless file in the job's `/dev/shm`.
+//! A userfaultfd cannot serve them, so a large writable one becomes anonymous memory that the pager fills from the file.
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rustix::fs::OFlags;
-use sk_sys::agent::Syscall;
+use sk_pager::Origin;
+use sk_shared_memory::Seals;
+use sk_sys::pagemap::Pagemap;
 use sk_sys::ptrace::Tracee;
 
 use super::Paged;
 use super::layout::Traits;
-use crate::call::{Map, PAGE};
+use super::shared::LARGE_SHARED_MAPPING;
+use crate::call::{Map, PAGE, overlap};
+use crate::job::Job;
 use crate::procfs::{self, Mapping};
+use crate::reach::Reach;
 
 /// Smaller writable file mappings, which are nearly all libraries' data, stay as they are.
-const LARGE_FILE_MAPPING: u64 = 2 << 20;
-/// Smaller shared mappings, which are nearly all counters and locks, stay in the kernel.
-const LARGE_SHARED_MAPPING: u64 = 1 << 20;
-pub(super) const SHARED_MEMORY_FOLDER: &[u8] = b"/dev/shm\0";
-pub(super) const NAMELESS_FILE: i32 = libc::O_TMPFILE | libc::O_RDWR;
+pub const LARGE_FILE_MAPPING: u64 = 2 << 20;
 const DEV_ZERO: (u32, u32) = (1, 5);
 
 /// What a new mapping is, for our purposes.
@@ -29,14 +30,16 @@ pub(super) enum Backing {
     Anonymous,
     SharedAnonymous,
     LargePrivateFile(File),
+    /// A shared mapping of a memfd that is open for writing.
+    Sealable(File, Seals),
     /// The kernel's business alone.
     Other,
 }
 
 /// Whether a light process that makes this mapping must be adopted, however little it has so far.
-pub fn must_be_paged(tracee: Tracee, map: &Map) -> bool {
-    match Backing::of(tracee, map) {
-        Backing::LargePrivateFile(_) => true,
+pub fn must_be_paged(job: &Job, tracee: Tracee, map: &Map) -> bool {
+    match Backing::of(job, tracee, map) {
+        Backing::LargePrivateFile(_) | Backing::Sealable(..) => true,
         Backing::SharedAnonymous => map.length >= LARGE_SHARED_MAPPING,
         // It would look like a file mapping at adoption.
         Backing::Anonymous => !map.has(libc::MAP_ANONYMOUS),
@@ -45,7 +48,7 @@ pub fn must_be_paged(tracee: Tracee, map: &Map) -> bool {
 }
 
 impl Backing {
-    pub(super) fn of(tracee: Tracee, map: &Map) -> Self {
+    pub(super) fn of(job: &Job, tracee: Tracee, map: &Map) -> Self {
         // The loader maps every library with `MAP_DENYWRITE`, so those need no closer look.
         let is_large = map.length >= LARGE_FILE_MAPPING && map.is_writable() && !map.is_shared();
         let mut is_anonymous = map.has(libc::MAP_ANONYMOUS);
@@ -56,6 +59,9 @@ impl Backing {
             is_anonymous = kind.is_char_device() && device == DEV_ZERO;
             if is_large && kind.is_file() && map.offset.is_multiple_of(PAGE) && map.offset < 1 << 62 {
                 return readable_copy(tracee, map.descriptor).map_or(Self::Other, Self::LargePrivateFile);
+            }
+            if map.is_shared() && kind.is_file() {
+                return sealable(job, tracee, map.descriptor).unwrap_or(Self::Other);
             }
         }
         match (is_anonymous, map.is_shared()) {
@@ -70,51 +76,97 @@ impl Backing {
 fn readable_copy(tracee: Tracee, descriptor: i32) -> Option<File> {
     let file = File::from(tracee.descriptor(descriptor).ok()?);
     let flags = rustix::fs::fcntl_getfl(&file).ok()?;
-    // The files of /proc and /sys, which could tell root more than the job, claim at most a page.
-    let is_ordinary = file.metadata().is_ok_and(|it| it.is_file() && it.len() > PAGE);
-    (is_ordinary && !flags.intersects(OFlags::WRONLY | OFlags::PATH | OFlags::DIRECT)).then_some(file)
+    (is_ordinary(&file) && !flags.intersects(OFlags::WRONLY | OFlags::PATH)).then_some(file)
+}
+
+/// The files of /proc and /sys, which could tell root more than the job, claim at most a page.
+fn is_ordinary(file: &File) -> bool {
+    let is_on_the_rack = || rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == libc::FUSE_SUPER_MAGIC);
+    file.metadata().is_ok_and(|it| it.is_file() && (it.len() > PAGE || is_on_the_rack()))
+}
+
+fn sealable(job: &Job, tracee: Tracee, descriptor: i32) -> Option<Backing> {
+    let seals = job.shared_files.seals(&procfs::descriptor_path(tracee.0, descriptor))?;
+    let file = File::from((seals != Seals::SEAL).then(|| tracee.descriptor(descriptor).ok())??);
+    let access = rustix::fs::fcntl_getfl(&file).ok()? & OFlags::RWMODE;
+    (access == OFlags::RDWR).then_some(Backing::Sealable(file, seals))
+}
+
+/// A large part of a private file mapping, which the kernel still serves.
+pub struct FilePart {
+    mapping: Mapping,
+    range: Range<u64>,
+    file: File,
+}
+
+/// Those within `range` that are `wanted`, and that would lose nothing by becoming anonymous.
+pub fn large_file_parts(
+    pid: i32,
+    range: &Range<u64>,
+    wanted: fn(&Mapping) -> bool,
+) -> io::Result<Vec<FilePart>> {
+    let part_of = |mapping: Mapping| {
+        let range =
+            overlap(&mapping.range, range).filter(|part| part.end - part.start >= LARGE_FILE_MAPPING)?;
+        let file = File::open(procfs::mapped_file_path(pid, &mapping)).ok().filter(is_ordinary)?;
+        procfs::is_plain(pid, &mapping).then_some(FilePart { mapping, range, file })
+    };
+    Ok(procfs::mappings(pid)?
+        .into_iter()
+        .filter(|it| it.is_private_file() && wanted(it))
+        .filter_map(part_of)
+        .collect())
 }
 
 impl Paged {
-    pub(super) fn wants_file_for(&mut self, map: &Map) -> io::Result<bool> {
-        Ok(map.length >= LARGE_SHARED_MAPPING || !self.unpaged.admit_shared(self.agent.pid(), map.length)?)
-    }
-
-    /// Makes a shared anonymous mapping from a new file, and returns what `mmap` should.
-    ///
-    /// The agent does it, so the program never sees the descriptor.
-    pub(super) fn map_shared_file(&self, map: &Map) -> io::Result<i64> {
-        let open = Syscall::new(libc::SYS_open, &[self.agent.data_address(), NAMELESS_FILE as u64, 0o600]);
-        let Ok(file) = u64::try_from(self.agent.run(&[open], SHARED_MEMORY_FOLDER)?[0]) else {
-            return Ok(-i64::from(libc::ENOMEM));
-        };
-        let dropped = libc::MAP_ANONYMOUS | libc::MAP_POPULATE | libc::MAP_LOCKED;
-        let (protection, flags) = (map.protection as u64, (map.flags & !dropped) as u64);
-        let calls = [
-            Syscall::new(libc::SYS_ftruncate, &[file, map.length]).expecting(0),
-            Syscall::new(libc::SYS_mmap, &[map.address, map.length, protection, flags, file]),
-        ];
-        let results = self.agent.run(&calls, &[])?;
-        self.call(libc::SYS_close, &[file])?;
-        Ok(results.get(1).copied().unwrap_or(-i64::from(libc::ENOMEM)))
-    }
-
-    /// Pages the large data segments that `execve` mapped. The program must not have run yet.
-    pub(super) fn page_initialised_data(&mut self, mappings: &[Mapping]) -> io::Result<()> {
-        let is_large =
-            |it: &&Mapping| it.is_private_file() && it.is_writable() && it.bytes() >= LARGE_FILE_MAPPING;
-        for mapping in mappings.iter().filter(is_large) {
-            let (start, end) = (mapping.range.start, mapping.range.end);
-            let Ok(file) = File::open(format!("/proc/{}/map_files/{start:x}-{end:x}", self.agent.pid()))
-            else {
-                continue;
-            };
-            // The kernel has cleared the end of the last page, where .bss begins.
-            let range = start..end - PAGE;
-            let mut change = self.space().change(std::slice::from_ref(&range));
-            if self.map_at(&range, mapping.protection, libc::MAP_FIXED)? {
-                self.add(&mut change, range, Traits::of_file(Arc::new(file), mapping.offset, start))?;
+    /// Makes it anonymous, and keeps its written pages. No thread of the space may be running.
+    pub fn page_file_part(&mut self, FilePart { mapping, range, file }: FilePart) -> io::Result<()> {
+        let pid = self.agent.pid();
+        let mut written = Vec::new();
+        let pagemap = Pagemap::open(pid)?;
+        for run in pagemap.populated(range.clone())? {
+            let pages = run.clone().step_by(PAGE as usize).zip(pagemap.entries(run)?);
+            for (address, _) in pages.filter(|(_, entry)| entry.is_anonymous()) {
+                let mut contents = vec![0; PAGE as usize];
+                procfs::peek(pid, address, &mut contents)?;
+                written.push((address, contents));
             }
+        }
+
+        let mut change = self.space().change(std::slice::from_ref(&range));
+        if !self.map_at(&range, libc::PROT_READ | libc::PROT_WRITE, libc::MAP_FIXED)? {
+            return Ok(());
+        }
+        let traits = Traits::of_file(Arc::new(file), mapping.offset, mapping.range.start);
+        self.add(&mut change, range.clone(), traits)?;
+        drop(change);
+        let inside = Reach { tracee: Tracee(pid), space: Some(self.space.clone()), changing: Vec::new() };
+        written.into_iter().try_for_each(|(address, contents)| inside.write(address, &contents))?;
+        self.unpaged.measure_now();
+        self.call(libc::SYS_mprotect, &[range.start, range.end - range.start, mapping.protection as u64])
+            .map(drop)
+    }
+
+    /// Whether `range` is all paged already.
+    pub fn covers(&self, range: &Range<u64>) -> bool {
+        self.layout.covers(range)
+    }
+
+    /// The page at `address` was poisoned for lying beyond the end of its file. Says whether it still does, or gives
+    /// `None` if the poison is not of that kind.
+    pub fn is_past_end_of_file(&self, address: u64) -> Option<bool> {
+        let Origin::File { file, offset } = self.layout.at(address)?.origin_at(address / PAGE * PAGE) else {
+            return None;
+        };
+        Some(!rustix::io::pread(&file, &mut [0], offset).is_ok_and(|read| read == 1))
+    }
+
+    /// Lets the next access to that page look at the file again. No layout call may be in progress.
+    pub fn clear_poison(&self, address: u64) -> io::Result<()> {
+        let page = address / PAGE * PAGE;
+        let change = self.space().change(std::slice::from_ref(&(page..page + PAGE)));
+        if change.is_absent(page) {
+            self.call(libc::SYS_madvise, &[page, PAGE, libc::MADV_DONTNEED_LOCKED as u64])?;
         }
         Ok(())
     }

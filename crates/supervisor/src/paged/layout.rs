@@ -75,6 +75,10 @@ impl Layout {
         !range.is_empty() && self.0.overlaps(range)
     }
 
+    pub fn covers(&self, range: &Range<u64>) -> bool {
+        self.0.gaps(range).next().is_none()
+    }
+
     /// The paged parts of `range`, in order.
     pub fn within(&self, range: &Range<u64>) -> Vec<(Range<u64>, Traits)> {
         let parts = self.0.overlapping(range);

@@ -6,6 +6,7 @@ mod files;
 mod heap;
 mod layout;
 mod limits;
+mod shared;
 mod stack;
 mod unpaged;
 
@@ -17,7 +18,7 @@ use sk_sys::agent::{Agent, Area, Syscall};
 
 pub use self::adopt::Bequest;
 pub use self::calls::{Effect, Plan};
-pub use self::files::must_be_paged;
+pub use self::files::{LARGE_FILE_MAPPING, large_file_parts, must_be_paged};
 use self::heap::Heap;
 use self::layout::{Layout, Traits};
 pub use self::stack::allow_growing_stacks;

@@ -77,5 +77,5 @@ impl Paged {
 /// The agent must not do it. Its fault could wait for an eviction, which waits for the agent.
 fn grow_to(pid: i32, address: u64) -> io::Result<bool> {
     let has_grown = || Ok(procfs::mappings(pid)?.iter().any(|mapping| mapping.range.contains(&address)));
-    procfs::peek(pid, address).map_or_else(|_| has_grown(), |()| Ok(true))
+    procfs::peek(pid, address, &mut [0]).map_or_else(|_| has_grown(), |()| Ok(true))
 }

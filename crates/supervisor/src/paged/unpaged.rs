@@ -7,14 +7,16 @@ use std::time::{Duration, Instant};
 
 use sk_sys::pagemap::Pagemap;
 
-use super::Paged;
+use super::{LARGE_FILE_MAPPING, Paged};
 use crate::procfs::{self, Mapping};
 
 /// The most that one process may have in small shared mappings. Further ones get files.
 const SHARED_BUDGET: u64 = 2 << 20;
-/// The most that is charged for new mappings before they have been measured.
-const MOST_EXPECTED: u64 = 2 << 20;
+/// Unmapping is not followed, so a program that maps and unmaps would be expected to grow without end.
+const MOST_EXPECTED: u64 = 4 << 20;
 const AFTER_A_CHANGE: Duration = Duration::from_millis(100);
+/// By then a new library has been relocated and initialised, even by a process that is paging.
+const SETTLING: Duration = Duration::from_secs(1);
 /// A measurement may take at most this share of the time.
 const TIME_SHARE: u32 = 2000;
 /// A larger mapping is measured no further than this.
@@ -26,23 +28,45 @@ pub struct Unpaged {
     /// Never less than the truth, because unmapping does not lower it.
     shared_bytes: u64,
     bytes: u64,
-    /// What new mappings may come to hold. Charging it at once keeps the cache from filling up first.
+    /// What `bytes` may come to through new mappings. Room is made for that before they exist.
     expected_bytes: u64,
-    changed: Instant,
+    /// One mapping has so many written pages that it should be paged.
+    has_large: bool,
+    expected_until: Instant,
     due: Instant,
 }
 
 impl Unpaged {
     pub fn new(is_forked: bool) -> Self {
-        let changed = Instant::now();
-        let due = if is_forked { changed + AFTER_A_CHANGE } else { changed };
-        Self { is_forked, shared_bytes: 0, bytes: 0, expected_bytes: 0, changed, due }
+        let now = Instant::now();
+        let due = if is_forked { now + AFTER_A_CHANGE } else { now };
+        Self {
+            is_forked,
+            shared_bytes: 0,
+            bytes: 0,
+            expected_bytes: 0,
+            has_large: false,
+            expected_until: now,
+            due,
+        }
     }
 
     pub fn note_change(&mut self, writable_bytes: u64) {
-        self.expected_bytes = MOST_EXPECTED.min(self.expected_bytes.saturating_add(writable_bytes));
-        self.changed = Instant::now();
-        self.due = self.due.min(self.changed + AFTER_A_CHANGE);
+        let now = Instant::now();
+        if writable_bytes > 0 {
+            self.expected_bytes =
+                (self.charge() + writable_bytes.min(LARGE_FILE_MAPPING)).min(self.bytes + MOST_EXPECTED);
+            self.expected_until = now + SETTLING;
+        }
+        self.due = self.due.min(now + AFTER_A_CHANGE);
+    }
+
+    pub fn measure_now(&mut self) {
+        (self.due, self.expected_bytes) = (Instant::now(), 0);
+    }
+
+    fn charge(&self) -> u64 {
+        self.bytes.max(self.expected_bytes)
     }
 
     /// Whether another small shared mapping may stay in the kernel.
@@ -55,7 +79,7 @@ impl Unpaged {
         Ok(fits)
     }
 
-    fn measure(&self, pid: i32) -> io::Result<u64> {
+    fn measure(&mut self, pid: i32) -> io::Result<u64> {
         let (mappings, pagemap) = (procfs::mappings(pid)?, Pagemap::open(pid)?);
         let mut bytes = if self.is_forked { 0 } else { small_shared_bytes(&mappings) };
         for (index, mapping) in mappings.iter().enumerate().filter(|(_, it)| it.is_private_file()) {
@@ -66,7 +90,9 @@ impl Unpaged {
                 let entries = pagemap.entries(range)?;
                 let written =
                     entries.iter().filter(|it| it.is_anonymous() && (it.is_exclusive() || !self.is_forked));
-                bytes += written.count() as u64 * crate::call::PAGE;
+                let written = written.count() as u64 * crate::call::PAGE;
+                self.has_large |= written >= LARGE_FILE_MAPPING;
+                bytes += written;
             }
         }
         Ok(bytes)
@@ -78,20 +104,24 @@ fn small_shared_bytes(mappings: &[Mapping]) -> u64 {
 }
 
 impl Paged {
-    /// The latest figure, measured afresh if that is due.
-    pub fn unpaged_bytes(&mut self, now: Instant) -> u64 {
+    pub fn unpaged_bytes(&self) -> u64 {
+        self.unpaged.charge()
+    }
+
+    /// Measures, if that is due. Says whether it found a file mapping that should be paged.
+    pub fn measure_unpaged(&mut self, now: Instant) -> bool {
         let unpaged = &mut self.unpaged;
         if now >= unpaged.due {
             let started = Instant::now();
             unpaged.bytes = unpaged.measure(self.agent.pid()).unwrap_or(unpaged.bytes);
             unpaged.due =
                 now + (started.elapsed() * TIME_SHARE).clamp(AFTER_A_CHANGE, Duration::from_secs(5));
-            if started >= unpaged.changed + AFTER_A_CHANGE {
+            if started >= unpaged.expected_until {
                 unpaged.expected_bytes = 0;
             } else {
-                unpaged.due = unpaged.changed + AFTER_A_CHANGE;
+                unpaged.due = unpaged.due.min(unpaged.expected_until);
             }
         }
-        unpaged.bytes + unpaged.expected_bytes
+        std::mem::take(&mut unpaged.has_large)
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use sk_sys::ptrace::Tracee;
 
 use super::{Light, Memory, Tracer};
-use crate::call::LayoutCall;
+use crate::call::{LayoutCall, PAGE};
 use crate::inject::{Borrowed, Position};
 use crate::paged::{self, Paged};
 use crate::procfs;
@@ -20,16 +20,21 @@ impl Tracer {
         if *call == LayoutCall::Fork && self.is_crowded_by_a_copy_of(tracee)? {
             return Ok(true);
         }
-        let Some(light) = self.space_of(tracee).light() else { return Ok(false) };
+        let (job, space) = self.job_and_space_of(tracee);
+        let Some(light) = space.light() else { return Ok(false) };
         Ok(light.is_wanted
             || match call {
-                LayoutCall::Map(map) if paged::must_be_paged(tracee, map) => true,
+                LayoutCall::Map(map) if paged::must_be_paged(job, tracee, map) => true,
                 LayoutCall::Map(map)
                     if map.has(libc::MAP_ANONYMOUS) || map.is_writable() && !map.is_shared() =>
                 {
                     light.exceeds_with(tracee, map.length, limit)?
                 }
                 LayoutCall::Remap(remap) => light.exceeds_with(tracee, remap.new_length, limit)?,
+                LayoutCall::MakeWritable(range) => {
+                    !paged::large_file_parts(tracee.0, range, |_| true)?.is_empty()
+                }
+                LayoutCall::Attach(attach) => job.segments.borrow().bytes(attach.id) > PAGE,
                 LayoutCall::Break(0) => false,
                 LayoutCall::Break(new) => {
                     let start = light.heap_start.map_or_else(|| procfs::heap_start(tracee.0), Ok)?;

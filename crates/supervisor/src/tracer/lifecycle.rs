@@ -99,6 +99,8 @@ impl Tracer {
 
     pub(super) fn on_exit(&mut self, tracee: Tracee) -> io::Result<()> {
         self.space_of(tracee).waiting.retain(|other| *other != tracee);
+        self.remote_writers.retain(|other| *other != tracee);
+        self.task(tracee).sequel = None;
         // A thread that is killed skips the stops that would have told us how its last call went.
         let registers = tracee.registers()?;
         let result = Some(registers.rax as i64).filter(|&result| result != -i64::from(libc::ENOSYS));
@@ -154,6 +156,7 @@ impl Tracer {
 
     pub(super) fn remove_task(&mut self, tracee: Tracee) -> io::Result<()> {
         let ended = self.end_turn(tracee, None);
+        self.remote_writers.retain(|other| *other != tracee);
         let space = self.space_of(tracee);
         space.users.retain(|other| *other != tracee);
         space.waiting.retain(|other| *other != tracee);

@@ -1,8 +1,11 @@
 //! The one thread that owns a job's tracees. It takes their stops one at a time.
 
 mod adoption;
+mod file_mappings;
 mod lifecycle;
 mod patrol;
+mod pins;
+mod seals;
 mod signals;
 mod traps;
 mod virtual_node;
@@ -12,13 +15,13 @@ use std::io;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::Instant;
 
+use sk_shared_memory::Pinned;
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use self::lifecycle::Unclaimed;
 use self::patrol::Patrol;
 use crate::exit_words::ExitWords;
 use crate::job::Job;
-use crate::kernel_shared::KernelShared;
 use crate::paged::{Bequest, Effect, Paged};
 use crate::reach::Reach;
 use crate::restart::Restart;
@@ -34,7 +37,8 @@ pub struct Tracer {
     next_key: u64,
     /// New tasks that stopped before their parents told us of them.
     unclaimed: HashMap<Tracee, Unclaimed>,
-    kernel_shared: KernelShared,
+    /// Threads that are stopped until another's `process_vm_writev` ends.
+    remote_writers: VecDeque<Tracee>,
     patrol: Patrol,
     /// The pager has missed a change, which is fatal even if the thread that made it is dead.
     is_out_of_step: bool,
@@ -51,10 +55,21 @@ struct Task {
     /// The word that the kernel clears when it exits.
     tid_address: u64,
     restart: Restart,
+    sequel: Option<Sequel>,
     /// It must reach a [`Stop::Paused`] before it runs its own code again.
     must_pause: bool,
     /// Present once it is exiting.
     exit_words: Option<ExitWords>,
+}
+
+/// What is left to do at the exit from a call that takes no turn.
+enum Sequel {
+    /// Put back the registers as the program set them.
+    Restore(Box<Registers>),
+    ReadThroughCache,
+    Unpin {
+        _pinned: Pinned,
+    },
 }
 
 struct AddressSpace {
@@ -101,6 +116,7 @@ impl Task {
             space,
             tid_address: 0,
             restart: Restart::default(),
+            sequel: None,
             must_pause: false,
             exit_words: None,
         }
@@ -134,7 +150,7 @@ impl Tracer {
             spaces: HashMap::new(),
             next_key: 0,
             is_out_of_step: false,
-            kernel_shared: KernelShared::default(),
+            remote_writers: VecDeque::new(),
             unclaimed: HashMap::new(),
         };
         let first = Tracee::seize(pid)?;
@@ -178,7 +194,7 @@ impl Tracer {
                 self.handle_unless_killed(next, Stop::Trapped)?;
             }
         }
-        Ok(())
+        self.admit_remote_writers()
     }
 
     fn handle_unless_killed(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
@@ -202,6 +218,7 @@ impl Tracer {
             Stop::Paused { job_control } => self.on_pause(tracee, job_control),
             // It may have touched a page that the pager gave up. It stays stopped until it dies.
             Stop::Signal(libc::SIGBUS) if self.job.memory.is_killed() => Ok(()),
+            Stop::Signal(libc::SIGBUS) if self.correct_bus_error(tracee)? => self.resume(tracee),
             Stop::Signal(signal) => {
                 self.hide_interruption(tracee, Some(signal))?;
                 if self.space_of(tracee).paged().is_some() {
@@ -219,6 +236,13 @@ impl Tracer {
             let restored = Registers { rax: exit.rax, ..entry };
             if restored != exit {
                 tracee.set_registers(&restored)?;
+            }
+        } else if let Some(sequel) = self.task(tracee).sequel.take() {
+            let rax = tracee.registers()?.rax;
+            match sequel {
+                Sequel::Restore(entry) => tracee.set_registers(&Registers { rax, ..*entry })?,
+                Sequel::ReadThroughCache => _ = pins::read_through_cache(tracee, rax as i32, None),
+                Sequel::Unpin { .. } => {}
             }
         } else {
             let task = self.task(tracee);
@@ -257,10 +281,8 @@ impl Tracer {
         if task.must_pause {
             tracee.interrupt()?;
         }
-        tracee.resume(
-            if has_turn || task.restart.is_following() { Resume::ToSyscall } else { Resume::Freely },
-            signal,
-        )
+        let is_followed = has_turn || task.sequel.is_some() || task.restart.is_following();
+        tracee.resume(if is_followed { Resume::ToSyscall } else { Resume::Freely }, signal)
     }
 
     fn task(&mut self, tracee: Tracee) -> &mut Task {

@@ -12,7 +12,8 @@ use sk_sys::ptrace::Stop;
 use super::lifecycle::kill;
 use super::{Memory, Tracer};
 use crate::job::Job;
-use crate::procfs;
+use crate::paged::Paged;
+use crate::procfs::{self, Mapping};
 
 /// How long a light process can grow its stack, or touch what it has mapped, unnoticed.
 const INTERVAL: Duration = Duration::from_millis(20);
@@ -25,7 +26,7 @@ pub(super) struct Patrol {
     due: Instant,
     /// For the memory that the pager does not page.
     account: Account,
-    unpaged_bytes: u64,
+    segment_bytes: u64,
     paging_requests: Receiver<SyncSender<()>>,
     paging_request: Option<SyncSender<()>>,
 }
@@ -33,7 +34,7 @@ pub(super) struct Patrol {
 impl Patrol {
     pub fn new(job: &Job, paging_requests: Receiver<SyncSender<()>>) -> Self {
         let (due, account) = (Instant::now() + INTERVAL, job.memory.account());
-        Self { due, account, unpaged_bytes: 0, paging_requests, paging_request: None }
+        Self { due, account, segment_bytes: 0, paging_requests, paging_request: None }
     }
 
     pub fn due(&self) -> Instant {
@@ -52,7 +53,7 @@ impl Patrol {
 impl Tracer {
     pub(super) fn go_on_patrol(&mut self, now: Instant) -> io::Result<()> {
         self.check_agents()?;
-        self.measure(now);
+        self.measure(now)?;
         // A borrowed thread is stopped again by the filter, which a slow first process has yet to install.
         if self.job.hatch.get().is_some() {
             self.choose_processes_to_page();
@@ -64,8 +65,21 @@ impl Tracer {
     }
 
     pub(super) fn charge(&mut self) {
-        let bytes = self.light_bytes() + self.patrol.unpaged_bytes;
-        self.patrol.account.set(Usage { local_bytes: bytes, total_bytes: bytes });
+        let usage = self.usage();
+        self.patrol.account.set(usage);
+    }
+
+    /// Charges for memory that a process is about to get.
+    pub(super) fn make_room(&mut self) {
+        let usage = self.usage();
+        self.patrol.account.set_when_there_is_room(usage);
+    }
+
+    fn usage(&mut self) -> Usage {
+        let unpaged: u64 =
+            self.spaces.values().filter_map(|space| space.paged()).map(Paged::unpaged_bytes).sum();
+        let bytes = self.light_bytes() + unpaged + self.patrol.segment_bytes;
+        Usage { local_bytes: bytes, total_bytes: bytes }
     }
 
     fn check_agents(&self) -> io::Result<()> {
@@ -78,20 +92,22 @@ impl Tracer {
         }
     }
 
-    fn measure(&mut self, now: Instant) {
-        let processes = self.tasks.iter().filter(|(id, task)| task.process == **id).map(|(id, _)| *id);
-        self.patrol.unpaged_bytes = self.kernel_shared.resident_bytes(now, processes);
-        for space in self.spaces.values_mut() {
+    fn measure(&mut self, now: Instant) -> io::Result<()> {
+        self.patrol.segment_bytes = self.job.segments.borrow_mut().resident_bytes(now);
+        let mut with_large_mappings = Vec::new();
+        for (&key, space) in &mut self.spaces {
             match &mut space.memory {
                 Memory::Light(light) => {
                     let sizes = space.users.last().and_then(|user| procfs::sizes(user.0).ok());
                     light.resident_bytes = sizes.unwrap_or_default().anonymous_resident_bytes;
                 }
-                Memory::Paged(paged) => self.patrol.unpaged_bytes += paged.unpaged_bytes(now),
+                Memory::Paged(paged) => with_large_mappings.extend(paged.measure_unpaged(now).then_some(key)),
                 Memory::Bequeathed(_) | Memory::Ending => {}
             }
         }
         self.charge();
+        let page = |key| self.page_file_mappings(key, &(0..u64::MAX), Mapping::is_writable);
+        with_large_mappings.into_iter().try_for_each(page)
     }
 
     /// Interrupts light processes that are too large, alone or together, the largest first, and forked

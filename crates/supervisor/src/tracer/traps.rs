@@ -6,7 +6,7 @@ use std::time::Instant;
 use sk_sys::ptrace::{Registers, Tracee};
 use sk_sys::seccomp::Hatch;
 
-use super::{Memory, Tracer, Turn};
+use super::{Memory, Sequel, Tracer, Turn, pins};
 use crate::call::{Call, LayoutCall, answered};
 use crate::inject::Position;
 use crate::paged::Plan;
@@ -24,17 +24,21 @@ impl Tracer {
             tracee.set_registers(&registers)?;
         }
         let answer = match Call::decode(&registers) {
-            // A file in /dev/shm can be neither sealed nor huge.
-            Call::Layout(LayoutCall::CreateMemfd { flags })
-                if flags & !(libc::MFD_CLOEXEC | libc::MFD_EXEC) != 0 =>
-            {
-                self.kernel_shared.note_memfd();
+            Call::CreateSegment { bytes } if bytes > self.job.largest_commitment() => {
+                Some(-i64::from(libc::ENOMEM))
+            }
+            Call::CreateSegment { .. } => {
+                self.job.segments.borrow_mut().refresh(tracee)?;
+                // Reserving would ask this node for RAM.
+                tracee.set_registers(&Registers {
+                    rdx: registers.rdx | libc::SHM_NORESERVE as u64,
+                    ..registers
+                })?;
+                self.task(tracee).sequel = Some(Sequel::Restore(Box::new(registers)));
                 None
             }
-            Call::CreateSegment { key, bytes } => {
-                let fits = self.kernel_shared.admit_segment(tracee, key, bytes, self.job.segment_limit())?;
-                (!fits).then_some(-i64::from(libc::ENOMEM))
-            }
+            Call::GetSeals(descriptor) => self.get_seals(tracee, descriptor).map(|seals| seals.bits().into()),
+            Call::AddSeals { descriptor, seals } => self.add_seals(tracee, descriptor, seals),
             Call::Layout(_) if self.space_of(tracee).turn.is_some() => {
                 self.space_of(tracee).waiting.push_back(tracee);
                 return Ok(());
@@ -61,10 +65,19 @@ impl Tracer {
             {
                 None
             }
-            Call::MayPinPages | Call::OpenHow(_) => {
+            Call::OpenDirect | Call::OpenHow(_) => {
+                self.task(tracee).sequel = Some(Sequel::ReadThroughCache);
+                None
+            }
+            Call::SetDirect { descriptor, flags } => {
+                pins::read_through_cache(tracee, descriptor, Some(flags)).map(|()| 0)
+            }
+            Call::LendPages => {
                 self.job.memory.pages_may_be_pinned();
                 None
             }
+            Call::WriteRemotely if self.begin_remote_write(tracee) => None,
+            Call::WriteRemotely => return Ok(()),
             Call::Other => None,
         };
         if let Some(result) = answer {
@@ -80,8 +93,14 @@ impl Tracer {
         entry: &Registers,
         call: LayoutCall,
     ) -> io::Result<Option<i64>> {
+        if let LayoutCall::Attach(_) = call {
+            self.job.segments.borrow_mut().refresh(tracee)?;
+        }
         if self.needs_adopting(tracee, &call)? {
             self.adopt(tracee, Position::Trapped)?;
+        }
+        if let LayoutCall::MakeWritable(range) = &call {
+            self.page_file_mappings(self.tasks[&tracee].space, range, |_| true)?;
         }
         let (job, space) = self.job_and_space_of(tracee);
         let Memory::Paged(paged) = &mut space.memory else {
@@ -91,11 +110,16 @@ impl Tracer {
             }
             return Ok(None);
         };
-        match paged.plan(job, tracee, entry, call)? {
+        let unpaged_bytes = paged.unpaged_bytes();
+        let plan = paged.plan(job, tracee, entry, call)?;
+        if paged.unpaged_bytes() > unpaged_bytes {
+            self.make_room();
+        }
+        match plan {
             Plan::Ignore => Ok(None),
             Plan::Answer(result) => Ok(Some(result)),
             Plan::Run(registers, effect) => {
-                space.turn = Some(Turn { tracee, registers: *entry, effect: Some(effect) });
+                self.space_of(tracee).turn = Some(Turn { tracee, registers: *entry, effect: Some(effect) });
                 if *registers != *entry {
                     tracee.set_registers(&registers)?;
                 }

@@ -17,6 +17,8 @@ impl Tracer {
         // `struct sysinfo`, with no shared memory, buffers, swap or high memory, in units of one byte.
         let words = [host.uptime as u64, load_1, load_5, load_15, total, free, 0, 0, 0, 0, threads, 0, 0, 1];
         let bytes = words.map(u64::to_ne_bytes);
+        // Our store pins its page, which may be shared memory.
+        let _pinned = self.job.shared_files.pin();
         self.reach(tracee).write(address, bytes.as_flattened()).map_or(-i64::from(libc::EFAULT), |()| 0)
     }
 

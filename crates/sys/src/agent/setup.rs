@@ -21,6 +21,8 @@ const USERFAULTFD_IOC_NEW: u64 = 0xAA00;
 /// The agent starts with both ends of its socket pair. This is the monitor's.
 const FAR_END: u64 = 1;
 const ANCHOR: u64 = 3;
+/// Free once the anchor is mapped.
+const LENT: u64 = 3;
 /// The kernel insists on choosing an anchor's address. The low end of a mapping this large is in nobody's way.
 const VAST_BYTES: u64 = 256 << 30;
 
@@ -50,6 +52,20 @@ impl Agent {
         socket.set_write_timeout(Some(Duration::from_secs(5)))?;
         let channel = Mutex::new(Channel { socket, buffer: Vec::new() });
         Ok(Self(Arc::new(Task { pid: host_pid, pidfd, area, channel })))
+    }
+
+    /// Has it call `mmap` on one of our files, and returns the raw result. The descriptor in `arguments` is ignored.
+    pub fn map(&self, hatch: &Hatch, file: BorrowedFd, mut arguments: [u64; 6]) -> io::Result<i64> {
+        arguments[4] = LENT;
+        let calls = [
+            Syscall::new(Hatch::CALL, &[]),
+            Syscall::new(libc::SYS_mmap, &arguments),
+            Syscall::new(libc::SYS_close, &[LENT]),
+        ];
+        let mut channel = self.channel();
+        channel.send(&calls, &[])?;
+        hatch.hand(self.pid(), self.pidfd(), &[(file, LENT)])?;
+        channel.receive(calls.len(), self.pidfd())?.get(1).copied().ok_or(io::ErrorKind::InvalidData.into())
     }
 
     /// `own_pid` is the agent's in its own namespace.

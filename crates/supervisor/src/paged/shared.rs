@@ -1,0 +1,106 @@
+//! Shared memory, which becomes nameless files in the job's `/dev/shm`: anonymous mappings, memfds and System V segments.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsFd;
+
+use libc::*;
+use sk_shared_memory::{AGAINST_WRITES, Seals};
+use sk_sys::agent::checked;
+use sk_sys::ptrace::{Registers, Tracee};
+
+use super::Paged;
+use crate::call::{Attach, Map, PAGE, replaced};
+use crate::job::Job;
+use crate::procfs;
+
+/// Smaller shared mappings, which are nearly all counters and locks, stay in the kernel.
+pub(super) const LARGE_SHARED_MAPPING: u64 = 1 << 20;
+const FOLDER: &[u8] = b"/dev/shm\0";
+const NAMELESS_FILE: i32 = O_TMPFILE | O_RDWR;
+/// These would bypass the cache's bound.
+const EAGER: i32 = MAP_POPULATE | MAP_LOCKED;
+
+impl Paged {
+    pub(super) fn wants_file_for(&mut self, map: &Map) -> io::Result<bool> {
+        Ok(map.length >= LARGE_SHARED_MAPPING || !self.unpaged.admit_shared(self.agent.pid(), map.length)?)
+    }
+
+    /// Makes a shared anonymous mapping from a new file, and returns what `mmap` should.
+    ///
+    /// The agent does it, so the program never sees the descriptor.
+    pub(super) fn map_new_file(&self, job: &Job, map: &Map) -> io::Result<i64> {
+        match job.shared_files.create(map.length) {
+            Ok(file) => {
+                self.map_file(job, &file, &Map { offset: 0, flags: map.flags & !MAP_ANONYMOUS, ..*map })
+            }
+            Err(_) => Ok(-i64::from(ENOMEM)),
+        }
+    }
+
+    /// Makes a shared mapping of a memfd. It is complete before any other call can add a seal.
+    pub(super) fn map_sealable(&self, job: &Job, file: &File, seals: Seals, map: &Map) -> io::Result<i64> {
+        match (seals.intersects(AGAINST_WRITES), map.is_writable()) {
+            (false, _) => self.map_file(job, file, map),
+            (true, true) => Ok(-i64::from(EPERM)),
+            (true, false) => self.map_file(job, &read_only(file)?, map),
+        }
+    }
+
+    fn map_file(&self, job: &Job, file: &File, map: &Map) -> io::Result<i64> {
+        let (protection, flags) = (map.protection as u64, (map.flags & !EAGER) as u64);
+        self.agent.map(
+            job.hatch()?,
+            file.as_fd(),
+            [map.address, map.length, protection, flags, 0, map.offset],
+        )
+    }
+
+    /// Turns a `memfd_create` into an `open`.
+    pub(super) fn open_memfd(&self, tracee: Tracee, entry: &Registers, flags: u32) -> io::Result<Registers> {
+        tracee.write(self.area().scratch(), FOLDER)?;
+        let mode = if flags & MFD_NOEXEC_SEAL != 0 { 0o666 } else { 0o777 };
+        let flags = NAMELESS_FILE | if flags & MFD_CLOEXEC != 0 { O_CLOEXEC } else { 0 };
+        Ok(replaced(entry, SYS_open, &[self.area().scratch(), flags as u64, mode]))
+    }
+
+    /// Maps a segment's file over all but the first page of what `shmat` has just attached at `start`.
+    pub(super) fn cover_segment(&self, job: &Job, attach: &Attach, start: u64) -> io::Result<()> {
+        let mut segments = job.segments.borrow_mut();
+        let Some(length) = segments.bytes(attach.id).checked_sub(PAGE).filter(|&rest| rest > 0) else {
+            return Ok(());
+        };
+        let file = segments.file(attach.id, &job.shared_files)?;
+        let mut protection = PROT_READ | if attach.flags & SHM_EXEC != 0 { PROT_EXEC } else { 0 };
+        let file = if attach.flags & SHM_RDONLY != 0 {
+            read_only(file)?
+        } else {
+            protection |= PROT_WRITE;
+            file.try_clone()?
+        };
+        let flags = MAP_SHARED | MAP_FIXED;
+        let map = Map { address: start + PAGE, length, protection, flags, descriptor: -1, offset: PAGE };
+        checked(self.map_file(job, &file, &map)?).map(drop)
+    }
+
+    /// What [`Paged::cover_segment`] has mapped for the attachment at `start`, of which `shmdt` knows nothing.
+    pub(super) fn covers_at(&self, job: &Job, start: u64) -> io::Result<Vec<Range<u64>>> {
+        let mut mappings = procfs::mappings(self.agent.pid())?;
+        mappings.retain(|it| {
+            it.range.start.wrapping_sub(it.offset) == start && job.segments.borrow().has_file(it.inode)
+        });
+        Ok(mappings.into_iter().map(|it| it.range).collect())
+    }
+
+    pub(super) fn uncover(&self, covers: &[Range<u64>]) -> io::Result<()> {
+        covers
+            .iter()
+            .try_for_each(|range| self.call(SYS_munmap, &[range.start, range.end - range.start]).map(drop))
+    }
+}
+
+/// No mapping of the result can be made writable.
+fn read_only(file: &File) -> io::Result<File> {
+    File::open(procfs::own_path(file))
+}

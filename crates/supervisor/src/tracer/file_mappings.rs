@@ -1,0 +1,68 @@
+//! Private file mappings that are paged: making them so late, and their `SIGBUS`.
+
+use std::io;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use sk_sys::ptrace::Tracee;
+
+use super::{Memory, SpaceKey, Tracer};
+use crate::paged::large_file_parts;
+use crate::procfs::{self, Mapping};
+
+/// A thread that waits for its `vfork` child, for one, does not stop. The patrol will try again.
+const PATIENCE_FOR_STOPS: Duration = Duration::from_millis(200);
+
+impl Tracer {
+    /// Pages the large file mappings within `range` that are `wanted`, if all the space's threads can be stopped.
+    pub(super) fn page_file_mappings(
+        &mut self,
+        key: SpaceKey,
+        range: &Range<u64>,
+        wanted: fn(&Mapping) -> bool,
+    ) -> io::Result<()> {
+        let space = &self.spaces[&key];
+        let Some(paged) = space.paged().filter(|paged| space.turn.is_none() && !paged.covers(range)) else {
+            return Ok(());
+        };
+        let pid = paged.agent().pid();
+        if large_file_parts(pid, range, wanted)?.is_empty()
+            || self.is_writing_remotely()
+            || !self.stop_all(key)
+        {
+            return Ok(());
+        }
+        let Some(Memory::Paged(paged)) = self.spaces.get_mut(&key).map(|space| &mut space.memory) else {
+            return Ok(());
+        };
+        large_file_parts(pid, range, wanted)?.into_iter().try_for_each(|part| paged.page_file_part(part))
+    }
+
+    /// They stay stopped until we take their stops.
+    fn stop_all(&mut self, key: SpaceKey) -> bool {
+        let users = self.spaces[&key].users.clone();
+        users.iter().filter(|user| !procfs::is_still(user.0)).for_each(|&user| self.task(user).pause(user));
+        let deadline = Instant::now() + PATIENCE_FOR_STOPS;
+        users.iter().all(|user| {
+            while !procfs::is_still(user.0) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_micros(50));
+            }
+            procfs::is_still(user.0)
+        })
+    }
+
+    /// The pager fails an access beyond the end of a file by poisoning the page, which the kernel may report as bad hardware,
+    /// and goes on reporting after the file has grown. Returns whether the signal is such a stale one.
+    pub(super) fn correct_bus_error(&mut self, tracee: Tracee) -> io::Result<bool> {
+        let space = self.space_of(tracee);
+        let (Some(paged), Some(address)) = (space.paged(), tracee.poisoned_address()?) else {
+            return Ok(false);
+        };
+        let Some(is_past_end) = paged.is_past_end_of_file(address) else { return Ok(false) };
+        if space.turn.is_none() {
+            paged.clear_poison(address)?;
+        }
+        tracee.set_signal_code(libc::BUS_ADRERR)?;
+        Ok(!is_past_end)
+    }
+}

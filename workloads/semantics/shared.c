@@ -1,0 +1,155 @@
+// Shared memory of every kind, many times the cache.
+#include "check.h"
+
+#include <linux/aio_abi.h>
+#include <sys/shm.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#define LARGE (96 * MIB)
+
+// What the kernel holds, whether or not this process has touched it.
+static void check_mostly_evicted(void *start, long bytes) {
+    unsigned char *pages = calloc(bytes / PAGE, 1);
+    long cached = 0;
+    CHECK(mincore(start, bytes, pages) == 0);
+    for (long page = 0; page < bytes / PAGE; page++) cached += pages[page] & 1 ? PAGE : 0;
+    CHECK(!on_rack() || cached < 16 * MIB);
+    free(pages);
+}
+
+PROMISE(shared_memory_is_shared_with_children) {
+    int memfd = memfd_create("test", MFD_CLOEXEC), zero = open("/dev/zero", O_RDWR);
+    CHECK(fcntl(memfd, F_GETFD) == FD_CLOEXEC && zero == memfd + 1 && ftruncate(memfd, 24 * MIB) == 0);
+    long sizes[] = {PAGE, 24 * MIB, 24 * MIB, 4 * MIB};
+    char *all[] = {map(sizes[0], MAP_SHARED), map(sizes[1], MAP_SHARED),
+                   mmap(NULL, sizes[2], READ_WRITE, MAP_SHARED, memfd, 0),
+                   mmap(NULL, sizes[3], READ_WRITE, MAP_SHARED, zero, 0)};
+    CHECK(dup(0) == zero + 1);
+    CHECK(status_of(IN_CHILD(for (int i = 0; i < 4; i++) fill(all[i], sizes[i], i))) == 0);
+    for (int i = 0; i < 4; i++) CHECK(holds(all[i], sizes[i], i));
+}
+
+static int sealable(long bytes) {
+    int memfd = memfd_create("sealable", MFD_ALLOW_SEALING);
+    CHECK(fcntl(memfd, F_GET_SEALS) == 0 && ftruncate(memfd, bytes) == 0);
+    return memfd;
+}
+
+PROMISE(a_sealed_memfd_is_paged_and_cannot_be_changed) {
+    int memfd = sealable(LARGE), seals = F_SEAL_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
+    char *a = mmap(NULL, LARGE, READ_WRITE, MAP_SHARED, memfd, 0);
+    CHECK(pwrite(memfd, "first", 5, 0) == 5 && status_of(IN_CHILD(fill(a, LARGE, 1))) == 0);
+    CHECK(mprotect(a, LARGE, PROT_READ) == 0);
+    FAILS(fcntl(memfd, F_ADD_SEALS, seals), EBUSY);
+    CHECK(munmap(a, LARGE) == 0 && fcntl(memfd, F_ADD_SEALS, seals) == 0 && fcntl(memfd, F_GET_SEALS) == seals);
+
+    a = mmap(NULL, LARGE, PROT_READ, MAP_SHARED, memfd, 0);
+    CHECK(holds(a, PAGE, 1));
+    FAILS(pwrite(memfd, "change", 6, 0), EPERM);
+    FAILS(pwrite(memfd, "change", 6, 100), EPERM);
+    FAILS(ftruncate(memfd, LARGE - 1), EPERM);
+    FAILS(ftruncate(memfd, LARGE + 1), EPERM);
+    FAILS(fallocate(memfd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, PAGE), EPERM);
+    FAILS(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, memfd, 0), EPERM);
+    FAILS(mprotect(a, PAGE, READ_WRITE), EACCES);
+    FAILS(fcntl(memfd, F_ADD_SEALS, F_SEAL_FUTURE_WRITE), EPERM);
+    char *own = mmap(NULL, 4 * MIB, READ_WRITE, MAP_PRIVATE, memfd, 0);
+    fill(own, MIB, 2);
+    CHECK(holds(a, LARGE, 1) && holds(own, MIB, 2) && holds_at(own + MIB, MIB, 1, MIB));
+    check_mostly_evicted(a, LARGE);
+}
+
+PROMISE(each_seal_forbids_only_what_it_names) {
+    int plain = memfd_create("plain", 0), memfd = sealable(2 * PAGE + 8);
+    CHECK(fcntl(plain, F_GET_SEALS) == F_SEAL_SEAL);
+    FAILS(fcntl(plain, F_ADD_SEALS, F_SEAL_GROW), EPERM);
+    FAILS(fcntl(memfd, F_ADD_SEALS, 1 << 20), EINVAL);
+
+    char *a = mmap(NULL, 3 * PAGE, READ_WRITE, MAP_SHARED, memfd, 0), copy[8];
+    CHECK(fcntl(memfd, F_ADD_SEALS, F_SEAL_GROW) == 0 && pwrite(memfd, "within", 6, 2 * PAGE) == 6);
+    for (char round = 0; round < 20; round++) {
+        a[2 * PAGE] = round;
+        FAILS(pwrite(memfd, "beyond", 6, 2 * PAGE + 8), EPERM);
+        a[2 * PAGE + 1] = round;
+        CHECK(pread(memfd, copy, 8, 2 * PAGE) == 8 && copy[0] == round && copy[1] == round);
+    }
+    FAILS(fallocate(memfd, 0, 0, 3 * PAGE), EPERM);
+    CHECK(ftruncate(memfd, PAGE) == 0 && pwrite(memfd, a, 2 * PAGE, 0) <= PAGE && lseek(memfd, 0, SEEK_END) == PAGE);
+
+    CHECK(fcntl(memfd, F_ADD_SEALS, F_SEAL_FUTURE_WRITE) == 0);
+    FAILS(write(memfd, "late", 4), EPERM);
+    FAILS(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, memfd, 0), EPERM);
+    fill(a, PAGE, 1);
+    CHECK(pread(memfd, copy, 8, 0) == 8 && holds(copy, 8, 1) && ftruncate(memfd, 8) == 0);
+    FAILS(write(memfd, "late", 4), EPERM);
+}
+
+static long attachments(int segment) {
+    struct shmid_ds status;
+    return shmctl(segment, IPC_STAT, &status) == 0 ? (long)status.shm_nattch : -1;
+}
+
+PROMISE(a_system_v_segment_is_paged_and_lasts_as_long_as_on_linux) {
+    int segment = shmget(IPC_PRIVATE, LARGE, 0600);
+    CHECK(status_of(IN_CHILD(fill(shmat(segment, NULL, 0), LARGE, 1))) == 0 && attachments(segment) == 0);
+    char *a = shmat(segment, NULL, SHM_RDONLY), *b = map(LARGE + MIB, 0);
+    fill(b + LARGE - MIB, 2 * MIB, 2);
+    evict(b + LARGE - MIB, 2 * MIB);
+    CHECK(shmat(segment, b, SHM_REMAP) == b && attachments(segment) == 2 && shmctl(segment, IPC_RMID, NULL) == 0);
+    CHECK(holds(b, LARGE, 1) && holds_at(b + LARGE, MIB, 2, MIB));
+    FAILS(mprotect(a + MIB, PAGE, READ_WRITE), EACCES);
+    CHECK(status_of(IN_CHILD(CHECK(attachments(segment) == 4); fill(b, LARGE, 3))) == 0 && holds(a, LARGE, 3));
+    check_mostly_evicted(a, LARGE);
+
+    CHECK(shmdt(a) == 0 && attachments(segment) == 1 && holds(b, MIB, 3));
+    FAILS(msync(a + MIB, PAGE, MS_ASYNC), ENOMEM);
+    CHECK(shmdt(b) == 0 && attachments(segment) == -1);
+}
+
+// Together they are more than --mem, so each must be freed.
+PROMISE(removed_segments_give_their_memory_back) {
+    for (int round = 0; round < 12; round++) {
+        int segment = shmget(IPC_PRIVATE, LARGE, 0600);
+        char *a = shmat(segment, NULL, 0);
+        CHECK(shmctl(segment, IPC_RMID, NULL) == 0 && a[MIB] == 0);
+        memset(a, 1, LARGE);
+        CHECK(shmdt(a) == 0);
+    }
+}
+
+PROMISE(shared_memory_is_paged_during_direct_io) {
+    int file = filled_file(LARGE, 1);
+    char *a = map(LARGE, MAP_SHARED), path[32];
+    aio_context_t context = 0;
+    struct iocb request = {.aio_buf = (long)a, .aio_nbytes = LARGE};
+    struct io_event done;
+    sprintf(path, "/proc/self/fd/%d", file);
+    request.aio_fildes = open(path, O_RDONLY | O_DIRECT);
+    CHECK(syscall(SYS_io_setup, 1, &context) == 0 && syscall(SYS_io_submit, context, 1, &(struct iocb *){&request}) == 1);
+    CHECK(syscall(SYS_io_getevents, context, 1, 1, &done, NULL) == 1 && done.res == LARGE && holds(a, LARGE, 1));
+    CHECK(fcntl(file, F_SETFL, O_DIRECT) == 0 && pread(file, a, LARGE - MIB, MIB) == LARGE - MIB);
+    CHECK(holds_at(a, LARGE - MIB, 1, MIB));
+    check_mostly_evicted(a, LARGE);
+}
+
+static void write_remotely(char *target, long first) {
+    char *source = map(MIB, 0);
+    for (long at = first * MIB; at < LARGE; at += 2 * MIB) {
+        fill(source, MIB, at / MIB);
+        CHECK(process_vm_writev(getpid(), &(struct iovec){source, MIB}, 1, &(struct iovec){target + at, MIB}, 1, 0) == MIB);
+        check_mostly_evicted(target, LARGE);
+    }
+}
+
+PROMISE(shared_memory_is_paged_between_calls_that_pin_it) {
+    char *a = map(LARGE, MAP_SHARED), lent[PAGE];
+    int ends[2];
+    fill(a, PAGE, 1);
+    CHECK(pipe(ends) == 0 && vmsplice(ends[1], &(struct iovec){a, PAGE}, 1, 0) == PAGE);
+    fill(a + PAGE, LARGE - PAGE, 2);
+    CHECK(read(ends[0], lent, PAGE) == PAGE && holds(lent, PAGE, 1));
+    pid_t writers[] = {IN_CHILD(write_remotely(a, 0)), IN_CHILD(write_remotely(a, 1))};
+    CHECK(status_of(writers[0]) == 0 && status_of(writers[1]) == 0);
+    for (long at = 0; at < LARGE; at += MIB) CHECK(holds(a + at, MIB, at / MIB));
+}
