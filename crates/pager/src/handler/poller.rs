@@ -239,7 +239,11 @@ impl Poller {
                 None if pollers.pollers.iter().any(|poller| poller.mailbox.has_mail()) => {
                     self.step(pollers, filler, |filler| open(pollers.abandoned(), filler));
                 }
-                None => seen_waiting = None,
+                None => {
+                    seen_waiting = None;
+                    // A thread that has had more than its share does not preempt even us, until the next tick.
+                    std::thread::yield_now();
+                }
             }
         }
     }
