@@ -12,6 +12,7 @@ use sk_protocol::page::{Salt, SpaceId};
 use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
 
+use crate::fill::{Errands, FaultLogs};
 use crate::handler::Inbox;
 use crate::policy::Geometry;
 use crate::process::Process;
@@ -35,6 +36,8 @@ pub struct Job {
     pub cpu_count: u32,
     pub cpus: OnceLock<Vec<usize>>,
     pub state: Mutex<JobState>,
+    pub fault_logs: FaultLogs,
+    pub errands: Errands,
     /// There may be work for a worker.
     pub work: Condvar,
     /// An operation has ended, or a buffer has come back.
@@ -59,6 +62,8 @@ impl JobMemory {
             cpu_count: resources.cpus,
             cpus: OnceLock::new(),
             state: Mutex::new(JobState::new(Geometry::new(0), resources.memory.0 / PAGE)),
+            fault_logs: FaultLogs::default(),
+            errands: Errands::default(),
             work: Condvar::new(),
             progress: Condvar::new(),
             inbox: Mutex::new(None),

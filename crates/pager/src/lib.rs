@@ -33,6 +33,7 @@ use sk_protocol::job::VirtualNode;
 pub use space::{Change, Fork, Pin, Space};
 pub use table::{Inheritance, Origin};
 
+use crate::fill::Scouts;
 use crate::sizing::NodeCache;
 
 /// One compute node's pager.
@@ -42,6 +43,7 @@ pub struct Pager(Arc<Node>);
 struct Node {
     client: MemoryClient,
     cache: Arc<NodeCache>,
+    scouts: Scouts,
     /// Readers outlive jobs, so that a new job finds its links to the memory nodes already made.
     idle_readers: Mutex<Vec<(Urgency, Reader)>>,
 }
@@ -53,6 +55,7 @@ impl Pager {
         Self(Arc::new(Node {
             client,
             cache: NodeCache::start(node_cache_bytes),
+            scouts: Scouts::new(),
             idle_readers: Mutex::default(),
         }))
     }

@@ -1,5 +1,6 @@
 //! The kernel's side of one address space.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -36,6 +37,7 @@ pub struct Inside {
     pub agent: Agent,
     pub memory: ProcessMemory,
     pub pagemap: Pagemap,
+    memory_file: OnceLock<Option<File>>,
     /// Held while the end of the agent's staging area receives evicted pages.
     pub move_target: Mutex<()>,
     pub staging_prepared: OnceLock<bool>,
@@ -55,6 +57,7 @@ impl Process {
             agent,
             memory,
             pagemap,
+            memory_file: OnceLock::new(),
             move_target: Mutex::new(()),
             staging_prepared: OnceLock::new(),
             being_copied: Mutex::default(),
@@ -77,6 +80,11 @@ impl Process {
 }
 
 impl Inside {
+    /// Slower than [`Inside::memory`], but a read of an absent page fails instead of waiting.
+    pub fn memory_file(&self) -> Option<&File> {
+        self.memory_file.get_or_init(|| File::open(format!("/proc/{}/mem", self.agent.pid())).ok()).as_ref()
+    }
+
     /// Takes up to 512 runs of pages away from the program. Says which of them went.
     pub fn drop_pages(&self, runs: &[Range<u64>]) -> io::Result<Vec<bool>> {
         let vectors: Vec<[u64; 2]> = runs.iter().map(|run| [run.start, run.end - run.start]).collect();

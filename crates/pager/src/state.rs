@@ -12,6 +12,7 @@ use crate::buffers::BufferPool;
 use crate::evict::{Outgoing, Sweep};
 use crate::fill::{Hint, Staging};
 use crate::policy::readahead::Readahead;
+use crate::policy::scouting::Scouting;
 use crate::policy::{Geometry, Headroom};
 use crate::process::Process;
 use crate::statistics::Statistics;
@@ -64,6 +65,9 @@ pub struct SpaceState {
     pub operations: Vec<Operation>,
     pub staging: Staging,
     pub readahead: Readahead,
+    pub scouting: Scouting,
+    /// Scouts that are reading the process. It may neither change nor close until they are back.
+    pub trips: u32,
     /// What a system call is changing.
     pub change: Option<Vec<Range<Page>>>,
     pub fork: ForkState,
@@ -101,11 +105,14 @@ pub enum ForkState {
 }
 
 /// A thread that has to be woken so that it faults again.
+#[derive(Clone)]
 pub struct Waiter {
     pub process: Arc<Process>,
     pub page: Page,
     pub thread: u32,
     pub since: Instant,
+    /// A scout sets out once its page is in, so its stall does not end there.
+    pub stays_asleep: bool,
 }
 
 impl JobState {
@@ -241,6 +248,8 @@ impl SpaceState {
             operations: Vec::new(),
             staging: Staging::new(),
             readahead: Readahead::default(),
+            scouting: Scouting::default(),
+            trips: 0,
             change: None,
             fork: ForkState::None,
             pins: Vec::new(),

@@ -7,6 +7,7 @@ pub mod alarm;
 pub mod anchor;
 pub mod buffer;
 pub mod descriptors;
+pub mod fault_log;
 pub mod frames;
 pub mod heap;
 pub mod launch;

@@ -19,7 +19,7 @@ pub struct Pagemap(File);
 pub struct PageEntry(u64);
 
 impl PageEntry {
-    fn is_held(self) -> bool {
+    pub fn is_held(self) -> bool {
         self.0 >> 62 != 0
     }
 

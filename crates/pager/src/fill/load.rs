@@ -16,7 +16,7 @@ use crate::table::{Origin, PAGE, Page};
 static ZEROS: LazyLock<PageBuffer> = LazyLock::new(|| PageBuffer::new(REGION_BYTES));
 
 pub struct Loaded<'a> {
-    /// The fill's pages, side by side.
+    /// The fills' pages, side by side.
     pub contents: &'a [u8],
     /// How many came from the memory nodes.
     pub fetched: u64,
@@ -28,34 +28,38 @@ pub fn load<'a>(
     job: &Job,
     reader: &mut Reader,
     space: SpaceId,
-    fill: &Fill,
+    fills: &[Fill],
     buffer: &'a mut [u8],
 ) -> Result<Loaded<'a>, KillReason> {
-    let length = fill.pages.len() * PAGE_BYTES;
-    if fill.is_blank() {
+    let count: usize = fills.iter().map(|fill| fill.pages.len()).sum();
+    let length = count * PAGE_BYTES;
+    if fills.iter().all(Fill::is_blank) {
         return Ok(Loaded { contents: &ZEROS[..length], fetched: 0, past_end: Vec::new() });
     }
-    let unsent = |version: &PageVersion| fill.outgoing.iter().find_map(|batch| batch.find(version));
-    let is_remote = |version: &PageVersion| unsent(version).is_none();
-    let wanted: Vec<PageVersion> = fill.versions.iter().flatten().copied().filter(is_remote).collect();
+    let pages =
+        fills.iter().flat_map(|fill| fill.pages.iter().zip(&fill.versions).map(move |page| (fill, page)));
+    let wanted: Vec<PageVersion> = pages
+        .clone()
+        .filter_map(|(fill, (_, version))| version.filter(|version| fill.unsent(version).is_none()))
+        .collect();
     if !wanted.is_empty() {
         reader.read(&job.pages, space, &wanted, &mut buffer[..wanted.len() * PAGE_BYTES])?;
     }
     // The fetched pages are packed at the front. Spread them out from the back, and fill the gaps.
     let (mut packed, mut past_end) = (wanted.len(), Vec::new());
-    for (index, version) in fill.versions.iter().enumerate().rev() {
+    for (index, (fill, (&page, version))) in (0..count).rev().zip(pages.rev()) {
         if packed == index + 1 {
             break;
         }
         let slot = index * PAGE_BYTES..(index + 1) * PAGE_BYTES;
-        match version.as_ref().map(unsent) {
+        match version.as_ref().map(|version| fill.unsent(version)) {
             Some(Some(contents)) => buffer[slot].copy_from_slice(contents),
             Some(None) => {
                 packed -= 1;
                 buffer.copy_within(packed * PAGE_BYTES..(packed + 1) * PAGE_BYTES, slot.start);
             }
-            None if read_origin(fill, fill.pages[index], &mut buffer[slot])? => {}
-            None => past_end.push(fill.pages[index]),
+            None if read_origin(fill, page, &mut buffer[slot])? => {}
+            None => past_end.push(page),
         }
     }
     Ok(Loaded { contents: &buffer[..length], fetched: wanted.len() as u64, past_end })
@@ -80,6 +84,10 @@ fn read_origin(fill: &Fill, page: Page, mut into: &mut [u8]) -> Result<bool, Kil
 }
 
 impl Fill {
+    fn unsent(&self, version: &PageVersion) -> Option<&[u8]> {
+        self.outgoing.iter().find_map(|batch| batch.find(version))
+    }
+
     /// Whether every page is zeros.
     pub fn is_blank(&self) -> bool {
         matches!(self.extent.origin, Origin::Zero) && self.versions.iter().all(Option::is_none)

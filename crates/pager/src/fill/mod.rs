@@ -4,6 +4,7 @@ mod claim;
 mod install;
 mod load;
 mod plan;
+mod scouting;
 mod staging;
 mod unprotect;
 
@@ -16,6 +17,7 @@ use claim::Fill;
 use parking_lot::MutexGuard;
 pub use plan::Hint;
 use plan::Plan;
+pub use scouting::{Errands, FaultLogs, Scouts};
 use sk_memory_client::Reader;
 use sk_sys::buffer::PageBuffer;
 use sk_sys::userfaultfd::Fault;
@@ -30,7 +32,7 @@ use crate::state::{ForkState, JobState, Operation, SpaceState, Waiter};
 use crate::table::{Entry, PAGE, Page, addresses_of, overlap};
 
 /// Fills of up to this many pages need no buffer from the job's pool.
-const SMALL_FILL: u64 = 16;
+const SMALL_FILL: u64 = 32;
 
 /// One thread's means of filling pages.
 pub struct Filler<'a> {
@@ -39,6 +41,7 @@ pub struct Filler<'a> {
     small: PageBuffer,
     served: Option<(Arc<Process>, Range<Page>)>,
     last_thread: u32,
+    trip: Option<(scouting::Trip, Waiter)>,
 }
 
 impl<'a> Filler<'a> {
@@ -49,6 +52,7 @@ impl<'a> Filler<'a> {
             small: PageBuffer::new((SMALL_FILL * PAGE) as usize),
             served: None,
             last_thread: 0,
+            trip: None,
         }
     }
 
@@ -61,8 +65,10 @@ impl<'a> Filler<'a> {
             page: fault.address / PAGE,
             thread: fault.thread,
             since: Instant::now(),
+            stays_asleep: false,
         };
         self.last_thread = fault.thread;
+        let registers = self.job.fault_logs.registers(waiter.page);
         let mut state = self.job.lock_urgently();
         if self.job.is_killed()
             && !fault.protected
@@ -72,8 +78,12 @@ impl<'a> Filler<'a> {
         }
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
             Plan::Fill(fill) => {
+                let trip = scouting::plan(&mut state, &waiter, &fill, registers);
+                let misses = state.statistics.misses;
                 self.job.settle(state);
-                self.fill(process, fill, Some(waiter));
+                self.trip = trip.map(|trip| (trip, waiter.clone()));
+                self.fill(process, fill, Some(Waiter { stays_asleep: self.has_trip(), ..waiter }));
+                scouting::start_logs_after(self.job, misses);
             }
             Plan::Land(parked) => {
                 self.job.settle(state);
@@ -112,6 +122,7 @@ impl<'a> Filler<'a> {
 
     /// Lets the thread of the last fault go on. It may take the caller's CPU, so the caller must hold nothing.
     pub fn wake_served(&mut self) {
+        self.scout();
         if let Some((process, pages)) = self.served.take() {
             process.wake(&pages);
         }
@@ -134,7 +145,7 @@ impl<'a> Filler<'a> {
         let began = Instant::now();
         let mut buffer = fill.buffer.take();
         let space = buffer.as_deref_mut().unwrap_or(&mut self.small);
-        let loaded = load::load(self.job, self.reader, process.id, &fill, space)
+        let loaded = load::load(self.job, self.reader, process.id, std::slice::from_ref(&fill), space)
             .map_err(|reason| self.job.kill(reason));
         let fetched = loaded.as_ref().map_or(0, |loaded| loaded.fetched);
         let (staged, missing) = match loaded {
@@ -261,21 +272,26 @@ fn end(
     let mut waiters = space.end(operation);
     if failed {
         waiters.extend(waiter);
-        waiters.retain(|waiter| !job.is_killed() || !refuse_if_pinned(space, waiter.page));
-        // The kernel refuses us while it has an event to report, and it reports faults first. So a thread that
-        // is woken before the fork or the change has ended could keep the event from ever being read.
-        if space.change.is_some() || space.fork == ForkState::UnderWay || job.is_killed() {
-            // The supervisor is the one who ends those, so it must try again instead.
-            let may_wait =
-                |waiter: &mut Waiter| job.is_killed() || !space.is_in_hand(&(waiter.page..waiter.page + 1));
-            let mut parked: Vec<_> = waiters.extract_if(.., may_wait).collect();
-            space.waiting.append(&mut parked);
-        }
-    } else if let Some(waiter) = waiter {
+        hold_back(job, space, &mut waiters);
+    } else if let Some(waiter) = waiter.filter(|waiter| !waiter.stays_asleep) {
         state.statistics.record_stall(waiter.since.elapsed());
     }
     job.progress.notify_all();
     job.settle_waking(state, waiters);
+}
+
+/// Leaves in `waiters` only those who should fault again at once, after a page did not go in.
+fn hold_back(job: &Job, space: &mut SpaceState, waiters: &mut Vec<Waiter>) {
+    waiters.retain(|waiter| !job.is_killed() || !refuse_if_pinned(space, waiter.page));
+    // The kernel refuses us while it has an event to report, and it reports faults first. So a thread that
+    // is woken before the fork or the change has ended could keep the event from ever being read.
+    if space.change.is_some() || space.fork == ForkState::UnderWay || job.is_killed() {
+        // The supervisor is the one who ends those, so it must try again instead.
+        let may_wait =
+            |waiter: &mut Waiter| job.is_killed() || !space.is_in_hand(&(waiter.page..waiter.page + 1));
+        let mut parked: Vec<_> = waiters.extract_if(.., may_wait).collect();
+        space.waiting.append(&mut parked);
+    }
 }
 
 /// A killed job's threads wait for their pages until the signal comes. The supervisor gets no signal, and the job

@@ -87,6 +87,9 @@ fn missing(state: &mut JobState, fault: &Waiter, urgent: bool) -> Plan {
         return Plan::WaitForRoom;
     }
     state.statistics.faults += 1;
+    let geometry = state.geometry;
+    let (space, ledger) = state.space(id);
+    space.scouting.missed(page, ledger.now, &geometry);
     if is_tight {
         state.ran_out_of_room();
         return Plan::Fill(claim(state, id, vec![page], false, |_| Reason::Miss));

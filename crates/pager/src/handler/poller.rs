@@ -206,7 +206,7 @@ impl Poller {
                 let _ = scheduling::set_idle(0, true);
                 continue;
             }
-            let was_preempted = spin(&mut clock, &self.mailbox);
+            let was_preempted = spin(&mut clock, || self.mailbox.has_mail() || job.errands.any());
             if self.mailbox.has_mail()
                 && self.step(pollers, filler, |filler| open(self.mailbox.take(Duration::ZERO), filler))
             {
@@ -241,6 +241,9 @@ impl Poller {
                 }
                 None => {
                     seen_waiting = None;
+                    if job.errands.any() && self.step(pollers, filler, |filler| filler.run_errand()) {
+                        clock = Instant::now();
+                    }
                     // A thread that has had more than its share does not preempt even us, until the next tick.
                     std::thread::yield_now();
                 }
@@ -266,6 +269,9 @@ impl Poller {
         self.steps.fetch_add(1, SeqCst);
         // If polling has just ended, whoever ended it may have missed our last demotion.
         let served = pollers.are_on() && serve(filler);
+        if filler.has_trip() {
+            self.scout(pollers, filler);
+        }
         if served {
             self.served.fetch_add(1, Relaxed);
             self.idle_checks.store(0, Relaxed);
@@ -285,6 +291,19 @@ impl Poller {
         self.steps.fetch_add(1, SeqCst);
         served
     }
+
+    /// A trip is long, and every thread that wakes meanwhile would choose this CPU if it looked idle.
+    fn scout(&self, pollers: &Pollers, filler: &mut Filler) {
+        self.promote();
+        // Resting pollers can run its errands.
+        pollers.strayed.store(true, Relaxed);
+        filler.scout();
+        self.promoted.store(false, SeqCst);
+        let _ = scheduling::set_idle(0, true);
+        if !pollers.are_on() {
+            self.promote();
+        }
+    }
 }
 
 /// Serves a letter, if there is one.
@@ -292,16 +311,16 @@ fn open(letter: Option<Letter>, filler: &mut Filler) -> bool {
     letter.map(|letter| filler.serve(&letter.process, letter.fault, false)).is_some()
 }
 
-/// Watches the clock for up to [`COURTESY`] or until mail comes, and says whether it jumped. Polling the kernel
+/// Watches the clock for up to [`COURTESY`] or until work comes, and says whether it jumped. Polling the kernel
 /// all that time would contend for the very locks that a faulting thread needs.
-fn spin(clock: &mut Instant, mailbox: &Mailbox) -> bool {
+fn spin(clock: &mut Instant, has_work: impl Fn() -> bool) -> bool {
     let deadline = *clock + COURTESY;
     loop {
         let before = std::mem::replace(clock, Instant::now());
         if *clock - before > PREEMPTED {
             return true;
         }
-        if *clock > deadline || mailbox.has_mail() {
+        if *clock > deadline || has_work() {
             return false;
         }
         std::hint::spin_loop();

@@ -4,5 +4,6 @@ pub mod appetite;
 mod geometry;
 pub mod readahead;
 pub mod replacement;
+pub mod scouting;
 
 pub use geometry::{Geometry, Headroom};

@@ -176,3 +176,29 @@ fn seen_from_outside_two_memory_nodes_hold_each_page_until_the_job_ends() {
     assert_eq!(job.finish().succeeded(), "True\n");
     wait_until("the memory is reclaimed", || rack.used_bytes("memory") == 0);
 }
+
+/// Adds to a table at places that a list names, and hashes the table.
+const SCATTER: &str = r#"
+#include <stdio.h>
+#include <stdlib.h>
+enum { WORDS = 16 << 20, UPDATES = 200000 };
+int main(void) {
+    unsigned long *table = malloc(WORDS * 8L), *places = malloc(UPDATES * 8), hash = 0;
+    for (long i = 0; i < WORDS; i++) table[i] = i * 0x9e3779b97f4a7c15;
+    for (long i = 0; i < UPDATES; i++) places[i] = random() % WORDS;
+    for (long i = 0; i < UPDATES; i++) table[places[i]] += i;
+    for (long i = 0; i < WORDS; i++) hash = hash * 1099511628211 + table[i];
+    printf("%lx\n", hash);
+}
+"#;
+
+#[test]
+fn scattered_pages_that_a_loop_is_heading_for_come_in_batches() {
+    let rack = Rack::up("");
+    let script = format!("cc -O2 -o scatter -x c - <<'END'{SCATTER}END\n./scatter");
+    let native = start(Command::new("sh").args(["-ec", &script]).current_dir(rack.files())).finish();
+    let (job, report) = rack.run_with_report("--mem 256M --cache 32M", &["/rack/scatter"]);
+    assert_eq!(job.succeeded(), native.succeeded());
+    // Three updates in four find their page absent.
+    assert!(report["misses"].as_u64().unwrap() < 200_000 / 4, "{report}");
+}

@@ -1,0 +1,57 @@
+//! A node's scouts, which its jobs borrow for one trip at a time.
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use sk_scout::Scout;
+
+use crate::process::Process;
+use crate::table::Page;
+
+/// Each takes up to 1.5 MiB of the monitor's own allowance.
+const MOST_SCOUTS: usize = 16;
+/// A program may rewrite its code, so a scout starts afresh after this many trips.
+const TRIPS_PER_LIFE: u32 = 4096;
+
+pub struct Scouts(Mutex<Vec<Option<Box<Posted>>>>);
+
+/// A scout, and the process that it knows.
+#[derive(Default)]
+pub struct Posted {
+    pub scout: Scout,
+    /// Pages that we do not page, such as code, and that the process was seen to have.
+    pub present: FxHashSet<Page>,
+    process: Weak<Process>,
+    trips: u32,
+}
+
+impl Scouts {
+    /// None is made until it is needed.
+    pub fn new() -> Self {
+        Self(Mutex::new((0..MOST_SCOUTS).map(|_| None).collect()))
+    }
+
+    pub fn lend(&self, process: &Arc<Process>) -> Option<Box<Posted>> {
+        let process = Arc::downgrade(process);
+        let mut idle = self.0.lock();
+        let has =
+            |wanted: &dyn Fn(&Posted) -> bool| idle.iter().rposition(|it| it.as_deref().is_some_and(wanted));
+        let best = has(&|posted| posted.process.ptr_eq(&process))
+            .or_else(|| has(&|posted| posted.process.strong_count() == 0));
+        let found = (!idle.is_empty()).then(|| idle.remove(best.unwrap_or(0)))?;
+        drop(idle);
+        let mut posted = found.unwrap_or_default();
+        posted.trips = posted.trips.wrapping_add(1);
+        if !posted.process.ptr_eq(&process) || posted.trips.is_multiple_of(TRIPS_PER_LIFE) {
+            posted.scout.forget_code();
+            posted.present.clear();
+        }
+        posted.process = process;
+        Some(posted)
+    }
+
+    pub fn take_back(&self, posted: Box<Posted>) {
+        self.0.lock().push(Some(posted));
+    }
+}

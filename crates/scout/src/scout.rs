@@ -1,0 +1,147 @@
+//! One trip: which step comes next.
+
+use crate::Program;
+use crate::code::Code;
+use crate::machine::Machine;
+use crate::shortcut::{Event, Progress, Recording};
+use crate::step::{Action, Step};
+
+/// A shortcut ends when it has come to no new page for this many rounds.
+const MOST_IDLE_ROUNDS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Gait {
+    /// Follows every instruction.
+    Walk,
+    /// Walks a few laps of a loop, and then repeats only what the addresses depend on.
+    Shortcut,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Walking,
+    Recording,
+    Repeating,
+}
+
+#[derive(Default)]
+pub struct Scout {
+    code: Code,
+    machine: Machine,
+    stage: Stage,
+    recording: Recording,
+    shortcut: Vec<Step>,
+    /// The index of the next step, in the code or in the shortcut.
+    next: usize,
+    /// The machine's count when the shortcut last began, and for how many rounds it has been that.
+    touches: u16,
+    idle_rounds: u32,
+}
+
+impl Scout {
+    /// For when the program's code may have changed, or it is another program. It ends the trip.
+    pub fn forget_code(&mut self) {
+        self.code.clear();
+        (self.stage, self.next) = (Stage::Walking, 0);
+    }
+
+    /// Begins a trip at `instruction`. The registers are in the processor's order: `rax`, `rcx`, `rdx`, `rbx`...
+    pub fn set_out(
+        &mut self,
+        program: &mut impl Program,
+        instruction: u64,
+        registers: &[u64; 16],
+        gait: Gait,
+    ) {
+        self.machine.reset(registers);
+        if self.code.is_full() {
+            self.code.clear();
+        }
+        self.next = self.code.find(program, instruction) as usize;
+        self.recording.begin(self.next as u32, self.machine.stack());
+        self.stage = if gait == Gait::Walk { Stage::Walking } else { Stage::Recording };
+    }
+
+    /// Takes up to `count` steps, each about an instruction. Returns false if the trip has come to an end.
+    pub fn advance(&mut self, program: &mut impl Program, count: u32) -> bool {
+        let goes_on = match self.stage {
+            Stage::Walking => (0..count).all(|_| self.walk(program)),
+            Stage::Recording => self.record(program, count),
+            Stage::Repeating => self.repeat(program, count),
+        };
+        if let Some(step) = self.code.steps.get_mut(self.machine.take_regret()) {
+            step.habit.is_needed = true;
+        }
+        goes_on && !self.machine.shadow.is_full()
+    }
+
+    #[inline(always)]
+    fn walk(&mut self, program: &mut impl Program) -> bool {
+        let step = &mut self.code.steps[self.next];
+        let Some(target) = self.machine.take(program, step) else {
+            self.next += 1;
+            return true;
+        };
+        if step.link == 0 || step.constant != target {
+            if target == 0 {
+                return false;
+            }
+            let link = self.code.find(program, target);
+            let step = &mut self.code.steps[self.next];
+            (step.link, step.constant) = (link, target);
+        }
+        self.next = self.code.steps[self.next].link as usize;
+        self.next != 0
+    }
+
+    fn record(&mut self, program: &mut impl Program, count: u32) -> bool {
+        for _ in 0..count {
+            let (index, machine) = (self.next, &self.machine);
+            let step = &self.code.steps[index];
+            let (stack, touches, flags_were_known) =
+                (machine.stack(), machine.shadow.touches, machine.knows_flags());
+            let address = step.uses_address().then(|| machine.address(&step.address).ok()).flatten();
+            if !self.walk(program) {
+                return false;
+            }
+            let (came_to_new_page, held) = (self.machine.shadow.touches != touches, self.machine.held);
+            let event =
+                Event { index: index as u32, stack, address, came_to_new_page, flags_were_known, held };
+            match self.recording.add(event, self.next as u32, self.machine.stack()) {
+                Progress::Recording => {}
+                Progress::NoLoop => return false,
+                Progress::Complete => {
+                    self.recording.slice(&self.code.steps, &mut self.shortcut);
+                    (self.stage, self.next) = (Stage::Repeating, 0);
+                    return !self.shortcut.is_empty();
+                }
+            }
+        }
+        true
+    }
+
+    fn repeat(&mut self, program: &mut impl Program, count: u32) -> bool {
+        for _ in 0..count {
+            let step = &mut self.shortcut[self.next];
+            let is_taken = self.machine.take(program, step).is_some();
+            if matches!(step.action, Action::Branch(_))
+                && is_taken != (step.link == 1)
+                && self.machine.knows_flags()
+            {
+                return false;
+            }
+            self.next += 1;
+            if self.next == self.shortcut.len() {
+                let touches = self.machine.shadow.touches;
+                let has_lost_its_way = std::mem::replace(&mut self.touches, touches) == touches;
+                self.idle_rounds = if has_lost_its_way { self.idle_rounds + 1 } else { 0 };
+                if self.idle_rounds >= MOST_IDLE_ROUNDS {
+                    return false;
+                }
+                self.next = 0;
+            }
+        }
+        true
+    }
+}

@@ -1,0 +1,122 @@
+//! The few simple steps into which instructions are translated.
+
+use crate::arithmetic::{Condition, Function};
+use crate::habit::Habit;
+
+/// The 16 general registers in the processor's own order, then the ones below, then the vector registers' lanes.
+pub type Register = u8;
+
+pub const RAX: Register = 0;
+pub const RCX: Register = 1;
+pub const RDX: Register = 2;
+pub const RSP: Register = 4;
+pub const RBP: Register = 5;
+pub const RSI: Register = 6;
+pub const RDI: Register = 7;
+pub const ZERO: Register = 16;
+pub const UNKNOWN: Register = 17;
+pub const SCRATCH: Register = 18;
+/// Compilers move pointers through vector registers, so this many 8-byte lanes of each are followed.
+pub const LANES: u8 = 4;
+pub const FIRST_LANE: Register = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    Register(Register),
+    /// The step's `constant`.
+    Constant,
+    /// At the step's `address`.
+    Memory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Operand {
+    pub place: Place,
+    pub bytes: u8,
+}
+
+impl Operand {
+    pub const fn register(register: Register, bytes: u8) -> Self {
+        Self { place: Place::Register(register), bytes }
+    }
+
+    pub const fn whole(register: Register) -> Self {
+        Self::register(register, 8)
+    }
+
+    pub const fn memory(bytes: u8) -> Self {
+        Self { place: Place::Memory, bytes }
+    }
+
+    pub const fn constant(bytes: u8) -> Self {
+        Self { place: Place::Constant, bytes }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Address {
+    pub base: Register,
+    pub index: Register,
+    pub scale: u8,
+    pub displacement: u64,
+}
+
+impl Address {
+    pub const fn at(base: Register) -> Self {
+        Self { base, index: ZERO, scale: 1, displacement: 0 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// `to = left`, extended with zeros.
+    Move,
+    MoveSigned,
+    LoadAddress,
+    /// `to = left + right`, with flags.
+    Add,
+    Subtract,
+    /// `to = function(left, right)`, with flags from the result alone.
+    Logic(Function),
+    /// The same, leaving the flags as they are.
+    Compute(Function),
+    /// `to = if condition { right } else { left }`.
+    Select(Condition),
+    /// Uses the memory at `address`, whose contents do not matter.
+    Touch,
+    ForgetFlags,
+    /// To `constant`.
+    Branch(Condition),
+    /// To `left`, or if that is unknown, to where it last went. That is kept in `constant`.
+    JumpIndirectly,
+    /// To `constant`.
+    Jump,
+    /// A system call or a trap, beyond which we cannot see.
+    Stop,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    pub action: Action,
+    pub to: Operand,
+    pub left: Operand,
+    pub right: Operand,
+    pub habit: Habit,
+    /// The index of the step that it last went to, or 0.
+    pub link: u32,
+    pub address: Address,
+    pub constant: u64,
+}
+
+impl Action {
+    pub fn sets_flags(self) -> bool {
+        matches!(self, Self::Add | Self::Subtract | Self::Logic(_) | Self::ForgetFlags)
+    }
+}
+
+impl Step {
+    pub fn uses_address(&self) -> bool {
+        matches!(self.action, Action::Touch | Action::LoadAddress)
+            || [self.to.place, self.left.place, self.right.place].contains(&Place::Memory)
+    }
+}

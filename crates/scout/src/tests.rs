@@ -1,0 +1,164 @@
+//! Scouts explore this very process, whose compiled functions serve as their programs.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::hint::black_box;
+use std::os::unix::fs::FileExt;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::{Gait, PAGE_BYTES, Program, Scout};
+
+/// Nothing is mapped here, so to a scout it is all absent.
+const TABLE: u64 = 0x1000_0000_0000;
+const TABLE_PAGES: u64 = 1 << 20;
+const RSP: usize = 4;
+const RSI: usize = 6;
+const RDI: usize = 7;
+
+struct ThisProcess {
+    memory: File,
+    table_pages: Vec<u64>,
+    reads: u32,
+}
+
+impl Program for ThisProcess {
+    fn touch(&mut self, page: u64) {
+        self.table_pages.extend(page.checked_sub(TABLE / PAGE_BYTES).filter(|&page| page < TABLE_PAGES));
+    }
+
+    fn read(&mut self, address: u64, into: &mut [u8]) -> bool {
+        assert!(address % PAGE_BYTES + into.len() as u64 <= PAGE_BYTES);
+        self.reads += 1;
+        self.memory.read_exact_at(into, address).is_ok()
+    }
+}
+
+/// Runs the code at `entry` with these first arguments. Returns what it saw, and how many steps it took.
+fn trip(scout: &mut Scout, entry: u64, arguments: [u64; 2], gait: Gait) -> (ThisProcess, u32) {
+    let stack = vec![0u64; 4096];
+    let mut registers = [0; 16];
+    (registers[RSP], registers[RDI], registers[RSI]) =
+        (&raw const stack[4001] as u64, arguments[0], arguments[1]);
+    let mut process =
+        ThisProcess { memory: File::open("/proc/self/mem").unwrap(), table_pages: Vec::new(), reads: 0 };
+    scout.set_out(&mut process, entry, &registers, gait);
+    let strides = (0..100_000).take_while(|_| scout.advance(&mut process, 16)).count();
+    black_box(stack);
+    (process, 16 * strides as u32)
+}
+
+fn random_words(count: usize, below: u64) -> Vec<u64> {
+    let mut random = StdRng::seed_from_u64(1);
+    (0..count).map(|_| random.random_range(0..below)).collect()
+}
+
+/// Uses every kind of integer operation, at several widths.
+#[inline(never)]
+extern "C" fn mixed(key: u64, salt: u64) -> u64 {
+    let (half, byte) = (key as u32, black_box(key >> 40) as i8);
+    let wide =
+        u128::from(key).wrapping_mul(salt.into()).wrapping_add(u128::from(salt) << 60 | u128::from(key));
+    let parts = [
+        (wide >> 64) as u64 ^ wide as u64,
+        key.rotate_left(half) ^ u64::from(half.rotate_right(7).swap_bytes()),
+        (key as i64 >> (salt & 63)) as u64 ^ key << (half & 31) ^ i64::from(byte) as u64,
+        (key % (salt | 1)) ^ u64::from(half / (salt as u32 >> 9 | 1)),
+        u64::from(key.leading_zeros() + (key << 3).trailing_zeros() + half.count_ones()),
+        if byte < 0 { key.wrapping_neg() } else { !salt },
+        u64::from((half as i32) < salt as i32)
+            + u64::from(key > salt)
+            + u64::from((key as u16).wrapping_sub(salt as u16)),
+    ];
+    black_box(parts).iter().fold(0, |hash: u64, part| (hash ^ part).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 3)
+        % TABLE_PAGES
+}
+
+/// Never called. It loads from the table's page number `rdi`, and returns.
+const LOAD_PAGE: [u8; 19] = [
+    0x48, 0xb8, 0, 0, 0, 0, 0, 0x10, 0, 0, // mov rax, TABLE
+    0x48, 0xc1, 0xe7, 12, // shl rdi, 12
+    0x48, 0x8b, 0x04, 0x38, // mov rax, [rax + rdi]
+    0xc3,
+];
+
+/// Machine code that calls `function`, and then loads from the page of the table that it returns.
+fn load_page_of(function: u64) -> Vec<u8> {
+    let (call_rax, rax_to_rdi) = ([0xff, 0xd0], [0x48, 0x89, 0xc7]);
+    [&[0x48, 0xb8][..], &function.to_le_bytes(), &call_rax, &rax_to_rdi, &LOAD_PAGE, &[0xcc; 16]].concat()
+}
+
+#[test]
+fn a_scout_computes_what_the_processor_does() {
+    let (code, mut scout) = (load_page_of(mixed as *const () as u64), Scout::default());
+    for pair in random_words(2000, u64::MAX).chunks(2) {
+        let (seen, _) = trip(&mut scout, code.as_ptr() as u64, [pair[0], pair[1]], Gait::Walk);
+        assert_eq!(seen.table_pages, [mixed(pair[0], pair[1])], "for {pair:x?}");
+    }
+}
+
+/// Goes through `rsi` addresses at `rdi`, and branches on what each points to.
+fn probing_loop() -> Vec<u8> {
+    let start = [
+        0x48, 0x8b, 0x07, // mov rax, [rdi]
+        0x48, 0x83, 0x38, 0x05, // cmp qword [rax], 5
+        0x74, 0x03, // je over the next
+        0x48, 0xff, 0xc1, // inc rcx
+    ];
+    let busy_work = [0x48, 0x01, 0xca].repeat(30); // add rdx, rcx
+    let end = [
+        0x48,
+        0x83,
+        0xc7,
+        0x08, // add rdi, 8
+        0x48,
+        0xff,
+        0xce, // dec rsi
+        0x75,
+        -111i8 as u8, // jnz start
+    ];
+    [&start[..], &busy_work, &end, &[0xcc; 16]].concat()
+}
+
+#[test]
+fn a_shortcut_finds_the_pages_that_a_walk_does_in_far_fewer_steps() {
+    let pages = random_words(4000, TABLE_PAGES);
+    let addresses: Vec<u64> = pages.iter().map(|page| TABLE + page * PAGE_BYTES).collect();
+    let (code, mut scout) = (probing_loop(), Scout::default());
+    let [(walk, walk_steps), (shortcut, shortcut_steps)] = [Gait::Walk, Gait::Shortcut]
+        .map(|gait| trip(&mut scout, code.as_ptr() as u64, [addresses.as_ptr() as u64, 2000], gait));
+    let wanted = BTreeSet::from_iter(&pages[..2000]);
+    assert!(BTreeSet::from_iter(&walk.table_pages) == wanted);
+    assert!(BTreeSet::from_iter(&shortcut.table_pages) == wanted, "it stops where the loop does");
+    assert!(shortcut_steps < walk_steps / 4, "{shortcut_steps} against {walk_steps}");
+    assert!(walk.reads < 100, "what only decides a branch is not read: {}", walk.reads);
+}
+
+/// A panic would take the whole compute node down.
+#[test]
+fn no_code_and_no_registers_can_make_a_scout_panic() {
+    struct Noise(StdRng);
+    impl Program for Noise {
+        fn touch(&mut self, _: u64) {}
+
+        fn read(&mut self, _: u64, into: &mut [u8]) -> bool {
+            // Prefixes are common, so that wide and vector instructions are too.
+            let prefixes = [0x48, 0x0f, 0x66, 0xc4, 0xc5, 0x62, 0xf3, 0x00, 0xff];
+            into.fill_with(|| {
+                prefixes.get(self.0.random_range(0..24)).copied().unwrap_or_else(|| self.0.random())
+            });
+            self.0.random_ratio(15, 16)
+        }
+    }
+    let (mut noise, mut scout) = (Noise(StdRng::seed_from_u64(2)), Scout::default());
+    for round in 0..200_000 {
+        let mut word = || {
+            [noise.0.random(), noise.0.random_range(0..300), !noise.0.random_range(0..300u64)]
+                [noise.0.random_range(0..3)]
+        };
+        let (registers, instruction) = (std::array::from_fn(|_| word()), word());
+        scout.set_out(&mut noise, instruction, &registers, [Gait::Walk, Gait::Shortcut][round % 2]);
+        (0..8).all(|_| scout.advance(&mut noise, 128));
+    }
+}

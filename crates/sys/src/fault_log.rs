@@ -1,0 +1,118 @@
+//! The registers of the last threads that faulted on one CPU.
+//!
+//! A userfaultfd does not give them, and ptrace would have to stop the thread. The kernel's `page-faults` event
+//! writes them to a ring as the fault begins, and the program cannot tell.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::ptr::{self, NonNull};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+
+const HEADER_WORDS: usize = 512;
+/// The kernel interrupts itself once for each time round.
+const RING_WORDS: usize = 8 * 512;
+const MAPPED_BYTES: usize = 8 * (HEADER_WORDS + RING_WORDS);
+/// Where `perf_event_mmap_page` has `data_head`.
+const HEAD_WORD: usize = 128;
+/// A header, the address, the registers' ABI, and the registers.
+const RECORD_WORDS: usize = 3 + 17;
+const RECORD_SAMPLE: u32 = 9;
+const ABI_64: u64 = 2;
+/// `ax` to `ip`, and `r8` to `r15`.
+const REGISTER_MASK: u64 = 0xFF_01FF;
+/// Where each general register is among those, in the processor's order.
+const PLACES: [usize; 16] = [0, 2, 3, 1, 7, 6, 4, 5, 9, 10, 11, 12, 13, 14, 15, 16];
+const INSTRUCTION_PLACE: usize = 8;
+
+pub struct FaultLog {
+    words: NonNull<AtomicU64>,
+}
+
+// SAFETY: it owns its mapping, and only makes atomic loads from it.
+unsafe impl Send for FaultLog {}
+// SAFETY: as above.
+unsafe impl Sync for FaultLog {}
+
+/// A record may be overwritten while it is read, so this is a hint and never a fact.
+#[derive(Clone, Copy, Debug)]
+pub struct Registers {
+    pub instruction: u64,
+    /// In the processor's order: `rax`, `rcx`, `rdx`, `rbx`, `rsp`...
+    pub general: [u64; 16],
+}
+
+/// `perf_event_attr`, as of Linux 3.7.
+#[derive(Default)]
+#[repr(C)]
+struct Attributes {
+    kind: u32,
+    size: u32,
+    config: u64,
+    sample_period: u64,
+    sample_type: u64,
+    read_format: u64,
+    flags: u64,
+    wakeup_watermark: u32,
+    unused: [u32; 7],
+    sample_regs_user: u64,
+    stack: u64,
+}
+
+impl FaultLog {
+    /// Logs the faults that user code takes on `cpu`, until it is dropped.
+    pub fn open(cpu: usize) -> io::Result<Self> {
+        let (software, page_faults) = (1, 2);
+        let (address, user_registers) = (1 << 3, 1 << 12);
+        let (exclude_kernel, watermark, close_on_exec) = (1 << 5, 1 << 14, 8);
+        let attributes = Attributes {
+            kind: software,
+            size: size_of::<Attributes>() as u32,
+            config: page_faults,
+            sample_period: 1,
+            sample_type: address | user_registers,
+            flags: exclude_kernel | watermark,
+            wakeup_watermark: u32::MAX,
+            sample_regs_user: REGISTER_MASK,
+            ..Attributes::default()
+        };
+        // SAFETY: the kernel only reads the attributes, and returns a descriptor that nothing else knows of.
+        let event = unsafe {
+            match libc::syscall(libc::SYS_perf_event_open, &attributes, -1, cpu, -1, close_on_exec) {
+                -1 => return Err(io::Error::last_os_error()),
+                descriptor => OwnedFd::from_raw_fd(descriptor as i32),
+            }
+        };
+        // SAFETY: a new mapping at an address that the kernel chooses. Being read-only makes the ring overwrite itself.
+        let start = unsafe {
+            libc::mmap(ptr::null_mut(), MAPPED_BYTES, libc::PROT_READ, libc::MAP_SHARED, event.as_raw_fd(), 0)
+        };
+        if start == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(Self { words: NonNull::new(start.cast()).expect("mmap does not return null") })
+    }
+
+    /// The registers of the fault before the last `age`, if it was within `addresses`.
+    pub fn registers(&self, age: usize, addresses: &Range<u64>) -> Option<Registers> {
+        // SAFETY: the mapping is this long and lives as long as `self`. Relaxed loads work on read-only memory.
+        let words = unsafe { std::slice::from_raw_parts(self.words.as_ptr(), MAPPED_BYTES / 8) };
+        let start = (words[HEAD_WORD].load(Relaxed) as usize / 8).checked_sub((age + 1) * RECORD_WORDS)?;
+        std::sync::atomic::fence(Acquire);
+        let word = |index: usize| words[HEADER_WORDS + (start + index) % RING_WORDS].load(Relaxed);
+        (addresses.contains(&word(1)) && word(0) as u32 == RECORD_SAMPLE && word(2) == ABI_64).then(|| {
+            Registers {
+                instruction: word(3 + INSTRUCTION_PLACE),
+                general: PLACES.map(|place| word(3 + place)),
+            }
+        })
+    }
+}
+
+impl Drop for FaultLog {
+    fn drop(&mut self) {
+        // SAFETY: the mapping is ours, and no reference to it outlives `self`.
+        unsafe { libc::munmap(self.words.as_ptr().cast(), MAPPED_BYTES) };
+    }
+}
