@@ -113,8 +113,9 @@ impl Attempt {
         let init_account = memory.account();
         init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
         let shared_memory = monitor.shared_memory.open(memory.clone(), node.resources.memory.0);
-        monitor.files.create_scratch(node.attempt, &node.user);
         let view = monitor.views.open(memory.clone(), node.resources.memory.0, cpus.clone());
+        // If the node is fenced, `publish_files` below keeps the outcome from anybody.
+        _ = monitor.files.create_scratch(node.attempt, &node.user).await;
         let (streams, batch) = match wiring {
             Wiring::Attached(streams) => (streams.into(), None),
             Wiring::Batch(batch) => (Vec::new(), Some(batch)),

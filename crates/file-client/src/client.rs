@@ -86,6 +86,7 @@ impl Client {
         self.nodes.forget(inode, count, |node| {
             self.page_cache.forget(inode.0);
             self.page_cache.forget(inode.0 | TWIN_BIT);
+            self.session.forget(inode);
             let mut state = node.state.lock();
             if state.attributes.links == 0 {
                 state.abandon();

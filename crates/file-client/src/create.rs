@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{OpenAccMode, OpenFlags};
-use sk_protocol::storage::{AttributeChanges, Attributes, FileError, FileKind, InodeId, Name, NewInode};
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, FileError, FileKind, InodeId, Layout, Name, NewInode,
+};
 
 use crate::client::{Client, Result};
 use crate::handles::OpenFile;
@@ -19,14 +21,14 @@ impl Client {
         inode: NewInode,
         flags: OpenFlags,
     ) -> Result<Opened> {
-        let (stored_parent, sharing) = self.parent_for_new_name(parent, &name).await?;
+        let sharing = self.nodes.get(parent)?.sharing;
         loop {
             let asked_at = Instant::now();
-            match self.session.create(stored_parent, name.clone(), inode.clone()).await {
+            match self.session.create(parent, name.clone(), inode.clone()).await {
                 Ok((changed, hold)) => {
                     let attributes = self.learn_change(changed, asked_at);
                     let node = self.nodes.remember(attributes, sharing, asked_at);
-                    node.state.lock().learn_empty(attributes, asked_at);
+                    node.state.lock().learn_layout(0, Layout::empty(attributes), asked_at);
                     return Ok((attributes, self.add_handle(node, flags.acc_mode(), hold)));
                 }
                 Err(FileError::Exists) if flags.0 & libc::O_EXCL == 0 => {}

@@ -42,16 +42,12 @@ impl Cursor {
 
     async fn turn_page(&mut self, client: &Client, after: Name) -> Result<()> {
         let is_first = after.is_empty();
-        let stored = match self.directory {
-            InodeId::SCRATCH => None,
-            directory => client.stored_directory(directory)?,
-        };
-        let (parent, entries, more) = match stored {
-            Some((directory, _)) => {
+        let (parent, entries, more) = match self.directory {
+            InodeId::SCRATCH => (self.directory, Vec::new(), false),
+            directory => {
                 let listing = client.session.list(directory, after, PAGE_ENTRIES).await?;
                 (listing.parent, listing.entries, listing.more)
             }
-            None => (self.directory, Vec::new(), false),
         };
         self.next = entries.last().filter(|_| more).map(|(name, _)| name.clone());
         self.page_position += self.page.len() as u64;

@@ -93,9 +93,9 @@ impl FileClient {
         Volume::mount(&self.0, InodeId::FILES, directory)
     }
 
-    /// Sends nothing: the storage monitors hear of the folder when the job first puts something in it.
-    pub fn create_scratch(&self, attempt: AttemptId, user: &User) {
-        self.0.scratch.add(attempt, user);
+    /// Seldom sends anything. It fails only if this client is fenced.
+    pub async fn create_scratch(&self, attempt: AttemptId, user: &User) -> Result<(), FileError> {
+        self.0.create_scratch(attempt, user).await
     }
 
     /// Call it once the job's processes are gone. What they left unsaved is dropped.

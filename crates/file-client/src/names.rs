@@ -11,7 +11,7 @@ use sk_protocol::storage::{
 
 use crate::client::{Client, Result};
 use crate::data::Reader;
-use crate::node::{Node, Sharing};
+use crate::node::{Node, Sharing, directory};
 
 /// How old the attributes of an open file may be. A path always gives current ones.
 pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
@@ -19,30 +19,9 @@ pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 pub const SCRATCH_LIFETIME: Duration = Duration::from_secs(3600);
 
 impl Client {
-    /// The directory as the storage monitors know it, or `None` for a scratch folder that is still unused.
-    pub fn stored_directory(&self, directory: InodeId) -> Result<Option<(InodeId, Sharing)>> {
-        match self.scratch.get(directory) {
-            Some(folder) => Ok(folder.stored().map(|stored| (stored, folder.sharing()))),
-            None => Ok(Some((directory, self.nodes.get(directory)?.sharing))),
-        }
-    }
-
-    async fn parent_for_change(&self, directory: InodeId) -> Result<(InodeId, Sharing)> {
-        match self.scratch.get(directory) {
-            Some(folder) => Ok((folder.store(&self.session).await?, folder.sharing())),
-            None => Ok((directory, self.nodes.get(directory)?.sharing)),
-        }
-    }
-
-    pub async fn parent_for_new_name(&self, directory: InodeId, name: &[u8]) -> Result<(InodeId, Sharing)> {
-        let (parent, sharing) = self.parent_for_change(directory).await?;
-        self.scratch.note_name(sharing, parent, name);
-        Ok((parent, sharing))
-    }
-
     pub async fn lookup(self: &Arc<Self>, parent: InodeId, name: &[u8]) -> Result<Attributes> {
         if parent == InodeId::SCRATCH {
-            return self.scratch.lookup(name);
+            return self.lookup_scratch(name).await;
         }
         let directory = self.nodes.get(parent).ok();
         if let Some(answer) =
@@ -59,10 +38,7 @@ impl Client {
     }
 
     async fn lookup_at_storage(&self, parent: InodeId, name: &[u8]) -> Result<Option<Arc<Node>>> {
-        let Some((parent, sharing)) = self.stored_directory(parent)? else { return Ok(None) };
-        if self.scratch.never_had(sharing, parent, name) {
-            return Ok(None);
-        }
+        let sharing = self.nodes.get(parent)?.sharing;
         loop {
             let asked_at = Instant::now();
             let attributes = match self.session.lookup(parent, name).await {
@@ -80,8 +56,9 @@ impl Client {
 
     /// The attributes, if they can be given without asking, and how much longer they are good for.
     pub fn recent_attributes(&self, inode: InodeId) -> Option<(Attributes, Duration)> {
-        if let Some(attributes) = self.scratch.attributes(inode) {
-            return Some((attributes, SCRATCH_LIFETIME));
+        if inode == InodeId::SCRATCH {
+            // Only root may enter the root of that mount.
+            return Some((directory(inode, 0o700), SCRATCH_LIFETIME));
         }
         let node = self.nodes.get(inode).ok()?;
         let (attributes, asked_at) = {
@@ -107,7 +84,7 @@ impl Client {
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Attributes> {
-        if self.scratch.attributes(inode).is_some() {
+        if inode == InodeId::SCRATCH {
             return Err(FileError::NotPermitted);
         }
         let node = self.nodes.get(inode)?;
@@ -153,12 +130,12 @@ impl Client {
     }
 
     pub async fn make(&self, parent: InodeId, name: Name, inode: NewInode) -> Result<Attributes> {
-        let (parent, sharing) = self.parent_for_new_name(parent, &name).await?;
+        let sharing = self.nodes.get(parent)?.sharing;
         self.add_name(Change::Create { parent, name, inode }, sharing).await
     }
 
     pub async fn link(&self, inode: InodeId, parent: InodeId, name: Name) -> Result<Attributes> {
-        let (parent, sharing) = self.parent_for_new_name(parent, &name).await?;
+        let sharing = self.nodes.get(parent)?.sharing;
         self.add_name(Change::Link { inode, parent, name }, sharing).await
     }
 
@@ -169,20 +146,16 @@ impl Client {
     }
 
     pub async fn unlink(&self, parent: InodeId, name: Name) -> Result<()> {
-        let (parent, _) = self.parent_for_change(parent).await?;
         self.change(Change::Unlink { parent, name }).await
     }
 
     pub async fn remove_directory(&self, parent: InodeId, name: Name) -> Result<()> {
-        let (parent, _) = self.parent_for_change(parent).await?;
         self.change(Change::RemoveDirectory { parent, name }).await
     }
 
     pub async fn rename(&self, from: (InodeId, Name), to: (InodeId, Name), mode: RenameMode) -> Result<()> {
-        let (parent, _) = self.parent_for_change(from.0).await?;
-        let (new_parent, _) = self.parent_for_new_name(to.0, &to.1).await?;
-        let outcome =
-            self.change(Change::Rename { parent, name: from.1, new_parent, new_name: to.1, mode }).await;
+        let ((parent, name), (new_parent, new_name)) = (from, to);
+        let outcome = self.change(Change::Rename { parent, name, new_parent, new_name, mode }).await;
         self.nodes.note_rename();
         outcome
     }

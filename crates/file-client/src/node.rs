@@ -4,7 +4,7 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{Attributes, DataVersion, FileError, InodeId, Timestamp};
+use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, InodeId, Timestamp};
 use tokio::sync::watch;
 
 use crate::data::{Layouts, Pending, Twins};
@@ -173,5 +173,25 @@ impl State {
         self.pending.discard_open();
         self.unsaved_times = None;
         self.losses.last = None;
+    }
+}
+
+/// A directory that the storage monitors have not described.
+pub fn directory(inode: InodeId, mode: u16) -> Attributes {
+    Attributes {
+        inode,
+        kind: FileKind::Directory,
+        mode,
+        uid: 0,
+        gid: 0,
+        // By convention, one link means that subdirectories are not counted.
+        links: 1,
+        device: 0,
+        size: 0,
+        stored_bytes: 0,
+        accessed: Timestamp::default(),
+        modified: Timestamp::default(),
+        changed: Timestamp::default(),
+        version: DataVersion::default(),
     }
 }

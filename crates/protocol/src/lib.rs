@@ -16,4 +16,4 @@ pub mod view;
 /// The wire protocol's version. Peers with another are refused when they connect.
 ///
 /// 1: the first.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;

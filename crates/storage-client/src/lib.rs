@@ -1,10 +1,11 @@
 //! Speaks to the storage monitors, and hides their failures.
 //!
 //! [`StorageClient`] finds the names group's leader and moves chunks. A [`Session`] on top of it reads and
-//! changes files. Nothing is cached here, and no call fails because a node did: calls wait, and are safe to
+//! changes files. It keeps nothing but the drafts of scratch folders. No call fails because a node did: calls wait, and are safe to
 //! cancel. The FUSE client, the manager's fence and the storage monitors' own repair all use this crate.
 
 mod client;
+mod drafts;
 mod fetch;
 mod heartbeat;
 mod leader;

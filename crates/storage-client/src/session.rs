@@ -8,10 +8,11 @@ use bytes::Bytes;
 use sk_protocol::storage::{
     Attributes, BLOCK_BYTES, Blocks, CHUNK_BYTES_MAX, Change, Changed, ChunkLocation, Commit, CommitMode,
     Extent, FileError, InodeId, Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query,
-    SessionHolder, SessionId, Space, blocks_of,
+    SessionHolder, SessionId, Space, Step, blocks_of,
 };
 use tokio::sync::watch;
 
+use crate::drafts::Drafts;
 use crate::heartbeat::Ledger;
 use crate::{FetchError, Hold, StorageClient, StoredChunk};
 
@@ -29,6 +30,7 @@ macro_rules! expect_reply {
         }
     };
 }
+pub(crate) use expect_reply;
 
 /// Each change is made exactly once, however often the leader changes on the way. Dropping it closes it.
 #[derive(Clone)]
@@ -38,6 +40,7 @@ struct Shared {
     id: SessionId,
     client: StorageClient,
     ledger: Ledger,
+    drafts: Drafts,
     ended: watch::Sender<bool>,
 }
 
@@ -47,8 +50,13 @@ impl Session {
         let reply = client.ask(NamesRequest::OpenSession { holder, token: rand::random() }).await?;
         let (id, map) = expect_reply!(reply, NamesReply::Session(id, map) => (id, map))?;
         client.learn_map(map);
-        let shared =
-            Shared { id, client: client.clone(), ledger: Ledger::new(id), ended: watch::Sender::new(false) };
+        let shared = Shared {
+            id,
+            client: client.clone(),
+            ledger: Ledger::new(id),
+            drafts: Drafts::default(),
+            ended: watch::Sender::new(false),
+        };
         let session = Self(Arc::new(shared));
         let (client, shared) = (client.clone(), Arc::downgrade(&session.0));
         tokio::spawn(async move {
@@ -84,9 +92,6 @@ impl Session {
     }
 
     pub async fn change(&self, change: Change) -> Result<Changed, FileError> {
-        if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
-            self.0.client.expect_room();
-        }
         self.change_then(change, |changed| changed).await
     }
 
@@ -106,6 +111,20 @@ impl Session {
         change: Change,
         finish: impl FnOnce(Changed) -> T,
     ) -> Result<T, FileError> {
+        if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
+            self.0.client.expect_room();
+        }
+        match self.drafts().enter(change.subject()).await {
+            Some(draft) => self.change_draft(draft, change, finish).await,
+            None => self.change_stored(change, finish).await,
+        }
+    }
+
+    pub(crate) async fn change_stored<T>(
+        &self,
+        change: Change,
+        finish: impl FnOnce(Changed) -> T,
+    ) -> Result<T, FileError> {
         loop {
             let under_way = self.0.ledger.begin_change();
             match self.ask(NamesRequest::Change(under_way.id, change.clone())).await {
@@ -115,6 +134,19 @@ impl Session {
                 }
             }
         }
+    }
+
+    pub(crate) async fn replay(&self, steps: Vec<Step>) -> Result<(), FileError> {
+        let under_way = self.0.ledger.begin_change();
+        self.ask(NamesRequest::Replay(under_way.id, steps)).await.map(drop)
+    }
+
+    pub(crate) fn drafts(&self) -> &Drafts {
+        &self.0.drafts
+    }
+
+    pub(crate) fn check_alive(&self) -> Result<(), FileError> {
+        if *self.0.ended.borrow() { Err(FileError::SessionEnded) } else { Ok(()) }
     }
 
     pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes, FileError> {
@@ -264,6 +296,13 @@ impl Session {
     }
 
     async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
+        match self.drafts().enter(query.subject()).await {
+            Some(draft) => self.query_draft(&draft, query).await,
+            None => self.query_stored(query).await,
+        }
+    }
+
+    pub(crate) async fn query_stored(&self, query: Query) -> Result<NamesReply, FileError> {
         loop {
             match self.ask(NamesRequest::Query(self.0.id, query.clone())).await {
                 Err(FileError::Leased(inode)) => drop(self.ask(NamesRequest::Recall(inode)).await?),
@@ -272,7 +311,7 @@ impl Session {
         }
     }
 
-    async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {
+    pub(crate) async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {
         let answer = self.unless_ended(self.0.client.ask(request)).await;
         if matches!(answer, Err(FileError::SessionEnded)) {
             self.abort();

@@ -66,6 +66,8 @@ async fn lead(monitor: &Monitor, request: NamesRequest) -> Answer {
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
         NamesRequest::CloseSession(session) => Command::EndSession(session, now),
         NamesRequest::Change(id, change) => Command::Change(id, change, now),
+        NamesRequest::ReserveInodes => Command::ReserveInodes,
+        NamesRequest::Replay(id, steps) => Command::Replay(id, steps),
         NamesRequest::Fence(node) => Command::Fence(node, now),
         NamesRequest::Query(session, query) => {
             return monitor.group.read(|names| names.query(session, query)).await;
@@ -102,7 +104,7 @@ async fn hear(monitor: &Monitor, mut heartbeat: Heartbeat) -> Answer {
     }
     Ok(Ok(group.read_local(|names| {
         let map = Some(names.catalog().map()).filter(|map| map.version > map_version).cloned();
-        NamesReply::Alive { orphans: names.orphans_ever(), map }
+        NamesReply::Alive { orphans: names.tree().orphans_ever(), map }
     })))
 }
 

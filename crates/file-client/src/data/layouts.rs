@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use sk_protocol::storage::{Attributes, Layout};
+use sk_protocol::storage::Layout;
 
 use crate::node::State;
 
@@ -39,10 +39,5 @@ impl State {
             self.layouts.windows.truncate(WINDOWS_MAX - 1);
             self.layouts.windows.push_front((from, Arc::new(layout)));
         }
-    }
-
-    pub fn learn_empty(&mut self, attributes: Attributes, asked_at: Instant) {
-        let layout = Layout { attributes, extents: Vec::new(), chunks: Vec::new(), complete_until: u64::MAX };
-        self.learn_layout(0, layout, asked_at);
     }
 }

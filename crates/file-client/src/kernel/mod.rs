@@ -28,8 +28,7 @@ use crate::directory::Cursor;
 use crate::handles::{Handles, OpenFile};
 use crate::locks::LockOutcome;
 use crate::names::{ATTRIBUTE_LIFETIME, SCRATCH_LIFETIME};
-use crate::node::Sharing;
-use crate::scratch::directory;
+use crate::node::{Sharing, directory};
 
 const THREADS: usize = 2;
 const REQUEST_BYTES_MAX: u32 = 1 << 20;
@@ -109,7 +108,7 @@ impl Volume {
         if !root.is_scratch() {
             // The kernel never looks its root up. These attributes are too old to be shown.
             let long_ago = Instant::now() - ATTRIBUTE_LIFETIME;
-            client.nodes.remember(directory(root.0, 0, Default::default()), Sharing::Shared, long_ago);
+            client.nodes.remember(directory(root.0, 0), Sharing::Shared, long_ago);
         }
         let volume = Self {
             client: client.clone(),

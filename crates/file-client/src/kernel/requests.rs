@@ -17,7 +17,7 @@ use super::{Volume, convert, fail};
 use crate::client::Client;
 use crate::data::{Parked, Source, Write};
 use crate::directory::Cursor;
-use crate::scratch::directory;
+use crate::node::directory;
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
 const STATFS_BLOCK_BYTES: u32 = 4096;
@@ -44,9 +44,7 @@ impl Filesystem for Volume {
         let root = self.root;
         let work = async move |client: Arc<Client>| match client.lookup(parent, &name).await {
             // Inode 0 tells the kernel that it may remember the name's absence.
-            Err(FileError::NotFound) if root.is_scratch() && parent != root.0 => {
-                Ok(directory(InodeId(0), 0, Default::default()))
-            }
+            Err(FileError::NotFound) if root.is_scratch() && parent != root.0 => Ok(directory(InodeId(0), 0)),
             Err(FileError::InodeGone) => Err(FileError::NotFound),
             outcome => outcome,
         };

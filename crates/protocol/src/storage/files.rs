@@ -176,6 +176,11 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// Of a file that has no extents.
+    pub fn empty(attributes: Attributes) -> Self {
+        Self { attributes, extents: Vec::new(), chunks: Vec::new(), complete_until: u64::MAX }
+    }
+
     pub fn location(&self, chunk: ChunkId) -> Option<&ChunkLocation> {
         self.chunks.binary_search_by_key(&chunk, |location| location.id).ok().map(|index| &self.chunks[index])
     }

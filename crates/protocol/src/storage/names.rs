@@ -1,5 +1,7 @@
 //! Requests to the names group. All of them are linearizable, and a change is on two disks when answered.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -91,7 +93,7 @@ pub enum Change {
         inode: InodeId,
         lock: Lock,
     },
-    /// Makes a job's folder in [`InodeId::SCRATCH`], with mode 0700. It goes when the session does.
+    /// Makes a job's folder in [`InodeId::SCRATCH`], with mode 1777. It goes when the session does.
     MakeScratch {
         attempt: AttemptId,
         uid: u32,
@@ -116,6 +118,35 @@ impl Change {
             _ => None,
         }
     }
+
+    /// An inode that it changes.
+    pub fn subject(&self) -> InodeId {
+        match self {
+            Self::Create { parent, .. }
+            | Self::Link { parent, .. }
+            | Self::Unlink { parent, .. }
+            | Self::RemoveDirectory { parent, .. }
+            | Self::Rename { parent, .. } => *parent,
+            Self::SetAttributes { inode, .. }
+            | Self::Commit(Commit { inode, .. })
+            | Self::Rewrite { inode, .. }
+            | Self::Punch { inode, .. }
+            | Self::Extend { inode, .. }
+            | Self::SetLock { inode, .. }
+            | Self::TakeLease(inode)
+            | Self::GiveBackLease(inode) => *inode,
+            Self::MakeScratch { .. } | Self::RemoveScratch(_) => InodeId::SCRATCH,
+        }
+    }
+}
+
+/// A change to a scratch folder that its client has made already, in a copy of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub change: Change,
+    /// For the inode that it makes, if it makes one. From [`NamesRequest::ReserveInodes`].
+    pub number: Option<InodeId>,
+    pub at: Timestamp,
 }
 
 /// What is true after a change.
@@ -184,6 +215,21 @@ pub enum Query {
     Space,
 }
 
+impl Query {
+    /// The inode that it is about, or the root if it is about the whole rack.
+    pub fn subject(&self) -> InodeId {
+        match self {
+            Self::Lookup { parent: inode, .. }
+            | Self::Attributes(inode)
+            | Self::Layout { inode, .. }
+            | Self::List { directory: inode, .. }
+            | Self::ReadLink(inode)
+            | Self::TestLock { inode, .. } => *inode,
+            Self::Locate(_) | Self::Space => InodeId::ROOT,
+        }
+    }
+}
+
 /// Keeps a session alive, and with it the unlinked files that it has open.
 ///
 /// Opening a file is not recorded. Instead, an inode that loses its last name becomes a numbered orphan,
@@ -226,6 +272,10 @@ pub enum NamesRequest {
     Fence(NodeId),
     /// From a storage node, about its own disk.
     Disk(Disk, DiskReport),
+    /// Asks for inode numbers that nobody else will get.
+    ReserveInodes,
+    /// Takes these steps, in order.
+    Replay(ChangeId, Vec<Step>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -293,6 +343,7 @@ pub enum NamesReply {
     Chunks(Vec<ChunkId>),
     Verdicts(Verdicts),
     Standing(Standing),
+    Inodes(Range<u64>),
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

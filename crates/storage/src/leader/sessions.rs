@@ -63,7 +63,7 @@ fn tick(names: &Names, heard: &mut HashMap<SessionId, LastHeard>, ticks_allowed:
 
 fn unheld_orphans(names: &Names, heard: &HashMap<SessionId, LastHeard>) -> Vec<u64> {
     let heard_by_all = heard.values().map(|last| last.orphans_heard).min().unwrap_or(u64::MAX);
-    let mut known = names.orphans().take_while(|&(number, _)| number < heard_by_all).peekable();
+    let mut known = names.tree().orphans().take_while(|&(number, _)| number < heard_by_all).peekable();
     if known.peek().is_none() {
         return Vec::new();
     }

@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
+use sk_file_tree::{Body, Extents, lines_up};
 use sk_protocol::storage::{
-    AttributeChanges, CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX,
-    FileError, InodeId, NewChunk, SessionId, SetTime, Timestamp,
+    CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError, InodeId,
+    NewChunk, SessionId, Timestamp,
 };
 
-use super::extents::{Extents, lines_up};
-use super::inode::{Body, MODE_BITS};
 use super::{Names, Outcome};
 
 /// Less waste than this is not worth a rewrite.
@@ -21,7 +19,7 @@ const BYTES_PER_FURTHER_EXTENT: u64 = 32 << 10;
 impl Names {
     pub(super) fn commit(&mut self, session: SessionId, commit: Commit, now: Timestamp) -> Outcome<InodeId> {
         let Commit { inode: id, mode, mut extents, chunks } = commit;
-        let inode = self.inode(id)?;
+        let inode = self.tree.inode(id)?;
         inode.file()?;
         if matches!(mode, CommitMode::IfUnchanged(version) if version != inode.attributes.version) {
             return Err(FileError::ChunkGone);
@@ -37,7 +35,7 @@ impl Names {
             return Err(FileError::TooLarge);
         }
         self.put_extents(session, id, &extents, &chunks)?;
-        let inode = self.inode_mut(id)?;
+        let inode = self.tree.inode_mut(id)?;
         inode.attributes.size = size;
         inode.mark_modified(now);
         Ok(id)
@@ -51,7 +49,7 @@ impl Names {
         old: &[Extent],
         chunk: NewChunk,
     ) -> Outcome<InodeId> {
-        let file = self.inode(id)?.file()?;
+        let file = self.tree.inode(id)?.file()?;
         if old.iter().map(|extent| u64::from(extent.length)).sum::<u64>() != u64::from(chunk.length)
             || old.iter().any(|extent| extent.offset > FILE_BYTES_MAX)
         {
@@ -71,57 +69,33 @@ impl Names {
     }
 
     pub(super) fn punch(&mut self, id: InodeId, range: Range<u64>, now: Timestamp) -> Outcome<InodeId> {
-        self.inode(id)?.file()?;
+        self.tree.inode(id)?.file()?;
         self.edit_extents(id, |extents| extents.cut(range));
-        self.inode_mut(id)?.mark_modified(now);
+        self.tree.inode_mut(id)?.mark_modified(now);
         Ok(id)
     }
 
     pub(super) fn extend(&mut self, id: InodeId, size: u64, now: Timestamp) -> Outcome<InodeId> {
-        if size > self.inode(id)?.attributes.size {
+        if size > self.tree.inode(id)?.attributes.size {
             self.resize(id, size, now)?;
         }
-        Ok(id)
-    }
-
-    pub(super) fn set_attributes(
-        &mut self,
-        id: InodeId,
-        changes: AttributeChanges,
-        now: Timestamp,
-    ) -> Outcome<InodeId> {
-        if let Some(size) = changes.size {
-            self.resize(id, size, now)?;
-        }
-        let time = |time| match time {
-            SetTime::Now => now,
-            SetTime::To(time) => time,
-        };
-        let inode = self.inode_mut(id)?;
-        inode.mark_changed(now);
-        let attributes = &mut inode.attributes;
-        attributes.mode = changes.mode.map_or(attributes.mode, |mode| mode & MODE_BITS);
-        attributes.uid = changes.uid.unwrap_or(attributes.uid);
-        attributes.gid = changes.gid.unwrap_or(attributes.gid);
-        attributes.accessed = changes.accessed.map_or(attributes.accessed, time);
-        attributes.modified = changes.modified.map_or(attributes.modified, time);
         Ok(id)
     }
 
     pub(super) fn destroy_orphan(&mut self, number: u64) {
-        let Some(id) = self.orphans.remove(&number) else { return };
+        let Some(id) = self.tree.orphan(number) else { return };
         self.edit_extents(id, |extents| extents.cut(0..u64::MAX));
         self.locks.forget_inode(id);
-        self.inodes.remove(&id);
+        self.tree.remove_orphan(number);
     }
 
-    fn resize(&mut self, id: InodeId, size: u64, now: Timestamp) -> Outcome<()> {
-        self.inode(id)?.file()?;
+    pub(super) fn resize(&mut self, id: InodeId, size: u64, now: Timestamp) -> Outcome<()> {
+        self.tree.inode(id)?.file()?;
         if size > FILE_BYTES_MAX {
             return Err(FileError::TooLarge);
         }
         self.punch(id, size..u64::MAX, now)?;
-        self.inode_mut(id)?.attributes.size = size;
+        self.tree.inode_mut(id)?.attributes.size = size;
         Ok(())
     }
 
@@ -165,7 +139,7 @@ impl Names {
                 chunk_bytes += u64::from(length);
             }
         }
-        let inode = self.inode_mut(id)?;
+        let inode = self.tree.inode_mut(id)?;
         inode.attributes.stored_bytes += uses.values().map(|(_, used)| used).sum::<u64>();
         if let Body::File(file) = &mut inode.body {
             file.chunk_bytes += chunk_bytes;
@@ -176,7 +150,7 @@ impl Names {
 
     /// `edit` returns the extents that it removed.
     fn edit_extents(&mut self, id: InodeId, edit: impl FnOnce(&mut Extents) -> Vec<Extent>) {
-        let inode = Arc::make_mut(self.inodes.get_mut(&id).expect("the caller found the inode"));
+        let inode = self.tree.inode_mut(id).expect("the caller found the inode");
         let Body::File(file) = &mut inode.body else { return };
         let stored = &mut inode.attributes.stored_bytes;
         for removed in edit(&mut file.extents) {

@@ -77,7 +77,7 @@ impl Names {
 
     pub(super) fn take_lease(&mut self, session: SessionId, id: InodeId, now: Timestamp) -> Outcome<InodeId> {
         // An orphan is destroyed without a recall.
-        if self.inode(id)?.attributes.links == 0 || self.locks.has_exclusive_record(id) {
+        if self.tree.inode(id)?.attributes.links == 0 || self.locks.has_exclusive_record(id) {
             return Err(FileError::Locked);
         }
         self.leases.grant(id, session, now).map(|()| id)
@@ -88,7 +88,7 @@ impl Names {
         let free = |inode: &InodeId| self.leases.check_free(*inode);
         let free_with_child = |parent, name| {
             free(parent)?;
-            self.find(*parent, name)?.iter().try_for_each(free)
+            self.tree.find(*parent, name)?.iter().try_for_each(free)
         };
         match change {
             Change::Create { parent, .. } => free(parent),

@@ -3,44 +3,39 @@
 
 mod catalog;
 mod contents;
-mod extents;
-mod inode;
 mod leases;
 mod locks;
 mod queries;
 mod sessions;
 #[cfg(test)]
 mod tests;
-mod tree;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use sk_consensus::StateMachine;
+use sk_file_tree::Tree;
 use sk_protocol::ids::NodeId;
 use sk_protocol::storage::{
-    Attributes, Change, ChangeId, Changed, ChunkId, Disk, DiskState, FileError, InodeId, Life, NamesReply,
-    Receipt, SessionHolder, SessionId, Timestamp,
+    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, InodeId, Life, NamesReply, Receipt,
+    SessionHolder, SessionId, Step, Timestamp,
 };
 
 pub use self::catalog::Catalog;
-use self::inode::Inode;
 use self::leases::Leases;
 use self::locks::Locks;
 use self::sessions::Sessions;
 
+/// Every member keeps all inodes in memory, and pauses to take a snapshot of them.
+const INODES_MAX: usize = 10_000_000;
+const INODES_RESERVED_AT_ONCE: u64 = 1 << 16;
+
 type Outcome<T = Attributes> = Result<T, FileError>;
 
 /// Clones share the large maps, so a snapshot can be written while commands go on.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Names {
-    inodes: OrdMap<InodeId, Arc<Inode>>,
-    last_inode: InodeId,
-    /// Inodes without a name, which some session may still have open, by the order in which they lost it.
-    orphans: BTreeMap<u64, InodeId>,
-    orphans_ever: u64,
+    tree: Tree,
     /// Files that waste space or have too many extents.
     untidy: BTreeSet<InodeId>,
     sessions: Sessions,
@@ -84,22 +79,8 @@ pub enum Command {
     /// Forgets copies, wherever enough others remain.
     TrimCopies(Vec<(ChunkId, Disk)>),
     ReleaseCopies(Disk, Vec<ChunkId>),
-}
-
-impl Default for Names {
-    fn default() -> Self {
-        Self {
-            inodes: tree::first_inodes().map(|inode| (inode.attributes.inode, Arc::new(inode))).collect(),
-            last_inode: InodeId::LOGS,
-            orphans: BTreeMap::new(),
-            orphans_ever: 0,
-            untidy: BTreeSet::new(),
-            sessions: Sessions::default(),
-            locks: Locks::default(),
-            leases: Leases::default(),
-            catalog: Catalog::default(),
-        }
-    }
+    ReserveInodes,
+    Replay(ChangeId, Vec<Step>),
 }
 
 impl StateMachine for Names {
@@ -114,9 +95,12 @@ impl StateMachine for Names {
             Command::Change(id, change, now) => {
                 let directory = change.directory();
                 let attributes = self.change_once(id, change, now)?;
-                let directory = directory.and_then(|id| Some(self.inode(id).ok()?.attributes));
-                return Ok(NamesReply::Changed(Changed { attributes, directory }));
+                return Ok(NamesReply::Changed(self.tree.changed(attributes, directory)));
             }
+            Command::ReserveInodes => {
+                return Ok(NamesReply::Inodes(self.tree.reserve_numbers(INODES_RESERVED_AT_ONCE)));
+            }
+            Command::Replay(id, steps) => drop(self.once(id, |names| names.replay(id.session, steps))?),
             Command::Recall(inode, now) => self.leases.recall(inode, now),
             Command::Abandon(session, sequences) => self.abandon(session, sequences)?,
             Command::DestroyOrphans(numbers) => {
@@ -162,27 +146,51 @@ impl Names {
         &self.catalog
     }
 
-    fn change_once(&mut self, id: ChangeId, change: Change, now: Timestamp) -> Outcome {
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    fn once(&mut self, id: ChangeId, work: impl FnOnce(&mut Self) -> Outcome) -> Outcome {
         if let Some(answer) = self.sessions.get_mut(id.session)?.earlier_answer(id) {
             return answer;
         }
-        let answer = self.change(id.session, change, now);
+        let answer = work(self);
         self.sessions.get_mut(id.session)?.remember_answer(id, answer);
         answer
     }
 
+    fn change_once(&mut self, id: ChangeId, change: Change, now: Timestamp) -> Outcome {
+        self.once(id, |names| match change {
+            Change::Create { .. } if names.inode_count() >= INODES_MAX => Err(FileError::NoSpace),
+            change => names.change(id.session, Step { change, number: None, at: now }),
+        })
+    }
+
+    /// Programs have seen these steps succeed, so none is refused for lack of room.
+    fn replay(&mut self, session: SessionId, steps: Vec<Step>) -> Outcome {
+        for step in steps {
+            match self.change(session, step) {
+                // We may destroy an orphan that nobody has open before the client forgets it.
+                Ok(_) | Err(FileError::InodeGone) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self.tree.inode(InodeId::SCRATCH)?.attributes)
+    }
+
     /// A change that fails leaves everything as it was.
-    fn change(&mut self, session: SessionId, change: Change, now: Timestamp) -> Outcome {
+    fn change(&mut self, session: SessionId, Step { change, number, at: now }: Step) -> Outcome {
         self.check_leases(&change)?;
         let inode = match change {
-            Change::Create { parent, name, inode } => self.create(parent, name, inode, now)?,
-            Change::Link { inode, parent, name } => self.link(inode, parent, name, now)?,
-            Change::Unlink { parent, name } => self.remove(parent, &name, false, now)?,
-            Change::RemoveDirectory { parent, name } => self.remove(parent, &name, true, now)?,
-            Change::Rename { parent, name, new_parent, new_name, mode } => {
-                self.rename((parent, name), (new_parent, new_name), mode, now)?
+            Change::Create { .. }
+            | Change::Link { .. }
+            | Change::Unlink { .. }
+            | Change::RemoveDirectory { .. }
+            | Change::Rename { .. } => self.tree.change(change, number, now)?,
+            Change::SetAttributes { inode, changes } => {
+                changes.size.map_or(Ok(()), |size| self.resize(inode, size, now))?;
+                self.tree.change(change, None, now)?
             }
-            Change::SetAttributes { inode, changes } => self.set_attributes(inode, changes, now)?,
             Change::Commit(commit) => self.commit(session, commit, now)?,
             Change::Rewrite { inode, old, chunk } => self.rewrite(session, inode, &old, chunk)?,
             Change::Punch { inode, offset, length } => {
@@ -190,18 +198,18 @@ impl Names {
             }
             Change::Extend { inode, size } => self.extend(inode, size, now)?,
             Change::SetLock { inode, lock } => {
-                self.inode(inode)?;
+                self.tree.inode(inode)?;
                 self.locks.set(inode, session, lock)?;
                 inode
             }
-            Change::MakeScratch { attempt, uid, gid } => {
-                let folder = self.make_scratch(attempt, uid, gid, now)?;
+            Change::MakeScratch { attempt, .. } => {
+                let folder = self.tree.change(change, number, now)?;
                 self.sessions.get_mut(session)?.scratch.insert(attempt);
                 folder
             }
             Change::RemoveScratch(attempt) => {
                 self.sessions.get_mut(session)?.scratch.remove(&attempt);
-                self.remove_scratch(attempt, now)?
+                self.tree.change(change, None, now)?
             }
             Change::TakeLease(inode) => self.take_lease(session, inode, now)?,
             Change::GiveBackLease(inode) => {
@@ -209,14 +217,6 @@ impl Names {
                 inode
             }
         };
-        Ok(self.inode(inode)?.attributes)
-    }
-
-    fn inode(&self, id: InodeId) -> Outcome<&Inode> {
-        self.inodes.get(&id).map(Arc::as_ref).ok_or(FileError::InodeGone)
-    }
-
-    fn inode_mut(&mut self, id: InodeId) -> Outcome<&mut Inode> {
-        self.inodes.get_mut(&id).map(Arc::make_mut).ok_or(FileError::InodeGone)
+        Ok(self.tree.inode(inode)?.attributes)
     }
 }

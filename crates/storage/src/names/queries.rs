@@ -1,15 +1,13 @@
 //! Questions that change nothing: those of clients, of storage nodes, and of the leader's chores.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
 
 use sk_protocol::storage::{
     Attributes, CHUNK_BYTES_MAX, ChunkId, ChunkLocation, Disk, DiskState, Extent, FileError, InodeId, Layout,
-    Listing, NamesReply, PAGE_ITEMS_MAX, Query, SessionHolder, SessionId, Space, Verdicts,
+    NamesReply, PAGE_ITEMS_MAX, Query, SessionHolder, SessionId, Space, Verdicts,
 };
 
 use super::contents::is_wasteful;
-use super::inode::Body;
 use super::{Names, Outcome};
 
 /// An extent this long, in a chunk that is used this fully, is not worth rewriting.
@@ -20,19 +18,10 @@ impl Names {
     pub fn query(&self, session: SessionId, query: Query) -> Outcome<NamesReply> {
         self.sessions.get(session)?;
         Ok(match query {
-            Query::Lookup { parent, name } => {
-                let id = self.find(parent, &name)?.ok_or(FileError::NotFound)?;
-                NamesReply::Attributes(self.inode(id)?.attributes)
+            Query::Lookup { .. } | Query::Attributes(_) | Query::List { .. } | Query::ReadLink(_) => {
+                self.tree.query(&query)?
             }
-            Query::Attributes(id) => NamesReply::Attributes(self.inode(id)?.attributes),
             Query::Layout { inode, offset, limit } => NamesReply::Layout(self.layout(inode, offset, limit)?),
-            Query::List { directory, after, limit } => {
-                NamesReply::Listing(self.list(directory, &after, limit)?)
-            }
-            Query::ReadLink(id) => match &self.inode(id)?.body {
-                Body::Symlink(target) => NamesReply::Target(target.clone()),
-                _ => return Err(FileError::Invalid),
-            },
             Query::TestLock { inode, lock } => {
                 if lock.is_exclusive_record() {
                     self.leases.check_free(inode)?;
@@ -55,7 +44,7 @@ impl Names {
     }
 
     fn layout(&self, id: InodeId, offset: u64, limit: u32) -> Outcome<Layout> {
-        let inode = self.inode(id)?;
+        let inode = self.tree.inode(id)?;
         let mut rest = inode.file()?.extents.ending_after(offset);
         let extents: Vec<_> = rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize).collect();
         let chunks: BTreeSet<_> = extents.iter().map(|extent| extent.chunk).collect();
@@ -67,24 +56,9 @@ impl Names {
         })
     }
 
-    fn list(&self, id: InodeId, after: &[u8], limit: u32) -> Outcome<Listing> {
-        let inode = self.inode(id)?;
-        let directory = inode.directory()?;
-        let mut rest = directory.entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
-        let entries = (rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize))
-            .map(|(name, child)| (name.clone(), self.inodes[child].attributes))
-            .collect();
-        Ok(Listing {
-            directory: inode.attributes,
-            parent: directory.parent,
-            entries,
-            more: rest.next().is_some(),
-        })
-    }
-
     fn space(&self) -> Space {
         let map = self.catalog.map();
-        let mut space = Space { inodes: self.inodes.len() as u64, ..Space::default() };
+        let mut space = Space { inodes: self.inode_count() as u64, ..Space::default() };
         for (&disk, info) in map.disks.iter().filter(|(_, info)| info.state == DiskState::Up) {
             let held = self.catalog.record(disk).map_or(0, |record| record.held_bytes);
             space.total_bytes += info.capacity_bytes / map.copies() as u64;
@@ -116,22 +90,14 @@ impl Names {
         self.sessions.iter().map(|(id, session)| (id, &session.holder))
     }
 
-    pub fn orphans_ever(&self) -> u64 {
-        self.orphans_ever
-    }
-
-    pub fn orphans(&self) -> impl Iterator<Item = (u64, InodeId)> {
-        self.orphans.iter().map(|(number, id)| (*number, *id))
-    }
-
     pub fn inode_count(&self) -> usize {
-        self.inodes.len()
+        self.tree.inodes().len()
     }
 
     /// Each with whether it wastes space, rather than only being fragmented.
     pub fn untidy_files(&self) -> impl Iterator<Item = (Attributes, bool)> {
         self.untidy.iter().filter_map(|id| {
-            let inode = self.inodes.get(id)?;
+            let inode = self.tree.inode(*id).ok()?;
             Some((
                 inode.attributes,
                 is_wasteful(inode.file().ok()?.chunk_bytes, inode.attributes.stored_bytes),
@@ -142,7 +108,7 @@ impl Names {
     /// The next extents after `offset` that would be better off together in one new chunk.
     pub fn next_to_rewrite(&self, id: InodeId, offset: u64) -> Option<Vec<(Extent, ChunkLocation)>> {
         let is_well_used = |extent: &Extent| self.catalog.used_share(extent.chunk) >= TIDY_SHARE;
-        let mut rest = (self.inode(id).ok()?.file().ok()?.extents.ending_after(offset))
+        let mut rest = (self.tree.inode(id).ok()?.file().ok()?.extents.ending_after(offset))
             .filter(|extent| extent.length < TIDY_EXTENT_BYTES || !is_well_used(extent))
             .peekable();
         while let Some(&first) = rest.peek() {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Incarnation, NodeId, NodeName};
-use sk_protocol::storage::{ChangeId, ChunkId, FileError, NamesReply, SessionHolder, SessionId, Timestamp};
+use sk_protocol::storage::{
+    Change, ChangeId, ChunkId, FileError, NamesReply, SessionHolder, SessionId, Timestamp,
+};
 
 use super::{Names, Outcome};
 
@@ -137,7 +139,7 @@ impl Names {
         self.locks.forget_session(id);
         self.leases.forget_session(id);
         for attempt in session.scratch {
-            _ = self.remove_scratch(attempt, now);
+            _ = self.tree.change(Change::RemoveScratch(attempt), None, now);
         }
     }
 

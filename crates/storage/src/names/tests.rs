@@ -87,7 +87,7 @@ impl Rack {
     }
 
     fn extents(&self, inode: InodeId) -> Vec<Extent> {
-        self.names.inode(inode).unwrap().file().unwrap().extents.ending_after(0).collect()
+        self.names.tree.inode(inode).unwrap().file().unwrap().extents.ending_after(0).collect()
     }
 
     fn pieces(&self, inode: InodeId) -> Vec<(u64, u64, ChunkId)> {
@@ -162,7 +162,7 @@ fn an_append_that_is_sent_again_is_made_once_even_across_a_snapshot() {
     rack.counter = 100;
     rack.create(session, InodeId::FILES, "later", FileKind::Regular);
     assert!(rack.names.apply(command).is_err());
-    assert_eq!(rack.names.inode(file).unwrap().attributes.size, 10);
+    assert_eq!(rack.names.tree.inode(file).unwrap().attributes.size, 10);
 }
 
 #[test]
@@ -182,7 +182,7 @@ fn a_fenced_node_commits_nothing_and_loses_its_locks_and_scratch() {
     assert_eq!(rack.names.query(fenced, Query::Attributes(file)), Err(FileError::SessionEnded));
     assert_eq!(rack.open(compute(0, 1)), Err(FileError::SessionEnded));
     rack.change(other, lock(file, LockMode::Exclusive, 0, 9)).unwrap();
-    assert_eq!(rack.names.orphans().count(), 3);
+    assert_eq!(rack.names.tree.orphans().count(), 3);
 
     let second_life = rack.open(compute(0, 2)).unwrap();
     rack.open(compute(0, 3)).unwrap();
@@ -291,23 +291,23 @@ proptest! {
     fn no_sequence_of_changes_breaks_the_tree_or_leaks_a_chunk(changes in prop::collection::vec(any_change(), 0..300)) {
         let (mut rack, session, _) = Rack::with_file(3);
         changes.into_iter().for_each(|change| _ = rack.change(session, change));
-        rack.apply(Command::DestroyOrphans((0..rack.names.orphans_ever).collect()));
+        rack.apply(Command::DestroyOrphans((0..rack.names.tree.orphans_ever()).collect()));
 
         let mut links = std::collections::BTreeMap::from([(InodeId::ROOT, 1)]);
         let mut unvisited = vec![InodeId::ROOT];
         while let Some(id) = unvisited.pop() {
-            let Ok(directory) = rack.names.inodes[&id].directory() else { continue };
+            let Ok(directory) = rack.names.tree.inode(id).unwrap().directory() else { continue };
             *links.entry(id).or_default() += 1;
             for &child in directory.entries.values() {
                 *links.entry(child).or_default() += 1;
-                *links.entry(id).or_default() += u32::from(rack.names.inodes[&child].is_directory());
+                *links.entry(id).or_default() += u32::from(rack.names.tree.inode(child).unwrap().is_directory());
                 unvisited.push(child);
             }
         }
-        prop_assert_eq!(links, rack.names.inodes.iter().map(|(id, inode)| (*id, inode.attributes.links)).collect());
+        prop_assert_eq!(links, rack.names.tree.inodes().map(|inode| (inode.attributes.inode, inode.attributes.links)).collect());
 
-        let files = rack.names.inodes.iter().filter(|(_, inode)| inode.file().is_ok());
-        let used: std::collections::BTreeSet<_> = files.flat_map(|(id, _)| rack.extents(*id)).map(|extent| extent.chunk).collect();
+        let files = rack.names.tree.inodes().filter(|inode| inode.file().is_ok());
+        let used: std::collections::BTreeSet<_> = files.flat_map(|file| rack.extents(file.attributes.inode)).map(|extent| extent.chunk).collect();
         prop_assert_eq!(used, rack.names.catalog.chunks_after(None).map(|chunk| chunk.id).collect());
     }
 }
@@ -347,7 +347,10 @@ fn a_change_under_a_leader_whose_clock_is_behind_still_looks_newer() {
     let (mut rack, session, file) = Rack::with_file(3);
     let mut change_at = |seconds| {
         let change = Change::SetAttributes { inode: file, changes: AttributeChanges::default() };
-        rack.names.change(session, change, Timestamp { seconds, nanoseconds: 0 }).unwrap().changed
+        rack.names
+            .change(session, Step { change, number: None, at: Timestamp { seconds, nanoseconds: 0 } })
+            .unwrap()
+            .changed
     };
     assert!(change_at(100) < change_at(50));
 }

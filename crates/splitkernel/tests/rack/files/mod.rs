@@ -4,6 +4,7 @@ mod cache;
 mod faults;
 mod leases;
 mod locks;
+mod scratch;
 mod sharing;
 mod suites;
 

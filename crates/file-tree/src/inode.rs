@@ -8,8 +8,8 @@ use sk_protocol::storage::{
     Attributes, DataVersion, FileError, FileKind, InodeId, Name, NewInode, Timestamp,
 };
 
-use super::Outcome;
-use super::extents::Extents;
+use crate::Outcome;
+use crate::extents::Extents;
 
 pub const MODE_BITS: u16 = 0o7777;
 const DIRECTORY_SIZE: u64 = 4096;

@@ -8,12 +8,10 @@ use sk_protocol::storage::{
     scratch_name,
 };
 
-use super::inode::{Body, Directory, Inode};
-use super::{Names, Outcome};
+use crate::inode::{Body, Directory, Inode};
+use crate::{Outcome, Tree};
 
 const SET_GROUP_ID: u16 = 0o2000;
-/// Every member keeps all inodes in memory, and pauses to take a snapshot of them.
-const INODES_MAX: usize = 10_000_000;
 
 pub fn first_inodes() -> impl Iterator<Item = Inode> {
     let directory = |id, mode| {
@@ -31,8 +29,8 @@ pub fn first_inodes() -> impl Iterator<Item = Inode> {
     folders.into_iter().map(move |(_, id, mode)| directory(id, mode)).chain([root])
 }
 
-impl Names {
-    pub(super) fn find(&self, parent: InodeId, name: &[u8]) -> Outcome<Option<InodeId>> {
+impl Tree {
+    pub fn find(&self, parent: InodeId, name: &[u8]) -> Outcome<Option<InodeId>> {
         if name.len() > NAME_BYTES_MAX {
             return Err(FileError::NameTooLong);
         }
@@ -53,11 +51,12 @@ impl Names {
         }
     }
 
-    pub(super) fn create(
+    pub(crate) fn create(
         &mut self,
         parent: InodeId,
         name: Name,
         mut new: NewInode,
+        id: InodeId,
         now: Timestamp,
     ) -> Outcome<InodeId> {
         if self.find_to_change(parent, &name)?.is_some() {
@@ -66,9 +65,6 @@ impl Names {
         if new.target.len() > SYMLINK_BYTES_MAX {
             return Err(FileError::NameTooLong);
         }
-        if self.inodes.len() >= INODES_MAX {
-            return Err(FileError::NoSpace);
-        }
         let folder = self.inode(parent)?.attributes;
         if folder.mode & SET_GROUP_ID != 0 {
             new.gid = folder.gid;
@@ -76,10 +72,10 @@ impl Names {
                 new.mode |= SET_GROUP_ID;
             }
         }
-        Ok(self.add_inode(parent, name, new, now))
+        Ok(self.add_inode(parent, name, new, id, now))
     }
 
-    pub(super) fn link(
+    pub(crate) fn link(
         &mut self,
         id: InodeId,
         parent: InodeId,
@@ -101,7 +97,7 @@ impl Names {
         Ok(id)
     }
 
-    pub(super) fn remove(
+    pub(crate) fn remove(
         &mut self,
         parent: InodeId,
         name: &[u8],
@@ -115,7 +111,7 @@ impl Names {
         Ok(id)
     }
 
-    pub(super) fn rename(
+    pub(crate) fn rename(
         &mut self,
         (parent, name): (InodeId, Name),
         (new_parent, new_name): (InodeId, Name),
@@ -149,21 +145,27 @@ impl Names {
         Ok(moving)
     }
 
-    pub(super) fn make_scratch(
+    pub(crate) fn make_scratch(
         &mut self,
         attempt: AttemptId,
-        uid: u32,
-        gid: u32,
+        (uid, gid): (u32, u32),
+        id: InodeId,
         now: Timestamp,
     ) -> Outcome<InodeId> {
         let name = scratch_name(attempt).into_bytes();
         if self.find(InodeId::SCRATCH, &name)?.is_some() {
             return Err(FileError::Exists);
         }
-        Ok(self.add_inode(InodeId::SCRATCH, name, NewInode::new(FileKind::Directory, 0o700, uid, gid), now))
+        Ok(self.add_inode(
+            InodeId::SCRATCH,
+            name,
+            NewInode::new(FileKind::Directory, 0o1777, uid, gid),
+            id,
+            now,
+        ))
     }
 
-    pub(super) fn remove_scratch(&mut self, attempt: AttemptId, now: Timestamp) -> Outcome<InodeId> {
+    pub(crate) fn remove_scratch(&mut self, attempt: AttemptId, now: Timestamp) -> Outcome<InodeId> {
         let name = scratch_name(attempt).into_bytes();
         let top = self.find(InodeId::SCRATCH, &name)?.ok_or(FileError::NotFound)?;
         self.detach(InodeId::SCRATCH, &name, now);
@@ -193,9 +195,15 @@ impl Names {
         directory == ancestor
     }
 
-    fn add_inode(&mut self, parent: InodeId, name: Name, new: NewInode, now: Timestamp) -> InodeId {
-        self.last_inode.0 += 1;
-        let id = self.last_inode;
+    fn add_inode(
+        &mut self,
+        parent: InodeId,
+        name: Name,
+        new: NewInode,
+        id: InodeId,
+        now: Timestamp,
+    ) -> InodeId {
+        self.last_inode = self.last_inode.max(id);
         self.inodes.insert(id, Inode::new(id, parent, new, now).into());
         self.attach(parent, name, id, now);
         id

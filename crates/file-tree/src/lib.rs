@@ -1,0 +1,161 @@
+//! Inodes and their names, as a plain value.
+//!
+//! The names group replicates one [`Tree`] for the whole rack. A compute node keeps another for each job's `/tmp`.
+//! The same changes, at the same times, give both the same contents.
+
+mod directories;
+mod extents;
+mod inode;
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, Change, Changed, FileError, InodeId, Listing, NamesReply, PAGE_ITEMS_MAX,
+    Query, SetTime, Timestamp,
+};
+
+pub use crate::extents::{Extents, lines_up};
+use crate::inode::MODE_BITS;
+pub use crate::inode::{Body, Inode};
+
+type Outcome<T> = Result<T, FileError>;
+
+/// Clones share the inodes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Tree {
+    inodes: OrdMap<InodeId, Arc<Inode>>,
+    last_inode: InodeId,
+    /// Inodes without a name, which somebody may still have open, by the order in which they lost it.
+    orphans: BTreeMap<u64, InodeId>,
+    orphans_ever: u64,
+}
+
+impl Default for Tree {
+    fn default() -> Self {
+        let inodes = directories::first_inodes().map(|inode| (inode.attributes.inode, Arc::new(inode)));
+        Self {
+            inodes: inodes.collect(),
+            last_inode: InodeId::LOGS,
+            orphans: BTreeMap::new(),
+            orphans_ever: 0,
+        }
+    }
+}
+
+impl Tree {
+    /// Makes a change to names or attributes, and gives the inode in question. Sizes are left to whoever keeps the
+    /// files' contents. A new inode gets `number`, which must have been reserved, or else the next one.
+    pub fn change(&mut self, change: Change, number: Option<InodeId>, now: Timestamp) -> Outcome<InodeId> {
+        if number.is_some_and(|number| self.inodes.contains_key(&number)) {
+            return Err(FileError::Invalid);
+        }
+        let number = number.unwrap_or(InodeId(self.last_inode.0 + 1));
+        match change {
+            Change::Create { parent, name, inode } => self.create(parent, name, inode, number, now),
+            Change::Link { inode, parent, name } => self.link(inode, parent, name, now),
+            Change::Unlink { parent, name } => self.remove(parent, &name, false, now),
+            Change::RemoveDirectory { parent, name } => self.remove(parent, &name, true, now),
+            Change::Rename { parent, name, new_parent, new_name, mode } => {
+                self.rename((parent, name), (new_parent, new_name), mode, now)
+            }
+            Change::SetAttributes { inode, changes } => self.set_attributes(inode, changes, now),
+            Change::MakeScratch { attempt, uid, gid } => self.make_scratch(attempt, (uid, gid), number, now),
+            Change::RemoveScratch(attempt) => self.remove_scratch(attempt, now),
+            _ => Err(FileError::Invalid),
+        }
+    }
+
+    /// Answers a question about names or attributes.
+    pub fn query(&self, query: &Query) -> Outcome<NamesReply> {
+        Ok(match query {
+            Query::Lookup { parent, name } => {
+                let id = self.find(*parent, name)?.ok_or(FileError::NotFound)?;
+                NamesReply::Attributes(self.inode(id)?.attributes)
+            }
+            Query::Attributes(id) => NamesReply::Attributes(self.inode(*id)?.attributes),
+            Query::List { directory, after, limit } => {
+                NamesReply::Listing(self.list(*directory, after, *limit)?)
+            }
+            Query::ReadLink(id) => match &self.inode(*id)?.body {
+                Body::Symlink(target) => NamesReply::Target(target.clone()),
+                _ => return Err(FileError::Invalid),
+            },
+            _ => return Err(FileError::Invalid),
+        })
+    }
+
+    /// The answer to a change of this inode's, in this [directory](Change::directory).
+    pub fn changed(&self, attributes: Attributes, directory: Option<InodeId>) -> Changed {
+        Changed { attributes, directory: directory.and_then(|id| Some(self.inode(id).ok()?.attributes)) }
+    }
+
+    /// Numbers that the tree will never give out by itself.
+    pub fn reserve_numbers(&mut self, count: u64) -> Range<u64> {
+        let first = self.last_inode.0 + 1;
+        self.last_inode.0 += count;
+        first..first + count
+    }
+
+    pub fn inode(&self, id: InodeId) -> Outcome<&Inode> {
+        self.inodes.get(&id).map(Arc::as_ref).ok_or(FileError::InodeGone)
+    }
+
+    pub fn inode_mut(&mut self, id: InodeId) -> Outcome<&mut Inode> {
+        self.inodes.get_mut(&id).map(Arc::make_mut).ok_or(FileError::InodeGone)
+    }
+
+    pub fn inodes(&self) -> impl ExactSizeIterator<Item = &Inode> {
+        self.inodes.iter().map(|(_, inode)| inode.as_ref())
+    }
+
+    pub fn orphans_ever(&self) -> u64 {
+        self.orphans_ever
+    }
+
+    pub fn orphans(&self) -> impl Iterator<Item = (u64, InodeId)> {
+        self.orphans.iter().map(|(number, id)| (*number, *id))
+    }
+
+    pub fn orphan(&self, number: u64) -> Option<InodeId> {
+        self.orphans.get(&number).copied()
+    }
+
+    pub fn remove_orphan(&mut self, number: u64) {
+        self.orphans.remove(&number).and_then(|id| self.inodes.remove(&id));
+    }
+
+    fn set_attributes(&mut self, id: InodeId, changes: AttributeChanges, now: Timestamp) -> Outcome<InodeId> {
+        let time = |time| match time {
+            SetTime::Now => now,
+            SetTime::To(time) => time,
+        };
+        let inode = self.inode_mut(id)?;
+        inode.mark_changed(now);
+        let attributes = &mut inode.attributes;
+        attributes.mode = changes.mode.map_or(attributes.mode, |mode| mode & MODE_BITS);
+        attributes.uid = changes.uid.unwrap_or(attributes.uid);
+        attributes.gid = changes.gid.unwrap_or(attributes.gid);
+        attributes.accessed = changes.accessed.map_or(attributes.accessed, time);
+        attributes.modified = changes.modified.map_or(attributes.modified, time);
+        Ok(id)
+    }
+
+    fn list(&self, id: InodeId, after: &[u8], limit: u32) -> Outcome<Listing> {
+        let inode = self.inode(id)?;
+        let directory = inode.directory()?;
+        let mut rest = directory.entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
+        let entries = (rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize))
+            .map(|(name, child)| (name.clone(), self.inodes[child].attributes))
+            .collect();
+        Ok(Listing {
+            directory: inode.attributes,
+            parent: directory.parent,
+            entries,
+            more: rest.next().is_some(),
+        })
+    }
+}

@@ -1,0 +1,43 @@
+//! A job's `/tmp`, whose names stay on its compute node for as long as they are few.
+
+use sk_testkit::{Rack, wait_until};
+
+use super::Puppet;
+
+fn stored_inodes(rack: &Rack) -> u64 {
+    let nodes = rack.json("nodes");
+    let counts = nodes.as_array().unwrap().iter().filter_map(|node| node["details"]["inodes"].as_u64());
+    counts.max().unwrap_or(0)
+}
+
+#[test]
+fn names_in_tmp_do_not_wait_for_storage_nodes() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("chdir('/tmp')");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    job.run("mkdir('a'); f = open('a/file', O_CREAT | O_RDWR); write(f, b'kept'); symlink('a', 'link')");
+    job.run("link('a/file', 'twin'); rename('a', 'b'); unlink('twin'); chmod('b/file', 0o604)");
+    assert_eq!(job.ask("sorted(listdir()), readlink('link')"), "(['b', 'link'], 'a')");
+    storage.iter().for_each(|node| rack.resume(node));
+
+    job.run("fsync(f); unlink('b/file'); pwrite(f, b' open', 4); fsync(f); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)");
+    assert_eq!(
+        job.ask("pread(f, 99, 0), oct(fstat(f).st_mode), listdir('b')"),
+        "(b'kept open', '0o100604', [])"
+    );
+}
+
+#[test]
+fn a_large_tmp_moves_to_storage_nodes_unnoticed_and_is_reclaimed() {
+    let rack = Rack::up("");
+    wait_until("the inodes are counted", || stored_inodes(&rack) > 0);
+    let before = stored_inodes(&rack);
+    let mut job = rack.spawn("-c 2", &["python3", "-u", "-c", include_str!("scratch.py")]);
+    let made: u64 = job.read_line().parse().unwrap();
+    wait_until("the storage nodes have every name", || stored_inodes(&rack) == before + made);
+    job.write_line("go on");
+    job.finish().succeeded();
+    wait_until("they are reclaimed", || stored_inodes(&rack) == before);
+}

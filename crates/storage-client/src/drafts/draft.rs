@@ -1,0 +1,90 @@
+//! One scratch folder's names, and the steps that the names group has yet to hear of.
+
+use std::time::SystemTime;
+
+use sk_file_tree::{Body, Inode, Tree};
+use sk_protocol::storage::{Attributes, Change, Changed, FileError, InodeId, Name, Step};
+
+/// What an inode, a name and a step take in memory, roughly, besides their text.
+const INODE_BYTES: usize = 320;
+const NAME_BYTES: usize = 80;
+const STEP_BYTES: usize = size_of::<Step>();
+const UNSENT_BYTES_MAX: usize = 128 << 10;
+const ORPHANED_BYTES_MAX: u64 = 1 << 20;
+
+#[derive(Default)]
+pub struct Draft {
+    pub tree: Tree,
+    unsent: Vec<Step>,
+    unsent_bytes: usize,
+    /// At least what the tree takes. Only `count_bytes` lowers it.
+    pub tree_bytes: usize,
+    /// Some steps have been sent, so the folder must be removed there too.
+    pub is_stored: bool,
+    /// Chunks stay on disk until the names group hears that their file is gone.
+    orphaned_bytes: u64,
+}
+
+impl Draft {
+    /// What is left once the names group has everything.
+    pub fn ended() -> Self {
+        Self { is_stored: true, ..Self::default() }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.orphaned_bytes > ORPHANED_BYTES_MAX || self.unsent_bytes > UNSENT_BYTES_MAX
+    }
+
+    pub fn change(&mut self, change: Change, number: Option<InodeId>) -> Result<Changed, FileError> {
+        let step = Step { change, number, at: SystemTime::now().into() };
+        let orphans = self.tree.orphans_ever();
+        let inode = self.tree.change(step.change.clone(), number, step.at)?;
+        if let Some(orphan) = self.tree.orphan(orphans) {
+            self.orphaned_bytes += self.tree.inode(orphan)?.attributes.stored_bytes;
+        }
+        let attributes = self.tree.inode(inode)?.attributes;
+        let changed = self.tree.changed(attributes, step.change.directory());
+        let text = match &step.change {
+            Change::Create { name, inode, .. } => name.len() + inode.target.len(),
+            Change::Link { name, .. }
+            | Change::Unlink { name, .. }
+            | Change::RemoveDirectory { name, .. } => name.len(),
+            Change::Rename { name, new_name, .. } => name.len() + new_name.len(),
+            _ => 0,
+        };
+        self.tree_bytes += text + NAME_BYTES + number.map_or(0, |_| INODE_BYTES);
+        self.unsent_bytes += text + STEP_BYTES;
+        self.unsent.push(step);
+        Ok(changed)
+    }
+
+    pub fn take_unsent(&mut self) -> Vec<Step> {
+        self.is_stored = true;
+        (self.unsent_bytes, self.orphaned_bytes) = (0, 0);
+        std::mem::take(&mut self.unsent)
+    }
+
+    pub fn count_bytes(&mut self) {
+        let name_bytes = |name: &Name| NAME_BYTES + name.len();
+        let bytes = |inode: &Inode| match &inode.body {
+            Body::Directory(directory) => {
+                INODE_BYTES + directory.entries.keys().map(name_bytes).sum::<usize>()
+            }
+            Body::Symlink(target) => INODE_BYTES + target.len(),
+            Body::File(_) | Body::Special => INODE_BYTES,
+        };
+        self.tree_bytes = self.tree.inodes().map(bytes).sum();
+    }
+
+    /// The names group knows best about a file's contents, and the draft about the rest. Gives both together.
+    pub fn merge(&mut self, stored: Attributes) -> Attributes {
+        let Ok(Inode { attributes: ours, .. }) = self.tree.inode_mut(stored.inode) else { return stored };
+        let Attributes { size, stored_bytes, version, modified, .. } = stored;
+        // It never passes the names group's own, which takes over if the draft ends.
+        ours.changed = ours.changed.max(stored.changed);
+        if version > ours.version {
+            *ours = Attributes { size, stored_bytes, version, modified, ..*ours };
+        }
+        Attributes { size, stored_bytes, version, ..*ours }
+    }
+}

@@ -1,0 +1,225 @@
+//! Scratch folders whose names are changed here first, and at the names group later or never.
+//!
+//! Only one job can see its `/tmp`, and the folder dies with that job's node, so nobody needs to agree on its names.
+//! A *draft* answers for them at once, and notes each change as a step. The steps are sent, many in one entry, when
+//! a file's contents need their inode or when there are many. A draft that grows too large sends the rest and ends,
+//! and its folder is then like any other.
+
+mod draft;
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use sk_protocol::ids::AttemptId;
+use sk_protocol::storage::{
+    AttributeChanges, Change, Changed, DataVersion, FileError, InodeId, Layout, NamesReply, NamesRequest,
+    Query,
+};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+
+use self::draft::Draft;
+use crate::Session;
+use crate::session::expect_reply;
+
+/// For all of a session's trees together: some 20,000 files.
+const TREE_BYTES_MAX: usize = 8 << 20;
+/// A tree this small is kept even so, since it is not the cause.
+const TREE_BYTES_ALLOWED: usize = 64 << 10;
+
+type Result<T> = std::result::Result<T, FileError>;
+
+#[derive(Default)]
+pub(crate) struct Drafts {
+    by_inode: Mutex<HashMap<InodeId, Arc<Folder>>>,
+    numbers: tokio::sync::Mutex<Range<u64>>,
+    tree_bytes: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Folder {
+    draft: Mutex<Draft>,
+    /// Each call reads it for as long as it lasts, so none is half done when the draft ends.
+    has_ended: Arc<RwLock<bool>>,
+    /// Keeps the steps in order.
+    sending: tokio::sync::Mutex<()>,
+}
+
+/// A draft that cannot end while this is held.
+pub(crate) struct Entered {
+    folder: Arc<Folder>,
+    _going_on: OwnedRwLockReadGuard<bool>,
+}
+
+impl Drafts {
+    /// Gives the draft that has this inode, if one has.
+    pub async fn enter(&self, inode: InodeId) -> Option<Entered> {
+        let folder = self.by_inode.lock().get(&inode)?.clone();
+        let has_ended = folder.has_ended.clone().read_owned().await;
+        (!*has_ended).then_some(Entered { folder, _going_on: has_ended })
+    }
+
+    /// Keeps `tree_bytes` the sum of the drafts'.
+    fn edit<T>(&self, folder: &Folder, edit: impl FnOnce(&mut Draft) -> T) -> T {
+        let mut draft = folder.draft.lock();
+        let before = draft.tree_bytes;
+        let outcome = edit(&mut draft);
+        self.tree_bytes.fetch_add(draft.tree_bytes.wrapping_sub(before), Ordering::Relaxed);
+        outcome
+    }
+
+    fn is_too_large(&self, folder: &Folder) -> bool {
+        let is_to_blame = |limit| {
+            self.tree_bytes.load(Ordering::Relaxed) > limit
+                && folder.draft.lock().tree_bytes > TREE_BYTES_ALLOWED
+        };
+        // The lower limit keeps a folder that is nearly too large from being counted at every change.
+        is_to_blame(TREE_BYTES_MAX) && {
+            self.edit(folder, Draft::count_bytes);
+            is_to_blame(TREE_BYTES_MAX / 4 * 3)
+        }
+    }
+
+    /// Says whether the names group has the folder.
+    fn discard(&self, folder: &Folder) -> bool {
+        let draft = self.edit(folder, |draft| std::mem::replace(draft, Draft::ended()));
+        let mut by_inode = self.by_inode.lock();
+        draft.tree.inodes().for_each(|inode| drop(by_inode.remove(&inode.attributes.inode)));
+        draft.is_stored
+    }
+}
+
+impl Session {
+    /// Makes a job's folder as a draft, and gives its inode.
+    pub async fn make_scratch(&self, attempt: AttemptId, uid: u32, gid: u32) -> Result<InodeId> {
+        let change = Change::MakeScratch { attempt, uid, gid };
+        Ok(self.take_step(&Arc::default(), change).await?.attributes.inode)
+    }
+
+    pub async fn remove_scratch(&self, attempt: AttemptId, inode: InodeId) -> Result<()> {
+        if let Some(folder) = self.drafts().enter(inode).await.map(|entered| entered.folder) {
+            let mut has_ended = folder.has_ended.write().await;
+            let _sent = folder.sending.lock().await;
+            *has_ended = true;
+            if !self.drafts().discard(&folder) {
+                return Ok(());
+            }
+        }
+        self.change(Change::RemoveScratch(attempt)).await.map(drop)
+    }
+
+    /// Nobody here refers to the inode any longer, so a draft need not keep it if it has no name.
+    pub fn forget(&self, inode: InodeId) {
+        let Some(folder) = self.drafts().by_inode.lock().get(&inode).cloned() else { return };
+        let mut draft = folder.draft.lock();
+        let orphan = draft.tree.orphans().find(|&(_, orphan)| orphan == inode);
+        if let Some((number, _)) = orphan {
+            draft.tree.remove_orphan(number);
+            self.drafts().by_inode.lock().remove(&inode);
+        }
+    }
+
+    pub(crate) async fn change_draft<T>(
+        &self,
+        entered: Entered,
+        change: Change,
+        finish: impl FnOnce(Changed) -> T,
+    ) -> Result<T> {
+        let folder = entered.folder.clone();
+        let changed = match change {
+            Change::SetAttributes { inode, changes } if changes.size.is_some() => {
+                let size = AttributeChanges { size: changes.size, ..Default::default() };
+                self.change_contents(&folder, Change::SetAttributes { inode, changes: size }).await?;
+                let changes = AttributeChanges { size: None, ..changes };
+                self.take_step(&folder, Change::SetAttributes { inode, changes }).await?
+            }
+            Change::Create { .. }
+            | Change::Link { .. }
+            | Change::Unlink { .. }
+            | Change::RemoveDirectory { .. }
+            | Change::Rename { .. }
+            | Change::SetAttributes { .. } => self.take_step(&folder, change).await?,
+            _ => self.change_contents(&folder, change).await?,
+        };
+        let outcome = finish(changed);
+        if folder.draft.lock().is_due() {
+            self.send_steps(&folder).await?;
+        }
+        drop(entered);
+        if self.drafts().is_too_large(&folder) {
+            let mut has_ended = folder.has_ended.write().await;
+            if !*has_ended {
+                self.send_steps(&folder).await?;
+                *has_ended = true;
+                self.drafts().discard(&folder);
+            }
+        }
+        Ok(outcome)
+    }
+
+    pub(crate) async fn query_draft(
+        &self,
+        Entered { folder, .. }: &Entered,
+        query: Query,
+    ) -> Result<NamesReply> {
+        self.check_alive()?;
+        let Query::Layout { inode, .. } = query else { return folder.draft.lock().tree.query(&query) };
+        let attributes = folder.draft.lock().tree.inode(inode)?.attributes;
+        if attributes.version == DataVersion::default() {
+            // We know the answer, but this is an `open`, which must fail on a node that is fenced.
+            self.query_stored(Query::Attributes(InodeId::ROOT)).await?;
+            return Ok(NamesReply::Layout(Layout::empty(attributes)));
+        }
+        let layout = expect_reply!(self.query_stored(query).await?, NamesReply::Layout(layout) => layout)?;
+        Ok(NamesReply::Layout(Layout { attributes: folder.draft.lock().merge(layout.attributes), ..layout }))
+    }
+
+    async fn take_step(&self, folder: &Arc<Folder>, change: Change) -> Result<Changed> {
+        self.check_alive()?;
+        let makes_inode = matches!(change, Change::Create { .. } | Change::MakeScratch { .. });
+        let number = if makes_inode { Some(self.next_number().await?) } else { None };
+        self.drafts().edit(folder, |draft| {
+            let changed = draft.change(change, number)?;
+            self.drafts().by_inode.lock().extend(number.map(|number| (number, folder.clone())));
+            Ok(changed)
+        })
+    }
+
+    async fn change_contents(&self, folder: &Arc<Folder>, change: Change) -> Result<Changed> {
+        self.send_steps(folder).await?;
+        let changed = self.change_stored(change, |changed| changed).await?;
+        Ok(Changed { attributes: folder.draft.lock().merge(changed.attributes), ..changed })
+    }
+
+    /// Returns once the names group has taken all steps so far.
+    async fn send_steps(&self, folder: &Arc<Folder>) -> Result<()> {
+        let (session, folder) = (self.clone(), folder.clone());
+        // In a task of its own, so that a caller who gives up loses no step.
+        let sending = tokio::spawn(async move {
+            let _turn = folder.sending.lock().await;
+            let steps = folder.draft.lock().take_unsent();
+            if !steps.is_empty()
+                && let Err(error) = session.replay(steps).await
+                && error != FileError::SessionEnded
+            {
+                tracing::error!(%error, "the names group refused what a job has done in its /tmp");
+                session.abort();
+            }
+        });
+        _ = sending.await;
+        self.check_alive()
+    }
+
+    async fn next_number(&self) -> Result<InodeId> {
+        let mut numbers = self.drafts().numbers.lock().await;
+        loop {
+            if let Some(number) = numbers.next() {
+                return Ok(InodeId(number));
+            }
+            *numbers =
+                expect_reply!(self.ask(NamesRequest::ReserveInodes).await?, NamesReply::Inodes(new) => new)?;
+        }
+    }
+}
