@@ -172,15 +172,14 @@ impl Monitor {
 
     async fn report_status(self: Arc<Self>) {
         loop {
-            self.report_due.notified().await;
-            // The last report comes after a quiet spell, when the frames that were in transit have been freed.
-            loop {
-                self.membership.report(self.status());
-                sleep(REPORT_DELAY).await;
-                if timeout(QUIET_SPELL, self.report_due.notified()).await.is_err() {
-                    break self.membership.report(self.status());
-                }
-            }
+            let status = self.status();
+            let used_bytes = status.used_bytes;
+            self.membership.report(status);
+            sleep(REPORT_DELAY).await;
+            // Nothing announces that frames in transit have been freed, as when their link fails.
+            while timeout(QUIET_SPELL, self.report_due.notified()).await.is_err()
+                && self.pool.used_bytes() == used_bytes
+            {}
         }
     }
 

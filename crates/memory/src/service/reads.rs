@@ -39,6 +39,8 @@ const SMALL_PAGES: usize = 128;
 const SMALL_ENCRYPTED_PAGES: usize = 8;
 /// This many requests in a row that were already waiting make a flood.
 const FLOOD: u32 = 4;
+/// A reader that gave up on an answer may never read again, and the answer holds its frames. So the link is closed.
+const UNREAD_ANSWER_MS: u32 = 5000;
 const MAX_REQUEST_BYTES: usize = size_of::<ReadRequest>() + MAX_PAGES * size_of::<ReadEntry>();
 
 struct Server {
@@ -96,8 +98,7 @@ pub fn serve(
 impl Server {
     fn admit(&self, token: u64, name: NodeName, link: Link) -> io::Result<()> {
         let link = sk_memory_link::tune(link)?;
-        // A reader whose machine has gone says no goodbye.
-        rustix::net::sockopt::set_socket_keepalive(&link, true)?;
+        rustix::net::sockopt::set_tcp_user_timeout(&link, UNREAD_ANSWER_MS)?;
         let (reader, writer) = link.split();
         let mut idle = self.idle.lock();
         // It is writable at once, so it gets a turn in case TLS already holds its first request.

@@ -92,6 +92,28 @@ fn a_compute_node_reaches_only_its_own_jobs_and_only_until_it_is_fenced() {
 }
 
 #[test]
+fn an_answer_that_nobody_reads_keeps_no_frames_of_a_job_that_has_ended() {
+    let rack = Rack::up("--memory 2");
+    let compute = stand_in(&rack, "compute-0");
+    let (job, pages) = (compute.open_job(1, PLENTY), Pages::new(0..512, 1));
+    pages.write(&job, PARENT).recv().unwrap().unwrap();
+
+    // As a reader does that gives up on a slow node, and has nothing more to read.
+    let node = NodeName::new(Role::Memory, 0);
+    let link =
+        compute.endpoint.connect_blocking(node, &rack.config().nodes[&node].address, DEMAND_READS, PATIENCE);
+    let mut link = link.unwrap().into_sync().unwrap();
+    let entries: Vec<_> = pages.versions.iter().map(|&page| ReadEntry::from(page)).collect();
+    let request = ReadRequest::new(AttemptId { job: JobId(1), attempt: 0 }, entries.len());
+    link.write_all(&compute.membership.id().incarnation.0.to_le_bytes()).unwrap();
+    link.write_all(&[request.as_bytes(), entries.as_bytes()].concat().repeat(8)).unwrap();
+    link.read_exact(&mut [0; PAGE_BYTES]).unwrap();
+
+    job.close();
+    wait_until_holding(&rack, &job, 0);
+}
+
+#[test]
 fn without_the_manager_reads_outlive_a_memory_node_and_writes_wait_for_a_second_copy() {
     let rack = Rack::up("--memory 3");
     let compute = stand_in(&rack, "compute-0");
