@@ -18,6 +18,8 @@ const QUEUED_REQUESTS: usize = 64;
 /// A call that times out on a connection silent for this long makes later calls use a new one.
 /// After a cut has healed, TCP's own backoff could leave the old one dead for minutes.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+/// A machine that lost power with our request in its memory resets the connection only when we send something.
+const NUDGE_AFTER: Duration = Duration::from_secs(2);
 
 /// Calls one service of one node. Clones share a connection, which is made again when it breaks.
 ///
@@ -163,7 +165,20 @@ impl Driver {
         };
         let send = async {
             let mut batch = Vec::new();
-            while queue.recv_many(&mut batch, QUEUED_REQUESTS).await > 0 {
+            loop {
+                let is_waiting = !calls.lock().waiting.is_empty();
+                let received = tokio::select! {
+                    received = queue.recv_many(&mut batch, QUEUED_REQUESTS) => received,
+                    () = tokio::time::sleep(NUDGE_AFTER), if is_waiting => {
+                        if !calls.lock().waiting.is_empty() {
+                            Frame::write_all(&[Frame::nudge()], &mut writer).await?;
+                        }
+                        continue;
+                    }
+                };
+                if received == 0 {
+                    return Ok(());
+                }
                 {
                     let mut calls = calls.lock();
                     batch.retain(|request| calls.waiting.contains_key(&request.call()));
@@ -174,7 +189,6 @@ impl Driver {
                 Frame::write_all(&batch, &mut writer).await?;
                 batch.clear();
             }
-            Ok(())
         };
         tokio::select! {
             result = receive => result,

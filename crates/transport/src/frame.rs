@@ -19,6 +19,8 @@ pub const MAX_FRAME_BYTES: usize = 64 << 20;
 const SMALLEST_CHARGE_BYTES: usize = 16 << 10;
 /// Small frames are read ahead in one system call; larger ones go straight to their own buffer.
 const READ_AHEAD_BYTES: usize = 4096;
+/// No call has this number.
+const NUDGE: u64 = u64::MAX;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -71,6 +73,15 @@ impl Frame {
             payload_bytes: (payload_bytes as u32).into(),
         };
         Ok(Self { header, message, payloads, drawn: None })
+    }
+
+    /// It says nothing, and gets no answer.
+    pub fn nudge() -> Self {
+        Self::encode(NUDGE, &()).expect("it is empty")
+    }
+
+    pub fn is_nudge(&self) -> bool {
+        self.call() == NUDGE
     }
 
     pub fn decode<T: DeserializeOwned>(mut self) -> io::Result<T> {

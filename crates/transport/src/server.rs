@@ -23,6 +23,9 @@ where
     let budget = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
     let receive = async {
         while let Some(mut frame) = reader.receive_frame().await? {
+            if frame.is_nudge() {
+                continue;
+            }
             // A client that does not read its responses gets no more work done.
             drop(responses.reserve().await);
             let charge = budget.clone().acquire_many_owned(frame.charge()).await;

@@ -29,6 +29,14 @@ impl Rpc for WhoAmI {
     type Response = String;
 }
 
+struct Slow;
+
+impl Rpc for Slow {
+    const SERVICE: &'static str = "slow";
+    type Request = u8;
+    type Response = ();
+}
+
 struct Fixture {
     authority: Authority,
     listener: Listener,
@@ -138,6 +146,28 @@ async fn a_dead_node_is_told_from_a_silent_one_and_found_again() {
     let client =
         rack.endpoint(&Peer::Admin, true).client::<WhoAmI>(SERVER, frozen.local_addr().unwrap().to_string());
     assert_eq!(client.call((), Duration::from_millis(50)).await, Err(CallError::TimedOut));
+}
+
+/// A machine that lost power with a request in its memory sends nothing, until a packet makes it send a reset.
+#[tokio::test]
+async fn a_call_does_not_wait_for_a_machine_that_has_forgotten_it() {
+    let rack = Fixture::new(true);
+    let mut links = rack.listener.accept(Service::of::<Slow>());
+    tokio::spawn(async move {
+        let mut link = links.recv().await.unwrap().1.into_async().unwrap();
+        link.receive::<u8>().await.unwrap();
+        _ = link.receive::<()>().await;
+    });
+    let client = rack.endpoint(&Peer::Admin, true).client::<Slow>(SERVER, &rack.address);
+    assert_eq!(client.call(1, PATIENCE).await, Err(CallError::Reset));
+}
+
+#[tokio::test]
+async fn a_slow_call_is_answered_though_its_link_was_nudged() {
+    let rack = Fixture::new(true);
+    rack.listener.serve::<Slow, _>(|_, _| tokio::time::sleep(Duration::from_secs(3)));
+    let client = rack.endpoint(&Peer::Admin, true).client::<Slow>(SERVER, &rack.address);
+    assert_eq!(client.call(1, PATIENCE).await, Ok(()));
 }
 
 #[tokio::test]
