@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use crate::budget::Budget;
 use crate::data::Buffers;
 use crate::handles::Handles;
+use crate::leases::LeasedNames;
 use crate::node::{Node, Sharing};
 use crate::nodes::Nodes;
 use crate::scratch::ScratchFolders;
@@ -35,6 +36,7 @@ pub struct Client {
     /// A permit is a byte.
     pub reads_in_flight: Semaphore,
     pub lease_permits: Arc<Semaphore>,
+    pub leased_names: LeasedNames,
     pub page_cache: PageCache,
     pub notifiers: Arc<Notifiers>,
 }
@@ -62,6 +64,7 @@ impl Client {
             buffers: Buffers::new(budget.write_buffer_bytes),
             reads_in_flight: Semaphore::new(budget.reads_in_flight_bytes as usize),
             lease_permits: Arc::new(Semaphore::new(leases_max)),
+            leased_names: LeasedNames::default(),
             page_cache,
             notifiers,
         })

@@ -2,12 +2,14 @@
 //!
 //! An inode that is asked about often is leased. It then cannot change until we have given the lease back,
 //! so what we know of it stays exactly true. Our own changes recall the lease like anybody's, so nothing
-//! here is ever updated, only dropped.
+//! here is ever updated, only dropped. Nor can it lose a name, so its lease answers for that too, however busy
+//! its directory is.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sk_protocol::storage::{Attributes, Change, FileError, InodeId, Name};
 
 use crate::client::{Client, Result};
@@ -18,6 +20,12 @@ const QUESTIONS_TO_EARN: u32 = 16;
 const EARNING_WINDOW: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 const NAMES_PER_LEASE_MAX: usize = 256;
+
+/// A directory, and a name in it.
+type Place = (InodeId, Name);
+
+/// Where to look for a lease that may answer for a name.
+pub type LeasedNames = Mutex<HashMap<Place, InodeId>>;
 
 #[derive(Default)]
 pub enum Lease {
@@ -35,8 +43,10 @@ pub enum Lease {
 pub struct Held {
     since: Instant,
     used: bool,
-    /// What some of a directory's names lead to.
-    names: HashMap<Name, Option<InodeId>>,
+    /// One of the inode's names.
+    place: Option<Place>,
+    /// Some names that a directory does not have.
+    absent: HashSet<Name>,
 }
 
 impl State {
@@ -71,12 +81,15 @@ impl State {
 impl Client {
     /// Gives `None` if only the storage monitors can tell.
     pub fn lookup_under_lease(&self, parent: &Node, name: &[u8]) -> Option<Result<Attributes>> {
-        let found = *parent.state.lock().use_lease()?.names.get(name)?;
-        let Some(child) = found else { return Some(Err(FileError::NotFound)) };
+        if parent.state.lock().use_lease().is_some_and(|held| held.absent.contains(name)) {
+            return Some(Err(FileError::NotFound));
+        }
+        let place = (parent.id, name.into());
+        let child = *self.leased_names.lock().get(&place)?;
         let (child, now) = (self.nodes.get(child).ok()?, Instant::now());
         let (attributes, visible) = {
             let mut state = child.state.lock();
-            state.use_lease()?;
+            state.use_lease().filter(|held| held.place.as_ref() == Some(&place))?;
             state.linked_at = now;
             (state.attributes, state.visible_attributes())
         };
@@ -91,17 +104,26 @@ impl Client {
         found: Option<&Arc<Node>>,
         asked_at: Instant,
     ) {
-        let mut state = parent.state.lock();
-        let Some(held) = state.use_lease().filter(|held| held.since < asked_at) else {
-            drop(state);
-            return self.note_question(parent);
-        };
-        if held.names.len() >= NAMES_PER_LEASE_MAX {
-            held.names.clear();
+        let mut state = found.unwrap_or(parent).state.lock();
+        match (state.use_lease().filter(|held| held.since < asked_at), found) {
+            (Some(held), Some(child)) => self.set_place(child.id, held, Some((parent.id, name.into()))),
+            (Some(held), None) => {
+                if held.absent.len() >= NAMES_PER_LEASE_MAX {
+                    held.absent.clear();
+                }
+                held.absent.insert(name.into());
+            }
+            (None, _) => {
+                drop(state);
+                [parent].into_iter().chain(found).for_each(|node| self.note_question(node));
+            }
         }
-        held.names.insert(name.into(), found.map(|child| child.id));
-        drop(state);
-        found.into_iter().for_each(|child| self.note_question(child));
+    }
+
+    fn set_place(&self, inode: InodeId, held: &mut Held, place: Option<Place>) {
+        let mut names = self.leased_names.lock();
+        std::mem::replace(&mut held.place, place.clone()).and_then(|old| names.remove(&old));
+        names.extend(place.map(|place| (place, inode)));
     }
 
     /// Counts a question that a lease on this inode would have saved.
@@ -133,11 +155,13 @@ impl Client {
     async fn hold_lease(&self, node: &Node) -> Result<()> {
         self.change(Change::TakeLease(node.id)).await?;
         node.state.lock().lease =
-            Lease::Held(Held { since: Instant::now(), used: false, names: HashMap::new() });
+            Lease::Held(Held { since: Instant::now(), used: false, place: None, absent: HashSet::new() });
         while self.session.await_recall(node.id).await == Ok(false) && node.state.lock().take_lease_use() {}
 
         let mut noted = node.noted_locks.lock().await;
-        node.state.lock().lease = Lease::Busy;
+        if let Lease::Held(mut held) = std::mem::replace(&mut node.state.lock().lease, Lease::Busy) {
+            self.set_place(node.id, &mut held, None);
+        }
         let stored = self.store_noted_locks(node, &mut noted).await;
         self.session.change(Change::GiveBackLease(node.id)).await.and(stored)
     }

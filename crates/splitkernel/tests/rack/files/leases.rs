@@ -50,6 +50,20 @@ fn every_kind_of_change_is_seen_at_once_by_a_node_with_leases() {
 }
 
 #[test]
+fn a_lease_in_a_busy_folder_answers_for_its_name_only_until_that_changes() {
+    let (rack, mut reader, mut writer) = Puppet::pair();
+    writer.run("mkdir('input'); Path('input/file').touch()");
+    wait_until("both are leased, though their parent keeps changing", || {
+        writer.run("mkdir('output'); rmdir('output')");
+        reader.run("[stat('input/file') for _ in range(20)]");
+        leased_inodes(&rack) >= 2
+    });
+    reader.run("stat('input/file')");
+    writer.run("rename('input', 'moved'); mkdir('input')");
+    assert_eq!(reader.ask("path.exists('input/file'), path.exists('moved/file')"), "(False, True)");
+}
+
+#[test]
 fn a_busy_readers_lease_changes_no_lock_and_hides_no_write() {
     let (rack, mut reader, mut writer) = Puppet::pair();
     let lock_and_unlock = "(lockf(f, LOCK_SH), lockf(f, LOCK_UN))";
