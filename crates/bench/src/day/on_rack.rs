@@ -17,6 +17,7 @@ use crate::rack::{Rack, output_of};
 use crate::slowdown::environment;
 
 const DOWNTIME: Duration = Duration::from_secs(3);
+const JOBS_BETWEEN_NOTES: usize = 1000;
 
 pub fn run<'a>(catalogue: &Catalogue, jobs: &[&'a Kind], cpus: &Cpus, options: &Options) -> Result<Day<'a>> {
     let Options { compute_nodes, memory_nodes, .. } = options;
@@ -33,6 +34,11 @@ pub fn run<'a>(catalogue: &Catalogue, jobs: &[&'a Kind], cpus: &Cpus, options: &
     let user = || {
         let numbers =
             std::iter::from_fn(|| Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&n| n < jobs.len()));
+        let numbers = numbers.inspect(|number| {
+            if number % JOBS_BETWEEN_NOTES == 0 {
+                eprintln!("  job {number} is submitted after {:.0?}", start.elapsed());
+            }
+        });
         numbers.map(|number| submit_and_check(&rack, number, jobs[number])).collect::<Result<Vec<_>>>()
     };
     thread::scope(|scope| {
