@@ -70,13 +70,25 @@ We had guessed that killing the leader would catch a submission between its comm
    one was deaf for 3 s but leaderless for only 2, and no other could be elected, since the third was restarting. It led
    again, and 0.4 s later fenced all four compute nodes, which had not yet been heard again. 550 single faults had not shown
    it; faults in bursts of four did. Now a replica that has lost its leader and most nodes takes itself to be cut off (f188c50).
-4. **256 KiB were left behind,** once, after many losses of both copies. That is still open. One possible cause, a link
-   from a fenced node that held a half-sent write, was removed in ea27875.
+4. **256 KiB were left behind,** once, after many losses of both copies. We looked for a stale table, and found none. But
+   a frame also lives while a socket's queue refers to it. A reader that gives up on a slow node throws the late answer away
+   only when it next reads, and after its job is killed it may never read again. If the answer does not fit the sockets, the
+   memory node holds its frames for good. `an_answer_that_nobody_reads_keeps_no_frames_of_a_job_that_has_ended` does this, and
+   the old code still held them after two minutes. Such a link is now closed after 5 s. Frames that were freed when a link
+   failed were not reported until the node's next change either, which looks the same from outside. We cannot tell which
+   the audit saw, or whether it was the half-sent write that ea27875 removed.
 5. **A fenced compute monitor died of `SIGPIPE`** instead of rejoining. It replaces itself with `exec`, and Rust's
    `Command::exec` first gives `SIGPIPE` its default action, while other threads are still writing to links that their peers
    have closed. 288 further freezes did not bring it back, so we widened that moment to 0.3 s with a preloaded library. Then
    the old code died at its 11th fence. With `execv`, which leaves the signal ignored, it passed 24 of 24, for part of which
    we also sent it the signal 50 times a second.
+6. **Four writes waited 30 s** after the whole rack lost power. There are four clients on login mounts, which survive that. A
+   storage machine that has acknowledged a request's packets and then loses power says nothing, and nor does it once it is
+   back. Only a packet from the client brings the reset, and a client whose one write is waiting sends none. So it waited for
+   its call's timeout, which is 30 s. We found this by reading, and
+   `a_call_does_not_wait_for_a_machine_that_has_forgotten_it` took those 30 s on the old code. Now a link on which a call waits
+   carries an empty frame every 2 s. Shorter TCP keepalives would cost all 20,000 idle links of a large rack a packet each
+   time (only reasoned about).
 
 None gave a wrong answer.
 

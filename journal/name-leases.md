@@ -42,6 +42,12 @@ One host, quiet, three interleaved runs of each: `3b93270` before, `64968b6` aft
 
 The same job with its input on the compute node's own disk took 4.4 to 6.4 s, so most of what is left is not files.
 
+## A busy parent
+
+A name was at first answered under its directory's lease. In `sk-bench day` every job writes its result into `/rack`, so
+that lease never lasted, and every path to an input asked about its first step. But the names group already refused to unlink
+or rename a leased inode. So the inode's own lease now answers for its name, and the directory's only for names that it lacks.
+
 ## What it costs
 
 - A node that freezes with a lease holds up changes to that inode until it is fenced. Leases are therefore given back
