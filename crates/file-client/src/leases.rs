@@ -115,7 +115,7 @@ impl Client {
             }
             (None, _) => {
                 drop(state);
-                [parent].into_iter().chain(found).for_each(|node| self.note_question(node));
+                self.note_question(found.unwrap_or(parent));
             }
         }
     }

@@ -38,7 +38,7 @@ fn every_kind_of_change_is_seen_at_once_by_a_node_with_leases() {
         .run(&format!("[(mkdir(d), Path(d, 'file').write_text('abc')) for d in {folders}]; mkdir('aside')"));
     let ask_about_all =
         format!("[(stat(d + '/file'), path.exists(d + '/new')) for d in {folders} for _ in range(20)]");
-    earn_leases(&rack, &mut reader, 1 + 4 * cases.len() as u64, &ask_about_all);
+    earn_leases(&rack, &mut reader, 4 * cases.len() as u64, &ask_about_all);
 
     for (number, (change, check)) in cases.iter().chain(&cases).enumerate() {
         // The holder's own changes must be seen too.
