@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use sk_protocol::job::User;
 
+use super::privileges::create_for;
 use crate::control::BatchOutput;
 
 /// How far `logs --follow` may lag.
@@ -33,12 +34,12 @@ struct Sink {
 }
 
 pub fn create_log(path: &Path, user: &User) -> anyhow::Result<File> {
-    let create = || {
-        let log = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        std::os::unix::fs::fchown(&log, Some(user.uid), Some(user.gid))?;
-        io::Result::Ok(log)
+    let create =
+        || create_for(user, || OpenOptions::new().write(true).create_new(true).mode(0o600).open(path));
+    let in_new_folder = |_| {
+        std::fs::create_dir_all(path.parent().unwrap_or(path))?;
+        create()
     };
-    let in_new_folder = |_| std::fs::create_dir_all(path.parent().unwrap_or(path)).and_then(|()| create());
     create().or_else(in_new_folder).context("cannot create the job's log")
 }
 

@@ -30,6 +30,15 @@ pub fn as_user<T>(user: &User, work: impl FnOnce() -> anyhow::Result<T>) -> anyh
     result
 }
 
+/// Like [`as_user`], but any folder is open to it. So what it creates is the user's from the first moment.
+pub fn create_for<T>(user: &User, create: impl FnOnce() -> std::io::Result<T>) -> anyhow::Result<T> {
+    as_user(user, || {
+        let sets = rustix::thread::capabilities(None)?;
+        set_capabilities(None, CapabilitySets { effective: sets.permitted, ..sets })?;
+        Ok(create()?)
+    })
+}
+
 /// Becomes the user for good: no program that is run afterwards can gain anything.
 pub fn become_user(user: &User) -> Result<()> {
     let kept = if user.uid == 0 { ROOT_JOB_CAPABILITIES } else { CapabilitySet::empty() };
