@@ -72,8 +72,11 @@ fn arrays_write_their_own_files_and_dependents_wait_for_all_tasks() {
     assert_eq!(rack.cli(&format!("logs {gather}")).succeeded(), "1\n3\n5\n");
     assert_eq!(fs::read_to_string(rack.files().join(format!("err-{array}-03"))).unwrap(), "oops\n");
 
-    let broken = submit(&rack, "-o /usr/out", "true");
+    // A job that depends on one which has failed already is refused instead.
+    let gate = submit(&rack, "", "while [ -e /rack/go ]; do sleep 0.1; done");
+    let broken = submit(&rack, &format!("-d afterok:{gate} -o /usr/out"), "true");
     let never = submit(&rack, &format!("-d afterok:{broken}"), "true");
+    fs::remove_file(rack.files().join("go")).unwrap();
     assert!(
         rack.cli(&format!("wait {broken} {never}")).stdout.contains("cannot create the output file /usr/out")
     );
