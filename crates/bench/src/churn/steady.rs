@@ -97,6 +97,11 @@ pub fn run(rack: &Rack, program: &str, options: &Options) -> Result<()> {
     report("from being due to the first line of output", &|_| true);
     report("in the three seconds after the leader's death", &in_failover);
     report("at other times", &|due| !in_failover(due));
+    let tenths = starts.chunks(starts.len().div_ceil(10)).map(|tenth| {
+        let ms: Vec<_> = tenth.iter().map(|(due, started)| (*started - *due).as_secs_f64() * 1e3).collect();
+        percentile(&ms, 0.99)
+    });
+    println!("  p99 in each tenth of the run: {:.0?} ms", tenths.collect::<Vec<_>>());
     Ok(())
 }
 
