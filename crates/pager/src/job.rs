@@ -255,6 +255,15 @@ impl Job {
         self.settle_waking(state, Vec::new());
     }
 
+    /// Wakes threads that were made to wait for their turn.
+    pub fn release(&self, state: &mut MutexGuard<JobState>, held: Vec<Waiter>) {
+        if !held.is_empty() {
+            held.iter()
+                .for_each(|waiter| state.statistics.record_delay(waiter.thread, waiter.since.elapsed()));
+            MutexGuard::unlocked(state, || self.settle_waking(self.state.lock(), held));
+        }
+    }
+
     pub fn settle_waking(&self, mut state: MutexGuard<JobState>, mut waiters: Vec<Waiter>) {
         state.record_peaks();
         if !state.waiting_for_room.is_empty() && state.room() >= state.geometry.batch as i64 {

@@ -20,6 +20,7 @@ mod space;
 mod state;
 mod statistics;
 mod table;
+mod turns;
 mod worker;
 
 use std::sync::Arc;

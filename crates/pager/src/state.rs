@@ -17,6 +17,7 @@ use crate::policy::{Geometry, Headroom};
 use crate::process::Process;
 use crate::statistics::Statistics;
 use crate::table::{Ledger, PAGE, Page, PageTable, REGION, Tick, overlap};
+use crate::turns::Roster;
 
 /// An agent's own code, stack and message pages.
 const AGENT_PAGES: u64 = 16;
@@ -41,6 +42,7 @@ pub struct JobState {
     /// Evicted pages that two memory nodes do not hold yet.
     pub outgoing: Vec<Arc<Outgoing>>,
     pub sweep: Sweep,
+    pub roster: Roster,
     /// Regions worth prefetching, oldest first.
     pub hints: VecDeque<Hint>,
     /// Pages whose eviction has begun.
@@ -130,6 +132,7 @@ impl JobState {
             eviction_buffers: BufferPool::default(),
             outgoing: Vec::new(),
             sweep: Sweep::default(),
+            roster: Roster::default(),
             hints: VecDeque::new(),
             leaving: 0,
             immovable: 0,

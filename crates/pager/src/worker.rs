@@ -12,7 +12,7 @@ use crate::fill::{self, Filler};
 use crate::job::Job;
 use crate::state::JobState;
 use crate::table::PAGE;
-use crate::{KillReason, sharing};
+use crate::{KillReason, sharing, turns};
 use sk_memory_client::Urgency;
 
 pub fn start(job: &Arc<Job>) -> io::Result<()> {
@@ -26,11 +26,14 @@ pub fn start(job: &Arc<Job>) -> io::Result<()> {
 }
 
 pub fn has_work(state: &JobState) -> bool {
-    should_shrink(state) || (!state.hints.is_empty() && state.may_prefetch())
+    should_shrink(state)
+        || state.roster.to_join.len() > 1
+        || (!state.hints.is_empty() && state.may_prefetch())
 }
 
 fn should_shrink(state: &JobState) -> bool {
-    (state.needs_room() || may_be_outgrown(state)) && state.has_eviction_buffer()
+    (state.needs_room() || may_be_outgrown(state) || state.roster.bait.is_some())
+        && state.has_eviction_buffer()
 }
 
 fn may_be_outgrown(state: &JobState) -> bool {
@@ -45,7 +48,12 @@ fn run(job: &Arc<Job>, filler: &mut Filler, is_sampler: bool) {
     let mut state = job.state.lock();
     while !state.closed {
         let worked = !job.is_killed()
-            && (filler.prefetch(&mut state) || (should_shrink(&state) && shrink(job, &mut state)));
+            && (filler.prefetch(&mut state)
+                || (should_shrink(&state) && shrink(job, &mut state))
+                || join(job, &mut state));
+        if worked && state.ledger.stored() > 0 {
+            turns::call_referee(job, &mut state);
+        }
         let is_sampling = is_sampler && state.spaces.len() > 1;
         if is_sampling && Instant::now() >= state.next_sample {
             state.next_sample = sharing::sample_peak(&mut state);
@@ -60,6 +68,10 @@ fn run(job: &Arc<Job>, filler: &mut Filler, is_sampler: bool) {
 
 /// Takes one step towards fitting the cache and the reservation, if any can be taken now.
 fn shrink(job: &Arc<Job>, state: &mut MutexGuard<JobState>) -> bool {
+    if let Some((space, region)) = state.roster.bait.take() {
+        evict::one_batch(job, state, Aim::Region(space, region));
+        return true;
+    }
     if land_forgotten(job, state, state.geometry.limit / 4) {
         return true;
     }
@@ -93,6 +105,36 @@ fn shrink(job: &Arc<Job>, state: &mut MutexGuard<JobState>) -> bool {
         (false, _) => Aim::Guessed,
     };
     evict::one_batch(job, state, aim) || (state.leaving == 0 && land_forgotten(job, state, 0))
+}
+
+fn join(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
+    if state.roster.to_join.len() < 2 {
+        return false;
+    }
+    let (id, index) = state.roster.to_join.remove(0);
+    let pages = crate::table::region_pages(index);
+    let Some(space) = state.spaces.get_mut(&id) else { return true };
+    let Some(region) = space.table.regions.get(&index) else { return true };
+    use crate::table::Entry;
+    if !space.takes_background_work()
+        || !space.may_protect(&pages)
+        || !region.entries().iter().all(|e| e.is_settled() && !e.has(Entry::SHARED | Entry::INHERITED))
+    {
+        return true;
+    }
+    let (process, operation) = (space.process.clone(), space.begin(pages.clone(), true));
+    MutexGuard::unlocked(state, || {
+        let _ = process.uffd.unprotect(crate::table::addresses_of(&pages));
+        let r = process.inside().unwrap().agent.run(
+            &[sk_sys::agent::Syscall::new(libc::SYS_madvise, &[pages.start * PAGE, 512 * PAGE, 25])],
+            &[],
+        );
+        if !matches!(r.as_deref(), Ok([0])) {
+            eprintln!("TIME collapse {r:?}");
+        }
+        job.finish(job.state.lock(), id, &operation);
+    });
+    true
 }
 
 /// Lands a region that has been parked for `age` or longer, so that it can be evicted.

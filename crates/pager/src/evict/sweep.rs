@@ -8,7 +8,7 @@ use super::Batch;
 use super::detach::Method;
 use crate::policy::replacement::{self, YOUNGEST_VICTIM};
 use crate::state::{JobState, SpaceState};
-use crate::table::{Entry, Page, REGION, overlap, region_pages};
+use crate::table::{Entry, Page, REGION, Region, overlap, region_pages};
 
 /// Stores wait while a batch's whole span is write-protected, so it may cover only this many cached pages.
 const MOST_BYSTANDERS: u64 = 16 * REGION;
@@ -34,6 +34,8 @@ pub enum Aim {
     Stale,
     /// Find out whether pages that were filled ahead are in use, before the job is killed for them.
     Guessed,
+    /// Find out whether one region, by its index, is in use.
+    Region(SpaceId, u64),
 }
 
 pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
@@ -41,7 +43,17 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
     if aim == Aim::Guessed {
         let is_doubted =
             |entry: Entry| entry.has(Entry::GUESSED) && !entry.has(Entry::STORED | Entry::SHARED);
-        return revolve(state, &|entry| entry.is_settled() && is_doubted(entry));
+        return revolve(state, &|_, _, _| true, &|entry| entry.is_settled() && is_doubted(entry));
+    }
+    let may_go = |entry| replacement::staleness(entry, now).is_some();
+    if let Aim::Region(space, index) = aim {
+        return revolve(state, &|_, place, _| place == (space, index), &may_go);
+    }
+    if state.roster.has_leavers && std::env::var("SK_NOEV").is_err() {
+        match revolve(state, &|state, _, region| state.roster.is_leaving(region.owner), &may_go) {
+            None => state.roster.has_leavers = false,
+            batch => return batch,
+        }
     }
     for attempt in 0..3 {
         if attempt == 2 {
@@ -53,7 +65,9 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
             state.sweep.threshold_lasts = state.geometry.limit / 32;
         }
         let threshold = Some(state.sweep.threshold);
-        if let Some(batch) = revolve(state, &|entry| replacement::staleness(entry, now) >= threshold) {
+        if let Some(batch) =
+            revolve(state, &|_, _, _| true, &|entry| replacement::staleness(entry, now) >= threshold)
+        {
             state.sweep.threshold_lasts =
                 state.sweep.threshold_lasts.saturating_sub(batch.pages.len() as u64);
             return Some(batch);
@@ -68,8 +82,11 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
     None
 }
 
+/// Says whether victims may come from a region, given its space and index.
+type Scope<'a> = &'a dyn Fn(&JobState, (SpaceId, u64), &Region) -> bool;
+
 /// Looks once round all spaces, from the hand on.
-fn revolve(state: &mut JobState, is_victim: &dyn Fn(Entry) -> bool) -> Option<Batch> {
+fn revolve(state: &mut JobState, scope: Scope, is_victim: &dyn Fn(Entry) -> bool) -> Option<Batch> {
     let (hand_space, hand_page) = state.sweep.hand;
     let later = state
         .spaces
@@ -77,7 +94,10 @@ fn revolve(state: &mut JobState, is_victim: &dyn Fn(Entry) -> bool) -> Option<Ba
         .map(|(&id, space)| (id, space, if id == hand_space { hand_page } else { 0 }));
     let earlier = state.spaces.range(..=hand_space).map(|(&id, space)| (id, space, 0));
     let (id, pages) = later.chain(earlier).filter(|(_, space, _)| space.takes_background_work()).find_map(
-        |(id, space, from)| Some((id, collect(space, from, state.geometry.batch, &space.pins, is_victim)?)),
+        |(id, space, from)| {
+            let in_scope = |index, region: &Region| scope(state, (id, index), region);
+            Some((id, collect(space, from, state.geometry.batch, &space.pins, &in_scope, is_victim)?))
+        },
     )?;
     state.sweep.hand = (id, pages[pages.len() - 1] + 1);
     let method = if state.may_have_pinned_pages { Method::Move } else { Method::Protect { lift: true } };
@@ -85,7 +105,8 @@ fn revolve(state: &mut JobState, is_victim: &dyn Fn(Entry) -> bool) -> Option<Ba
 }
 
 pub(super) fn next_to_flush(state: &mut JobState, id: SpaceId, from: Page) -> Option<Batch> {
-    let pages = collect(&state.spaces[&id], from, state.geometry.batch, &[], &Entry::is_settled)?;
+    let pages =
+        collect(&state.spaces[&id], from, state.geometry.batch, &[], &|_, _| true, &Entry::is_settled)?;
     Some(claim(state, id, pages, Method::Copy))
 }
 
@@ -95,6 +116,7 @@ fn collect(
     from: Page,
     most: u64,
     pins: &[Range<Page>],
+    in_scope: &dyn Fn(u64, &Region) -> bool,
     is_victim: &dyn Fn(Entry) -> bool,
 ) -> Option<Vec<Page>> {
     let mut victims: Vec<Page> = Vec::new();
@@ -107,7 +129,9 @@ fn collect(
         if pages.is_empty() || bystanders > MOST_BYSTANDERS {
             break;
         }
-        if !space.may_protect(&(victims.first().copied().unwrap_or(pages.start)..pages.end)) {
+        if !in_scope(index, region)
+            || !space.may_protect(&(victims.first().copied().unwrap_or(pages.start)..pages.end))
+        {
             if victims.is_empty() { continue } else { break }
         }
         let pins: Vec<_> = pins.iter().filter(|pin| !overlap(pin, &pages).is_empty()).collect();

@@ -13,6 +13,7 @@ use crate::policy::replacement::Reason;
 use crate::process::Process;
 use crate::state::{ForkState, JobState, Operation, Waiter};
 use crate::table::{Entry, Inheritance, Origin, Page, REGION};
+use crate::turns::{self, Admission};
 
 /// Stale reports of one fault come a few at a time. This many in a row mean that the page is really gone.
 const MOST_STALE_FAULTS: u32 = 10_000;
@@ -27,6 +28,7 @@ pub enum Plan {
     /// An operation, a change or a fork is in the way.
     Wait,
     WaitForRoom,
+    WaitForTurn,
     /// The fault has been served already.
     Wake,
     /// The process is gone.
@@ -61,8 +63,13 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
     }
     // Neither can evict yet, and what they wait for is needed before they can.
     let urgent = forking || !space.process.is_attached() || space.is_in_hand(&(page..page + 1));
+    let admission = match protected == entry.has(Entry::CACHED) && is_mapped && !urgent {
+        true => state.roster.admit(fault, &mut space.table.region_mut(page, &mut state.ledger).owner),
+        false => Admission::AsUsual,
+    };
     match (protected, entry.has(Entry::CACHED)) {
-        (true, true) => unprotect::plan(state, id, page, urgent),
+        _ if admission == Admission::Later => Plan::WaitForTurn,
+        (true, true) => unprotect::plan(state, id, page, urgent, admission),
         (true, false) => Plan::Wake,
         (false, true) => {
             space.doubted = (page, if space.doubted.0 == page { space.doubted.1 + 1 } else { 0 });
@@ -74,16 +81,18 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
                 // Stacks grow with no system call.
                 space.table.layout.add(page..page + 1, Origin::Zero, Inheritance::Copy);
             }
-            missing(state, fault, urgent)
+            missing(state, fault, urgent, admission)
         }
     }
 }
 
-fn missing(state: &mut JobState, fault: &Waiter, urgent: bool) -> Plan {
+fn missing(state: &mut JobState, fault: &Waiter, urgent: bool, admission: Admission) -> Plan {
     let (id, page) = (fault.process.id, fault.page);
     let is_tight = state.room() < state.geometry.batch as i64;
     // A stream does better to wait for a whole batch of room than to creep on page by page.
-    if is_tight && !urgent && (state.room() < 1 || state.spaces[&id].readahead.expects_batch_at(page)) {
+    let wants_batch =
+        || admission == Admission::WholeRegion || state.spaces[&id].readahead.expects_batch_at(page);
+    if is_tight && !urgent && (state.room() < 1 || wants_batch()) {
         return Plan::WaitForRoom;
     }
     state.statistics.faults += 1;
@@ -92,9 +101,14 @@ fn missing(state: &mut JobState, fault: &Waiter, urgent: bool) -> Plan {
     space.scouting.missed(page, ledger.now, &geometry);
     if is_tight {
         state.ran_out_of_room();
+    }
+    if is_tight || admission == Admission::OnePage {
         return Plan::Fill(claim(state, id, vec![page], false, |_| Reason::Miss));
     }
-    let Guess { mut pages, reason, ahead } = with_readahead(state, fault, Readahead::guess);
+    let Guess { mut pages, reason, mut ahead } = with_readahead(state, fault, Readahead::guess);
+    if admission == Admission::WholeRegion && state.spaces[&id].table.entry(page).has(Entry::STORED) {
+        (pages, ahead) = turns::move_in(state, fault);
+    }
     if urgent || state.spaces[&id].is_changing(&(pages[0]..pages[pages.len() - 1] + 1)) {
         pages = vec![page];
     }

@@ -2,6 +2,7 @@
 
 pub mod appetite;
 mod geometry;
+pub mod load;
 pub mod readahead;
 pub mod replacement;
 pub mod scouting;

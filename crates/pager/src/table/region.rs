@@ -19,6 +19,8 @@ pub struct Region {
     pub whole: bool,
     /// The kernel would not take a huge page here, as when the region spans two of its mappings.
     pub refuses_huge: bool,
+    /// The thread that last faulted here, or 0.
+    pub owner: u32,
 }
 
 fn slot(page: Page) -> usize {
@@ -36,6 +38,7 @@ impl Region {
             shared: 0,
             whole: false,
             refuses_huge: false,
+            owner: 0,
         }
     }
 

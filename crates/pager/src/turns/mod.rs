@@ -1,0 +1,13 @@
+//! Load control: threads that thrash together, each on memory of its own, take turns at having the cache.
+//!
+//! A thread is held back simply by serving its fault later. So nothing here can change what a program computes.
+
+mod moving;
+mod referee;
+mod roster;
+mod thread;
+mod turn;
+
+pub use moving::move_in;
+pub use referee::call_referee;
+pub use roster::{Admission, Roster};
