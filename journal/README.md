@@ -11,6 +11,7 @@ each part works now.
 - [unit-of-transfer](unit-of-transfer.md): how much to fetch at a miss
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [replacement](replacement.md): which pages leave
+- [load-control](load-control.md): letting threads that thrash take turns
 - [compression](compression.md): whether to keep evicted pages compressed on the compute node
 - [forks-and-the-cache](forks-and-the-cache.md): charging once for what forked processes share
 - [sizing-the-cache](sizing-the-cache.md): dividing a node's cache among its jobs

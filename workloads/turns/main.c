@@ -49,9 +49,10 @@ static void under_a_mutex(void) {
     pthread_mutex_unlock(&mutex);
 }
 
+// They begin to wait for each other only once they have had time to start taking turns.
 static void in_lockstep(void) {
     for (int i = 0; i < 16; i++) touch();
-    for (int other = 0; other < WORKERS; other++)
+    for (int other = 0; other < WORKERS && self->touches > quota / 2; other++)
         while (workers[other].touches < self->touches) continue;
 }
 

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use sk_memory_client::{JobPages, MemoryLost};
+use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobReport, VirtualNode};
 use sk_protocol::page::{Salt, SpaceId};
 use sk_sys::agent::Agent;
@@ -31,6 +32,7 @@ pub struct JobMemory(Arc<Job>);
 
 pub struct Job {
     pub(crate) node: Arc<Node>,
+    pub attempt: AttemptId,
     pub pages: JobPages,
     pub salt: Salt,
     pub cpu_count: u32,
@@ -58,6 +60,7 @@ impl JobMemory {
         let job = Arc::new(Job {
             pages: node.client.open_job(granted.attempt, salt, resources.memory.0),
             node: node.clone(),
+            attempt: granted.attempt,
             salt,
             cpu_count: resources.cpus,
             cpus: OnceLock::new(),
@@ -253,15 +256,6 @@ impl Job {
     /// Unlocks after a change of state, and tells whoever can go on because of it.
     pub fn settle(&self, state: MutexGuard<JobState>) {
         self.settle_waking(state, Vec::new());
-    }
-
-    /// Wakes threads that were made to wait for their turn.
-    pub fn release(&self, state: &mut MutexGuard<JobState>, held: Vec<Waiter>) {
-        if !held.is_empty() {
-            held.iter()
-                .for_each(|waiter| state.statistics.record_delay(waiter.thread, waiter.since.elapsed()));
-            MutexGuard::unlocked(state, || self.settle_waking(self.state.lock(), held));
-        }
     }
 
     pub fn settle_waking(&self, mut state: MutexGuard<JobState>, mut waiters: Vec<Waiter>) {

@@ -26,9 +26,7 @@ pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
     let mut parts = Vec::new();
     for (&id, space) in &state.spaces {
         for (&index, region) in space.table.regions.iter().filter(|(_, region)| region.cached() > 0) {
-            // A runner is about to copy what it has unprotected.
-            let is_spared = state.roster.is_runner(region.owner) && state.total_pages() <= state.reserved;
-            if !is_spared && region.entries().iter().any(|entry| entry.has(Entry::INHERITED)) {
+            if region.entries().iter().any(|entry| entry.has(Entry::INHERITED)) {
                 parts.extend(
                     space
                         .table

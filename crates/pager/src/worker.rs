@@ -26,9 +26,7 @@ pub fn start(job: &Arc<Job>) -> io::Result<()> {
 }
 
 pub fn has_work(state: &JobState) -> bool {
-    should_shrink(state)
-        || state.roster.to_join.len() > 1
-        || (!state.hints.is_empty() && state.may_prefetch())
+    should_shrink(state) || (!state.hints.is_empty() && state.may_prefetch())
 }
 
 fn should_shrink(state: &JobState) -> bool {
@@ -48,9 +46,7 @@ fn run(job: &Arc<Job>, filler: &mut Filler, is_sampler: bool) {
     let mut state = job.state.lock();
     while !state.closed {
         let worked = !job.is_killed()
-            && (filler.prefetch(&mut state)
-                || (should_shrink(&state) && shrink(job, &mut state))
-                || join(job, &mut state));
+            && (filler.prefetch(&mut state) || (should_shrink(&state) && shrink(job, &mut state)));
         if worked && state.ledger.stored() > 0 {
             turns::call_referee(job, &mut state);
         }
@@ -80,9 +76,9 @@ fn shrink(job: &Arc<Job>, state: &mut MutexGuard<JobState>) -> bool {
     if state.sweep.census_under_way {
         return false;
     }
-    if state.ledger.inherited > if outgrown { 0 } else { state.geometry.limit / 64 }
-        && sharing::census(job, state)
-    {
+    // But while runners move in, a census would only protect again what they are about to copy.
+    let is_doubtful = state.ledger.inherited > state.geometry.limit / 64 && !state.roster.has_leavers;
+    if (is_doubtful || (outgrown && state.ledger.inherited > 0)) && sharing::census(job, state) {
         return true;
     }
     if outgrown
@@ -105,36 +101,6 @@ fn shrink(job: &Arc<Job>, state: &mut MutexGuard<JobState>) -> bool {
         (false, _) => Aim::Guessed,
     };
     evict::one_batch(job, state, aim) || (state.leaving == 0 && land_forgotten(job, state, 0))
-}
-
-fn join(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
-    if state.roster.to_join.len() < 2 {
-        return false;
-    }
-    let (id, index) = state.roster.to_join.remove(0);
-    let pages = crate::table::region_pages(index);
-    let Some(space) = state.spaces.get_mut(&id) else { return true };
-    let Some(region) = space.table.regions.get(&index) else { return true };
-    use crate::table::Entry;
-    if !space.takes_background_work()
-        || !space.may_protect(&pages)
-        || !region.entries().iter().all(|e| e.is_settled() && !e.has(Entry::SHARED | Entry::INHERITED))
-    {
-        return true;
-    }
-    let (process, operation) = (space.process.clone(), space.begin(pages.clone(), true));
-    MutexGuard::unlocked(state, || {
-        let _ = process.uffd.unprotect(crate::table::addresses_of(&pages));
-        let r = process.inside().unwrap().agent.run(
-            &[sk_sys::agent::Syscall::new(libc::SYS_madvise, &[pages.start * PAGE, 512 * PAGE, 25])],
-            &[],
-        );
-        if !matches!(r.as_deref(), Ok([0])) {
-            eprintln!("TIME collapse {r:?}");
-        }
-        job.finish(job.state.lock(), id, &operation);
-    });
-    true
 }
 
 /// Lands a region that has been parked for `age` or longer, so that it can be evicted.

@@ -49,7 +49,7 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
     if let Aim::Region(space, index) = aim {
         return revolve(state, &|_, place, _| place == (space, index), &may_go);
     }
-    if state.roster.has_leavers && std::env::var("SK_NOEV").is_err() {
+    if state.roster.has_leavers {
         match revolve(state, &|state, _, region| state.roster.is_leaving(region.owner), &may_go) {
             None => state.roster.has_leavers = false,
             batch => return batch,

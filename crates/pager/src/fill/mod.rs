@@ -42,7 +42,6 @@ pub struct Filler<'a> {
     served: Option<(Arc<Process>, Range<Page>)>,
     last_thread: u32,
     trip: Option<(scouting::Trip, Waiter)>,
-    pub boosted: bool,
 }
 
 impl<'a> Filler<'a> {
@@ -54,7 +53,6 @@ impl<'a> Filler<'a> {
             served: None,
             last_thread: 0,
             trip: None,
-            boosted: false,
         }
     }
 
@@ -149,13 +147,6 @@ impl<'a> Filler<'a> {
 
     fn fill(&mut self, process: &Arc<Process>, mut fill: Fill, waiter: Option<Waiter>) {
         let began = Instant::now();
-        let boost = fill.pages.len() > 64
-            && std::env::var("SK_BOOST").is_ok()
-            && std::thread::current().name() == Some("poller");
-        if boost {
-            let _ = sk_sys::scheduling::set_idle(0, false);
-        }
-        self.boosted |= boost;
         let mut buffer = fill.buffer.take();
         let space = buffer.as_deref_mut().unwrap_or(&mut self.small);
         let loaded = load::load(self.job, self.reader, process.id, std::slice::from_ref(&fill), space)

@@ -63,13 +63,14 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
     }
     // Neither can evict yet, and what they wait for is needed before they can.
     let urgent = forking || !space.process.is_attached() || space.is_in_hand(&(page..page + 1));
-    let admission = match protected == entry.has(Entry::CACHED) && is_mapped && !urgent {
-        true => state.roster.admit(fault, &mut space.table.region_mut(page, &mut state.ledger).owner),
-        false => Admission::AsUsual,
+    let admission = if protected == entry.has(Entry::CACHED) && is_mapped && !urgent {
+        state.roster.admit(fault, &mut space.table.region_mut(page, &mut state.ledger).owner)
+    } else {
+        Admission::AsUsual
     };
     match (protected, entry.has(Entry::CACHED)) {
         _ if admission == Admission::Later => Plan::WaitForTurn,
-        (true, true) => unprotect::plan(state, id, page, urgent, admission),
+        (true, true) => unprotect::plan(state, id, page, urgent, admission == Admission::InBulk),
         (true, false) => Plan::Wake,
         (false, true) => {
             space.doubted = (page, if space.doubted.0 == page { space.doubted.1 + 1 } else { 0 });
@@ -89,10 +90,12 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
 fn missing(state: &mut JobState, fault: &Waiter, urgent: bool, admission: Admission) -> Plan {
     let (id, page) = (fault.process.id, fault.page);
     let is_tight = state.room() < state.geometry.batch as i64;
+    let in_bulk = admission == Admission::InBulk && state.spaces[&id].table.entry(page).has(Entry::STORED);
     // A stream does better to wait for a whole batch of room than to creep on page by page.
-    let wants_batch =
-        || admission == Admission::WholeRegion || state.spaces[&id].readahead.expects_batch_at(page);
-    if is_tight && !urgent && (state.room() < 1 || wants_batch()) {
+    if is_tight
+        && !urgent
+        && (state.room() < 1 || in_bulk || state.spaces[&id].readahead.expects_batch_at(page))
+    {
         return Plan::WaitForRoom;
     }
     state.statistics.faults += 1;
@@ -105,9 +108,9 @@ fn missing(state: &mut JobState, fault: &Waiter, urgent: bool, admission: Admiss
     if is_tight || admission == Admission::OnePage {
         return Plan::Fill(claim(state, id, vec![page], false, |_| Reason::Miss));
     }
-    let Guess { mut pages, reason, mut ahead } = with_readahead(state, fault, Readahead::guess);
-    if admission == Admission::WholeRegion && state.spaces[&id].table.entry(page).has(Entry::STORED) {
-        (pages, ahead) = turns::move_in(state, fault);
+    let Guess { mut pages, reason, ahead } = with_readahead(state, fault, Readahead::guess);
+    if in_bulk {
+        pages = turns::move_in(state, id, page);
     }
     if urgent || state.spaces[&id].is_changing(&(pages[0]..pages[pages.len() - 1] + 1)) {
         pages = vec![page];

@@ -5,32 +5,32 @@ use sk_protocol::page::SpaceId;
 use super::plan::Plan;
 use crate::state::JobState;
 use crate::table::{Entry, Page, REGION, overlap, region_pages};
-use crate::turns::Admission;
 
 /// When room is short, a store to a shared page is taken to be the first of this many.
 const UNSHARED_TOGETHER: u64 = 4;
 
 /// The page is shared and about to be copied, or an eviction left it so.
-pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool, admission: Admission) -> Plan {
+pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool, in_bulk: bool) -> Plan {
     let (geometry, room, spare_room) = (state.geometry, state.room(), state.spare_room());
-    let space = state.space(id).0;
+    let (space, ledger) = state.space(id);
     if !space.may_protect(&(page..page + 1)) {
         return Plan::Wait;
     }
     let extent = space.table.layout.at(page).expect("a cached page is mapped");
     let whole = overlap(&region_pages(page / REGION), &extent.pages);
     let is_shared = |page| space.table.entry(page).has(Entry::SHARED);
-    let mut pages =
-        if admission == Admission::WholeRegion || spare_room > (geometry.limit / 32 + REGION) as i64 {
-            whole
-        } else if is_shared(page) {
-            let pages = UNSHARED_TOGETHER;
-            overlap(&(page / pages * pages..(page / pages + 1) * pages), &whole)
-        } else {
-            let start =
-                (whole.start..page).rfind(|&page| is_shared(page)).map_or(whole.start, |shared| shared + 1);
-            start..(page..whole.end).find(|&page| is_shared(page)).unwrap_or(whole.end)
-        };
+    let mut pages = if spare_room > (geometry.limit / 32 + REGION) as i64 {
+        whole
+    } else if in_bulk {
+        overlap(&geometry.batch_around(page), &whole)
+    } else if is_shared(page) {
+        let pages = UNSHARED_TOGETHER;
+        overlap(&(page / pages * pages..(page / pages + 1) * pages), &whole)
+    } else {
+        let start =
+            (whole.start..page).rfind(|&page| is_shared(page)).map_or(whole.start, |shared| shared + 1);
+        start..(page..whole.end).find(|&page| is_shared(page)).unwrap_or(whole.end)
+    };
     if urgent || !space.may_protect(&pages) {
         pages = page..page + 1;
     }
@@ -38,10 +38,6 @@ pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool, admissi
     if !shared.is_empty() && room < shared.len() as i64 && !urgent {
         return Plan::WaitForRoom;
     }
-    if admission == Admission::WholeRegion {
-        state.roster.moved_in(shared.len() as u64);
-    }
-    let (space, ledger) = state.space(id);
     // The copies that follow are new pages of the cache, and must not look as old as what they copied.
     ledger.now.0 += shared.len() as u64;
     let now = ledger.now;
@@ -49,6 +45,9 @@ pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool, admissi
         .table
         .update(&shared, ledger, |entry| entry.without(Entry::SHARED).with(Entry::INHERITED).stamped(now));
     let operation = space.begin(pages, true);
+    if in_bulk {
+        state.roster.moved_in(shared.len() as u64);
+    }
     state.statistics.faults += 1;
     Plan::Unprotect(operation)
 }

@@ -272,9 +272,6 @@ impl Poller {
         if filler.has_trip() {
             self.scout(pollers, filler);
         }
-        if std::mem::take(&mut filler.boosted) {
-            self.promoted.store(true, SeqCst);
-        }
         if served {
             self.served.fetch_add(1, Relaxed);
             self.idle_checks.store(0, Relaxed);

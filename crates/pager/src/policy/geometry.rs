@@ -1,6 +1,8 @@
 //! How a cache of a given size is divided up.
 
-use crate::table::{REGION, Tick};
+use std::ops::Range;
+
+use crate::table::{Page, REGION, Tick};
 
 /// All in pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +19,10 @@ impl Geometry {
     pub fn new(limit: u64) -> Self {
         let batch = 1 << (limit / 48).clamp(16, REGION).ilog2();
         Self { limit, batch, buffers: (limit / 24 / batch).clamp(4, 16) }
+    }
+
+    pub fn batch_around(&self, page: Page) -> Range<Page> {
+        page / self.batch * self.batch..(page / self.batch + 1) * self.batch
     }
 
     /// The pageable room that a job keeps however much of its memory cannot be paged.

@@ -5,27 +5,27 @@ use std::time::Instant;
 
 use sk_protocol::page::SpaceId;
 
-use crate::policy::load::Prospects;
+use crate::policy::load::{Faults, Prospects};
 use crate::state::Waiter;
 use crate::table::REGION;
 
 /// How many faults a thread that was not thrashing may take during a turn, before it has to queue too.
-const BYSTANDERS_GRACE: u32 = 512;
+const MOST_GRACE: u32 = 512;
 
 #[derive(Default)]
 pub struct Roster {
     /// Faults are counted only while there is a referee.
     pub(super) has_referee: bool,
     pub(super) is_turn: bool,
+    pub(super) has_held_threads: bool,
     pub(super) prospects: Prospects,
     pub(super) members: BTreeMap<u32, Member>,
-    /// How many more pages the runners may bring in whole regions at a time, in place of others' pages.
+    /// How many more pages the runners may bring in by whole batches, in place of others' pages.
     pub(super) vacancy: u64,
-    /// How many they have brought in this round.
+    /// How many they have so brought in this round.
     pub(super) moved: u64,
-    /// Whether held threads may have pages left in the cache.
+    /// Whether the cache may still have pages that should make way for the runners'.
     pub has_leavers: bool,
-    pub to_join: Vec<(SpaceId, u64)>,
     /// A region to evict, to see whether its thread comes for it.
     pub bait: Option<(SpaceId, u64)>,
 }
@@ -37,14 +37,13 @@ pub(super) struct Member {
     pub held_fault: Option<Waiter>,
     pub last_fault: Instant,
     last_region: u64,
-    pub faults: u64,
-    /// Faults in another region than its last, and those of them where it was also the last to fault.
-    pub moves: u64,
-    pub moves_at_home: u64,
+    /// Since it was last measured.
+    pub faults: Faults,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
+    /// It is not in the queue, or there is no turn.
     Bystander,
     Runner,
     /// It runs while a runner is blocked.
@@ -56,17 +55,17 @@ pub(super) enum Standing {
 pub enum Admission {
     AsUsual,
     /// The thread is moving into a cache that others have left, so all that it may want is worth bringing.
-    WholeRegion,
+    InBulk,
     /// It is out of turn.
     OnePage,
     Later,
 }
 
 impl Roster {
-    /// Decides on a fault that has work to do, in a region where `owner` was the last thread to fault.
+    /// Decides on a fault that has work to do, and updates the `owner` of its region.
     pub fn admit(&mut self, fault: &Waiter, owner: &mut u32) -> Admission {
         let admission = if self.has_referee { self.count(fault, *owner) } else { Admission::AsUsual };
-        if matches!(admission, Admission::AsUsual | Admission::WholeRegion) {
+        if matches!(admission, Admission::AsUsual | Admission::InBulk) {
             *owner = fault.thread;
         }
         admission
@@ -82,19 +81,23 @@ impl Roster {
             };
             member.grace = grace;
         }
-        member.faults += 1;
+        member.faults.all += 1;
         if std::mem::replace(&mut member.last_region, fault.page / REGION) != fault.page / REGION {
-            member.moves += 1;
-            member.moves_at_home += u64::from(owner == fault.thread);
+            member.faults.moves += 1;
+            member.faults.trespasses += u64::from(owner != 0 && owner != fault.thread);
         }
         match member.standing {
             Standing::Held => Admission::OnePage,
-            Standing::Runner if self.vacancy > 0 => Admission::WholeRegion,
+            Standing::Runner if self.vacancy > 0 => Admission::InBulk,
             _ => Admission::AsUsual,
         }
     }
 
-    /// A runner was given this many pages at once.
+    pub fn scouted(&mut self, thread: u32, pages: u64) {
+        self.members.entry(thread).and_modify(|member| member.faults.scouted += pages);
+    }
+
+    /// A runner was given this many pages in bulk.
     pub fn moved_in(&mut self, pages: u64) {
         self.vacancy = self.vacancy.saturating_sub(pages);
         self.moved += pages;
@@ -105,35 +108,43 @@ impl Roster {
         self.members.get_mut(&fault.thread).expect("it was counted").held_fault.replace(fault)
     }
 
-    pub(super) fn holds_a_fault(&self) -> bool {
-        self.members.values().any(|member| member.held_fault.is_some())
+    /// Whether this owner's regions should leave the cache first: it is held, or has not faulted for long.
+    pub fn is_leaving(&self, owner: u32) -> bool {
+        owner != 0 && self.standing(owner).is_none_or(|standing| standing == Standing::Held)
     }
 
     pub fn is_held(&self, thread: u32) -> bool {
-        self.has_standing(thread, Standing::Held)
+        self.standing(thread) == Some(Standing::Held)
     }
 
-    /// Whether the regions of this owner should leave the cache first.
-    pub fn is_leaving(&self, owner: u32) -> bool {
-        owner != 0 && self.members.get(&owner).is_none_or(|member| member.standing == Standing::Held)
+    fn standing(&self, thread: u32) -> Option<Standing> {
+        self.members.get(&thread).map(|member| member.standing)
     }
 
-    pub fn is_runner(&self, thread: u32) -> bool {
-        self.has_standing(thread, Standing::Runner)
+    pub(super) fn is_runner(&self, thread: u32) -> bool {
+        self.standing(thread) == Some(Standing::Runner)
     }
 
-    fn has_standing(&self, thread: u32, standing: Standing) -> bool {
-        self.members.get(&thread).is_some_and(|member| member.standing == standing)
+    pub(super) fn held_faults(&self) -> usize {
+        self.members.values().filter(|member| member.held_fault.is_some()).count()
+    }
+
+    /// Gives every thread leave for a few more `faults` out of turn. Returns those that were held.
+    pub(super) fn indulge(&mut self, faults: u32) -> Vec<Waiter> {
+        let indulge = |member: &mut Member| {
+            if member.standing != Standing::Runner {
+                member.grace = MOST_GRACE.min(member.grace + faults);
+            }
+            member.held_fault.take()
+        };
+        self.members.values_mut().filter_map(indulge).collect()
     }
 
     /// Returns the faults that were held.
     pub(super) fn end_turn(&mut self) -> Vec<Waiter> {
-        (self.is_turn, self.has_leavers, self.vacancy, self.bait) = (false, false, 0, None);
-        let release = |member: &mut Member| {
-            (member.standing, member.grace) = (Standing::Bystander, BYSTANDERS_GRACE);
-            member.held_fault.take()
-        };
-        self.members.values_mut().filter_map(release).collect()
+        (self.is_turn, self.has_leavers, self.vacancy, self.moved, self.bait) = (false, false, 0, 0, None);
+        self.members.values_mut().for_each(|member| member.standing = Standing::Bystander);
+        self.indulge(MOST_GRACE)
     }
 }
 
@@ -141,18 +152,11 @@ impl Member {
     fn new(now: Instant) -> Self {
         Self {
             standing: Standing::Bystander,
-            grace: BYSTANDERS_GRACE,
+            grace: MOST_GRACE,
             held_fault: None,
             last_fault: now,
             last_region: 0,
-            faults: 0,
-            moves: 0,
-            moves_at_home: 0,
+            faults: Faults::default(),
         }
-    }
-
-    /// Gives it leave for a few more faults out of turn.
-    pub fn indulge(&mut self, faults: u32) {
-        self.grace = BYSTANDERS_GRACE.min(self.grace + faults);
     }
 }

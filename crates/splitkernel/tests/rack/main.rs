@@ -22,5 +22,6 @@ mod shared_memory;
 mod small_cache;
 mod storage;
 mod storage_sessions;
+mod turns;
 mod virtual_node;
 mod workloads;

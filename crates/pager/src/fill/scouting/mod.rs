@@ -40,6 +40,9 @@ pub struct Trip {
 /// Decides whether a miss is to be followed by a trip.
 pub fn plan(state: &mut JobState, fault: &Waiter, fill: &Fill, registers: Option<Registers>) -> Option<Trip> {
     let registers = registers.filter(|_| fill.pages.len() <= FEW_PAGES && !fill.is_blank())?;
+    if state.roster.is_held(fault.thread) {
+        return None;
+    }
     let (geometry, room) = (state.geometry, state.room());
     let space = state.space(fault.process.id).0;
     if !may_be_scouted(space) || room < geometry.batch as i64 / 2 {
@@ -80,6 +83,7 @@ impl Filler<'_> {
         let (tally, mut found) = explored.unwrap_or_default();
 
         let mut state = job.lock_urgently();
+        state.roster.scouted(waiter.thread, tally.found.into());
         let (space, ledger) = state.space(process.id);
         space.trips -= 1;
         if space.scouting.returned(
