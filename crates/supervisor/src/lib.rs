@@ -65,9 +65,12 @@ impl Supervisor {
         let job = Job::new(memory, shared_files, machine)?;
         let (paging_requests, requests) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);
+        let cpus = job.cpu_set();
         let trace = move || match Tracer::seize(host_pid, job, requests) {
             Ok(tracer) => {
                 let _ = report.send(Ok(()));
+                // A stopped thread leaves its CPU free. On any other we would wait behind another job.
+                let _ = rustix::thread::sched_setaffinity(None, &cpus);
                 tracer.run();
             }
             Err(error) => drop(report.send(Err(error))),
