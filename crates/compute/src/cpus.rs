@@ -4,8 +4,12 @@ use std::collections::BTreeMap;
 
 use rand::seq::SliceRandom;
 
-/// Prefers CPUs with few of our jobs, and among those the ones that were lately idle. The rest is chance:
-/// several compute nodes may share a host, and must not all start from the same CPU.
+/// Several compute nodes may share a host, and all see the same loads. If they took the idlest CPU they would all take
+/// the same one, so only one above this share is avoided.
+const BUSY_PERCENT: u64 = 75;
+
+/// Prefers CPUs with few of our jobs, then those that nothing else keeps busy, then the caller's own, which the kernel
+/// has just found to be free. The rest is chance.
 pub struct CpuPool {
     cpus: BTreeMap<usize, Cpu>,
 }
@@ -13,8 +17,7 @@ pub struct CpuPool {
 #[derive(Default)]
 struct Cpu {
     jobs: u32,
-    /// How busy it lately was, in quarters.
-    load: u64,
+    is_busy: bool,
     ticks: Ticks,
 }
 
@@ -43,7 +46,8 @@ impl CpuPool {
     pub fn take(&mut self, count: usize) -> Vec<usize> {
         let mut candidates: Vec<_> = self.cpus.iter_mut().collect();
         candidates.shuffle(&mut rand::rng());
-        candidates.sort_by_key(|(_, cpu)| (cpu.jobs, cpu.load));
+        let here = rustix::thread::sched_getcpu();
+        candidates.sort_by_key(|(number, cpu)| (cpu.jobs, cpu.is_busy, **number != here));
         candidates.truncate(count.max(1));
         candidates.sort_by_key(|(number, _)| **number);
         candidates.iter_mut().for_each(|(_, cpu)| cpu.jobs += 1);
@@ -65,7 +69,8 @@ impl CpuPool {
             };
             let now = Ticks { all: counters.iter().sum(), idle: idle + waiting };
             let all = now.all.saturating_sub(cpu.ticks.all);
-            cpu.load = (4 * all.saturating_sub(now.idle.saturating_sub(cpu.ticks.idle))) / all.max(1);
+            let busy = all.saturating_sub(now.idle.saturating_sub(cpu.ticks.idle));
+            cpu.is_busy = 100 * busy / all.max(1) >= BUSY_PERCENT;
             cpu.ticks = now;
         }
     }
