@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Effort;
+use super::{BULK_DISCOUNT, Effort};
 
 /// How much better than running together a turn must be.
 const MARGIN: f64 = 1.1;
@@ -25,6 +25,13 @@ pub struct Round {
     pub occupancy: Occupancy,
     /// How many threads run or would like to.
     pub contenders: usize,
+}
+
+impl Round {
+    /// Whether bulk was much of the cache or, where the network or eviction is slow, most of what faults brought.
+    fn is_moving_in(&self) -> bool {
+        self.moved > (self.occupancy.limit / 32).min(BULK_DISCOUNT * self.effort.faults.cost())
+    }
 }
 
 /// How much of the cache the runners have, in pages.
@@ -97,7 +104,7 @@ impl Course {
                 return false;
             }
             self.add_seats(round, seats);
-        } else if round.moved > limit / 32 && self.moved < 2 * limit {
+        } else if round.is_moving_in() && self.moved < 2 * limit {
             self.moving_in += round.effort.time;
             self.poor_rounds = 0;
         } else if !self.bears(round, seats) {
