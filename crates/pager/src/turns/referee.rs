@@ -17,7 +17,7 @@ use crate::state::JobState;
 /// How long all threads are watched running together.
 const WINDOW: Duration = Duration::from_millis(50);
 /// A thread whose faults cost this many misses in a window is one of those that thrash.
-const HEAVY: u64 = 50;
+const HEAVY: u64 = 16;
 
 /// Starts the referee if there is none. It leaves when the faults stop.
 pub fn call_referee(job: &Arc<Job>, state: &mut MutexGuard<JobState>) {
