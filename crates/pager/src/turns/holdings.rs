@@ -3,7 +3,7 @@
 use rand::seq::IteratorRandom;
 use sk_protocol::page::SpaceId;
 
-use crate::policy::load::Occupancy;
+use crate::policy::load::{Footprint, Occupancy};
 use crate::state::JobState;
 use crate::table::{Entry, Page, Region, overlap};
 
@@ -22,10 +22,16 @@ pub(super) fn occupancy(state: &JobState) -> Occupancy {
     Occupancy { runners: theirs.map(|(_, region)| region.cached()).sum(), limit: state.geometry.limit }
 }
 
-/// About how many pages a thread has, cached or not.
-pub(super) fn footprint(state: &JobState, thread: u32) -> u64 {
-    let its = regions(state).filter(|(_, region)| region.owner == thread);
-    its.map(|(_, region)| region.cached().max(region.stored())).sum()
+pub(super) fn footprint(state: &JobState, thread: u32) -> Footprint {
+    let pages = |region: &Region| region.cached().max(region.stored());
+    let mut footprint = Footprint::default();
+    for regions in state.spaces.values().map(|space| space.table.regions.values()) {
+        let own: u64 = regions.clone().filter(|region| region.owner == thread).map(pages).sum();
+        if own > 0 {
+            footprint = Footprint { own, process: regions.map(pages).sum() };
+        }
+    }
+    footprint
 }
 
 /// The space and index of a region that one of `threads` has in the cache.

@@ -11,7 +11,7 @@ use super::roster::Standing;
 use super::thread::Threads;
 use super::{holdings, turn};
 use crate::job::Job;
-use crate::policy::load::{Effort, may_fit};
+use crate::policy::load::Effort;
 use crate::state::JobState;
 
 /// How long all threads are watched running together.
@@ -58,7 +58,7 @@ impl<'a> Referee<'a> {
             let together = self.measure(&mut state);
             let (threads, limit) = (self.queue.len(), state.geometry.limit);
             if state.roster.prospects.favour_turn(&together, limit)
-                && self.queue.threads().any(|id| may_fit(holdings::footprint(&state, id), threads, limit))
+                && self.queue.threads().any(|id| holdings::footprint(&state, id).may_fit(threads, limit))
             {
                 turn::take(&mut self, &mut state, &together);
             }

@@ -57,12 +57,21 @@ impl Prospects {
     }
 }
 
-/// Whether one of these `threads`, with a `footprint` of so many pages, could gain from having the cache.
-///
-/// A lone thread has it already, but a turn brings it back in bulk, in place of what others have left there.
-pub fn may_fit(footprint: u64, threads: usize, limit: u64) -> bool {
-    match threads {
-        1 => Occupancy { runners: footprint, limit }.vacancy() > 0,
-        _ => footprint < 3 * limit,
+/// About how many pages a thread has, cached or not, and how many its whole process has.
+#[derive(Clone, Copy, Default)]
+pub struct Footprint {
+    pub own: u64,
+    pub process: u64,
+}
+
+impl Footprint {
+    /// Whether this one of so many thrashing `threads` could gain from having the cache.
+    ///
+    /// A lone thread has it already, but a turn brings its process back in bulk, in place of what others left there.
+    pub fn may_fit(self, threads: usize, limit: u64) -> bool {
+        match threads {
+            1 => Occupancy { runners: self.process, limit }.vacancy() > 0,
+            _ => self.own < 3 * limit,
+        }
     }
 }
