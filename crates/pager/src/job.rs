@@ -22,9 +22,10 @@ use crate::table::{PAGE, PageTable};
 use crate::{Account, KillReason, Node, Space, evict, rescue, worker};
 
 /// The job's threads wait for ours, so ours go first. They use the job's CPUs, and take from no other job.
-const NICENESS: i32 = -10;
-/// About 100 µs.
+pub const NICENESS: i32 = -10;
+/// About 300 µs, which outlasts the choice of a batch of victims.
 const LOCK_SPINS: u32 = 2000;
+const PAUSES_PER_SPIN: u32 = 4;
 
 /// A handle to a job's memory. The job has no threads in the pager until it has an adopted space.
 #[derive(Clone)]
@@ -241,7 +242,7 @@ impl Job {
             if let Some(state) = self.state.try_lock() {
                 return state;
             }
-            std::hint::spin_loop();
+            (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
         }
         self.state.lock()
     }
@@ -267,7 +268,8 @@ impl Job {
             }
         }
         waiters.iter().for_each(|waiter| state.statistics.record_stall(waiter.since.elapsed()));
-        let has_work = worker::has_work(&state);
+        // Each worker that wakes takes a CPU from the job, so the first calls the next if there is more to do.
+        let has_work = worker::has_work(&state) && !std::mem::replace(&mut state.worker_is_called, true);
         // A job with no adopted space has no worker to notice this.
         let outgrown =
             (state.others.total_bytes / PAGE > state.reserved).then(|| worker::out_of_memory(&state));

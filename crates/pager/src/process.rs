@@ -7,6 +7,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use rustix::process::{Pid, setpriority_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use sk_protocol::page::SpaceId;
 use sk_sys::agent::{Agent, Syscall};
 use sk_sys::pagemap::Pagemap;
@@ -15,6 +17,7 @@ use sk_sys::scheduling;
 use sk_sys::userfaultfd::{Features, Userfaultfd};
 use zerocopy::IntoBytes;
 
+use crate::job::NICENESS;
 use crate::table::{Page, addresses_of};
 
 /// Threads of the job wait for its agent, which should not in turn wait for the others.
@@ -40,6 +43,7 @@ pub struct Inside {
     memory_file: OnceLock<Option<File>>,
     /// Held while the end of the agent's staging area receives evicted pages.
     pub move_target: Mutex<()>,
+    agent_turn: Mutex<()>,
     pub staging_prepared: OnceLock<bool>,
     /// The addresses that each eviction is reading at this moment.
     pub being_copied: Mutex<Vec<Arc<[Range<u64>]>>>,
@@ -52,6 +56,7 @@ impl Process {
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
         let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
+        let _ = setpriority_process(Pid::from_raw(agent.pid()), NICENESS);
         let (memory, pagemap) = (ProcessMemory::of(agent.pid()), Pagemap::open(agent.pid())?);
         let inside = Inside {
             agent,
@@ -59,6 +64,7 @@ impl Process {
             pagemap,
             memory_file: OnceLock::new(),
             move_target: Mutex::new(()),
+            agent_turn: Mutex::new(()),
             staging_prepared: OnceLock::new(),
             being_copied: Mutex::default(),
         };
@@ -80,6 +86,23 @@ impl Process {
 }
 
 impl Inside {
+    /// Has the agent make calls on the caller's CPU.
+    ///
+    /// Left to the scheduler, it and then the caller would each wake on some other poller's CPU, and now and then
+    /// preempt one that holds the job's lock.
+    pub fn run_here(&self, calls: &[Syscall], data: &[u8]) -> io::Result<Vec<i64>> {
+        let _turn = self.agent_turn.lock();
+        let agent = Pid::from_raw(self.agent.pid());
+        let (ours, its) = (sched_getaffinity(None)?, sched_getaffinity(agent)?);
+        let mut here = CpuSet::new();
+        here.set(sched_getcpu());
+        let confine = |caller, task| _ = [sched_setaffinity(None, caller), sched_setaffinity(agent, task)];
+        confine(&here, &here);
+        let results = self.agent.run(calls, data);
+        confine(&ours, &its);
+        results
+    }
+
     /// Slower than [`Inside::memory`], but a read of an absent page fails instead of waiting.
     pub fn memory_file(&self) -> Option<&File> {
         self.memory_file.get_or_init(|| File::open(format!("/proc/{}/mem", self.agent.pid())).ok()).as_ref()
@@ -91,7 +114,7 @@ impl Inside {
         let advice = libc::MADV_DONTNEED as u64;
         // One call costs one TLB shootdown. Kernels before 6.13 refuse it, and take a call for each run.
         let all = [self.agent.pidfd_number() as u64, self.agent.data_address(), runs.len() as u64, advice];
-        let result = self.agent.run(&[Syscall::new(libc::SYS_process_madvise, &all)], vectors.as_bytes())?[0];
+        let result = self.run_here(&[Syscall::new(libc::SYS_process_madvise, &all)], vectors.as_bytes())?[0];
         let mut bytes = result.max(0) as u64;
         let done = vectors
             .iter()

@@ -24,6 +24,8 @@ const AGENT_PAGES: u64 = 16;
 /// Kept free for what cannot wait for room: urgent faults, and growth that we hear of afterwards.
 const MARGIN_PAGES: u64 = 192;
 
+/// Aligned so that those who spin on the lock do not take a cache line from its holder.
+#[repr(align(128))]
 pub struct JobState {
     pub geometry: Geometry,
     pub headroom: Headroom,
@@ -57,6 +59,8 @@ pub struct JobState {
     /// The same for when one of them ends, as that is often the peak.
     pub next_parting_sample: Instant,
     pub may_have_pinned_pages: bool,
+    /// A worker has been woken, and has not looked for work yet.
+    pub worker_is_called: bool,
     pub closed: bool,
     pub statistics: Statistics,
 }
@@ -141,6 +145,7 @@ impl JobState {
             next_sample: Instant::now(),
             next_parting_sample: Instant::now(),
             may_have_pinned_pages: false,
+            worker_is_called: false,
             closed: false,
             statistics: Statistics::default(),
         }

@@ -45,11 +45,14 @@ pub fn out_of_memory(state: &JobState) -> KillReason {
 fn run(job: &Arc<Job>, filler: &mut Filler, is_sampler: bool) {
     let mut state = job.state.lock();
     while !state.closed {
+        state.worker_is_called = false;
         let worked = !job.is_killed()
             && (filler.prefetch(&mut state) || (should_shrink(&state) && shrink(job, &mut state)));
         if worked && state.ledger.stored() > 0 {
             turns::call_referee(job, &mut state);
         }
+        // A call that came while we were unlocked woke nobody, and must not silence the next.
+        state.worker_is_called = false;
         let is_sampling = is_sampler && state.spaces.len() > 1;
         if is_sampling && Instant::now() >= state.next_sample {
             state.next_sample = sharing::sample_peak(&mut state);

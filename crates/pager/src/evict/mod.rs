@@ -122,7 +122,7 @@ fn judge(job: &Job, batch: &Batch, taken: &[bool], buffer: &[u8]) -> Vec<Fate> {
 
 fn write_back(job: &Arc<Job>, batch: &Batch, fates: &[Fate], buffer: PageBuffer) {
     let id = batch.process.id;
-    let mut state = job.state.lock();
+    let mut state = job.lock_urgently();
     let (changed, blanked) = record(&mut state, batch, fates);
     let outgoing = if changed.is_empty() {
         let now = state.ledger.now;
@@ -146,7 +146,7 @@ fn write_back(job: &Arc<Job>, batch: &Batch, fates: &[Fate], buffer: PageBuffer)
         let owner = job.clone();
         job.pages.write(write, Box::new(move |result| outgoing::acknowledged(&owner, outgoing, result)));
     }
-    job.finish(job.state.lock(), id, &batch.operation);
+    job.finish(job.lock_urgently(), id, &batch.operation);
 }
 
 /// Updates the table. Returns the pages to write, with their places in the buffer, and the numbers to discard.

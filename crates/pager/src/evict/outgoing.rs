@@ -55,7 +55,7 @@ pub fn acknowledged(job: &Job, outgoing: Arc<Outgoing>, result: Result<(), Memor
         }
         return;
     }
-    let mut state = job.state.lock();
+    let mut state = job.lock_urgently();
     state.outgoing.retain(|other| !Arc::ptr_eq(other, &outgoing));
     let now = state.ledger.now;
     state.eviction_buffers.take_back(Arc::into_inner(outgoing).map(|outgoing| outgoing.buffer), now);

@@ -86,7 +86,7 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
 type Scope<'a> = &'a dyn Fn(&JobState, (SpaceId, u64), &Region) -> bool;
 
 /// Looks once round all spaces, from the hand on.
-fn revolve(state: &mut JobState, scope: Scope, is_victim: &dyn Fn(Entry) -> bool) -> Option<Batch> {
+fn revolve(state: &mut JobState, scope: Scope, is_victim: &impl Fn(Entry) -> bool) -> Option<Batch> {
     let (hand_space, hand_page) = state.sweep.hand;
     let later = state
         .spaces
@@ -117,7 +117,7 @@ fn collect(
     most: u64,
     pins: &[Range<Page>],
     in_scope: &dyn Fn(u64, &Region) -> bool,
-    is_victim: &dyn Fn(Entry) -> bool,
+    is_victim: &impl Fn(Entry) -> bool,
 ) -> Option<Vec<Page>> {
     let mut victims: Vec<Page> = Vec::new();
     let (mut end, mut bystanders) = (Page::MAX, 0);
@@ -150,9 +150,9 @@ fn collect(
                 (false, _) => continue,
             }
         }
-        for page in
-            pages.filter(|&page| is_victim(region.entry(page)) && !pins.iter().any(|pin| pin.contains(&page)))
-        {
+        let is_free = |page: &Page| pages.contains(page) && !pins.iter().any(|pin| pin.contains(page));
+        let cached = region.cached_places().map(|place| index * REGION + place);
+        for page in cached.filter(|page| is_victim(region.entry(*page)) && is_free(page)) {
             if victims.is_empty() {
                 end = space
                     .table

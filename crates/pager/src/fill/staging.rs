@@ -92,7 +92,7 @@ impl Slot {
             Syscall::new(libc::SYS_ioctl, &[agent.uffd_number() as u64, MOVE, agent.data_address()]),
         ];
         let argument = [to.start, from.start, REGION_BYTES as u64, MOVE_WITHOUT_WAKING, 0];
-        if agent.run(&calls, argument.as_bytes())?[1] == 0 {
+        if inside.run_here(&calls, argument.as_bytes())?[1] == 0 {
             return Ok(Landing { huge: inside.pagemap.is_huge(to), missing: Vec::new() });
         }
         inside.drop_pages(&[from])?;

@@ -66,10 +66,8 @@ pub fn threshold<'a>(tables: impl Iterator<Item = &'a PageTable>, cached: u64, n
     let mut samples = Vec::new();
     for region in tables.flat_map(|table| table.regions.values()) {
         if skip < region.cached() {
-            let cached = region.entries().iter().filter(|entry| entry.has(Entry::CACHED));
-            samples.extend(
-                cached.skip(skip as usize).step_by(step as usize).filter_map(|&entry| staleness(entry, now)),
-            );
+            let sampled = region.cached_places().skip(skip as usize).step_by(step as usize);
+            samples.extend(sampled.filter_map(|place| staleness(region.entry(place), now)));
             skip += (region.cached() - skip).div_ceil(step) * step;
         }
         skip -= region.cached();

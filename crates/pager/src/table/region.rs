@@ -50,6 +50,19 @@ impl Region {
         &self.entries
     }
 
+    /// Where its cached pages are. Sweeps ask under the job's lock, so entries are tested with no branches.
+    pub fn cached_places(&self) -> impl Iterator<Item = u64> {
+        self.entries.as_chunks::<32>().0.iter().zip((0..).step_by(32)).flat_map(|(entries, first)| {
+            let bit = |index: usize| u32::from(entries[index].has(Entry::CACHED)) << index;
+            let mut bits = (0..32).fold(0, |bits, index| bits | bit(index));
+            std::iter::from_fn(move || {
+                let index = (bits != 0).then(|| bits.trailing_zeros())?;
+                bits &= bits - 1;
+                Some(first + u64::from(index))
+            })
+        })
+    }
+
     /// The entry of a cached page. Those of a whole region nearly all have the same age and heat.
     pub fn typical(&self) -> Option<Entry> {
         let (low, high) = self.entries.split_at(REGION_PAGES / 2);

@@ -1,7 +1,8 @@
 //! The agent: a task that shares a program's address space and makes calls there for the pager.
 //!
 //! `UFFDIO_MOVE` and `MADV_DONTNEED` work only from inside an address space. The agent is not one of
-//! the program's threads, has a descriptor table of its own, and has no privilege that the program lacks.
+//! the program's threads, has a descriptor table of its own, and has no privilege that the program lacks,
+//! except to go first on the job's own CPUs.
 
 mod code;
 mod setup;

@@ -33,9 +33,13 @@ impl Clusters {
     /// The program has missed one of `pages`, or is about to.
     pub fn settle(&mut self, miss: &Miss, pages: &Range<Page>) {
         while self.probes.pop_front_if(|(_, placed)| !miss.is_soon_after(*placed)).is_some() {}
-        let before = self.probes.len();
-        self.probes.retain(|(page, _)| !pages.contains(page));
-        self.wanted += (1.0 - MEMORY) * (before - self.probes.len()) as f32;
+        // Counting is several times faster than retaining, and nearly always finds none.
+        let length = pages.end - pages.start;
+        let found = self.probes.iter().filter(|(page, _)| page.wrapping_sub(pages.start) < length).count();
+        if found > 0 {
+            self.probes.retain(|(page, _)| !pages.contains(page));
+            self.wanted += (1.0 - MEMORY) * found as f32;
+        }
     }
 
     pub fn pages(&mut self, miss: &Miss) -> Vec<Page> {
