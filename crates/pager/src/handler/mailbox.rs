@@ -15,7 +15,7 @@ use sk_sys::userfaultfd::Fault;
 use crate::process::Process;
 
 const THREADS: usize = 256;
-const LONGEST_QUEUE: usize = 4;
+const LONGEST_QUEUE: usize = 16;
 
 /// Which poller each thread was last seen to preempt. Threads may share a slot, as this is only a hint.
 pub struct Homes([AtomicU32; THREADS]);

@@ -7,6 +7,7 @@
 //! The price is that any other thread preempts a poller, for up to a second. So waking the thread is a poller's
 //! last act, and a sleeper promotes any poller that it finds held up in the middle of a fault.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64};
@@ -29,8 +30,10 @@ use crate::table::pages_of;
 const PREEMPTED: Duration = Duration::from_micros(4);
 /// How long a poller leaves a fault to the poller whose CPU it came from.
 const COURTESY: Duration = Duration::from_micros(15);
-/// How long a fault waits in a poller's mailbox before another takes it.
-const ABANDONED: Duration = Duration::from_micros(60);
+/// A poller that has had nothing to do for this long takes over a thread that waits at another.
+const UNEMPLOYED: Duration = Duration::from_micros(100);
+/// A fault that the watcher finds to have waited this long in a mailbox is open to all.
+const ABANDONED: Duration = Duration::from_micros(100);
 /// A poller that has had no fault for this many checks, while others have, rests until one comes from its CPU.
 const IDLE_CHECKS: u32 = 4;
 
@@ -40,7 +43,7 @@ pub struct Pollers {
     started: AtomicBool,
     pollers: Vec<Poller>,
     homes: Homes,
-    /// A fault was served on another CPU than its own since the last check.
+    /// Since the last check there has been work that a resting poller might take.
     strayed: AtomicBool,
 }
 
@@ -58,6 +61,8 @@ struct Poller {
     served: AtomicU32,
     idle_checks: AtomicU32,
     promoted: AtomicBool,
+    /// It was promoted only to send a thread elsewhere, and its others should stay.
+    is_repelling: AtomicBool,
 }
 
 /// What the pollers did since they were last inspected.
@@ -116,9 +121,23 @@ impl Pollers {
         self.pollers.iter().for_each(Poller::promote);
     }
 
-    /// A fault that has waited too long for its own poller.
-    fn abandoned(&self) -> Option<Letter> {
-        self.pollers.iter().find_map(|poller| poller.mailbox.take(ABANDONED))
+    /// A fault that has waited this long for its own poller, and that poller.
+    fn waiting(&self, age: Duration) -> Option<(Letter, &Poller)> {
+        self.pollers.iter().find_map(|poller| Some((poller.mailbox.take(age)?, poller)))
+    }
+
+    /// Serves a fault that waits at a busy poller, so that its thread will wake on the caller's CPU.
+    ///
+    /// The scheduler thinks both CPUs idle, and would leave their threads crowded together for good. But it moves
+    /// a woken thread to its waker's CPU if the old one has more load, which a promoted poller gives it.
+    fn adopt(&self, filler: &mut Filler) -> bool {
+        let Some((letter, home)) = self.waiting(COURTESY) else { return false };
+        filler.serve(&letter.process, letter.fault, false);
+        if filler.served_thread().is_some() {
+            home.promote();
+            home.is_repelling.store(true, SeqCst);
+        }
+        true
     }
 
     fn steps(&self) -> u64 {
@@ -155,7 +174,7 @@ impl Pollers {
             round.served += served;
         }
         // The watcher must not get stuck serving it, so its thread faults again, for whoever is free.
-        while let Some(Letter { process, fault, .. }) = self.abandoned() {
+        while let Some((Letter { process, fault, .. }, _)) = self.waiting(ABANDONED) {
             self.homes.set(fault.thread, None);
             process.wake(&pages_of(&(fault.address..fault.address + 1)));
         }
@@ -199,6 +218,7 @@ impl Poller {
         let pollers = &inbox.pollers;
         let mut last_served: Weak<Process> = Weak::new();
         let mut clock = Instant::now();
+        let mut last_busy = clock;
         // How many faults had been taken when one was last seen waiting.
         let mut seen_waiting = None;
         while pollers.are_on() && !self.may_rest() {
@@ -207,20 +227,30 @@ impl Poller {
                 continue;
             }
             let was_preempted = spin(&mut clock, || self.mailbox.has_mail() || job.errands.any());
-            if self.mailbox.has_mail()
-                && self.step(pollers, filler, |filler| open(self.mailbox.take(Duration::ZERO), filler))
-            {
-                continue;
+            if was_preempted {
+                last_busy = clock;
             }
+            let is_queued_here = Cell::new(false);
             // The thread that has just given up this CPU is most likely of the process that we last served.
             let read = |process: Option<Arc<Process>>, filler: &mut Filler| {
                 process.is_some_and(|process| {
-                    serve(job, &process, filler, |fault| self.forward(pollers, &process, fault))
+                    serve(job, &process, filler, |fault| {
+                        let home = self.forward(pollers, &process, fault);
+                        is_queued_here.set(home == Some(self.index));
+                        home.is_some()
+                    })
                 })
             };
             if was_preempted && self.step(pollers, filler, |filler| read(last_served.upgrade(), filler)) {
                 // If that fault was another's, ours is still to be read.
-                clock -= 2 * PREEMPTED;
+                if !is_queued_here.take() {
+                    clock -= 2 * PREEMPTED;
+                    continue;
+                }
+            }
+            if self.mailbox.has_mail()
+                && self.step(pollers, filler, |filler| open(self.mailbox.take(Duration::ZERO), filler))
+            {
                 continue;
             }
             match inbox.check(false) {
@@ -237,7 +267,9 @@ impl Poller {
                     }
                 }
                 None if pollers.pollers.iter().any(|poller| poller.mailbox.has_mail()) => {
-                    self.step(pollers, filler, |filler| open(pollers.abandoned(), filler));
+                    if clock - last_busy > UNEMPLOYED {
+                        self.step(pollers, filler, |filler| pollers.adopt(filler));
+                    }
                 }
                 None => {
                     seen_waiting = None;
@@ -255,13 +287,15 @@ impl Poller {
         self.idle_checks.load(Relaxed) >= IDLE_CHECKS
     }
 
-    /// Passes a fault to the poller on its thread's CPU, if that is another and is there to take it.
-    fn forward(&self, pollers: &Pollers, process: &Arc<Process>, fault: Fault) -> bool {
-        let home = pollers
-            .homes
-            .of(fault.thread)
-            .filter(|&home| home != self.index && !pollers.pollers[home].may_rest());
-        home.is_some_and(|home| pollers.pollers[home].mailbox.post(process, fault))
+    /// Queues a fault at the poller on its thread's CPU, and says which, unless this one should serve it now.
+    fn forward(&self, pollers: &Pollers, process: &Arc<Process>, fault: Fault) -> Option<usize> {
+        let home = &pollers.pollers[pollers.homes.of(fault.thread)?];
+        if home.mailbox.has_mail() {
+            pollers.strayed.store(true, Relaxed);
+        } else if home.index == self.index {
+            return None;
+        }
+        (!home.may_rest() && home.mailbox.post(process, fault)).then_some(home.index)
     }
 
     /// Runs `serve` where the watcher can see it, and wakes the thread that it served.
@@ -279,12 +313,17 @@ impl Poller {
         self.steps.fetch_add(1, SeqCst);
         if let Some(thread) = filler.served_thread() {
             // If the thread lives here, it will fault again before we next run.
+            let home = pollers.homes.of(thread);
             pollers.homes.set(thread, Some(self.index));
+            if self.is_repelling.load(Relaxed) && self.is_repelling.swap(false, SeqCst) {
+                self.demote(pollers);
+            }
             let before = scheduling::preemptions();
             filler.wake_served();
             let is_here = scheduling::preemptions() != before;
             if !is_here {
-                pollers.homes.set(thread, None);
+                // It is most likely still where it was.
+                pollers.homes.set(thread, home.filter(|&home| home != self.index));
                 pollers.strayed.store(true, Relaxed);
             }
         }
@@ -298,6 +337,11 @@ impl Poller {
         // Resting pollers can run its errands.
         pollers.strayed.store(true, Relaxed);
         filler.scout();
+        self.demote(pollers);
+    }
+
+    /// For the middle of a step, when the watcher may have left.
+    fn demote(&self, pollers: &Pollers) {
         self.promoted.store(false, SeqCst);
         let _ = scheduling::set_idle(0, true);
         if !pollers.are_on() {
