@@ -31,6 +31,8 @@ const USUAL_WAITS: u32 = 6;
 const MIN_CONNECT_PATIENCE: Duration = Duration::from_millis(100);
 /// A node that let a read down is avoided for this many times as long as it cost.
 const AVOIDANCE: u32 = 100;
+/// And for this many reads, or a job that seldom misses would meet a limping node in more than 1% of them.
+const AVOIDED_READS: u64 = 256;
 const MAX_AVOIDANCE: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,10 +48,16 @@ pub struct Reader {
     client: Arc<Shared>,
     urgency: Urgency,
     lines: BTreeMap<NodeId, Line>,
-    avoided: BTreeMap<NodeId, Instant>,
+    avoided: BTreeMap<NodeId, Avoidance>,
     /// A moving average of the time to an answer's first bytes.
     usual_wait: Duration,
     spin: Duration,
+}
+
+struct Avoidance {
+    since: Instant,
+    until: Instant,
+    reads: u64,
 }
 
 /// One call's pages, and how far the search for them has come.
@@ -136,9 +144,11 @@ impl Reader {
 
     /// A node is tried again once its time is up and its late answers have come.
     fn reconsider_avoided(&mut self, view: &RackView) {
-        self.avoided.retain(|&node, until| {
+        self.avoided.retain(|&node, Avoidance { since, until, reads }| {
+            *reads += 1;
+            let is_early = *reads < AVOIDED_READS && since.elapsed() < MAX_AVOIDANCE;
             let is_gone = view.is_fenced(node);
-            if !is_gone && Instant::now() < *until {
+            if !is_gone && (is_early || Instant::now() < *until) {
                 return true;
             }
             match self.lines.get_mut(&node).filter(|_| !is_gone).map(Line::drain) {
@@ -284,7 +294,9 @@ impl Reader {
         read.missing.extend(&request.places[request.checked..]);
         read.search.silent(node);
         let cost = request.last_heard.elapsed().max(MIN_PATIENCE);
-        self.avoided.insert(node, Instant::now() + (cost * AVOIDANCE).min(MAX_AVOIDANCE));
+        let since = Instant::now();
+        let until = since + (cost * AVOIDANCE).min(MAX_AVOIDANCE);
+        self.avoided.insert(node, Avoidance { since, until, reads: 0 });
         if error.as_ref().is_some_and(CallError::is_refused_or_reset) {
             self.client.membership.unreachable(node, Unreachable::Refused);
         } else if cost >= MAX_PATIENCE {

@@ -38,7 +38,7 @@ const SLICE: Duration = Duration::from_micros(100);
 const SMALL_PAGES: usize = 128;
 const SMALL_ENCRYPTED_PAGES: usize = 8;
 /// This many requests in a row that were already waiting make a flood.
-const FLOOD: u32 = 4;
+const FLOOD: u32 = 64;
 /// A reader that gave up on an answer may never read again, and the answer holds its frames. So the link is closed.
 const UNREAD_ANSWER_MS: u32 = 5000;
 const MAX_REQUEST_BYTES: usize = size_of::<ReadRequest>() + MAX_PAGES * size_of::<ReadEntry>();
