@@ -43,6 +43,33 @@ PROMISE(small_processes_are_paged_once_they_crowd_the_cache) {
     for (int i = 0; i < CHILDREN; i++) CHECK(status_of(children[i]) == 0);
 }
 
+// As a library's data is.
+static char *map_and_fill_privately(int file, long seed) {
+    char *data = mmap(NULL, MIB, READ_WRITE, MAP_PRIVATE, file, 0);
+    fill(data, MIB, seed);
+    return data;
+}
+
+// The test reads the job's report.
+PROMISE(load_libraries_into_a_full_cache) {
+    int file = filled_file(MIB, 0);
+    fill(map(64 * MIB, 0), 64 * MIB, 1);
+    for (int i = 0; i < 3; i++) map_and_fill_privately(file, i);
+    usleep(500000);
+}
+
+PROMISE(small_file_mappings_are_paged_once_they_crowd_the_cache) {
+    enum { LIBRARIES = 24 };
+    int file = filled_file(MIB, 0);
+    char *data[LIBRARIES];
+    for (int i = 0; i < LIBRARIES; i++) data[i] = map_and_fill_privately(file, i);
+    for (long end = now() + 60, resident = GIB; resident > 4 * MIB; churn()) {
+        CHECK(now() < end);
+        for (int i = resident = 0; i < LIBRARIES; i++) resident += resident_bytes(data[i], MIB);
+    }
+    for (int i = 0; i < LIBRARIES; i++) CHECK(holds(data[i], MIB, i));
+}
+
 PROMISE(sysinfo_shows_the_reservation) {
     struct sysinfo *information = (struct sysinfo *)map(MIB, 0);
     information->totalram = 1;

@@ -1,11 +1,16 @@
 //! Runs stress-ng, memtester and CPython's own tests as jobs with a tiny cache.
 
+use std::ops::Range;
 use std::process::Command;
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
+use sk_protocol::compute::{Compute, Request, Response};
 use sk_protocol::job::JobReport;
 use sk_protocol::size::ByteSize;
+use sk_transport::{Endpoint, Peer};
 
 use crate::rack::{Rack, RackOptions, output_of};
 use crate::workloads;
@@ -20,20 +25,26 @@ pub struct Options {
 }
 
 const CPUS_EACH: usize = 2;
+/// Of a stressor's 10 seconds, those in which stress-ng's own process only waits for it.
+const MIDWAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(9);
+const IDLE: &str = "16M idle";
 const SMALLEST_CACHE: u64 = 16 << 20;
 
 pub fn run(options: Options) -> Result<()> {
     let cpus = options.rack.compute_cpus(crate::cpus::Cpus::allowed()?.count().div_ceil(2))?;
     let rack = Rack::up(&options.rack, &format!("--compute 1 --node-memory 16G --compute-cpus {cpus}"))?;
     rack.upload(&workloads::path("suites"), "suites")?;
+    workloads::install(&rack, "crowd")?;
+    let idle = run_case(&rack, IDLE, 0)?.misses;
+    println!("a stressor that only sleeps has {idle} misses");
     let list = output_of(&mut Command::new(workloads::path("suites/run")))?;
     // The longest come last in the list.
     let cases = Mutex::new(list.lines().rev().filter(|case| case.contains(&options.only)));
     let next = || cases.lock().expect("no thread panics").next();
     let work = || {
-        let outcomes = std::iter::from_fn(next).map(|case| (case, run_case(&rack, case)));
+        let outcomes = std::iter::from_fn(next).map(|case| (case, run_case(&rack, case, idle + 1)));
         let shown = outcomes.inspect(|(case, outcome)| match outcome {
-            Ok(figures) => println!("ok     {case}: {figures}"),
+            Ok(passed) => println!("ok     {case}: {}", passed.figures),
             Err(error) => println!("FAILED {case}: {error:#}"),
         });
         shown.filter(|(_, outcome)| outcome.is_err()).count()
@@ -46,12 +57,24 @@ pub fn run(options: Options) -> Result<()> {
     Ok(())
 }
 
-fn run_case(rack: &Rack, case: &str) -> Result<String> {
+struct Passed {
+    /// While only the stressor was at work.
+    misses: u64,
+    figures: String,
+}
+
+fn run_case(rack: &Rack, case: &str, least_misses: u64) -> Result<Passed> {
     let (cache, arguments) = case.split_once(' ').context("a case starts with its cache")?;
     let report = rack.folder().join(format!("{arguments}.json"));
     let job =
         format!("-c {CPUS_EACH} --mem 2G --time 20 --cache {cache} -D /tmp -- /rack/suites/run {arguments}");
-    let output = rack.command("run").arg("--report").arg(&report).args(job.split(' ')).output()?;
+    let mut run = rack.command("run");
+    run.args(["-J", arguments, "--report"]).arg(&report).args(job.split(' '));
+    let (output, misses) = std::thread::scope(|scope| {
+        let misses = scope.spawn(|| misses_midway(rack, arguments));
+        (run.output(), misses.join().expect("no thread panics"))
+    });
+    let output = output?;
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     ensure!(output.status.success(), "{}\n{said}", output.status);
 
@@ -59,8 +82,37 @@ fn run_case(rack: &Rack, case: &str) -> Result<String> {
     let [peak, fetched] = [report.peak_memory_bytes, report.fetched_bytes].map(ByteSize);
     let cache: ByteSize = cache.parse().map_err(anyhow::Error::msg)?;
     ensure!(cache.0 <= SMALLEST_CACHE.max(peak.0 / 4), "the cache is more than a quarter of {peak}");
-    ensure!(fetched.0 > 0, "it never paged");
+    // The other suites run alone in their jobs.
+    let misses = if arguments.starts_with("stress-ng") || case == IDLE { misses? } else { report.misses };
+    ensure!(misses >= least_misses, "it passed, but had only {misses} misses");
     let skipped = said.lines().find(|line| line.contains("stress-ng") && line.contains("skip"));
     let note = skipped.map(|line| format!(" ({line})")).unwrap_or_default();
-    Ok(format!("{:.0} s, a peak of {peak}, {fetched} fetched{note}", report.wall_seconds))
+    let (seconds, local) = (report.wall_seconds, ByteSize(report.peak_cache_bytes));
+    let figures = format!(
+        "{seconds:.0} s, a peak of {peak} ({local} local), {fetched} fetched, {misses} misses of its own{note}"
+    );
+    Ok(Passed { misses, figures })
+}
+
+/// The misses of the job called `name`, which has just been started, during [`MIDWAY`].
+fn misses_midway(rack: &Rack, name: &str) -> Result<u64> {
+    let start = Instant::now();
+    std::thread::sleep(MIDWAY.start);
+    let jobs: Vec<Value> = serde_json::from_str(&output_of(rack.command("jobs").arg("--json"))?)?;
+    let id = jobs.iter().find(|job| job["name"] == name).and_then(|job| job["id"].as_u64());
+    let node = rack.node("compute-0")?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let compute =
+            Endpoint::load(rack.folder(), &Peer::Admin, true)?.client::<Compute>(node.name, &node.address);
+        let misses = async || match compute.call(Request::LiveJobs, Duration::from_secs(5)).await? {
+            Ok(Response::LiveJobs(jobs)) => {
+                let job = jobs.into_iter().find(|job| Some(job.attempt.job.0) == id);
+                job.map(|job| job.report.misses).context("it ended early")
+            }
+            other => bail!("the compute node answered {other:?}"),
+        };
+        let before = misses().await?;
+        tokio::time::sleep_until((start + MIDWAY.end).into()).await;
+        Ok(misses().await? - before)
+    })
 }

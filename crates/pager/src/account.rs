@@ -6,10 +6,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::job::Job;
-use crate::state::JobState;
+use crate::state::{ForkState, JobState};
 use crate::table::PAGE;
 
-/// An eviction may be waiting for the very thread that wants room.
+/// The memory nodes may be away for long, and the holder has other work.
 const PATIENCE_FOR_ROOM: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,7 +45,10 @@ impl Account {
             let mut state = self.job.state.lock();
             state.promised += pages;
             self.job.settle(state);
-            let is_full = |state: &mut JobState| state.room() < 0 && !self.job.is_killed();
+            // Nothing is evicted from a space that forks, and our caller may be the one to end the fork.
+            let forks =
+                |state: &JobState| state.spaces.values().any(|space| space.fork == ForkState::UnderWay);
+            let is_full = |state: &mut JobState| state.room() < 0 && !forks(state) && !self.job.is_killed();
             self.job.progress.wait_while_for(&mut self.job.state.lock(), is_full, PATIENCE_FOR_ROOM);
         }
         self.replace(usage, pages);

@@ -16,6 +16,9 @@ fn paged(rack: &Rack, script: &str) -> String {
 
 fn passes(settings: &str, case: &str) {
     let rack = Rack::up("");
+    let crowd = rack.files().join("bin/crowd");
+    std::fs::create_dir(rack.files().join("bin")).unwrap();
+    finish(Command::new("cc").arg(format!("{WORKLOADS}/crowd/main.c")).arg("-o").arg(crowd)).succeeded();
     paged(&rack, &format!("{settings} {} {case}", rack.install(format!("{WORKLOADS}/suites/run"))));
 }
 

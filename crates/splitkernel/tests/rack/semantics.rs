@@ -100,6 +100,7 @@ promises! {
         mappings_and_forks_may_exceed_the_nodes_ram,
         populating_and_locking_everything_stay_within_the_cache,
         small_processes_are_paged_once_they_crowd_the_cache,
+        small_file_mappings_are_paged_once_they_crowd_the_cache,
         sysinfo_shows_the_reservation,
         signals_to_everyone_spare_the_agents,
         a_program_cannot_choose_cpus_outside_its_job,
@@ -116,6 +117,15 @@ fn locked_pages_may_exceed_the_cache_and_are_reported() {
     let (job, report) = rack.run_with_report(OPTIONS, &["/usr/sbin/memtester", "6M", "1"]);
     assert!(job.succeeded().contains("locked"));
     assert!(report["peak_unpaged_bytes"].as_u64().unwrap() >= 5 << 20, "{report}");
+}
+
+#[test]
+fn room_is_made_before_a_library_is_loaded_into_a_full_cache() {
+    let rack = Rack::up("");
+    let (job, report) =
+        rack.run_with_report(OPTIONS, &[&rack.install(build("rack").1), "load_libraries_into_a_full_cache"]);
+    job.succeeded();
+    assert!(report["peak_cache_bytes"].as_u64().unwrap() <= 16 << 20, "{report}");
 }
 
 #[test]

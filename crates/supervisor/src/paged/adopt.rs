@@ -9,7 +9,7 @@ use sk_sys::agent::{Agent, Area, Equipment, Source};
 use sk_sys::userfaultfd::Userfaultfd;
 
 use super::Paged;
-use super::files::large_file_parts;
+use super::files::{LARGE_FILE_MAPPING, file_parts};
 use super::heap::Heap;
 use super::layout::{Layout, Traits};
 use super::limits::Lifted;
@@ -17,7 +17,7 @@ use super::unpaged::Unpaged;
 use crate::call::overlap;
 use crate::inject::Borrowed;
 use crate::job::Job;
-use crate::procfs::{self, Mapping};
+use crate::procfs;
 
 /// What a forked child gets from a paged parent. The pager serves its faults already, but it has no agent.
 pub struct Bequest {
@@ -62,9 +62,10 @@ impl Paged {
             paged.add(&mut change, range, Traits::default())?;
         }
         drop(change);
-        if is_fresh {
-            for part in large_file_parts(paged.agent.pid(), &(0..u64::MAX), Mapping::is_writable)? {
-                paged.page_file_part(part)?;
+        for data in mappings.iter().filter(|it| is_fresh && it.is_private_file() && it.is_writable()) {
+            if data.bytes() >= LARGE_FILE_MAPPING {
+                let parts = file_parts(paged.agent.pid(), &data.range, LARGE_FILE_MAPPING)?;
+                parts.into_iter().try_for_each(|part| paged.page_file_part(part))?;
             }
         }
         Ok(paged)

@@ -21,7 +21,7 @@ use crate::job::Job;
 use crate::procfs::{self, Mapping};
 use crate::reach::Reach;
 
-/// Smaller writable file mappings, which are nearly all libraries' data, stay as they are.
+/// Smaller writable file mappings, which are nearly all libraries' data, stay as they are unless they crowd the cache.
 pub const LARGE_FILE_MAPPING: u64 = 2 << 20;
 const DEV_ZERO: (u32, u32) = (1, 5);
 
@@ -92,30 +92,21 @@ fn sealable(job: &Job, tracee: Tracee, descriptor: i32) -> Option<Backing> {
     (access == OFlags::RDWR).then_some(Backing::Sealable(file, seals))
 }
 
-/// A large part of a private file mapping, which the kernel still serves.
+/// Part of a private file mapping, which the kernel still serves.
 pub struct FilePart {
     mapping: Mapping,
-    range: Range<u64>,
+    pub range: Range<u64>,
     file: File,
 }
 
-/// Those within `range` that are `wanted`, and that would lose nothing by becoming anonymous.
-pub fn large_file_parts(
-    pid: i32,
-    range: &Range<u64>,
-    wanted: fn(&Mapping) -> bool,
-) -> io::Result<Vec<FilePart>> {
+/// Those within `range` of at least `least_bytes`, that would lose nothing by becoming anonymous.
+pub fn file_parts(pid: i32, range: &Range<u64>, least_bytes: u64) -> io::Result<Vec<FilePart>> {
     let part_of = |mapping: Mapping| {
-        let range =
-            overlap(&mapping.range, range).filter(|part| part.end - part.start >= LARGE_FILE_MAPPING)?;
+        let range = overlap(&mapping.range, range).filter(|part| part.end - part.start >= least_bytes)?;
         let file = File::open(procfs::mapped_file_path(pid, &mapping)).ok().filter(is_ordinary)?;
         procfs::is_plain(pid, &mapping).then_some(FilePart { mapping, range, file })
     };
-    Ok(procfs::mappings(pid)?
-        .into_iter()
-        .filter(|it| it.is_private_file() && wanted(it))
-        .filter_map(part_of)
-        .collect())
+    Ok(procfs::mappings(pid)?.into_iter().filter(Mapping::is_private_file).filter_map(part_of).collect())
 }
 
 impl Paged {
@@ -142,7 +133,6 @@ impl Paged {
         drop(change);
         let inside = Reach { tracee: Tracee(pid), space: Some(self.space.clone()), changing: Vec::new() };
         written.into_iter().try_for_each(|(address, contents)| inside.write(address, &contents))?;
-        self.unpaged.measure_now();
         self.call(libc::SYS_mprotect, &[range.start, range.end - range.start, mapping.protection as u64])
             .map(drop)
     }

@@ -18,11 +18,12 @@ use sk_sys::agent::{Agent, Area, Syscall};
 
 pub use self::adopt::Bequest;
 pub use self::calls::{Effect, Plan};
-pub use self::files::{LARGE_FILE_MAPPING, large_file_parts, must_be_paged};
+pub use self::files::{LARGE_FILE_MAPPING, file_parts, must_be_paged};
 use self::heap::Heap;
 use self::layout::{Layout, Traits};
 pub use self::stack::allow_growing_stacks;
 use self::unpaged::Unpaged;
+pub use self::unpaged::{SETTLING, WORTH_PAGING};
 
 pub struct Paged {
     space: Space,

@@ -3,20 +3,24 @@
 //! That is the written pages of small file mappings, and small shared mappings.
 
 use std::io;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use sk_sys::pagemap::Pagemap;
 
 use super::{LARGE_FILE_MAPPING, Paged};
+use crate::call::{PAGE, overlap};
 use crate::procfs::{self, Mapping};
 
+/// A mapping with fewer written bytes is never paged.
+pub const WORTH_PAGING: u64 = 256 << 10;
 /// The most that one process may have in small shared mappings. Further ones get files.
 const SHARED_BUDGET: u64 = 2 << 20;
 /// Unmapping is not followed, so a program that maps and unmaps would be expected to grow without end.
 const MOST_EXPECTED: u64 = 4 << 20;
 const AFTER_A_CHANGE: Duration = Duration::from_millis(100);
 /// By then a new library has been relocated and initialised, even by a process that is paging.
-const SETTLING: Duration = Duration::from_secs(1);
+pub const SETTLING: Duration = Duration::from_secs(1);
 /// A measurement may take at most this share of the time.
 const TIME_SHARE: u32 = 2000;
 /// A larger mapping is measured no further than this.
@@ -30,8 +34,9 @@ pub struct Unpaged {
     bytes: u64,
     /// What `bytes` may come to through new mappings. Room is made for that before they exist.
     expected_bytes: u64,
-    /// One mapping has so many written pages that it should be paged.
-    has_large: bool,
+    /// The mappings that would be worth paging, each with its written bytes.
+    candidates: Vec<(Range<u64>, u64)>,
+    is_measured_anew: bool,
     expected_until: Instant,
     due: Instant,
 }
@@ -45,7 +50,8 @@ impl Unpaged {
             shared_bytes: 0,
             bytes: 0,
             expected_bytes: 0,
-            has_large: false,
+            candidates: Vec::new(),
+            is_measured_anew: false,
             expected_until: now,
             due,
         }
@@ -59,10 +65,6 @@ impl Unpaged {
             self.expected_until = now + SETTLING;
         }
         self.due = self.due.min(now + AFTER_A_CHANGE);
-    }
-
-    pub fn measure_now(&mut self) {
-        (self.due, self.expected_bytes) = (Instant::now(), 0);
     }
 
     fn charge(&self) -> u64 {
@@ -82,6 +84,7 @@ impl Unpaged {
     fn measure(&mut self, pid: i32) -> io::Result<u64> {
         let (mappings, pagemap) = (procfs::mappings(pid)?, Pagemap::open(pid)?);
         let mut bytes = if self.is_forked { 0 } else { small_shared_bytes(&mappings) };
+        let mut candidates = Vec::new();
         for (index, mapping) in mappings.iter().enumerate().filter(|(_, it)| it.is_private_file()) {
             // The loader writes relocations, then makes them read-only. They precede a library's data.
             let next = mappings.get(index + 1).filter(|next| next.inode == mapping.inode);
@@ -90,11 +93,12 @@ impl Unpaged {
                 let entries = pagemap.entries(range)?;
                 let written =
                     entries.iter().filter(|it| it.is_anonymous() && (it.is_exclusive() || !self.is_forked));
-                let written = written.count() as u64 * crate::call::PAGE;
-                self.has_large |= written >= LARGE_FILE_MAPPING;
+                let written = written.count() as u64 * PAGE;
+                candidates.extend((written >= WORTH_PAGING).then(|| (mapping.range.clone(), written)));
                 bytes += written;
             }
         }
+        (self.candidates, self.is_measured_anew) = (candidates, true);
         Ok(bytes)
     }
 }
@@ -108,8 +112,25 @@ impl Paged {
         self.unpaged.charge()
     }
 
-    /// Measures, if that is due. Says whether it found a file mapping that should be paged.
-    pub fn measure_unpaged(&mut self, now: Instant) -> bool {
+    /// Stops charging for what is about to be paged, which the pager will charge for instead.
+    pub fn expect_to_page(&mut self, range: &Range<u64>) {
+        let unpaged = &mut self.unpaged;
+        let parts = unpaged.candidates.extract_if(.., |(candidate, _)| overlap(candidate, range).is_some());
+        let bytes: u64 = parts.map(|(_, written)| written).sum();
+        unpaged.bytes -= bytes;
+        unpaged.expected_bytes = unpaged.expected_bytes.saturating_sub(bytes);
+        unpaged.note_change(0);
+    }
+
+    /// The file mappings that had at least so many written bytes when last measured. Each is given once a measurement.
+    pub fn take_candidates(&mut self, least_written: u64) -> Vec<Range<u64>> {
+        let is_new = std::mem::take(&mut self.unpaged.is_measured_anew);
+        let large = self.unpaged.candidates.iter().filter(|(_, written)| is_new && *written >= least_written);
+        large.map(|(range, _)| range.clone()).collect()
+    }
+
+    /// If that is due.
+    pub fn measure_unpaged(&mut self, now: Instant) {
         let unpaged = &mut self.unpaged;
         if now >= unpaged.due {
             let started = Instant::now();
@@ -122,6 +143,5 @@ impl Paged {
                 unpaged.due = unpaged.due.min(unpaged.expected_until);
             }
         }
-        std::mem::take(&mut unpaged.has_large)
     }
 }

@@ -1,6 +1,7 @@
 //! When a light process is handed to the pager.
 
 use std::io;
+use std::time::Instant;
 
 use sk_sys::ptrace::Tracee;
 
@@ -32,7 +33,7 @@ impl Tracer {
                 }
                 LayoutCall::Remap(remap) => light.exceeds_with(tracee, remap.new_length, limit)?,
                 LayoutCall::MakeWritable(range) => {
-                    !paged::large_file_parts(tracee.0, range, |_| true)?.is_empty()
+                    !paged::file_parts(tracee.0, range, paged::LARGE_FILE_MAPPING)?.is_empty()
                 }
                 LayoutCall::Attach(attach) => job.segments.borrow().bytes(attach.id) > PAGE,
                 LayoutCall::Break(0) => false,
@@ -51,9 +52,21 @@ impl Tracer {
 
     fn is_crowded_by_a_copy_of(&mut self, tracee: Tracee) -> io::Result<bool> {
         let Some(light) = self.space_of(tracee).light() else { return Ok(false) };
-        light.resident_bytes = procfs::sizes(tracee.0)?.anonymous_resident_bytes;
+        light.measured(procfs::sizes(tracee.0)?.anonymous_resident_bytes);
         let copy = light.resident_bytes;
         Ok(self.light_bytes() + copy > self.job.light_total_limit())
+    }
+
+    /// Makes room for what a light process is about to touch.
+    pub(super) fn expect_growth(&mut self, tracee: Tracee, bytes: u64) {
+        if bytes > 0
+            && !self.job.has_cache_to_spare()
+            && let Some(light) = self.space_of(tracee).light()
+        {
+            light.resident_bytes += bytes;
+            light.expected_until = Some(Instant::now() + paged::SETTLING);
+            self.make_room();
+        }
     }
 
     pub(super) fn light_bytes(&mut self) -> u64 {
@@ -82,7 +95,7 @@ impl Tracer {
             Memory::Bequeathed(bequest) => Paged::inherit(&self.job, &mut thread, bequest),
             Memory::Paged(_) | Memory::Ending => unreachable!("a space is adopted once"),
         };
-        let paged = paged.map_err(|error| {
+        let mut paged = paged.map_err(|error| {
             let advice = "its limits on processes, descriptors or address space, or its own seccomp filter";
             io::Error::other(format!("a process's memory could not be paged ({error}); check {advice}"))
         })?;
@@ -90,6 +103,10 @@ impl Tracer {
             if let Some(words) = self.tasks.get_mut(user).and_then(|task| task.exit_words.as_mut()) {
                 words.pin_in(paged.space());
             }
+        }
+        if !self.job.has_cache_to_spare() {
+            // Or others would take the room of its libraries' data before the next patrol.
+            paged.measure_unpaged(Instant::now());
         }
         space.memory = Memory::Paged(paged);
         let missed_job_control = thread.give_back()?;
@@ -100,6 +117,23 @@ impl Tracer {
 }
 
 impl Light {
+    pub(super) fn measured(&mut self, resident_bytes: u64) {
+        let is_settling = self.expected_until.is_some_and(|until| Instant::now() < until);
+        self.resident_bytes = resident_bytes.max(if is_settling { self.resident_bytes } else { 0 });
+    }
+
+    /// Follows a call that leaves the process light, and returns how much more it may then touch.
+    pub(super) fn grow(&mut self, call: &LayoutCall) -> u64 {
+        match (call, self.heap_start) {
+            (LayoutCall::Map(map), _) if map.is_writable() && !map.is_shared() => map.length,
+            (LayoutCall::Break(new @ 1..), Some(start)) => {
+                let heap_bytes = new.saturating_sub(start);
+                heap_bytes.saturating_sub(std::mem::replace(&mut self.heap_bytes, heap_bytes))
+            }
+            _ => 0,
+        }
+    }
+
     /// Counts a new mapping. Unmapping is not counted, so `/proc` has the last word.
     fn exceeds_with(&mut self, tracee: Tracee, bytes: u64, limit: u64) -> io::Result<bool> {
         if self.mapped_bytes + bytes > limit {

@@ -7,35 +7,44 @@ use std::time::{Duration, Instant};
 use sk_sys::ptrace::Tracee;
 
 use super::{Memory, SpaceKey, Tracer};
-use crate::paged::large_file_parts;
-use crate::procfs::{self, Mapping};
+use crate::paged::{Paged, file_parts};
+use crate::procfs;
 
 /// A thread that waits for its `vfork` child, for one, does not stop. The patrol will try again.
 const PATIENCE_FOR_STOPS: Duration = Duration::from_millis(200);
 
 impl Tracer {
-    /// Pages the large file mappings within `range` that are `wanted`, if all the space's threads can be stopped.
+    /// Pages the file mappings of at least `least_bytes` within `range`, if all the space's threads can be stopped.
     pub(super) fn page_file_mappings(
         &mut self,
         key: SpaceKey,
         range: &Range<u64>,
-        wanted: fn(&Mapping) -> bool,
+        least_bytes: u64,
     ) -> io::Result<()> {
         let space = &self.spaces[&key];
         let Some(paged) = space.paged().filter(|paged| space.turn.is_none() && !paged.covers(range)) else {
             return Ok(());
         };
         let pid = paged.agent().pid();
-        if large_file_parts(pid, range, wanted)?.is_empty()
+        if file_parts(pid, range, least_bytes)?.is_empty()
             || self.is_writing_remotely()
             || !self.stop_all(key)
         {
             return Ok(());
         }
-        let Some(Memory::Paged(paged)) = self.spaces.get_mut(&key).map(|space| &mut space.memory) else {
-            return Ok(());
-        };
-        large_file_parts(pid, range, wanted)?.into_iter().try_for_each(|part| paged.page_file_part(part))
+        for part in file_parts(pid, range, least_bytes)? {
+            self.paged_at(key).expect_to_page(&part.range);
+            self.charge();
+            self.paged_at(key).page_file_part(part)?;
+        }
+        Ok(())
+    }
+
+    fn paged_at(&mut self, key: SpaceKey) -> &mut Paged {
+        match self.spaces.get_mut(&key).map(|space| &mut space.memory) {
+            Some(Memory::Paged(paged)) => paged,
+            _ => unreachable!("no stop has been taken since it was seen to be paged"),
+        }
     }
 
     /// They stay stopped until we take their stops.

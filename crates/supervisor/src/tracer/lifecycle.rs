@@ -85,6 +85,7 @@ impl Tracer {
         let light = Light { mapped_bytes, is_wanted, is_fresh: is_wanted, ..Light::default() };
         self.space_of(tracee).memory = Memory::Light(light);
         self.task(tracee).must_pause = is_wanted;
+        self.expect_growth(tracee, if is_wanted { 0 } else { mapped_bytes });
         self.resume(tracee)
     }
 

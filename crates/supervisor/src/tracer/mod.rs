@@ -96,6 +96,9 @@ struct Light {
     /// Never less than its private writable mappings, its heap aside.
     mapped_bytes: u64,
     heap_start: Option<u64>,
+    heap_bytes: u64,
+    /// Until then, `resident_bytes` includes what it has mapped and may be about to touch.
+    expected_until: Option<Instant>,
     /// It is to be adopted at its next stop.
     is_wanted: bool,
     /// Its program has not yet run an instruction.

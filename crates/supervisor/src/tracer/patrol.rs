@@ -12,8 +12,8 @@ use sk_sys::ptrace::Stop;
 use super::lifecycle::kill;
 use super::{Memory, Tracer};
 use crate::job::Job;
-use crate::paged::Paged;
-use crate::procfs::{self, Mapping};
+use crate::paged::{LARGE_FILE_MAPPING, Paged, WORTH_PAGING};
+use crate::procfs;
 
 /// How long a light process can grow its stack, or touch what it has mapped, unnoticed.
 const INTERVAL: Duration = Duration::from_millis(20);
@@ -75,10 +75,12 @@ impl Tracer {
         self.patrol.account.set_when_there_is_room(usage);
     }
 
+    fn unpaged_bytes(&self) -> u64 {
+        self.spaces.values().filter_map(|space| space.paged()).map(Paged::unpaged_bytes).sum()
+    }
+
     fn usage(&mut self) -> Usage {
-        let unpaged: u64 =
-            self.spaces.values().filter_map(|space| space.paged()).map(Paged::unpaged_bytes).sum();
-        let bytes = self.light_bytes() + unpaged + self.patrol.segment_bytes;
+        let bytes = self.light_bytes() + self.unpaged_bytes() + self.patrol.segment_bytes;
         Usage { local_bytes: bytes, total_bytes: bytes }
     }
 
@@ -94,20 +96,26 @@ impl Tracer {
 
     fn measure(&mut self, now: Instant) -> io::Result<()> {
         self.patrol.segment_bytes = self.job.segments.borrow_mut().resident_bytes(now);
-        let mut with_large_mappings = Vec::new();
+        // Each Python has 2 MiB of libraries' data, so a dozen of them would leave a small cache no room for anything else.
+        let is_crowded =
+            self.unpaged_bytes() > self.job.memory.cache_bytes() / 8 && !self.job.has_cache_to_spare();
+        let least_bytes = if is_crowded { WORTH_PAGING } else { LARGE_FILE_MAPPING };
+        let mut to_page = Vec::new();
         for (&key, space) in &mut self.spaces {
             match &mut space.memory {
                 Memory::Light(light) => {
                     let sizes = space.users.last().and_then(|user| procfs::sizes(user.0).ok());
-                    light.resident_bytes = sizes.unwrap_or_default().anonymous_resident_bytes;
+                    light.measured(sizes.unwrap_or_default().anonymous_resident_bytes);
                 }
-                Memory::Paged(paged) => with_large_mappings.extend(paged.measure_unpaged(now).then_some(key)),
+                Memory::Paged(paged) => {
+                    paged.measure_unpaged(now);
+                    to_page.extend(paged.take_candidates(least_bytes).into_iter().map(|range| (key, range)));
+                }
                 Memory::Bequeathed(_) | Memory::Ending => {}
             }
         }
         self.charge();
-        let page = |key| self.page_file_mappings(key, &(0..u64::MAX), Mapping::is_writable);
-        with_large_mappings.into_iter().try_for_each(page)
+        to_page.into_iter().try_for_each(|(key, range)| self.page_file_mappings(key, &range, least_bytes))
     }
 
     /// Interrupts light processes that are too large, alone or together, the largest first, and forked

@@ -9,7 +9,7 @@ use sk_sys::seccomp::Hatch;
 use super::{Memory, Sequel, Tracer, Turn, pins};
 use crate::call::{Call, LayoutCall, answered};
 use crate::inject::Position;
-use crate::paged::Plan;
+use crate::paged::{LARGE_FILE_MAPPING, Plan};
 use crate::procfs;
 
 impl Tracer {
@@ -99,8 +99,10 @@ impl Tracer {
         if self.needs_adopting(tracee, &call)? {
             self.adopt(tracee, Position::Trapped)?;
         }
+        let growth = self.space_of(tracee).light().map_or(0, |light| light.grow(&call));
+        self.expect_growth(tracee, growth);
         if let LayoutCall::MakeWritable(range) = &call {
-            self.page_file_mappings(self.tasks[&tracee].space, range, |_| true)?;
+            self.page_file_mappings(self.tasks[&tracee].space, range, LARGE_FILE_MAPPING)?;
         }
         let (job, space) = self.job_and_space_of(tracee);
         let Memory::Paged(paged) = &mut space.memory else {
