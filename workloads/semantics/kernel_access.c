@@ -141,3 +141,28 @@ PROMISE(robust_mutexes_report_their_owners_death_on_shared_and_protected_pages) 
         CHECK(pthread_mutex_unlock(mutex) == 0 && kill((long)child, SIGKILL) == 0 && status_of((long)child) != 0);
     }
 }
+
+// Not on the main stack, whose top may share a page with the command line.
+static void *read_the_command_line_later(void *unused) {
+    char line[PAGE] = {0};
+    for (int round = 0; round < 8; round++) churn();
+    CHECK(read(open("/proc/self/cmdline", O_RDONLY), line, PAGE - 1) > 0 && strstr(line, "kernel_access"));
+    CHECK(read(open("/proc/self/environ", O_RDONLY), line, PAGE) > 0);
+    return unused;
+}
+
+PROMISE(proc_shows_the_command_line_however_long_it_has_lain_unused) {
+    pthread_join(start_thread(read_the_command_line_later, NULL), NULL);
+}
+
+PROMISE(reading_a_process_that_exits_meanwhile_ends) {
+    char *a = map(32 * MIB, 0), *into = map(32 * MIB, 0);
+    fill(a, 32 * MIB, 1);
+    for (int round = 0; round < 6; round++) {
+        pid_t child = IN_CHILD(usleep(20000); if (round % 2) execl("/bin/true", "true", NULL));
+        // Once it has executed, it has nothing there.
+        for (long got; (got = process_vm_readv(child, &(struct iovec){into, 32 * MIB}, 1, &(struct iovec){a, 32 * MIB}, 1, 0)) > 0;)
+            CHECK(holds(into, got, 1));
+        CHECK(status_of(child) == 0);
+    }
+}

@@ -143,6 +143,11 @@ pub fn heap_start(pid: i32) -> io::Result<u64> {
     stat_field(pid, 47)?.parse().map_err(|_| malformed())
 }
 
+pub fn arguments_and_environment(pid: i32) -> io::Result<Range<u64>> {
+    let address = |field| stat_field(pid, field)?.parse::<u64>().map_err(|_| malformed());
+    Ok(address(48)?..address(51)?)
+}
+
 pub fn has_exited(pid: i32) -> bool {
     stat_field(pid, 3).map_or(true, |state| state == "Z" || state == "X")
 }

@@ -75,6 +75,8 @@ promises! {
         a_futex_wakes_after_its_word_is_evicted,
         evicted_robust_mutexes_report_their_owners_death,
         robust_mutexes_report_their_owners_death_on_shared_and_protected_pages,
+        proc_shows_the_command_line_however_long_it_has_lain_unused,
+        reading_a_process_that_exits_meanwhile_ends,
         timers_deliver_signals_on_an_evicted_stack,
     ],
     processes: [

@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 
 use rustix::process::Pid;
-use sk_pager::{Fork, Space};
+use sk_pager::{Fork, Pin, Space};
 use sk_sys::agent::{Agent, Area, Equipment, Source};
 use sk_sys::userfaultfd::Userfaultfd;
 
@@ -14,7 +14,7 @@ use super::heap::Heap;
 use super::layout::{Layout, Traits};
 use super::limits::Lifted;
 use super::unpaged::Unpaged;
-use crate::call::overlap;
+use crate::call::{PAGE, overlap};
 use crate::inject::Borrowed;
 use crate::job::Job;
 use crate::procfs;
@@ -41,6 +41,7 @@ impl Paged {
         drop(limits);
         let space = job.memory.adopt(Userfaultfd::from(userfaultfd), agent.clone())?;
         let mut paged = Self {
+            _arguments: pin_arguments(&space, &agent)?,
             space,
             agent,
             anchor,
@@ -89,9 +90,25 @@ impl Paged {
         let _limits = Lifted::new(thread.tracee().0)?;
         let (agent, Equipment { anchor, .. }) =
             start_agent(job, thread, area, Source::Fork(space.userfaultfd()))?;
+        let _arguments = pin_arguments(&space, &agent)?;
         space.attach(agent.clone())?;
-        Ok(Self { space, agent, anchor, layout, heap, locks: Vec::new(), unpaged: Unpaged::new(true) })
+        Ok(Self {
+            space,
+            agent,
+            anchor,
+            layout,
+            heap,
+            locks: Vec::new(),
+            _arguments,
+            unpaged: Unpaged::new(true),
+        })
     }
+}
+
+fn pin_arguments(space: &Space, agent: &Agent) -> io::Result<Pin> {
+    let arguments = procfs::arguments_and_environment(agent.pid())?;
+    // The pager takes a pin of two pages or fewer to be for an access that cannot wait.
+    Ok(space.pin((arguments.start / PAGE).saturating_sub(2) * PAGE..arguments.end.next_multiple_of(PAGE)))
 }
 
 fn start_agent(

@@ -6,6 +6,7 @@ mod files;
 mod heap;
 mod layout;
 mod limits;
+mod remains;
 mod shared;
 mod stack;
 mod unpaged;
@@ -21,6 +22,7 @@ pub use self::calls::{Effect, Plan};
 pub use self::files::{LARGE_FILE_MAPPING, file_parts, must_be_paged};
 use self::heap::Heap;
 use self::layout::{Layout, Traits};
+pub use self::remains::Remains;
 pub use self::stack::allow_growing_stacks;
 use self::unpaged::Unpaged;
 pub use self::unpaged::{SETTLING, WORTH_PAGING};
@@ -34,6 +36,8 @@ pub struct Paged {
     heap: Heap,
     /// One for each locked range of the layout.
     locks: Vec<Pin>,
+    /// Keeps the command line and the environment cached, or `/proc` would show them as empty.
+    _arguments: Pin,
     unpaged: Unpaged,
 }
 

@@ -129,6 +129,7 @@ impl Tracer {
         if space.users.iter().all(|user| self.tasks[user].exit_words.is_some())
             && let Memory::Paged(paged) = std::mem::replace(&mut space.memory, Memory::Ending)
         {
+            self.remains.extend(paged.remains());
             paged.retire();
         }
     }
@@ -164,7 +165,8 @@ impl Tracer {
         let is_unused = space.users.is_empty();
         let key = self.tasks.remove(&tracee).expect("it was just used").space;
         if is_unused {
-            self.spaces.remove(&key);
+            let space = self.spaces.remove(&key);
+            self.remains.extend(space.and_then(|space| space.paged()?.remains().ok()));
         } else {
             self.retire_if_ending(key);
         }

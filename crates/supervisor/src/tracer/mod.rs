@@ -22,7 +22,7 @@ use self::lifecycle::Unclaimed;
 use self::patrol::Patrol;
 use crate::exit_words::ExitWords;
 use crate::job::Job;
-use crate::paged::{Bequest, Effect, Paged};
+use crate::paged::{Bequest, Effect, Paged, Remains};
 use crate::reach::Reach;
 use crate::restart::Restart;
 use crate::stops::Stops;
@@ -39,6 +39,7 @@ pub struct Tracer {
     unclaimed: HashMap<Tracee, Unclaimed>,
     /// Threads that are stopped until another's `process_vm_writev` ends.
     remote_writers: VecDeque<Tracee>,
+    remains: Vec<Remains>,
     patrol: Patrol,
     /// The pager has missed a change, which is fatal even if the thread that made it is dead.
     is_out_of_step: bool,
@@ -154,6 +155,7 @@ impl Tracer {
             next_key: 0,
             is_out_of_step: false,
             remote_writers: VecDeque::new(),
+            remains: Vec::new(),
             unclaimed: HashMap::new(),
         };
         let first = Tracee::seize(pid)?;

@@ -12,7 +12,7 @@ use sk_sys::ptrace::Stop;
 use super::lifecycle::kill;
 use super::{Memory, Tracer};
 use crate::job::Job;
-use crate::paged::{LARGE_FILE_MAPPING, Paged, WORTH_PAGING};
+use crate::paged::{LARGE_FILE_MAPPING, Paged, Remains, WORTH_PAGING};
 use crate::procfs;
 
 /// How long a light process can grow its stack, or touch what it has mapped, unnoticed.
@@ -59,6 +59,7 @@ impl Tracer {
             self.choose_processes_to_page();
         }
         self.forget_strangers(now);
+        self.remains.retain(Remains::turn_away_visitors);
         self.patrol.due = now + INTERVAL.max(now.elapsed() * TIME_SHARE).min(Duration::from_millis(500));
         self.end_restarted_waits(now);
         Ok(())
