@@ -2,25 +2,42 @@
 //!
 //! Each test runs `workloads/turns`, whose four workers have 32 MiB each. The cache has room for one.
 
+use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 
 use serde_json::Value;
-use sk_testkit::{Rack, finish};
+use sk_testkit::procfs::Signal;
+use sk_testkit::{Rack, Running, finish, wait_until};
 
 const SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/turns/main.c");
+
+/// The options of `run`, and the program's path on the rack.
+fn prepare(rack: &Rack) -> (String, String) {
+    let program = rack.dir().join("turns");
+    finish(Command::new("cc").args(["-O2", "-pthread", SOURCE, "-o"]).arg(&program)).succeeded();
+    let cpus = std::thread::available_parallelism().unwrap().get().min(4);
+    (format!("-c {cpus} --mem 1G --cache 56M"), rack.install(program))
+}
+
+fn has_held_threads(rack: &Rack) -> bool {
+    rack.log("compute-0").contains("threads take turns")
+}
 
 /// Checks that every worker's sums are right, and that some had to wait for their turn.
 fn takes_turns(habit: &str, touches: u64) -> Value {
     let rack = Rack::up("");
-    let program = rack.dir().join("turns");
-    finish(Command::new("cc").args(["-O2", "-pthread", SOURCE, "-o"]).arg(&program)).succeeded();
-    let cpus = std::thread::available_parallelism().unwrap().get().min(4);
-    let options = format!("-c {cpus} --mem 1G --cache 56M");
-    let (job, report) =
-        rack.run_with_report(&options, &[&rack.install(program), habit, &touches.to_string()]);
+    let (options, program) = prepare(&rack);
+    let (job, report) = rack.run_with_report(&options, &[&program, habit, &touches.to_string()]);
     assert_eq!(job.succeeded().trim(), "right");
-    assert!(rack.log("compute-0").contains("threads take turns"), "{report}");
+    assert!(has_held_threads(&rack), "{report}");
     report
+}
+
+fn start_taking_turns(rack: &Rack, habit: &str, touches: u64) -> Running {
+    let (options, program) = prepare(rack);
+    let job = rack.spawn(&options, &[&program, habit, &touches.to_string()]);
+    wait_until("threads are held back", || has_held_threads(rack));
+    job
 }
 
 /// Running together, they would fetch a page for more than half of their 40 million touches.
@@ -62,4 +79,21 @@ fn a_runner_that_never_stops_starves_no_thread_and_no_signal_handler() {
 #[test]
 fn forks_and_unmappings_go_on_while_threads_are_held_back() {
     takes_turns("forks", 50_000);
+}
+
+#[test]
+fn a_job_can_be_killed_while_threads_are_held_back() {
+    let rack = Rack::up("");
+    let job = start_taking_turns(&rack, "pipe", 1 << 40);
+    job.signal(Signal::TERM);
+    assert_eq!(job.finish().status.signal(), Some(libc::SIGTERM));
+    wait_until("the memory is reclaimed", || rack.used_bytes("memory") == 0);
+}
+
+#[test]
+fn held_threads_lose_nothing_with_a_memory_node() {
+    let rack = Rack::up("--memory 3");
+    let job = start_taking_turns(&rack, "endless", 50_000);
+    rack.kill("memory-0");
+    assert_eq!(job.finish().succeeded().trim(), "right");
 }
