@@ -91,8 +91,10 @@ fn parents_learn_within_five_seconds_though_both_leaders_freeze_too() {
 fn a_fenced_monitor_rejoins_though_it_gets_sigpipe_all_the_while() {
     let rack = Rack::up("--compute 1");
     let monitor = rack.pid("compute-0");
+    let job = start_hoarder(&rack, "compute-0");
     rack.freeze("compute-0");
-    rack.wait_for_state("compute-0", "down");
+    // Its death is reported only once the fence holds.
+    job.finish_without_closing_input().refusal();
     std::thread::scope(|scope| {
         let rejoining = scope.spawn(|| {
             rack.resume("compute-0");
