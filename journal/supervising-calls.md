@@ -60,3 +60,5 @@ The last two columns also have [larger light processes](when-paging-starts.md).
   4d7504c those pages are made writable, and the pager protects no range that covers them.
 - We had finished interrupted writes, and forgotten that `sendmsg`, `MSG_WAITALL` and reads of `/dev/urandom` are cut short
   by an ignored signal too.
+- `wait` reports stops in a fixed order of threads. Beside stress-ng's `mprotect` stressor, whose signals kept the tracer
+  busy, another process waited over 2 seconds for one `mmap`. Every 64 stops or so, each thread is now asked by name.

@@ -33,7 +33,30 @@ Then every absent page really is zeros, so it needs no anchor either.
 
 That removes work, but we have not shown that it saves time. On a loaded machine, single runs of fork and exit went from
 2.3 ms to 0.65 ms. On the quiet one they took 1.7 to 3.9 ms before and 1.4 to 4.0 ms after, mostly near 4 ms. That is one
-scheduler tick, so we suspect that something else waits for one. We did not find it.
+scheduler tick, so we suspected that something else waits for one.
+
+A scheduler trace found it. Forks count as faults, so the pollers were spinning, and a process that was woken on a poller's CPU
+often did not run until the next tick, although the poller is in the idle class. Since 55523b1 a poller with nothing to do
+yields. On two virtual machines with 8 CPUs (`sk-bench calls`, µs more than natively):
+
+| From a paged process | Before | After |
+|---|---|---|
+| Fork and exit | 1,630 and 2,203 | 411 and 506 |
+| Fork, exec a small program, and exit | 2,619 and 2,602 | 962 and 990 |
+
+A program that is itself paged still costs 2.0 to 2.8 ms more. In one trace, adoption took 0.7 ms and its end 0.3 ms, in dozens of
+steps of which none stood out. The rest is what every process pays for the loader's calls.
+
+## Libraries' data
+
+CPython's `test_multiprocessing_spawn` starts five or more Pythons at once. With a quarter of its peak as cache, it had twice been
+stopped after 11 to 15 minutes on a loaded machine. On a quiet one it turned out not to hang, but to thrash: it passed in 357 s,
+where plain Linux takes 92 s on two CPUs of another machine. There were two causes.
+
+- Each Python has 1.9 MiB of written pages in small file mappings, which stayed local: 12 of the cache's 40 MiB. Since 0a7d0f2,
+  mappings with 256 KiB written are paged once such memory takes an eighth of a full cache. With the yield above, that gave 214 s.
+- They all start together, and each needs 10 MiB. Taking turns, alone, gave 190 s. Both together gave 191 s with 38 MiB, and
+  fetched 31 GiB where the first run had fetched 162.
 
 ## What adoption cannot find out later
 

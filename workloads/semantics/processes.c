@@ -208,3 +208,14 @@ PROMISE(a_child_that_makes_no_call_is_paged_all_the_same) {
         CHECK(holds(a, MIB, 1) && holds(a + MIB, 63 * MIB, 2) && (!on_rack() || resident_bytes(a, 64 * MIB) <= 16 * MIB));
     })) == 0);
 }
+
+static void make_supervised_calls(void) {
+    for (;;) munmap(map(PAGE, 0), PAGE);
+}
+
+PROMISE(busy_processes_keep_neither_older_nor_younger_ones_waiting) {
+    pid_t busy[16];
+    for (int i = 0; i < 16; i++) busy[i] = IN_CHILD(make_supervised_calls());
+    for (int i = 0; i < 20; i++) CHECK(status_of(IN_CHILD(munmap(map(PAGE, 0), PAGE))) == 0);
+    for (int i = 0; i < 16; i++) CHECK(kill(busy[i], SIGKILL) == 0 && status_of(busy[i]) != 0);
+}

@@ -28,6 +28,12 @@ impl Stops {
         }
     }
 
+    /// The stop of one thread, if it has one that [`Stops::next`] has not come to.
+    pub fn overlooked(&mut self, tracee: Tracee) -> Option<Stop> {
+        let is_queued = self.backlog.iter().any(|(other, _)| *other == tracee);
+        (!is_queued).then(|| ptrace::wait(Some(tracee), false).ok()?.map(|(_, stop)| stop))?
+    }
+
     pub fn put_back(&mut self, tracee: Tracee, stop: Stop) {
         self.backlog.push_back((tracee, stop));
     }

@@ -90,6 +90,7 @@ promises! {
         raising_the_stack_limit_while_the_cache_is_full_does_not_hang,
         a_process_may_grow_under_a_seccomp_filter_of_its_own,
         a_child_that_makes_no_call_is_paged_all_the_same,
+        busy_processes_keep_neither_older_nor_younger_ones_waiting,
         stop_and_continue_work_on_a_paging_process,
     ],
     interruptions: [

@@ -27,6 +27,9 @@ use crate::reach::Reach;
 use crate::restart::Restart;
 use crate::stops::Stops;
 
+/// After about this many stops, every thread is asked whether it has one.
+const STOPS_A_ROUND: usize = 64;
+
 pub struct Tracer {
     job: Job,
     /// The process whose status is the job's.
@@ -174,18 +177,36 @@ impl Tracer {
     }
 
     fn serve(&mut self) -> io::Result<()> {
+        let mut handled = 0;
         loop {
             match self.stops.next(self.patrol.due()) {
-                Ok(Some((tracee, stop))) => self.handle_with_followers(tracee, stop)?,
+                Ok(Some((tracee, stop))) => {
+                    self.handle_with_followers(tracee, stop)?;
+                    handled += 1;
+                }
                 Ok(None) => {}
                 Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(()),
                 Err(error) => return Err(error),
+            }
+            if handled > STOPS_A_ROUND.max(4 * self.tasks.len()) {
+                handled = 0;
+                self.handle_overlooked()?;
             }
             let now = Instant::now();
             if now >= self.patrol.due() {
                 self.go_on_patrol(now)?;
             }
         }
+    }
+
+    /// The kernel reports stops in a fixed order of threads, so a few busy ones could keep the rest waiting for ever.
+    fn handle_overlooked(&mut self) -> io::Result<()> {
+        for tracee in self.tasks.keys().copied().collect::<Vec<_>>() {
+            if let Some(stop) = self.stops.overlooked(tracee) {
+                self.handle_with_followers(tracee, stop)?;
+            }
+        }
+        Ok(())
     }
 
     /// Handles a stop, and then the threads that were waiting for it to end a layout call.
