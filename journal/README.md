@@ -51,5 +51,6 @@ each part works now.
 - [simulating-memory](simulating-memory.md): the memory protocol under seeded faults
 - [measuring-slowdown](measuring-slowdown.md): how not to fool ourselves
 - [the-floor](the-floor.md): how good any pager could be
-- [a-days-work](a-days-work.md): why a day of short jobs runs at half speed
+- [a-days-work](a-days-work.md): why a day of short jobs ran at half speed, and what `/tmp` does without consensus
+- [the-tail-of-a-start](the-tail-of-a-start.md): 64 compute nodes that all chose the idlest CPU
 - [ten-times-the-size](ten-times-the-size.md): what would break first

@@ -1,4 +1,4 @@
-# Why a day of short jobs runs at half speed
+# Why a day of short jobs ran at half speed
 
 The first `sk-bench day` on a quiet machine finished 36,500 jobs an hour where plain Linux finished 80,000.
 
@@ -29,4 +29,46 @@ The same 72 jobs took 3.0 s on plain Linux:
 Two jobs to a CPU is the only cure that lies with the scheduler. It gains 7%, and nothing once files are quick, and
 it would halve the speed of every job that does not wait. So `-c` still means CPUs of one's own. The work went to the
 causes instead: a new name in `/tmp` now takes one round trip where it took three, and larger processes stay unpaged
-while the cache has room. What remains is that `/tmp` has its names in Raft at all.
+while the cache has room.
+
+## Names without consensus
+
+Only one job sees its `/tmp`, and it dies with that job's node. Nobody needs to agree on its names.
+
+| Option | Verdict |
+|---|---|
+| A local tmpfs | It holds file data without bound on the compute node, which the rules forbid |
+| Names only in the monitor, and a numbered file on storage for each one's data | Only reasoned about. A million names would take the monitor hundreds of megabytes, and there is nowhere to spill them |
+| Send every change at once, and do not wait | Only reasoned about. Nothing local could say that a name is taken, or a folder not empty |
+| **A local tree that runs the names group's own code, and a log of steps that is sent when needed** (`e54d92e`) | Chosen. Spilling is sending the log and dropping the tree |
+
+The script around each job makes a folder and some links, and later reads its output and removes them. That took 22 to 34 ms
+(65 for one program), and now takes 15 to 17, against 6 to 9 natively (best of five, on a busy host).
+
+We had called this most of the gap, and it was not. With [leases that survive a busy parent](name-leases.md#a-busy-parent) and a job's
+log created in one step, 1,200 jobs on four CPUs went from 54,100, 51,800 and 49,900 an hour to 58,200, 55,100 and 53,800 on
+the same three machines. That is 7%.
+
+## Where the supervisor runs
+
+Polars was still 120 to 170 ms slower than natively, and it stops in the supervisor some 300 times. Its thread could
+run on any of the node's CPUs. On a full node all others have a job, while the stopped thread's own has nothing to do.
+72 of the smallest jobs, three times in turn on each of three machines, where natively they took 1.6 to 1.7 s:
+
+| The supervisor's thread | Median, s | Range |
+|---|---|---|
+| Anywhere | 2.88 | 2.67 to 3.12 |
+| Anywhere, and the monitor's threads have slices of 100 µs | 2.95 | 2.63 to 3.24 |
+| **On the job's CPUs** (`0ad4f19`) | 2.71 | 2.47 to 2.94 |
+| Both | 2.74 | 2.29 to 3.01 |
+
+The machines drifted, so the ranges overlap, but pinning won 17 of the 18 pairs. Short slices did nothing.
+
+A whole day now runs at 60 to 68% of the servers' rate.
+
+## What is left
+
+Jobs hold 92 to 94% of the CPUs' time, since nodes keep being killed and the servers' never are. And each job waits for storage
+nodes over a dozen times: for its log, for each `open` and unleased step of a path, and for its result to reach two disks. In one
+trace of a 78 ms job, before the leases and the log were improved, that was 23 ms. Preparing the next job while the last one ends
+would hide some of it. We have not built that.

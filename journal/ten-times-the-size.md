@@ -32,9 +32,9 @@ machine was slower still.
 3. **Connections.** Each of a compute node's fault threads has its own link to each memory node. Under churn our 64 by
    48 nodes held 26,000 of them, about 550 at each memory node. At 640 by 480 that is 5,500 a node and 2.6 million in
    all, each with buffers and each begun by a TLS handshake inside somebody's fault.
-4. **One group holds all names.** Every create, close and unlink in the rack, `/tmp` included, is an entry in one Raft
-   log. Short jobs already wait for it more than for anything else ([a day's work](a-days-work.md)). `/tmp` needs no
-   shared names at all, and should go first.
+4. **One group holds all names.** Every create, close and unlink in `/rack` is an entry in one Raft
+   log. Short jobs already wait for it more than for anything else ([a day's work](a-days-work.md)).
+   `/tmp` now sends its names in batches, or never.
 5. **Views are sent whole, to everyone.** A repair makes a new view for each batch of finished groups. With ten times
    the members, the groups and the receivers, each change costs the leader a hundred times the bytes. They would have
    to be sent as differences.

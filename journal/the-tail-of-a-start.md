@@ -1,0 +1,48 @@
+# The tail of a start
+
+With 5,000 jobs a minute on 128 nodes of one host, the median job started in 26 ms, but the p99 was 89 ms against a target of 50.
+
+## A wrong guess
+
+Memory nodes used over half of the busy cores, by polling for 3 ms after each read, so we blamed them. Runs of 40 s on a quiet
+machine with 32 CPUs, leaving out the failover:
+
+| They poll for | Their cores | p50 | p99 |
+|---|---|---|---|
+| 3 ms | 8.0 | 26 ms | 81 ms |
+| 0.15 ms | 4.3 | 30 ms | 117 ms |
+| Not at all | 4.0 | 32 ms | 140 ms |
+
+Less polling made it worse. So we traced forks, `exec`s and connections, and cut each start into stages:
+
+| ms | p50 | p99 |
+|---|---|---|
+| `run` starts, and reads the rack's file | 4.8 | 6.6 |
+| It connects to the manager, which commits the job | 5.1 | 8.4 |
+| Pid 1 starts, and builds the sandbox | 5.4 | 8.6 |
+| The first process, from `fork` to `exec` | 4.9 | **19.0** |
+| The program, to its first line | 2.5 | **14.9** |
+
+(The first and third rows each add two stages' percentiles.) Only the last two have a tail, and they are what comes after
+the job is pinned to its CPU.
+
+## The herd
+
+Each compute node gave a job the CPU that had been idlest in the last half second. All 64 read the same `/proc/stat`, so they
+all chose the same few, and half a second later all moved on together. Runs of 30 s, one of each, all with
+[the supervisor on the job's CPUs](a-days-work.md#where-the-supervisor-runs):
+
+| Among the CPUs with fewest of the node's own jobs | p50 | p99 | Longest |
+|---|---|---|---|
+| The idlest (until `8f8a4e1`) | 26 ms | 69 ms | 133 ms |
+| Any that is under 75% busy, at random | 25 ms | 35 ms | 71 ms |
+| **The one that the choosing thread was just woken on,** if it is under 75% | 24 ms | 32 ms | 38 ms |
+
+The kernel knows which CPU is free at this moment, and where it wakes a thread is its answer. The last two are too close for one
+run each to part them. A rack with one compute node to a machine never had the problem.
+
+## The full ten minutes
+
+The p99 was [66 ms](../docs/performance.md#churn), so the target is still missed. Five minutes were near 30 ms, and four between
+48 and 91, on a machine that was itself kept waiting by its host. The failover holds up about a second's jobs, which is a
+sixth of the 1% that may be late.
