@@ -3,6 +3,7 @@
 
 #include <alloca.h>
 #include <sys/epoll.h>
+#include <sys/prctl.h>
 #include <sys/shm.h>
 #include <sys/sysinfo.h>
 #include <sys/uio.h>
@@ -70,6 +71,18 @@ PROMISE(small_file_mappings_are_paged_once_they_crowd_the_cache) {
     for (int i = 0; i < LIBRARIES; i++) CHECK(holds(data[i], MIB, i));
 }
 
+PROMISE(a_program_that_lies_about_its_command_line_is_paged_all_the_same) {
+    long low = 16 * PAGE, high = (1L << 47) - 16 * PAGE, heap = (long)sbrk(0);
+    struct prctl_mm_map lie = {.start_code = low, .end_code = low + PAGE, .start_data = low, .end_data = low,
+                               .start_brk = heap, .brk = heap, .start_stack = (long)&low, .arg_start = high, .arg_end = high,
+                               .env_start = low, .env_end = high - PAGE, .exe_fd = -1};
+    // Some kernels are built without it.
+    CHECK(prctl(PR_SET_MM, PR_SET_MM_MAP, &lie, sizeof lie, 0) == 0 || errno == EPERM);
+    char *a = map(32 * MIB, 0);
+    fill(a, 32 * MIB, 1);
+    evict(a, 32 * MIB);
+}
+
 PROMISE(sysinfo_shows_the_reservation) {
     struct sysinfo *information = (struct sysinfo *)map(MIB, 0);
     information->totalram = 1;
@@ -133,6 +146,7 @@ PROMISE(no_call_changes_memory_unseen) {
 
 PROMISE(a_segment_may_exceed_the_nodes_ram) {
     char *a = shmat(shmget(IPC_PRIVATE, 900 * GIB, 0600), NULL, 0);
+    FAILS(shmget(IPC_PRIVATE, 2 * MIB, SHM_HUGETLB | 0600), ENOMEM);
     fill(a + 899 * GIB, MIB, 1);
     CHECK(holds(a + 899 * GIB, MIB, 1));
 }

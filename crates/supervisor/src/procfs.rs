@@ -143,9 +143,9 @@ pub fn heap_start(pid: i32) -> io::Result<u64> {
     stat_field(pid, 47)?.parse().map_err(|_| malformed())
 }
 
-pub fn arguments_and_environment(pid: i32) -> io::Result<Range<u64>> {
+pub fn arguments_and_environment(pid: i32) -> io::Result<[Range<u64>; 2]> {
     let address = |field| stat_field(pid, field)?.parse::<u64>().map_err(|_| malformed());
-    Ok(address(48)?..address(51)?)
+    Ok([address(48)?..address(49)?, address(50)?..address(51)?])
 }
 
 pub fn has_exited(pid: i32) -> bool {

@@ -104,6 +104,7 @@ promises! {
         populating_and_locking_everything_stay_within_the_cache,
         small_processes_are_paged_once_they_crowd_the_cache,
         small_file_mappings_are_paged_once_they_crowd_the_cache,
+        a_program_that_lies_about_its_command_line_is_paged_all_the_same,
         sysinfo_shows_the_reservation,
         signals_to_everyone_spare_the_agents,
         a_program_cannot_choose_cpus_outside_its_job,

@@ -95,7 +95,11 @@ fn process_rules() -> Rules {
         (SYS_memfd_create, always(Trap)),
         (
             SYS_shmget,
-            vec![(vec![argument(2).has_any(IPC_CREAT)], Trap), (vec![argument(0).is(IPC_PRIVATE)], Trap)],
+            vec![
+                (vec![argument(2).has_any(SHM_HUGETLB)], Refuse(ENOMEM)),
+                (vec![argument(2).has_any(IPC_CREAT)], Trap),
+                (vec![argument(0).is(IPC_PRIVATE)], Trap),
+            ],
         ),
         (SYS_shmat, always(Trap)),
         (SYS_shmdt, always(Trap)),

@@ -19,6 +19,9 @@ use crate::inject::Borrowed;
 use crate::job::Job;
 use crate::procfs;
 
+/// What `execve` allows with the usual stack limit.
+const MOST_ARGUMENT_BYTES: u64 = 2 << 20;
+
 /// What a forked child gets from a paged parent. The pager serves its faults already, but it has no agent.
 pub struct Bequest {
     space: Space,
@@ -105,10 +108,13 @@ impl Paged {
     }
 }
 
-fn pin_arguments(space: &Space, agent: &Agent) -> io::Result<Pin> {
-    let arguments = procfs::arguments_and_environment(agent.pid())?;
-    // The pager takes a pin of two pages or fewer to be for an access that cannot wait.
-    Ok(space.pin((arguments.start / PAGE).saturating_sub(2) * PAGE..arguments.end.next_multiple_of(PAGE)))
+fn pin_arguments(space: &Space, agent: &Agent) -> io::Result<[Pin; 2]> {
+    Ok(procfs::arguments_and_environment(agent.pid())?.map(|strings| {
+        // A program can make these anything, with `PR_SET_MM_MAP`.
+        let end = strings.end.clamp(strings.start, strings.start + MOST_ARGUMENT_BYTES);
+        // The pager takes a pin of two pages or fewer to be for an access that cannot wait.
+        space.pin((strings.start / PAGE).saturating_sub(2) * PAGE..end.next_multiple_of(PAGE))
+    }))
 }
 
 fn start_agent(

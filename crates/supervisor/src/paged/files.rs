@@ -23,6 +23,8 @@ use crate::reach::Reach;
 
 /// Smaller writable file mappings, which are nearly all libraries' data, stay as they are unless they crowd the cache.
 pub const LARGE_FILE_MAPPING: u64 = 2 << 20;
+/// How many written pages we copy out of a mapping at a time.
+const MOST_PAGES_IN_HAND: usize = 512;
 const DEV_ZERO: (u32, u32) = (1, 5);
 
 /// What a new mapping is, for our purposes.
@@ -112,29 +114,43 @@ pub fn file_parts(pid: i32, range: &Range<u64>, least_bytes: u64) -> io::Result<
 impl Paged {
     /// Makes it anonymous, and keeps its written pages. No thread of the space may be running.
     pub fn page_file_part(&mut self, FilePart { mapping, range, file }: FilePart) -> io::Result<()> {
-        let pid = self.agent.pid();
+        let traits = Traits::of_file(Arc::new(file), mapping.offset, mapping.range.start);
+        let pagemap = Pagemap::open(self.agent.pid())?;
         let mut written = Vec::new();
-        let pagemap = Pagemap::open(pid)?;
         for run in pagemap.populated(range.clone())? {
             let pages = run.clone().step_by(PAGE as usize).zip(pagemap.entries(run)?);
-            for (address, _) in pages.filter(|(_, entry)| entry.is_anonymous()) {
-                let mut contents = vec![0; PAGE as usize];
-                procfs::peek(pid, address, &mut contents)?;
-                written.push((address, contents));
-            }
+            written.extend(pages.filter(|(_, entry)| entry.is_anonymous()).map(|(address, _)| address));
         }
+        let (mut start, mut rest) = (range.start, &written[..]);
+        while start < range.end {
+            let kept = rest.split_off(..rest.len().min(MOST_PAGES_IN_HAND)).expect("it has that many");
+            let end = rest.first().copied().unwrap_or(range.end);
+            self.make_anonymous(start..end, kept, mapping.protection, traits.clone())?;
+            start = end;
+        }
+        Ok(())
+    }
+
+    fn make_anonymous(
+        &mut self,
+        range: Range<u64>,
+        kept: &[u64],
+        protection: i32,
+        traits: Traits,
+    ) -> io::Result<()> {
+        let pid = self.agent.pid();
+        let mut pages = vec![[0; PAGE as usize]; kept.len()];
+        kept.iter().zip(&mut pages).try_for_each(|(&address, page)| procfs::peek(pid, address, page))?;
 
         let mut change = self.space().change(std::slice::from_ref(&range));
         if !self.map_at(&range, libc::PROT_READ | libc::PROT_WRITE, libc::MAP_FIXED)? {
             return Ok(());
         }
-        let traits = Traits::of_file(Arc::new(file), mapping.offset, mapping.range.start);
         self.add(&mut change, range.clone(), traits)?;
         drop(change);
         let inside = Reach { tracee: Tracee(pid), space: Some(self.space.clone()), changing: Vec::new() };
-        written.into_iter().try_for_each(|(address, contents)| inside.write(address, &contents))?;
-        self.call(libc::SYS_mprotect, &[range.start, range.end - range.start, mapping.protection as u64])
-            .map(drop)
+        kept.iter().zip(&pages).try_for_each(|(&address, page)| inside.write(address, page))?;
+        self.call(libc::SYS_mprotect, &[range.start, range.end - range.start, protection as u64]).map(drop)
     }
 
     /// Whether `range` is all paged already.

@@ -37,7 +37,7 @@ pub struct Paged {
     /// One for each locked range of the layout.
     locks: Vec<Pin>,
     /// Keeps the command line and the environment cached, or `/proc` would show them as empty.
-    _arguments: Pin,
+    _arguments: [Pin; 2],
     unpaged: Unpaged,
 }
 

@@ -63,7 +63,9 @@ impl Tracer {
             && !self.job.has_cache_to_spare()
             && let Some(light) = self.space_of(tracee).light()
         {
-            light.resident_bytes += bytes;
+            // Unmapping is not followed, so a loop would otherwise add up without end.
+            let most = light.resident_bytes.max(light.mapped_bytes + light.heap_bytes);
+            light.resident_bytes = most.min(light.resident_bytes + bytes);
             light.expected_until = Some(Instant::now() + paged::SETTLING);
             self.make_room();
         }
