@@ -52,10 +52,11 @@ impl Turn<'_, '_> {
     /// Says whether the turn goes on.
     fn round(&mut self, state: &mut MutexGuard<JobState>) -> bool {
         let began = Instant::now();
+        // Until they are seated the queue's threads are bystanders too, and we may have been frozen for long.
+        self.seat(state);
         state.roster.members.retain(|_, member| {
             member.standing != Standing::Bystander || member.last_fault.elapsed() < FORGOTTEN
         });
-        self.seat(state);
         open_cache(state);
         let held = state.roster.indulge(LEAST_GRACE.max(GRACE / self.referee.queue.len() as u32));
         self.release(state, held);
