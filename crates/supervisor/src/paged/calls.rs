@@ -179,7 +179,11 @@ impl Paged {
             Backing::SharedAnonymous | Backing::Other => None,
         };
         let mut registers = *entry;
-        let held = self.hold(replaces);
+        let held = match paged {
+            // Until it is registered, a scout's read would leave zeros in place of the file's contents.
+            Some(Source::File(..)) => Some((replaces.clone(), self.space().change(&replaces))),
+            _ => self.hold(replaces),
+        };
         if paged.is_some() {
             // Populating or locking would bypass the cache's bound, and reserving would ask this node for RAM.
             let dropped = MAP_POPULATE | MAP_LOCKED;
