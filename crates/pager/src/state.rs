@@ -116,6 +116,8 @@ pub struct Waiter {
     pub process: Arc<Process>,
     pub page: Page,
     pub thread: u32,
+    /// The instruction that faulted and the exact address, if we know them.
+    pub site: Option<(u64, u64)>,
     pub since: Instant,
     /// A scout sets out once its page is in, so its stall does not end there.
     pub stays_asleep: bool,
@@ -175,6 +177,11 @@ impl JobState {
     /// The room beyond the headroom.
     pub fn spare_room(&self) -> i64 {
         self.room() - self.headroom.pages(&self.geometry) as i64
+    }
+
+    /// A stream that has not moved since then is as good as over.
+    pub fn stream_horizon(&self) -> Tick {
+        Tick(self.ledger.now.0.saturating_sub(self.geometry.soon()))
     }
 
     pub fn needs_room(&self) -> bool {

@@ -32,7 +32,8 @@ impl Code {
     }
 
     pub fn is_full(&self) -> bool {
-        self.steps.len() + 4 * STRETCH_BYTES > MOST_STEPS
+        // Some instructions have no steps, and others many.
+        self.steps.len().max(self.by_address.len()) + 4 * STRETCH_BYTES > MOST_STEPS
     }
 
     /// The index of the first step of the instruction at `address`.

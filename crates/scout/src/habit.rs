@@ -12,6 +12,8 @@ const MOST_DRIFT: i8 = 8;
 pub struct Habit {
     /// How often its condition has held when it was known, out of 255.
     odds: u8,
+    /// The odds that guesses have not yet made good.
+    owed: u8,
     last_guess: bool,
     touches_at_last_guess: u16,
     last_block: u32,
@@ -37,13 +39,16 @@ impl Habit {
         holds
     }
 
-    /// Guesses by the odds. But a loop that has come to no new page since its last guess is left, if it ever is.
-    pub fn guess(&mut self, dice: u32, touches: u16) -> bool {
+    /// Guesses in exact proportion to the odds, so that both sides of a merge advance together.
+    /// But a loop that has come to no new page since its last guess is left, if it ever is.
+    pub fn guess(&mut self, touches: u16) -> bool {
         let is_idling = std::mem::replace(&mut self.touches_at_last_guess, touches) == touches;
-        self.last_guess = if is_idling && !matches!(self.odds, 0 | 255) {
-            !self.last_guess
-        } else {
-            dice % 255 < self.odds.into()
+        let is_due;
+        (self.owed, is_due) = self.owed.overflowing_add(self.odds);
+        self.last_guess = match self.odds {
+            0 | 255 => self.odds != 0,
+            _ if is_idling => !self.last_guess,
+            _ => is_due,
         };
         self.last_guess
     }

@@ -17,13 +17,12 @@ pub struct Machine {
     pub shadow: Shadow,
     /// A load that was skipped, and whose value turned out to be part of an address.
     regretted: Blame,
-    dice: u64,
 }
 
 impl Default for Machine {
     fn default() -> Self {
         let (values, known_bytes, shadow) = ([0; _], [0; _], Shadow::new());
-        Self { values, known_bytes, flags: None, held: false, shadow, regretted: Blame::NOBODY, dice: 1 }
+        Self { values, known_bytes, flags: None, held: false, shadow, regretted: Blame::NOBODY }
     }
 }
 
@@ -65,6 +64,23 @@ impl Machine {
                 return Some(target.inspect_err(|&blame| self.regret(blame)).unwrap_or(step.constant));
             }
             Action::Move => self.get(program, step, step.left),
+            Action::Copy { to, from } => {
+                self.values[to as usize] = self.values[from as usize];
+                self.known_bytes[to as usize] = self.known_bytes[from as usize];
+                return None;
+            }
+            Action::Load(to) => {
+                let address = self.address_in_use(&step.address);
+                let value =
+                    address.and_then(|address| self.shadow.load(program, &mut step.habit, address, 8));
+                self.set_register(to, 8, value);
+                return None;
+            }
+            Action::Store(from) => {
+                let (address, value) = (self.address_in_use(&step.address).ok()?, self.register(from, 8));
+                self.shadow.store(program, &mut step.habit, address, 8, value);
+                return None;
+            }
             Action::MoveSigned => self.get(program, step, step.left).map(|value| signed(value, bytes) as u64),
             Action::LoadAddress => self.address(&step.address),
             Action::Add => {
@@ -108,10 +124,7 @@ impl Machine {
     fn decide(&mut self, condition: Condition, habit: &mut Habit) -> bool {
         self.held = match self.flags {
             Some(flags) => habit.learn(condition.holds(flags)),
-            None => {
-                self.dice = self.dice.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
-                habit.guess((self.dice >> 32) as u32, self.shadow.touches)
-            }
+            None => habit.guess(self.shadow.touches),
         };
         self.held
     }
@@ -166,22 +179,24 @@ impl Machine {
     #[inline(always)]
     fn set(&mut self, program: &mut impl Program, step: &mut Step, value: Value) {
         let bytes = step.to.bytes;
-        match (step.to.place, value) {
-            (Place::Register(register), _) => {
-                let (old, known) =
-                    (&mut self.values[register as usize], &mut self.known_bytes[register as usize]);
-                (*old, *known) = match value {
-                    Ok(value) if bytes >= 4 => (cut(value, bytes), 8),
-                    Ok(value) => (*old ^ cut(*old ^ value, bytes), bytes.max(*known)),
-                    Err(blame) => (blame.0.into(), 0),
-                };
-            }
-            (Place::Memory, _) => {
+        match step.to.place {
+            Place::Register(register) => self.set_register(register, bytes, value),
+            Place::Memory => {
                 if let Ok(address) = self.address_in_use(&step.address) {
                     self.shadow.store(program, &mut step.habit, address, bytes, value);
                 }
             }
-            (Place::Constant, _) => {}
+            Place::Constant => {}
         }
+    }
+
+    #[inline(always)]
+    fn set_register(&mut self, register: Register, bytes: u8, value: Value) {
+        let (old, known) = (&mut self.values[register as usize], &mut self.known_bytes[register as usize]);
+        (*old, *known) = match value {
+            Ok(value) if bytes >= 4 => (cut(value, bytes), 8),
+            Ok(value) => (*old ^ cut(*old ^ value, bytes), bytes.max(*known)),
+            Err(blame) => (blame.0.into(), 0),
+        };
     }
 }

@@ -4,7 +4,7 @@ use crate::Program;
 use crate::code::Code;
 use crate::machine::Machine;
 use crate::shortcut::{Event, Progress, Recording};
-use crate::step::{Action, Step};
+use crate::step::Step;
 
 /// A shortcut ends when it has come to no new page for this many rounds.
 const MOST_IDLE_ROUNDS: u32 = 4;
@@ -32,10 +32,9 @@ pub struct Scout {
     stage: Stage,
     recording: Recording,
     shortcut: Vec<Step>,
-    /// The index of the next step, in the code or in the shortcut.
+    /// The index of the next step in the code.
     next: usize,
-    /// The machine's count when the shortcut last began, and for how many rounds it has been that.
-    touches: u16,
+    /// For how many rounds the shortcut has come to no new page.
     idle_rounds: u32,
 }
 
@@ -63,17 +62,17 @@ impl Scout {
         self.stage = if gait == Gait::Walk { Stage::Walking } else { Stage::Recording };
     }
 
-    /// Takes up to `count` steps, each about an instruction. Returns false if the trip has come to an end.
-    pub fn advance(&mut self, program: &mut impl Program, count: u32) -> bool {
-        let goes_on = match self.stage {
-            Stage::Walking => (0..count).all(|_| self.walk(program)),
-            Stage::Recording => self.record(program, count),
+    /// Takes about `count` steps, each about an instruction. Returns how many, unless the trip has come to an end.
+    pub fn advance(&mut self, program: &mut impl Program, count: u32) -> Option<u32> {
+        let taken = match self.stage {
+            Stage::Walking => (0..count).all(|_| self.walk(program)).then_some(count),
+            Stage::Recording => self.record(program, count).then_some(count),
             Stage::Repeating => self.repeat(program, count),
         };
         if let Some(step) = self.code.steps.get_mut(self.machine.take_regret()) {
             step.habit.is_needed = true;
         }
-        goes_on && !self.machine.shadow.is_full()
+        taken.filter(|_| !self.machine.shadow.is_full())
     }
 
     #[inline(always)]
@@ -113,7 +112,7 @@ impl Scout {
                 Progress::NoLoop => return false,
                 Progress::Complete => {
                     self.recording.slice(&self.code.steps, &mut self.shortcut);
-                    (self.stage, self.next) = (Stage::Repeating, 0);
+                    (self.stage, self.idle_rounds) = (Stage::Repeating, 0);
                     return !self.shortcut.is_empty();
                 }
             }
@@ -121,27 +120,22 @@ impl Scout {
         true
     }
 
-    fn repeat(&mut self, program: &mut impl Program, count: u32) -> bool {
-        for _ in 0..count {
-            let step = &mut self.shortcut[self.next];
-            let is_taken = self.machine.take(program, step).is_some();
-            if matches!(step.action, Action::Branch(_))
-                && is_taken != (step.link == 1)
-                && self.machine.knows_flags()
-            {
-                return false;
-            }
-            self.next += 1;
-            if self.next == self.shortcut.len() {
-                let touches = self.machine.shadow.touches;
-                let has_lost_its_way = std::mem::replace(&mut self.touches, touches) == touches;
-                self.idle_rounds = if has_lost_its_way { self.idle_rounds + 1 } else { 0 };
-                if self.idle_rounds >= MOST_IDLE_ROUNDS {
-                    return false;
+    /// Goes round the shortcut a whole number of times.
+    fn repeat(&mut self, program: &mut impl Program, count: u32) -> Option<u32> {
+        let rounds = (count as usize).div_ceil(self.shortcut.len());
+        for _ in 0..rounds {
+            let touches = self.machine.shadow.touches;
+            for step in &mut self.shortcut {
+                let is_taken = self.machine.take(program, step).is_some();
+                if is_taken != (step.link == 1) && self.machine.knows_flags() {
+                    return None;
                 }
-                self.next = 0;
+            }
+            self.idle_rounds = if self.machine.shadow.touches == touches { self.idle_rounds + 1 } else { 0 };
+            if self.idle_rounds >= MOST_IDLE_ROUNDS {
+                return None;
             }
         }
-        true
+        Some((rounds * self.shortcut.len()) as u32)
     }
 }

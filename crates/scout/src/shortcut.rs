@@ -99,11 +99,11 @@ impl Recording {
         let finders: FxHashSet<u32> =
             self.events.iter().filter(|event| event.came_to_new_page).map(|event| event.index).collect();
         let outermost = self.events.iter().map(|event| event.stack).max();
-        let mut pages = Vec::new();
+        let mut in_this_lap = Vec::new();
         let role = |(place, event): (usize, &Event)| {
             let step = &steps[event.index as usize];
             if self.lap_starts.contains(&place) {
-                pages.clear();
+                in_this_lap.clear();
             }
             if matches!(step.action, Action::Branch(_)) {
                 let is_exit = event.flags_were_known
@@ -112,12 +112,15 @@ impl Recording {
                 return if is_exit { Role::Whole } else { Role::None };
             }
             let page = event.address.map(|address| address / PAGE_BYTES);
+            let repeats = |&(index, other): &(u32, _)| {
+                if page.is_some() { other == page } else { index == event.index }
+            };
             if !(event.index == self.start.0 || finders.contains(&event.index))
-                || page.is_some() && pages.contains(&page)
+                || in_this_lap.iter().any(repeats)
             {
                 return Role::None;
             }
-            pages.push(page);
+            in_this_lap.push((event.index, page));
             Role::Touch
         };
         self.events.iter().enumerate().map(role).collect()
@@ -192,5 +195,7 @@ fn rewrite(mut step: Step, event: &Event, role: Role, into: &mut Vec<Step>) {
         _ => {}
     }
     step.habit.is_needed = true;
-    into.push(Step { link: event.held.into(), ..step });
+    into.push(
+        Step { link: (event.held && matches!(step.action, Action::Branch(_))).into(), ..step }.quickened(),
+    );
 }

@@ -71,6 +71,13 @@ impl Address {
 pub enum Action {
     /// `to = left`, extended with zeros.
     Move,
+    /// Three common moves of whole words, which are worth running without asking where their operands are.
+    Copy {
+        to: Register,
+        from: Register,
+    },
+    Load(Register),
+    Store(Register),
     MoveSigned,
     LoadAddress,
     /// `to = left + right`, with flags.
@@ -115,6 +122,18 @@ impl Action {
 }
 
 impl Step {
+    /// The same step, in its quickest form.
+    pub fn quickened(self) -> Self {
+        let action = match (self.to.place, self.left.place) {
+            _ if self.action != Action::Move || self.to.bytes != 8 || self.left.bytes != 8 => self.action,
+            (Place::Register(to), Place::Register(from)) => Action::Copy { to, from },
+            (Place::Register(to), Place::Memory) => Action::Load(to),
+            (Place::Memory, Place::Register(from)) => Action::Store(from),
+            _ => self.action,
+        };
+        Self { action, ..self }
+    }
+
     pub fn uses_address(&self) -> bool {
         matches!(self.action, Action::Touch | Action::LoadAddress)
             || [self.to.place, self.left.place, self.right.place].contains(&Place::Memory)

@@ -44,9 +44,9 @@ fn trip(scout: &mut Scout, entry: u64, arguments: [u64; 2], gait: Gait) -> (This
     let mut process =
         ThisProcess { memory: File::open("/proc/self/mem").unwrap(), table_pages: Vec::new(), reads: 0 };
     scout.set_out(&mut process, entry, &registers, gait);
-    let strides = (0..100_000).take_while(|_| scout.advance(&mut process, 16)).count();
+    let steps = (0..100_000).map_while(|_| scout.advance(&mut process, 16)).sum();
     black_box(stack);
-    (process, 16 * strides as u32)
+    (process, steps)
 }
 
 fn random_words(count: usize, below: u64) -> Vec<u64> {
@@ -159,6 +159,6 @@ fn no_code_and_no_registers_can_make_a_scout_panic() {
         };
         let (registers, instruction) = (std::array::from_fn(|_| word()), word());
         scout.set_out(&mut noise, instruction, &registers, [Gait::Walk, Gait::Shortcut][round % 2]);
-        (0..8).all(|_| scout.advance(&mut noise, 128));
+        (0..8).all(|_| scout.advance(&mut noise, 128).is_some());
     }
 }

@@ -16,8 +16,8 @@ const RING_WORDS: usize = 8 * 512;
 const MAPPED_BYTES: usize = 8 * (HEADER_WORDS + RING_WORDS);
 /// Where `perf_event_mmap_page` has `data_head`.
 const HEAD_WORD: usize = 128;
-/// A header, the address, the registers' ABI, and the registers.
-const RECORD_WORDS: usize = 3 + 17;
+/// A header, the process and thread, the address, the registers' ABI, and the registers.
+const RECORD_WORDS: usize = 4 + 17;
 const RECORD_SAMPLE: u32 = 9;
 const ABI_64: u64 = 2;
 /// `ax` to `ip`, and `r8` to `r15`.
@@ -38,6 +38,10 @@ unsafe impl Sync for FaultLog {}
 /// A record may be overwritten while it is read, so this is a hint and never a fact.
 #[derive(Clone, Copy, Debug)]
 pub struct Registers {
+    /// Its id in our own pid namespace. It may be any thread on this machine.
+    pub thread: i32,
+    /// The byte that faulted.
+    pub address: u64,
     pub instruction: u64,
     /// In the processor's order: `rax`, `rcx`, `rdx`, `rbx`, `rsp`...
     pub general: [u64; 16],
@@ -64,14 +68,14 @@ impl FaultLog {
     /// Logs the faults that user code takes on `cpu`, until it is dropped.
     pub fn open(cpu: usize) -> io::Result<Self> {
         let (software, page_faults) = (1, 2);
-        let (address, user_registers) = (1 << 3, 1 << 12);
+        let (thread, address, user_registers) = (1 << 1, 1 << 3, 1 << 12);
         let (exclude_kernel, watermark, close_on_exec) = (1 << 5, 1 << 14, 8);
         let attributes = Attributes {
             kind: software,
             size: size_of::<Attributes>() as u32,
             config: page_faults,
             sample_period: 1,
-            sample_type: address | user_registers,
+            sample_type: thread | address | user_registers,
             flags: exclude_kernel | watermark,
             wakeup_watermark: u32::MAX,
             sample_regs_user: REGISTER_MASK,
@@ -101,10 +105,12 @@ impl FaultLog {
         let start = (words[HEAD_WORD].load(Relaxed) as usize / 8).checked_sub((age + 1) * RECORD_WORDS)?;
         std::sync::atomic::fence(Acquire);
         let word = |index: usize| words[HEADER_WORDS + (start + index) % RING_WORDS].load(Relaxed);
-        (addresses.contains(&word(1)) && word(0) as u32 == RECORD_SAMPLE && word(2) == ABI_64).then(|| {
+        (addresses.contains(&word(2)) && word(0) as u32 == RECORD_SAMPLE && word(3) == ABI_64).then(|| {
             Registers {
-                instruction: word(3 + INSTRUCTION_PLACE),
-                general: PLACES.map(|place| word(3 + place)),
+                thread: (word(1) >> 32) as i32,
+                address: word(2),
+                instruction: word(4 + INSTRUCTION_PLACE),
+                general: PLACES.map(|place| word(4 + place)),
             }
         })
     }

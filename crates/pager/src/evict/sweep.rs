@@ -6,6 +6,7 @@ use sk_protocol::page::SpaceId;
 
 use super::Batch;
 use super::detach::Method;
+use crate::policy::Geometry;
 use crate::policy::replacement::{self, YOUNGEST_VICTIM};
 use crate::state::{JobState, SpaceState};
 use crate::table::{Entry, Page, REGION, Region, overlap, region_pages};
@@ -28,6 +29,16 @@ pub struct Sweep {
     pub census_hand: Page,
 }
 
+impl Sweep {
+    /// How long a stream's page has lately stayed in the cache. Hot pages can leave it very little.
+    pub fn stream_life(&self, geometry: &Geometry) -> u64 {
+        match self.threshold {
+            0 => geometry.soon(),
+            threshold => geometry.soon().min(2 * threshold + geometry.grace()),
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Aim {
     /// Make room.
@@ -45,7 +56,7 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
             |entry: Entry| entry.has(Entry::GUESSED) && !entry.has(Entry::STORED | Entry::SHARED);
         return revolve(state, &|_, _, _| true, &|entry| entry.is_settled() && is_doubted(entry));
     }
-    let may_go = |entry| replacement::staleness(entry, now).is_some();
+    let may_go = |entry| replacement::staleness(entry, now, 0).is_some();
     if let Aim::Region(space, index) = aim {
         return revolve(state, &|_, place, _| place == (space, index), &may_go);
     }
@@ -55,18 +66,19 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
             batch => return batch,
         }
     }
+    let grace = state.geometry.grace();
     for attempt in 0..3 {
         if attempt == 2 {
             // The stalest pages are all pinned or busy.
             (state.sweep.threshold, state.sweep.threshold_lasts) = (0, 0);
         } else if attempt == 1 || state.sweep.threshold_lasts == 0 {
             let tables = state.spaces.values().map(|space| &space.table);
-            state.sweep.threshold = replacement::threshold(tables, state.ledger.cached(), now);
+            state.sweep.threshold = replacement::threshold(tables, state.ledger.cached(), now, grace);
             state.sweep.threshold_lasts = state.geometry.limit / 32;
         }
         let threshold = Some(state.sweep.threshold);
         if let Some(batch) =
-            revolve(state, &|_, _, _| true, &|entry| replacement::staleness(entry, now) >= threshold)
+            revolve(state, &|_, _, _| true, &|entry| replacement::staleness(entry, now, grace) >= threshold)
         {
             state.sweep.threshold_lasts =
                 state.sweep.threshold_lasts.saturating_sub(batch.pages.len() as u64);

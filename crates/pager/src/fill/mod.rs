@@ -60,15 +60,16 @@ impl<'a> Filler<'a> {
     ///
     /// `alone` says that the caller holds [`Process::forking`] exclusively.
     pub fn serve(&mut self, process: &Arc<Process>, fault: Fault, alone: bool) {
+        let registers = self.job.fault_logs.registers(fault.address / PAGE);
         let waiter = Waiter {
             process: process.clone(),
             page: fault.address / PAGE,
             thread: fault.thread,
+            site: registers.map(|registers| (registers.instruction, registers.address)),
             since: Instant::now(),
             stays_asleep: false,
         };
         self.last_thread = fault.thread;
-        let registers = self.job.fault_logs.registers(waiter.page);
         let mut state = self.job.lock_urgently();
         if self.job.is_killed()
             && !fault.protected

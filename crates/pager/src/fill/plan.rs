@@ -94,7 +94,9 @@ fn missing(state: &mut JobState, fault: &Waiter, urgent: bool, admission: Admiss
     // A stream does better to wait for a whole batch of room than to creep on page by page.
     if is_tight
         && !urgent
-        && (state.room() < 1 || in_bulk || state.spaces[&id].readahead.expects_batch_at(page))
+        && (state.room() < 1
+            || in_bulk
+            || state.spaces[&id].readahead.expects_batch_at(page, state.stream_horizon()))
     {
         return Plan::WaitForRoom;
     }
@@ -137,6 +139,7 @@ fn with_readahead<T>(
     ask: impl FnOnce(&mut Readahead, &Miss) -> T,
 ) -> T {
     let (geometry, total) = (state.geometry, state.total_pages());
+    let stream_life = state.sweep.stream_life(&geometry);
     let fits = state.pages_to_fit() < geometry.limit;
     let is_roomy =
         state.room() > geometry.limit as i64 / 2 && total > 8 * REGION && total < state.reserved / 4 * 3;
@@ -145,9 +148,11 @@ fn with_readahead<T>(
         table: &space.table,
         page: fault.page,
         thread: fault.thread,
+        site: fault.site,
         mapping: space.table.layout.at(fault.page).expect("the page is mapped").pages.clone(),
         now: ledger.now,
         geometry,
+        stream_life,
         is_roomy,
         fits,
     };

@@ -36,6 +36,8 @@ const UNEMPLOYED: Duration = Duration::from_micros(100);
 const ABANDONED: Duration = Duration::from_micros(100);
 /// A poller that has had no fault for this many checks, while others have, rests until one comes from its CPU.
 const IDLE_CHECKS: u32 = 4;
+/// An errand is as good a reason to poll as this many faults.
+const FAULTS_PER_ERRAND: u32 = 16;
 
 pub struct Pollers {
     on: AtomicBool,
@@ -274,6 +276,7 @@ impl Poller {
                 None => {
                     seen_waiting = None;
                     if job.errands.any() && self.step(pollers, filler, |filler| filler.run_errand()) {
+                        self.served.fetch_add(FAULTS_PER_ERRAND, Relaxed);
                         clock = Instant::now();
                     }
                     // A thread that has had more than its share does not preempt even us, until the next tick.

@@ -51,7 +51,9 @@ pub fn start(job: &Arc<Job>, inbox: &Arc<Inbox>) -> io::Result<()> {
 
 fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Filler) {
     loop {
-        match inbox.check(true) {
+        let mail = inbox.check(true);
+        let came = Instant::now();
+        match mail {
             Some(Mail::Stop) => return,
             Some(Mail::From(id))
                 if process_of(job, id).is_some_and(|process| serve(job, &process, filler, |_| false)) =>
@@ -63,7 +65,7 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
         }
         let mut pace = pace.lock();
         let now = Instant::now();
-        pace.recent_faults = if now - pace.last_fault < QUIET { pace.recent_faults + 1 } else { 0 };
+        pace.recent_faults = if came - pace.last_fault < QUIET { pace.recent_faults + 1 } else { 0 };
         pace.last_fault = now;
         if pace.recent_faults >= BUSY_FAULTS && now >= pace.crowded_until {
             pace.recent_faults = 0;

@@ -30,6 +30,16 @@ impl Geometry {
         (self.limit / 8).clamp(256, 4096) + self.most_headroom()
     }
 
+    /// A page that is wanted within this many fills of a guess makes the guess right.
+    pub fn soon(&self) -> u64 {
+        self.limit / 4
+    }
+
+    /// For this many fills a page does not age, so that the coldest lasts until the use that it was fetched for.
+    pub fn grace(&self) -> u64 {
+        self.limit / 32
+    }
+
     fn most_headroom(&self) -> u64 {
         (self.limit / 16).clamp(4 * self.batch, 32 * self.batch)
     }

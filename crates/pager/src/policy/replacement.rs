@@ -26,8 +26,10 @@ const FASTEST_WARMING: u32 = 3;
 pub enum Reason {
     /// It was missed, or came along with a neighbour that was.
     Miss,
-    /// A scan or a walk is about to pass over it.
+    /// A scan is about to pass over it.
     Pattern,
+    /// A walk down a column is. The next few columns share the page, so keeping others instead would not pay.
+    Stride,
 }
 
 /// The entry of a page that comes back into the cache.
@@ -39,7 +41,7 @@ pub fn refilled(entry: Entry, page: Page, now: Tick, geometry: &Geometry, reason
         _ if !entry.has(Entry::STORED) => 0,
         Reason::Miss => averaged.min(heat + FASTEST_WARMING),
         Reason::Pattern if heat > 0 && is_kept(page, absence, geometry) => KEPT,
-        Reason::Pattern => 1,
+        Reason::Pattern | Reason::Stride => 1,
     };
     entry.with_heat(heat).stamped(now)
 }
@@ -53,13 +55,13 @@ fn is_kept(page: Page, absence: u64, geometry: &Geometry) -> bool {
 }
 
 /// How ready a page is to leave, or `None` if it may not.
-pub fn staleness(entry: Entry, now: Tick) -> Option<u64> {
+pub fn staleness(entry: Entry, now: Tick, grace: u64) -> Option<u64> {
     let age = entry.age(now);
-    (entry.is_settled() && age >= YOUNGEST_VICTIM).then(|| age >> entry.heat())
+    (entry.is_settled() && age >= YOUNGEST_VICTIM).then(|| age.saturating_sub(grace) >> entry.heat())
 }
 
 /// Estimates the staleness that marks out the stalest part of the cache.
-pub fn threshold<'a>(tables: impl Iterator<Item = &'a PageTable>, cached: u64, now: Tick) -> u64 {
+pub fn threshold<'a>(tables: impl Iterator<Item = &'a PageTable>, cached: u64, now: Tick, grace: u64) -> u64 {
     // An odd step does not fall in with the regions' size.
     let step = (cached / SAMPLES) | 1;
     let mut skip = now.0 % step;
@@ -67,7 +69,7 @@ pub fn threshold<'a>(tables: impl Iterator<Item = &'a PageTable>, cached: u64, n
     for region in tables.flat_map(|table| table.regions.values()) {
         if skip < region.cached() {
             let sampled = region.cached_places().skip(skip as usize).step_by(step as usize);
-            samples.extend(sampled.filter_map(|place| staleness(region.entry(place), now)));
+            samples.extend(sampled.filter_map(|place| staleness(region.entry(place), now, grace)));
             skip += (region.cached() - skip).div_ceil(step) * step;
         }
         skip -= region.cached();
@@ -95,7 +97,7 @@ mod tests {
     #[test]
     fn a_page_that_keeps_coming_back_at_once_outlasts_a_scan() {
         let (hot, scanned) = (after(&[100, 100], 0, Reason::Miss), after(&[8 * LIMIT], 0, Reason::Pattern));
-        assert!(staleness(hot, Tick(4 * LIMIT)) < staleness(scanned, Tick(LIMIT / 2)));
+        assert!(staleness(hot, Tick(4 * LIMIT), 0) < staleness(scanned, Tick(LIMIT / 2), 0));
     }
 
     #[test]

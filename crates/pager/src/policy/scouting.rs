@@ -20,6 +20,7 @@ const READ: f32 = 1_000.0;
 const SHALLOWEST: f32 = 8.0;
 const DEEPEST: u64 = 512;
 const LONGEST_PAUSE: u32 = 2048;
+const RETRACED_PAGES: u32 = 16;
 const MOST_SITES: usize = 4096;
 const MOST_PROBES: usize = 64;
 /// A trip that ends by itself does not get its probe for nothing, so only one in this many leaves one.
@@ -56,6 +57,10 @@ pub struct Tally {
     pub found: u32,
     pub steps: u32,
     pub reads: u32,
+    /// Cached pages that it has come to, and that a trip has only just come to or fetched.
+    pub retraced: u32,
+    /// The other cached pages.
+    pub fresh: u32,
     cost_at_last_find: f32,
 }
 
@@ -69,10 +74,17 @@ impl Tally {
         self.cost_at_last_find = self.cost();
     }
 
+    /// The thread has missed a page that the last trip overlooked, and what follows is there already.
+    fn is_retracing(&self) -> bool {
+        self.retraced >= RETRACED_PAGES && self.retraced > 8 * (self.found + self.fresh) && self.found < 4
+    }
+
     /// A trip may risk a little, and then lives on what it finds.
     pub fn may_go_on(&self, depth: u32) -> bool {
         let risk = (1.0 + depth as f32 / 64.0) * MISS;
-        self.found < depth && self.cost() < risk + self.cost_at_last_find.min(self.found as f32 * MISS)
+        !self.is_retracing()
+            && self.found < depth
+            && self.cost() < risk + self.cost_at_last_find.min(self.found as f32 * MISS)
     }
 }
 
@@ -130,9 +142,14 @@ impl Scouting {
     /// Takes a trip's result, and says whether to leave out the last page that it found.
     pub fn returned(&mut self, instruction: Route, tally: Tally, last: Option<Page>, now: Tick) -> bool {
         let Some(site) = self.sites.get_mut(&instruction) else { return false };
+        // It says nothing of the site, unless the site has yet to show a gain.
+        if tally.is_retracing() && site.gain > 0.0 {
+            site.gain -= (1.0 - MEMORY) * tally.cost();
+            return false;
+        }
         let gain = tally.found as f32 * site.accuracy.min(1.0) * MISS - tally.cost();
         site.gain = MEMORY * site.gain + (1.0 - MEMORY) * gain;
-        site.trips += 1;
+        site.trips = site.trips.wrapping_add(1);
         (site.resting, site.pause) = match site.gain > 0.0 {
             true => (0, (site.pause / 2).max(1)),
             false => (site.pause, LONGEST_PAUSE.min(site.pause + site.pause.div_ceil(2))),

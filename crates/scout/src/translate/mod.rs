@@ -141,16 +141,8 @@ impl<'a> Translation<'a> {
 
     fn emit(&mut self, action: Action, to: Operand, left: Operand, right: Operand) {
         let habit = Habit::new(Blame(self.steps.len() as u16), EVEN_ODDS);
-        self.steps.push(Step {
-            action,
-            to,
-            left,
-            right,
-            habit,
-            link: 0,
-            address: self.address,
-            constant: self.constant,
-        });
+        let (address, constant) = (self.address, self.constant);
+        self.steps.push(Step { action, to, left, right, habit, link: 0, address, constant }.quickened());
     }
 
     fn copy(&mut self, to: Operand, from: Operand) {

@@ -104,6 +104,7 @@ fn claim_all(
     });
     pages.truncate(room.max(0) as usize);
     pages.sort_unstable();
+    pages.dedup();
     let process = space.process.clone();
     let fills: Vec<Fill> =
         pages.into_iter().map(|page| claim(state, id, vec![page], true, |_| Reason::Miss)).collect();

@@ -25,6 +25,8 @@ pub struct Lookout<'a> {
     seen: FxHashSet<Page>,
     /// Stored pages that are absent, in the order in which they will be wanted.
     pub found: Vec<Page>,
+    /// Some of these are on their way out, and can be fetched by the end of the trip.
+    pub busy: Vec<Page>,
     pub tally: Tally,
 }
 
@@ -46,24 +48,29 @@ impl Program for Lookout<'_> {
 
 impl<'a> Lookout<'a> {
     pub fn new(job: &'a Job, process: &'a Process, present: &'a mut FxHashSet<Page>) -> Self {
-        let (paged, touched, seen, found, tally) = Default::default();
-        Self { job, process, present, paged, touched, seen, found, tally }
+        let (paged, touched, seen, found, busy, tally) = Default::default();
+        Self { job, process, present, paged, touched, seen, found, busy, tally }
     }
 
     /// Sorts what has been touched into what is here and what is to be fetched.
     pub fn look_up(&mut self, state: &mut JobState) {
+        let (since, lately) = (state.stream_horizon(), state.geometry.grace());
         let (space, ledger) = state.space(self.process.id);
         for page in self.touched.drain(..) {
             let Some(region) = space.table.regions.get_mut(&(page / REGION)) else { continue };
             let entry = region.entry(page);
             if entry.is_settled() && !region.whole {
+                let is_retraced = entry.age(ledger.now) < lately;
+                *(if is_retraced { &mut self.tally.retraced } else { &mut self.tally.fresh }) += 1;
                 // We seldom get to know that a cached page is in use.
                 region.set(page, entry.stamped(ledger.now), ledger);
+            } else if entry.has(Entry::BUSY) {
+                self.busy.push(page);
             } else if entry.has(Entry::STORED)
                 && !entry.has(Entry::CACHED)
                 && self.seen.insert(page)
                 // A stream has to miss at its frontier to go on.
-                && !space.readahead.expects_batch_at(page)
+                && !space.readahead.expects_batch_at(page, since)
                 && !space.scouting.is_probe(page)
             {
                 self.found.push(page);

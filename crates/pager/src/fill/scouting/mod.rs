@@ -21,6 +21,7 @@ use super::claim::Fill;
 use super::{Filler, SMALL_FILL};
 use crate::job::Job;
 use crate::state::{JobState, SpaceState, Waiter};
+use crate::table::Entry;
 
 /// Logs make every fault on their CPUs a little dearer, so they wait until the job has missed this often.
 const MISSES_BEFORE_LOGS: u64 = 1000;
@@ -29,7 +30,7 @@ const FEW_PAGES: usize = 16;
 /// How many steps a scout takes before we look at what it has cost.
 const STRIDE: u32 = 128;
 /// How many pages it may touch before we take the job's lock to look them up.
-const TOUCHES_AT_ONCE: usize = 48;
+const TOUCHES_AT_ONCE: usize = 32;
 
 pub struct Trip {
     registers: Registers,
@@ -74,13 +75,16 @@ impl Filler<'_> {
         let Some((trip, waiter)) = self.trip.take() else { return };
         let (job, process, began) = (self.job, &waiter.process, Instant::now());
         let explored = job.node.scouts.lend(process).map(|mut posted| {
+            let is_ours = posted.is_same_thread(process, waiter.thread, trip.registers.thread);
             let mut lookout = Lookout::new(job, process, &mut posted.present);
-            explore(&mut posted.scout, &mut lookout, &trip);
-            let explored = (lookout.tally, lookout.found);
+            if is_ours {
+                explore(&mut posted.scout, &mut lookout, &trip);
+            }
+            let explored = (lookout.tally, lookout.found, lookout.busy);
             job.node.scouts.take_back(posted);
             explored
         });
-        let (tally, mut found) = explored.unwrap_or_default();
+        let (tally, mut found, mut busy) = explored.unwrap_or_default();
 
         let mut state = job.lock_urgently();
         state.roster.scouted(waiter.thread, tally.found.into());
@@ -94,6 +98,8 @@ impl Filler<'_> {
         ) {
             found.pop();
         }
+        busy.retain(|&page| !space.table.entry(page).has(Entry::CACHED));
+        found.extend(busy);
         drop(state);
         job.progress.notify_all();
         job.errands.add(process.id, &found);
@@ -109,8 +115,9 @@ fn explore(scout: &mut Scout, lookout: &mut Lookout, trip: &Trip) {
     let (job, space) = (lookout.job, lookout.process.id);
     scout.set_out(lookout, trip.registers.instruction, &trip.registers.general, trip.gait);
     loop {
-        let goes_on = scout.advance(lookout, STRIDE);
-        lookout.tally.steps += STRIDE;
+        let steps = scout.advance(lookout, STRIDE);
+        lookout.tally.steps += steps.unwrap_or(STRIDE);
+        let goes_on = steps.is_some();
         if goes_on && lookout.touched.len() < TOUCHES_AT_ONCE && lookout.tally.may_go_on(trip.depth) {
             continue;
         }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use sk_scout::Scout;
+use sk_sys::ptrace::Tracee;
 
 use crate::process::Process;
 use crate::table::Page;
@@ -13,6 +14,8 @@ use crate::table::Page;
 const MOST_SCOUTS: usize = 16;
 /// A program may rewrite its code, so a scout starts afresh after this many trips.
 const TRIPS_PER_LIFE: u32 = 4096;
+/// Its mappings and threads change sooner.
+const TRIPS_PER_SURVEY: u32 = 128;
 
 pub struct Scouts(Mutex<Vec<Option<Box<Posted>>>>);
 
@@ -22,8 +25,19 @@ pub struct Posted {
     pub scout: Scout,
     /// Pages that we do not page, such as code, and that the process was seen to have.
     pub present: FxHashSet<Page>,
+    /// Its threads' ids, in the job's pid namespace and in ours.
+    threads: FxHashSet<(u32, i32)>,
     process: Weak<Process>,
     trips: u32,
+}
+
+impl Posted {
+    /// Whether these are the ids of one thread. With another job's registers, a trip would give away its data.
+    pub fn is_same_thread(&mut self, process: &Process, in_job: u32, here: i32) -> bool {
+        let resolve = || Tracee(process.inside()?.agent.pid()).resolve(in_job as i32).ok();
+        self.threads.contains(&(in_job, here))
+            || (resolve() == Some(here) && self.threads.insert((in_job, here)))
+    }
 }
 
 impl Scouts {
@@ -45,7 +59,10 @@ impl Scouts {
         posted.trips = posted.trips.wrapping_add(1);
         if !posted.process.ptr_eq(&process) || posted.trips.is_multiple_of(TRIPS_PER_LIFE) {
             posted.scout.forget_code();
+        }
+        if !posted.process.ptr_eq(&process) || posted.trips.is_multiple_of(TRIPS_PER_SURVEY) {
             posted.present.clear();
+            posted.threads.clear();
         }
         posted.process = process;
         Some(posted)

@@ -4,12 +4,14 @@
 //! that was of use. So every kind of guess starts small, and grows only on evidence that its last one was used.
 
 mod clusters;
+mod companions;
 mod runs;
 mod strides;
 
 use std::ops::Range;
 
 use self::clusters::{CLUSTER, Clusters};
+use self::companions::Companions;
 use self::runs::Runs;
 use self::strides::Strides;
 use super::Geometry;
@@ -29,16 +31,21 @@ pub struct Readahead {
     runs: Runs,
     strides: Strides,
     clusters: Clusters,
+    companions: Companions,
 }
 
 pub struct Miss<'a> {
     pub table: &'a PageTable,
     pub page: Page,
     pub thread: u32,
+    /// The instruction that missed and the exact address, if we know them.
+    pub site: Option<(u64, u64)>,
     /// The pages of the extent that faulted.
     pub mapping: Range<Page>,
     pub now: Tick,
     pub geometry: Geometry,
+    /// How long a stream's page has lately stayed in the cache.
+    pub stream_life: u64,
     /// The job is large, and has plenty of cache and reservation to spare.
     pub is_roomy: bool,
     /// The cache has grown to hold the whole job, so nothing fetched can be wasted.
@@ -64,6 +71,7 @@ impl Readahead {
             }
             Guess { pages, reason: Reason::Pattern, ahead }
         };
+        self.companions.settle(miss);
         self.clusters.settle(miss, &(miss.page..miss.page + 1));
         if let Some((window, ahead)) = self.runs.follow(miss, &least, true) {
             if !self.clusters.pay() {
@@ -75,13 +83,15 @@ impl Readahead {
             return confident(miss.absent(least), Vec::new());
         }
         if let Some(pages) = self.strides.follow(miss) {
-            return confident(pages, Vec::new());
+            return Guess { pages, reason: Reason::Stride, ahead: Vec::new() };
         }
-        Guess { pages: self.clusters.pages(miss), reason: Reason::Miss, ahead: Vec::new() }
+        let cluster = self.clusters.pages(miss);
+        let pages = if cluster.len() > 1 { cluster } else { self.companions.pages(miss) };
+        Guess { pages, reason: Reason::Miss, ahead: Vec::new() }
     }
 
-    pub fn expects_batch_at(&self, page: Page) -> bool {
-        self.runs.is_long_at(page)
+    pub fn expects_batch_at(&self, page: Page, since: Tick) -> bool {
+        self.runs.is_long_at(page, since)
     }
 
     /// A fault reached a region that was being prefetched. Returns what to prefetch next.
@@ -96,6 +106,7 @@ impl Readahead {
 impl Miss<'_> {
     /// What is worth filling even if the miss follows no pattern.
     fn least_window(&self, clusters_pay: bool) -> Range<Page> {
+        let is_lasting = self.stream_life == self.geometry.soon();
         let entry = self.table.entry(self.page);
         let is_large = self.is_roomy && self.mapping.end - self.mapping.start >= LARGE_MAPPING;
         let is_filling_up = self
@@ -109,7 +120,7 @@ impl Miss<'_> {
             true => 1,
             // It was filled ahead once before, and evicted untouched.
             false if entry.has_been_cached() && !self.fits => 1,
-            false if is_large || is_filling_up => self.geometry.batch,
+            false if is_large || (is_filling_up && is_lasting) => self.geometry.batch,
             false => FIRST_TOUCH_PAGES,
         })
     }
@@ -134,7 +145,7 @@ impl Miss<'_> {
 
     /// Whether so little has been filled since `then` that what was filled then should still be cached.
     fn is_soon_after(&self, then: Tick) -> bool {
-        self.now.0 - then.0 <= self.geometry.limit / 4
+        self.now.0 - then.0 <= self.geometry.soon()
     }
 }
 

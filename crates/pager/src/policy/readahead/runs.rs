@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::Miss;
+use super::{FIRST_TOUCH_PAGES, Miss};
 use crate::table::{Entry, Page, REGION, Tick, overlap, region_pages};
 
 const MOST_STREAMS: usize = 4096;
@@ -75,8 +75,10 @@ impl Runs {
     }
 
     /// Whether a long stream has its frontier near `page`.
-    pub fn is_long_at(&self, page: Page) -> bool {
-        self.by_frontier.range(page.saturating_sub(8)..page + 8).any(|(_, stream)| stream.run > 16)
+    pub fn is_long_at(&self, page: Page, since: Tick) -> bool {
+        self.by_frontier
+            .range(page.saturating_sub(8)..page + 8)
+            .any(|(_, stream)| stream.run > 16 && stream.seen.0 >= since.0)
     }
 
     fn resume(&mut self, miss: &Miss) -> Option<Stream> {
@@ -93,8 +95,8 @@ impl Runs {
         if frontier.abs_diff(page) > 2 {
             stream.run = if stream.depth > 0.0 { stream.run / 4 * 3 } else { stream.run / 3 };
         }
-        let quarters_of_cache = (miss.now.0 - stream.seen.0) / (miss.geometry.limit / 4).max(1);
-        stream.run >>= (2 * quarters_of_cache).min(63);
+        let lives = (miss.now.0 - stream.seen.0) / miss.stream_life.max(1);
+        stream.run >>= (2 * lives).min(63);
         (stream.run > 1).then_some(stream)
     }
 
@@ -120,7 +122,9 @@ fn start(miss: &Miss) -> Option<Stream> {
     let run = match miss.table.entry(miss.page).has(Entry::STORED) {
         _ if behind / REGION != miss.page / REGION && is_whole(behind) => REGION,
         true => 2,
-        false => 64,
+        // It was filled ahead once before, and evicted untouched.
+        false if miss.table.entry(miss.page).has_been_cached() && !miss.fits => 2,
+        false => FIRST_TOUCH_PAGES,
     };
     Some(Stream { upwards, run, depth: 0.0, seen: miss.now })
 }

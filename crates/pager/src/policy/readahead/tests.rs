@@ -2,7 +2,7 @@ use rand::prelude::*;
 use sk_protocol::page::Digest;
 
 use super::*;
-use crate::table::Ledger;
+use crate::table::{Ledger, PAGE};
 
 /// One thread that touches evicted pages, with a cache that is never full.
 pub struct Program {
@@ -36,7 +36,19 @@ impl Program {
         self.misses += 1;
         let (geometry, now) = (Geometry::new(32 << 10), self.ledger.now);
         let (table, mapping) = (&self.table, 0..self.pages);
-        let miss = Miss { table, page, thread: 1, mapping, now, geometry, is_roomy: false, fits: false };
+        let (site, stream_life) = (Some((1, page * PAGE)), geometry.soon());
+        let miss = Miss {
+            table,
+            page,
+            thread: 1,
+            site,
+            stream_life,
+            mapping,
+            now,
+            geometry,
+            is_roomy: false,
+            fits: false,
+        };
         let pages = self.readahead.guess(&miss).pages;
         assert!(pages.contains(&page) && pages.is_sorted());
         self.fetched += pages.len() as u64;
@@ -73,4 +85,15 @@ fn blocks_that_are_used_in_no_order_are_fetched_a_cluster_at_a_time() {
         pages.into_iter().for_each(|page| program.touch(page));
     }
     assert!(program.misses < 8000 && program.fetched < 100_000, "{program:?}");
+}
+
+#[test]
+fn records_that_straddle_two_pages_take_about_one_miss_each() {
+    let (mut program, mut random) = (Program::evicted(1000 * REGION), StdRng::seed_from_u64(1));
+    for _ in 0..5000 {
+        let page = random.random_range(1..1000 * REGION);
+        program.touch(page);
+        program.touch(page - 1);
+    }
+    assert!(program.misses < 6000 && program.fetched < 15_000, "{program:?}");
 }
