@@ -9,6 +9,7 @@ each part works now.
 - [baseline](baseline.md): the first version that worked, against which the rest is measured
 - [the-path-of-a-miss](the-path-of-a-miss.md): which thread serves a fault, and on which CPU
 - [unit-of-transfer](unit-of-transfer.md): how much to fetch at a miss
+- [scouts](scouts.md): running a stalled thread's code ahead of it, to fetch its next misses together
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [replacement](replacement.md): which pages leave
 - [load-control](load-control.md): letting threads that thrash take turns

@@ -32,6 +32,17 @@ choice of its regions is kept and the rest pass through (`9ebb07b`).
 
 Heat clearly wins. The rule for loops is within the noise here, and the matrix product fetches more with it.
 
+It did far more harm at 25%, where the matrix product comes back to each page for its next few columns. Keeping some of its
+regions pushed out the rest too early: 9.5 GB and 10.1 s, against 6.9 GB and 8.1 s. PageRank at 50% does gain, 3.9 GB against 4.6.
+So the rule now holds for scans, and not for strides.
+
+## What else did not help
+
+These were tried on real runs, on 8-CPU EPYC machines, and not committed. Blending a page's heat with its region's average
+should have kept SQLite's index, and raised its misses from 665,000 to 823,000 (with steeper degrees of heat, which alone gave
+730,000). Slower warming, flatter degrees and a longer stay for kept loops were all within the noise. So was a time of grace
+before a page starts to age, but we kept a short one, so that what a scout fetches lasts until it is used.
+
 ## Whole regions
 
 The rule for loops first made PageRank twice as slow, since regions left page by page and could not return as huge pages.

@@ -42,11 +42,22 @@ as slow, and sort and xz nearly twice. So we kept adapting, and taught the schem
    side in an array before they are used. So search the cache for a thread's last faulting addresses, and fetch what the
    following words point to, 32 pages at a time. It found the arrays and followed them. But a search took 60 to 150 ms, a
    third of them failed, and threads moved to another array sooner than we could find it. In 45 s at 25%, neither sort nor
-   DuckDB got further than without it. With the thread's registers in place of a search it might win, and we know of
-   nothing else that would help these jobs much.
+   DuckDB got further than without it. With the thread's registers in place of a search, [it won](scouts.md).
+8. **Companions,** kept. A plot of SQLite's misses looked random, but a third of them were one page below the last: its
+   records straddle pages. Each instruction now learns which neighbours are missed straight after it. SQLite at 25% went
+   from 678,000 misses and 31 s to 445,000 and 26 s, and the other jobs did not change.
+9. **Controls for clusters.** When a whole heap is probed at random, any page is soon wanted, so clusters always seem to pay.
+   We compared them with absent pages far away. The JVM then fetched 12.6 GB instead of 18, took a third more misses, and
+   needed the same 34 s. It was not committed.
 
 ## First touches
 
 A first touch in a large mapping gets a whole huge page while there is room, as with transparent huge pages. That makes
 Polars and DuckDB about 15 to 20% larger, and xz 30%. Under pressure the same zeros were filled, evicted and filled again,
 so a page that was once evicted untouched now comes back alone.
+
+That was not enough, which we saw only when we plotted every fill by address and time. At 25%, DuckDB filled 4.1 million
+pages with zeros, seven times its size. It appends slowly to hundreds of partitions. Each looked like a stream, whose window
+was meant to last a quarter of the cache, while hot pages left cold ones as little as a sixtieth. Now windows shrink by how long
+cold pages really stay, and a stream of first touches starts at 16 pages instead of 64. DuckDB went from 35 s and 17 GB
+fetched to 21 s and 9.6 GB (8-CPU EPYC machines, single runs).
