@@ -49,6 +49,9 @@ We had called this most of the gap, and it was not. With [leases that survive a 
 log created in one step, 1,200 jobs on four CPUs went from 54,100, 51,800 and 49,900 an hour to 58,200, 55,100 and 53,800 on
 the same three machines. That is 7%.
 
+We had gone too far, though. An `open` that made a file asked nobody, so it succeeded on a node that was fenced and had not heard.
+It now first reads from the names group, as every other `open` of a file does. All figures on this page are from before that.
+
 ## Where the supervisor runs
 
 Polars was still 120 to 170 ms slower than natively, and it stops in the supervisor some 300 times. Its thread could

@@ -89,9 +89,10 @@ impl Client {
         self.nodes.forget(inode, count, |node| {
             self.page_cache.forget(inode.0);
             self.page_cache.forget(inode.0 | TWIN_BIT);
-            self.session.forget(inode);
+            // A file that a rename has replaced still has a link, as far as its node knows.
+            let is_gone = self.session.forget(inode);
             let mut state = node.state.lock();
-            if state.attributes.links == 0 {
+            if is_gone || state.attributes.links == 0 {
                 state.abandon();
             }
         });

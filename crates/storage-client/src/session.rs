@@ -95,12 +95,16 @@ impl Session {
         self.change_then(change, |changed| changed).await
     }
 
+    /// Makes a file and opens it.
     pub async fn create(
         &self,
         parent: InodeId,
         name: Name,
         inode: NewInode,
     ) -> Result<(Changed, Hold), FileError> {
+        if self.drafts().enter(parent).await.is_some() {
+            self.check_not_fenced().await?;
+        }
         let hold = |changed: Changed| (changed, self.hold(changed.attributes.inode));
         self.change_then(Change::Create { parent, name, inode }, hold).await
     }
@@ -147,6 +151,11 @@ impl Session {
 
     pub(crate) fn check_alive(&self) -> Result<(), FileError> {
         if *self.0.ended.borrow() { Err(FileError::SessionEnded) } else { Ok(()) }
+    }
+
+    /// For an `open` whose answer we know, since it must fail on a node that is fenced and has not heard yet.
+    pub(crate) async fn check_not_fenced(&self) -> Result<(), FileError> {
+        self.query_stored(Query::Attributes(InodeId::ROOT)).await.map(drop)
     }
 
     pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes, FileError> {

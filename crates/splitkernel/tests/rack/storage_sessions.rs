@@ -68,6 +68,79 @@ async fn a_fenced_node_commits_nothing_and_its_locks_scratch_and_chunks_are_recl
     wait_until_stored(&rack, 0);
 }
 
+async fn make_scratch(session: &Session, job: u64) -> InodeId {
+    session.make_scratch(AttemptId { job: JobId(job), attempt: 0 }, 0, 0).await.unwrap()
+}
+
+async fn compute_session(rack: &Rack) -> Session {
+    Session::open(&client(rack, Peer::Node(COMPUTE.name)), SessionHolder::Node(COMPUTE)).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fenced_node_that_has_not_heard_opens_no_new_file_in_tmp() {
+    let rack = storage_rack(3);
+    let manager = client(&rack, Peer::Node(NodeName::new(Role::Manager, 0)));
+    let session = compute_session(&rack).await;
+    let scratch = make_scratch(&session, 1).await;
+    manager.fence(COMPUTE).await;
+    let opened = session.create(scratch, "file".into(), NewInode::new(FileKind::Regular, 0o644, 0, 0)).await;
+    assert_eq!(opened.err(), Some(FileError::SessionEnded));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tmp_that_storage_refuses_fails_alone() {
+    let rack = storage_rack(3);
+    let (first, second) = (visitor(&rack).await, compute_session(&rack).await);
+    let file = create(&first, make_scratch(&first, 1).await).await;
+    commit(&first, file, store(&first).await).await.unwrap();
+
+    let (namesake, bystander) = (make_scratch(&second, 1).await, make_scratch(&second, 2).await);
+    let refused = commit(&second, create(&second, namesake).await, store(&second).await).await;
+    assert_eq!(refused, Err(FileError::Unreadable));
+    assert_eq!(second.lookup(namesake, b"file").await, Err(FileError::Unreadable));
+    _ = second.remove_scratch(AttemptId { job: JobId(1), attempt: 0 }, namesake).await;
+
+    commit(&second, create(&second, bystander).await, store(&second).await).await.unwrap();
+    assert_eq!(second.attributes(file).await.unwrap().links, 1);
+}
+
+/// Makes a file and renames it to `file`. Gives its inode.
+async fn replace_file(session: &Session, parent: InodeId) -> InodeId {
+    let (name, inode) = (Name::from("new"), NewInode::new(FileKind::Regular, 0o644, 0, 0));
+    session.change(Change::Create { parent, name: name.clone(), inode }).await.unwrap();
+    let rename = Change::Rename {
+        parent,
+        name,
+        new_parent: parent,
+        new_name: "file".into(),
+        mode: RenameMode::Replace,
+    };
+    session.change(rename).await.unwrap().attributes.inode
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn files_that_one_job_has_replaced_are_forgotten_and_cost_no_other_job_its_draft() {
+    let rack = storage_rack(3);
+    let session = compute_session(&rack).await;
+    // Together, and only together, they have made more than a node's drafts may hold.
+    for (job, files) in [(1, 15_000), (2, 5_000)] {
+        let folder = make_scratch(&session, job).await;
+        for number in 0..500 {
+            let inode = NewInode::new(FileKind::Directory, 0o755, 0, 0);
+            session
+                .change(Change::Create { parent: folder, name: number.to_string().into(), inode })
+                .await
+                .unwrap();
+        }
+        let mut file = replace_file(&session, folder).await;
+        assert!(!session.forget(file));
+        for _ in 0..files {
+            let replaced = std::mem::replace(&mut file, replace_file(&session, folder).await);
+            assert!(session.forget(replaced));
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_mount_that_dies_loses_its_locks_after_the_grace_time() {
     let rack = storage_rack(3);

@@ -21,6 +21,8 @@ pub struct Draft {
     pub tree_bytes: usize,
     /// Some steps have been sent, so the folder must be removed there too.
     pub is_stored: bool,
+    /// The names group has refused a step, so the two trees differ and neither can be trusted.
+    pub is_refused: bool,
     /// Chunks stay on disk until the names group hears that their file is gone.
     orphaned_bytes: u64,
 }
@@ -73,7 +75,7 @@ impl Draft {
             Body::Symlink(target) => INODE_BYTES + target.len(),
             Body::File(_) | Body::Special => INODE_BYTES,
         };
-        self.tree_bytes = self.tree.inodes().map(bytes).sum();
+        self.tree_bytes = self.tree_bytes.min(self.tree.inodes().map(bytes).sum());
     }
 
     /// The names group knows best about a file's contents, and the draft about the rest. Gives both together.

@@ -77,9 +77,16 @@ impl Drafts {
         };
         // The lower limit keeps a folder that is nearly too large from being counted at every change.
         is_to_blame(TREE_BYTES_MAX) && {
-            self.edit(folder, Draft::count_bytes);
+            self.count_bytes();
             is_to_blame(TREE_BYTES_MAX / 4 * 3)
         }
+    }
+
+    /// Counts every draft, so that none ends for the files that another has long deleted.
+    fn count_bytes(&self) {
+        let folders: HashMap<_, _> =
+            self.by_inode.lock().values().map(|folder| (Arc::as_ptr(folder), folder.clone())).collect();
+        folders.values().for_each(|folder| self.edit(folder, Draft::count_bytes));
     }
 
     /// Says whether the names group has the folder.
@@ -110,15 +117,17 @@ impl Session {
         self.change(Change::RemoveScratch(attempt)).await.map(drop)
     }
 
-    /// Nobody here refers to the inode any longer, so a draft need not keep it if it has no name.
-    pub fn forget(&self, inode: InodeId) {
-        let Some(folder) = self.drafts().by_inode.lock().get(&inode).cloned() else { return };
+    /// Nobody here refers to the inode any longer, so a draft need not keep it if it has no name. Says whether it
+    /// is gone now.
+    pub fn forget(&self, inode: InodeId) -> bool {
+        let Some(folder) = self.drafts().by_inode.lock().get(&inode).cloned() else { return false };
         let mut draft = folder.draft.lock();
         let orphan = draft.tree.orphans().find(|&(_, orphan)| orphan == inode);
         if let Some((number, _)) = orphan {
             draft.tree.remove_orphan(number);
             self.drafts().by_inode.lock().remove(&inode);
         }
+        orphan.is_some()
     }
 
     pub(crate) async fn change_draft<T>(
@@ -164,12 +173,11 @@ impl Session {
         Entered { folder, .. }: &Entered,
         query: Query,
     ) -> Result<NamesReply> {
-        self.check_alive()?;
+        self.check_usable(folder)?;
         let Query::Layout { inode, .. } = query else { return folder.draft.lock().tree.query(&query) };
         let attributes = folder.draft.lock().tree.inode(inode)?.attributes;
         if attributes.version == DataVersion::default() {
-            // We know the answer, but this is an `open`, which must fail on a node that is fenced.
-            self.query_stored(Query::Attributes(InodeId::ROOT)).await?;
+            self.check_not_fenced().await?;
             return Ok(NamesReply::Layout(Layout::empty(attributes)));
         }
         let layout = expect_reply!(self.query_stored(query).await?, NamesReply::Layout(layout) => layout)?;
@@ -177,7 +185,7 @@ impl Session {
     }
 
     async fn take_step(&self, folder: &Arc<Folder>, change: Change) -> Result<Changed> {
-        self.check_alive()?;
+        self.check_usable(folder)?;
         let makes_inode = matches!(change, Change::Create { .. } | Change::MakeScratch { .. });
         let number = if makes_inode { Some(self.next_number().await?) } else { None };
         self.drafts().edit(folder, |draft| {
@@ -195,21 +203,27 @@ impl Session {
 
     /// Returns once the names group has taken all steps so far.
     async fn send_steps(&self, folder: &Arc<Folder>) -> Result<()> {
-        let (session, folder) = (self.clone(), folder.clone());
         // In a task of its own, so that a caller who gives up loses no step.
-        let sending = tokio::spawn(async move {
-            let _turn = folder.sending.lock().await;
-            let steps = folder.draft.lock().take_unsent();
-            if !steps.is_empty()
-                && let Err(error) = session.replay(steps).await
-                && error != FileError::SessionEnded
-            {
-                tracing::error!(%error, "the names group refused what a job has done in its /tmp");
-                session.abort();
-            }
-        });
-        _ = sending.await;
-        self.check_alive()
+        _ = tokio::spawn(self.clone().replay_unsent(folder.clone())).await;
+        self.check_usable(folder)
+    }
+
+    async fn replay_unsent(self, folder: Arc<Folder>) {
+        let _turn = folder.sending.lock().await;
+        let steps = folder.draft.lock().take_unsent();
+        if !steps.is_empty()
+            && self.check_usable(&folder).is_ok()
+            && let Err(error) = self.replay(steps).await
+            && error != FileError::SessionEnded
+        {
+            tracing::error!(%error, "the names group refused what a job has done in its /tmp");
+            folder.draft.lock().is_refused = true;
+        }
+    }
+
+    fn check_usable(&self, folder: &Folder) -> Result<()> {
+        self.check_alive()?;
+        if folder.draft.lock().is_refused { Err(FileError::Unreadable) } else { Ok(()) }
     }
 
     async fn next_number(&self) -> Result<InodeId> {

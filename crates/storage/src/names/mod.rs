@@ -208,7 +208,9 @@ impl Names {
                 folder
             }
             Change::RemoveScratch(attempt) => {
-                self.sessions.get_mut(session)?.scratch.remove(&attempt);
+                if !self.sessions.get_mut(session)?.scratch.remove(&attempt) {
+                    return Err(FileError::NotFound);
+                }
                 self.tree.change(change, None, now)?
             }
             Change::TakeLease(inode) => self.take_lease(session, inode, now)?,
