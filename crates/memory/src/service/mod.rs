@@ -5,6 +5,7 @@ mod frames;
 mod queries;
 mod reads;
 mod repair;
+mod seats;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

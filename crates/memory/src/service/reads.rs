@@ -1,8 +1,8 @@
 //! Serves reads from threads that do nothing else, so that they wait behind no write and no repair.
 //!
 //! Waking a sleeping CPU takes longer than a whole read, and the reader's CPU would pay for it. So after any
-//! request one thread keeps polling for a while. It serves small requests itself, and before a large one, or
-//! under a flood, lets another take over the polling.
+//! request one thread keeps polling for a while. It serves small requests itself, and before a large one lets
+//! another take over the polling. Under a flood more threads poll beside it, for as long as they are kept busy.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
@@ -11,7 +11,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use sk_memory_link::{Outbox, Parcel};
@@ -24,6 +24,7 @@ use zerocopy::FromBytes;
 
 use super::Monitor;
 use super::frames::Frames;
+use super::seats::{Seat, Seats};
 
 const SPIN: Duration = Duration::from_millis(3);
 const MAX_THREADS: usize = 4;
@@ -38,7 +39,7 @@ const SLICE: Duration = Duration::from_micros(100);
 const SMALL_PAGES: usize = 128;
 const SMALL_ENCRYPTED_PAGES: usize = 8;
 /// This many requests in a row that were already waiting make a flood.
-const FLOOD: u32 = 64;
+const FLOOD: u32 = 16;
 /// A reader that gave up on an answer may never read again, and the answer holds its frames. So the link is closed.
 const UNREAD_ANSWER_MS: u32 = 5000;
 const MAX_REQUEST_BYTES: usize = size_of::<ReadRequest>() + MAX_PAGES * size_of::<ReadEntry>();
@@ -47,8 +48,8 @@ struct Server {
     monitor: Arc<Monitor>,
     epoll: OwnedFd,
     spin: Duration,
-    /// Held by the thread that polls.
-    polling: Mutex<Pace>,
+    /// A thread needs one to poll.
+    seats: Seats,
     /// A connection is taken out while a thread serves it.
     idle: Mutex<BTreeMap<u64, Box<Connection>>>,
 }
@@ -77,9 +78,10 @@ pub fn serve(
     let cpus = std::thread::available_parallelism()?.get();
     let spin = if cpus > 1 { SPIN } else { Duration::ZERO };
     let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-    let polling = Mutex::new(Pace { flood: 0, crowded_until: Instant::now() });
-    let server = Arc::new(Server { monitor, epoll, spin, polling, idle: Mutex::default() });
-    for _ in 0..cpus.clamp(2, MAX_THREADS) {
+    let threads = cpus.clamp(2, MAX_THREADS);
+    let seats = Seats::new(threads.min(cpus / 2));
+    let server = Arc::new(Server { monitor, epoll, spin, seats, idle: Mutex::default() });
+    for _ in 0..threads {
         let server = server.clone();
         std::thread::Builder::new().name(name.into()).spawn(move || server.work())?;
     }
@@ -112,25 +114,27 @@ impl Server {
 
     fn work(&self) {
         let _ = sk_sys::scheduling::set_slice(0, SLICE);
-        let mut polling = None;
+        let (mut seat, mut pace) = (None, Pace { flood: 0, crowded_until: Instant::now() });
         let mut buffer = vec![0; MAX_REQUEST_BYTES];
         loop {
-            let pace = polling.get_or_insert_with(|| self.polling.lock());
-            let token = self.next_event(pace);
+            seat.get_or_insert_with(|| self.seats.take());
+            let token = self.next_event(&mut pace);
             let began = Instant::now();
             if pace.flood >= FLOOD {
                 pace.flood = 0;
-                polling = None;
+                self.seats.add();
             }
             let mut connection = self.idle.lock().remove(&token).expect("an event is for an idle connection");
-            let Ok(interest) = self.take_turn(&mut connection, &mut buffer, &mut polling) else { continue };
+            let Ok(interest) = self.take_turn(&mut connection, &mut buffer, &mut seat) else { continue };
             let mut idle = self.idle.lock();
             let data = EventData::new_u64(token);
             if epoll::modify(&self.epoll, &connection.reader, data, interest | EventFlags::ONESHOT).is_ok() {
                 idle.insert(token, connection);
             }
             drop(idle);
-            self.monitor.read_nanoseconds.inc_by(began.elapsed().as_nanos() as u64);
+            let busy = began.elapsed();
+            self.monitor.read_nanoseconds.inc_by(busy.as_nanos() as u64);
+            seat = seat.and_then(|seat| seat.keep_if_needed(began, busy));
         }
     }
 
@@ -167,14 +171,14 @@ impl Server {
         &self,
         connection: &mut Connection,
         buffer: &mut [u8],
-        polling: &mut Option<MutexGuard<Pace>>,
+        seat: &mut Option<Seat>,
     ) -> io::Result<EventFlags> {
         // In the clear, the socket's readiness tells of anything more, which saves a system call.
         let mut may_read = true;
         let small_pages = if connection.writer.is_encrypted() { SMALL_ENCRYPTED_PAGES } else { SMALL_PAGES };
         loop {
             if connection.outbox.bytes() > (small_pages + 1) * PAGE_BYTES {
-                *polling = None;
+                *seat = None;
             }
             match connection.outbox.write_to(&mut connection.writer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(EventFlags::OUT),
