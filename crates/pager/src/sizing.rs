@@ -92,8 +92,9 @@ impl Tenant {
         }
         let elapsed = std::mem::replace(&mut self.reviewed, Instant::now()).elapsed();
         let mut state = self.job.state.lock();
-        self.appetite.observe(elapsed, state.statistics.take_delay(self.job.cpu_count));
-        let want = self.appetite.pages(state.pages_to_fit());
+        let lost = state.statistics.take_delay(self.job.cpu_count);
+        self.appetite.observe(elapsed, lost, state.pages_to_fit());
+        let want = self.appetite.pages();
         let need = want.min(state.local_pages() / 4 * 5 + ROOM_TO_GROW);
         (need, want - need)
     }

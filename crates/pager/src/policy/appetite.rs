@@ -1,50 +1,45 @@
 //! Decides how much cache a job should have when its user did not say.
 //!
-//! A job may lose a fixed share of its time to paging. While it has time in hand, the part of its memory that
-//! stays on this node shrinks; once it has overspent, that part grows quickly.
+//! Cache is rented, and paid for in time. A job starts with a grant, each second that it loses to paging buys it
+//! more, and what it has slowly runs out. So the large jobs are squeezed, where the same loss of time frees the most.
 
 use std::time::Duration;
 
-/// The share of its time that a job may spend on paging.
-const ALLOWANCE: f64 = 0.10;
-/// Time in hand is capped, so that a long calm does not pay for a long storm; so is debt.
-const MOST_CREDIT_SECONDS: f64 = 0.15;
-const FIRST_SHARE: f64 = 0.55;
-const SMALLEST_SHARE: f64 = 0.05;
+/// 1.5 GiB. Paging a short job that is smaller costs it much, and frees little.
+const GRANT_PAGES: f64 = (384 << 10) as f64;
+/// The share of its memory that a job buys with a second.
+const SHARE_PER_SECOND: f64 = 0.3;
+/// A long job settles where it loses `DECAY_PER_SECOND / SHARE_PER_SECOND` of its time, times its local share.
+const DECAY_PER_SECOND: f64 = 0.05;
 /// Above 1, so that a job that pages badly is not paged at all.
 const LARGEST_SHARE: f64 = 1.25;
-const GROWTH_PER_SECOND: f64 = 8.0;
-const DECAY_PER_SECOND: f64 = 0.15;
-/// Paging a job smaller than this (128 MiB) would save too little to be worth it.
-const SMALLEST_CACHE_PAGES: u64 = 32 << 10;
+/// 128 MiB.
+const SMALLEST_CACHE_PAGES: f64 = (32 << 10) as f64;
 
 pub struct Appetite {
-    share: f64,
-    credit_seconds: f64,
+    pages: f64,
+    largest_total: u64,
 }
 
 impl Appetite {
     pub fn new() -> Self {
-        Self { share: FIRST_SHARE, credit_seconds: MOST_CREDIT_SECONDS / 3.0 }
+        Self { pages: GRANT_PAGES, largest_total: 0 }
     }
 
-    /// Over the last `elapsed`, paging delayed the job by `lost`.
-    pub fn observe(&mut self, elapsed: Duration, lost: Duration) {
-        let (elapsed, lost) = (elapsed.as_secs_f64(), lost.as_secs_f64());
-        let balance = ALLOWANCE * elapsed - lost;
-        self.credit_seconds =
-            (self.credit_seconds + balance).clamp(-MOST_CREDIT_SECONDS, MOST_CREDIT_SECONDS);
-        let rate = match (self.credit_seconds > 0.0, balance > 0.0) {
-            (true, true) => -DECAY_PER_SECOND,
-            (false, false) => GROWTH_PER_SECOND * -balance / elapsed.max(lost),
-            _ => 0.0,
-        };
-        self.share = (self.share * (rate * elapsed).exp()).clamp(SMALLEST_SHARE, LARGEST_SHARE);
+    /// Over the last `elapsed`, paging delayed the job by `lost`. It now has `total` pages in all.
+    pub fn observe(&mut self, elapsed: Duration, lost: Duration, total: u64) {
+        let most = self.pages.max(total as f64 * LARGEST_SHARE);
+        // A job that is still growing has not had the time to show what it uses.
+        if total <= self.largest_total {
+            self.pages *= (-DECAY_PER_SECOND * elapsed.as_secs_f64()).exp();
+        }
+        self.largest_total = self.largest_total.max(total);
+        let bought = total as f64 * SHARE_PER_SECOND * lost.as_secs_f64();
+        self.pages = (self.pages + bought).clamp(SMALLEST_CACHE_PAGES, most);
     }
 
-    /// The cache for a job that has `total` pages in all.
-    pub fn pages(&self, total: u64) -> u64 {
-        ((total as f64 * self.share) as u64).max(SMALLEST_CACHE_PAGES)
+    pub fn pages(&self) -> u64 {
+        self.pages as u64
     }
 }
 
@@ -70,15 +65,15 @@ mod tests {
     #[test]
     fn a_job_that_stalls_gets_all_the_cache_it_can_use() {
         let mut appetite = Appetite::new();
-        (0..50).for_each(|_| appetite.observe(TICK, TICK / 2));
-        assert!(appetite.pages(TOTAL) > TOTAL);
+        (0..1000).for_each(|_| appetite.observe(TICK, TICK / 2, TOTAL));
+        assert!(appetite.pages() > TOTAL);
     }
 
     #[test]
     fn a_job_that_does_not_use_its_memory_gives_the_cache_back() {
         let mut appetite = Appetite::new();
-        (0..3000).for_each(|_| appetite.observe(TICK, Duration::ZERO));
-        assert!(appetite.pages(TOTAL) < TOTAL / 10);
+        (0..3000).for_each(|_| appetite.observe(TICK, Duration::ZERO, TOTAL));
+        assert!(appetite.pages() < TOTAL / 10);
     }
 
     #[test]
