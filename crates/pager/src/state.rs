@@ -95,8 +95,6 @@ pub struct Operation {
     pub pages: Range<Page>,
     /// It sets or clears write protection, so no other such operation may overlap it.
     pub protects: bool,
-    /// It needs only its busy pages to stay protected.
-    pub evicts: bool,
 }
 
 impl Operation {
@@ -303,11 +301,8 @@ impl SpaceState {
     }
 
     pub fn begin(&mut self, pages: Range<Page>, protects: bool) -> Operation {
-        self.operations.push_mut(Operation { pages, protects, evicts: false }).clone()
-    }
-
-    pub fn begin_eviction(&mut self, pages: Range<Page>) -> Operation {
-        self.operations.push_mut(Operation { pages, protects: true, evicts: true }).clone()
+        self.operations.push(Operation { pages: pages.clone(), protects });
+        Operation { pages, protects }
     }
 
     /// Returns the faults that may have been waiting for it.

@@ -39,9 +39,9 @@ pub fn detach(batch: &Batch, buffer: &mut [u8]) -> io::Result<Vec<bool>> {
     let buffer = &mut buffer[..pages.len() * PAGE_BYTES];
     match batch.method {
         Method::Protect { lift } => {
-            let taken = protect_and_drop(process, inside, pages, &batch.spans, buffer);
-            for span in batch.spans.iter().filter(|_| lift) {
-                let _ = process.uffd.unprotect(addresses_of(span));
+            let taken = protect_and_drop(process, inside, pages, buffer);
+            if lift {
+                let _ = process.uffd.unprotect(addresses_of(&batch.operation.pages));
             }
             taken
         }
@@ -58,11 +58,10 @@ fn protect_and_drop(
     process: &Process,
     inside: &Inside,
     pages: &[Page],
-    spans: &[Range<Page>],
     buffer: &mut [u8],
 ) -> io::Result<Vec<bool>> {
     let runs = address_runs(pages);
-    let protected = spans.iter().try_for_each(|span| process.uffd.protect(addresses_of(span)));
+    let protected = process.uffd.protect(runs[0].start..runs[runs.len() - 1].end);
     let protected = protected.or_else(|_| runs.iter().try_for_each(|run| process.uffd.protect(run.clone())));
     if protected.and_then(|()| copy_out(inside, &runs, buffer)).is_err() {
         return Ok(vec![false; pages.len()]);
@@ -111,8 +110,7 @@ fn move_out(process: &Process, inside: &Inside, pages: &[Page], buffer: &mut [u8
     {
         let run = run.start as usize..run.end as usize;
         let part = &mut buffer[run.start * PAGE_BYTES..run.end * PAGE_BYTES];
-        let span = pages[run.start]..pages[run.end - 1] + 1;
-        taken[run.clone()].copy_from_slice(&protect_and_drop(process, inside, &pages[run], &[span], part)?);
+        taken[run.clone()].copy_from_slice(&protect_and_drop(process, inside, &pages[run], part)?);
     }
     Ok(taken)
 }

@@ -7,7 +7,6 @@ mod detach;
 mod outgoing;
 mod sweep;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,8 +31,6 @@ struct Batch {
     operation: Operation,
     extent: Extent,
     pages: Vec<Page>,
-    /// What to write-protect. Together they cover `pages`.
-    spans: Vec<Range<Page>>,
     method: Method,
 }
 

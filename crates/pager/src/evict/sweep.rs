@@ -9,12 +9,10 @@ use super::detach::Method;
 use crate::policy::Geometry;
 use crate::policy::replacement::{self, YOUNGEST_VICTIM};
 use crate::state::{JobState, SpaceState};
-use crate::table::{Entry, Page, PageTable, REGION, Region, overlap, region_pages, regions_of};
+use crate::table::{Entry, Page, REGION, Region, overlap, region_pages};
 
 /// Stores wait while a batch's whole span is write-protected, so it may cover only this many cached pages.
 const MOST_BYSTANDERS: u64 = 16 * REGION;
-/// Protecting this many cached pages and lifting it again costs more than the TLB shootdowns for another span.
-const WIDEST_GAP: u64 = 128;
 const WIDEST_SPAN: u64 = 256 * REGION;
 
 #[derive(Default)]
@@ -193,19 +191,6 @@ fn is_one_extent(space: &SpaceState, pages: &Range<Page>) -> bool {
     space.table.layout.at(pages.start).is_some_and(|extent| pages.end <= extent.pages.end)
 }
 
-/// Leaves out the long stretches of pages that stay, which are also those that the job is most likely to store to.
-fn spans_of(table: &PageTable, victims: &[Page]) -> Vec<Range<Page>> {
-    let cached_in = |gap: Range<Page>| -> u64 {
-        let in_region = |(&index, region): (&u64, &Region)| match overlap(&region_pages(index), &gap) {
-            pages if pages == region_pages(index) => region.cached(),
-            pages => pages.filter(|&page| region.entry(page).has(Entry::CACHED)).count() as u64,
-        };
-        table.regions.range(regions_of(&gap)).map(in_region).sum()
-    };
-    let is_near = |&a: &Page, &b: &Page| b - a <= WIDEST_GAP || cached_in(a + 1..b) <= WIDEST_GAP;
-    victims.chunk_by(is_near).map(|near| near[0]..near[near.len() - 1] + 1).collect()
-}
-
 fn claim(state: &mut JobState, id: SpaceId, pages: Vec<Page>, mut method: Method) -> Batch {
     state.leaving += pages.len() as u64;
     state.sweep.careless += u32::from(method.is_careless());
@@ -214,31 +199,9 @@ fn claim(state: &mut JobState, id: SpaceId, pages: Vec<Page>, mut method: Method
     space.table.update(&pages, ledger, |entry| entry.with(Entry::BUSY));
     if let Method::Protect { lift } = &mut method {
         let has_bystanders = span.end - span.start > pages.len() as u64;
-        let mut regions = space.table.regions.range(regions_of(&span));
+        let mut regions = space.table.regions.range(crate::table::regions_of(&span));
         *lift = has_bystanders && !regions.any(|(_, region)| region.has_shared_pages());
     }
-    let spans = spans_of(&space.table, &pages);
     let extent = space.table.layout.at(span.start).expect("a cached page is mapped").part(span.clone());
-    Batch {
-        process: space.process.clone(),
-        operation: space.begin_eviction(span),
-        extent,
-        pages,
-        spans,
-        method,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::table::Ledger;
-
-    #[test]
-    fn spans_cover_every_victim_and_skip_only_long_stretches_of_cached_pages() {
-        let (mut table, victims) = (PageTable::default(), [0, 10, 1000, 5000]);
-        let cached: Vec<Page> = (0..=1000).chain([5000]).collect();
-        table.update(&cached, &mut Ledger::default(), |entry| entry.with(Entry::CACHED));
-        assert_eq!(spans_of(&table, &victims), [0..11, 1000..5001]);
-    }
+    Batch { process: space.process.clone(), operation: space.begin(span, true), extent, pages, method }
 }

@@ -1,11 +1,9 @@
 //! Decides how much to unprotect at a store to a write-protected page.
 
-use std::ops::Range;
-
 use sk_protocol::page::SpaceId;
 
 use super::plan::Plan;
-use crate::state::{JobState, SpaceState};
+use crate::state::JobState;
 use crate::table::{Entry, Page, REGION, overlap, region_pages};
 
 /// When room is short, a store to a shared page is taken to be the first of this many.
@@ -16,8 +14,7 @@ pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool, in_bulk
     let (geometry, room, spare_room) = (state.geometry, state.room(), state.spare_room());
     let (space, ledger) = state.space(id);
     if !space.may_protect(&(page..page + 1)) {
-        let Some(pages) = between_victims(space, page) else { return Plan::Wait };
-        return Plan::Unprotect(space.begin(pages, true));
+        return Plan::Wait;
     }
     let extent = space.table.layout.at(page).expect("a cached page is mapped");
     let whole = overlap(&region_pages(page / REGION), &extent.pages);
@@ -53,15 +50,4 @@ pub fn plan(state: &mut JobState, id: SpaceId, page: Page, urgent: bool, in_bulk
     }
     state.statistics.faults += 1;
     Plan::Unprotect(operation)
-}
-
-/// The pages around `page` that an eviction has protected only because they lie among its victims.
-fn between_victims(space: &SpaceState, page: Page) -> Option<Range<Page>> {
-    let whole = overlap(&region_pages(page / REGION), &space.table.layout.at(page)?.pages);
-    let region = space.table.regions.get(&(page / REGION))?;
-    let is_guarded = |&page: &Page| region.entry(page).has(Entry::BUSY | Entry::SHARED);
-    let start = (whole.start..page).rfind(is_guarded).map_or(whole.start, |guarded| guarded + 1);
-    let pages = start..(page..whole.end).find(is_guarded).unwrap_or(whole.end);
-    let is_free = space.operations_on(&pages).all(|operation| operation.evicts || !operation.protects);
-    (pages.contains(&page) && is_free && !space.is_changing(&pages)).then_some(pages)
 }
