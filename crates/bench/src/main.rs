@@ -9,7 +9,6 @@ mod failover;
 mod files;
 mod fuzz;
 mod grow;
-mod in_thread;
 mod large;
 mod pages;
 mod procfs;
@@ -48,8 +47,6 @@ enum Benchmark {
     Suites(suites::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
     Transfer(transfer::Options),
-    /// Misses served in the faulting thread, against handlers
-    InThread(in_thread::Options),
     /// A job's longest stall when a memory node crashes or goes silent, and the speed of the repair
     Failover(failover::Options),
     /// One compute node missing at random as fast as it can
@@ -82,7 +79,6 @@ fn main() -> ExitCode {
         Benchmark::Shared(options) => shared::run(options),
         Benchmark::Fuzz(options) => fuzz::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
-        Benchmark::InThread(options) => in_thread::run(options),
         Benchmark::Failover(options) => failover::run(options),
         Benchmark::Storm(options) => storm::run(options),
         Benchmark::Storms(options) => storm::many::run(options),

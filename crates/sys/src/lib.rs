@@ -20,7 +20,6 @@ pub mod process_memory;
 pub mod ptrace;
 pub mod scheduling;
 pub mod seccomp;
-pub mod self_paged;
 pub mod socket;
 pub mod splice;
 pub mod userfaultfd;
