@@ -33,7 +33,7 @@ const COURTESY: Duration = Duration::from_micros(15);
 /// A poller that has had nothing to do for this long takes over a thread that waits at another.
 const UNEMPLOYED: Duration = Duration::from_micros(100);
 /// A fault that the watcher finds to have waited this long in a mailbox is open to all.
-const ABANDONED: Duration = Duration::from_micros(100);
+const ABANDONED: Duration = Duration::from_millis(3);
 /// A poller that has had no fault for this many checks, while others have, rests until one comes from its CPU.
 const IDLE_CHECKS: u32 = 4;
 /// An errand is as good a reason to poll as this many faults.
