@@ -18,6 +18,10 @@ The span was first limited to 32 MiB of addresses. In a large job with a small c
 it is now limited by the cached pages in it (`8507650`). With that, and spinning for the job's lock, 16 threads went from
 56,000 to 75,000 misses a second.
 
+We tried sparing the pages that stay (`aa23f8e`, removed in `b5b305f`): splitting a span round long stretches of them, and
+letting a store to one go on at once. At a 25% cache on a quiet host, sort took 7.8x and 7.0x without, and 6.4x and 7.0x with.
+DuckDB took 11.4x and 11.0x, against 10.7x and 11.1x. That is within the noise.
+
 ## Finding the changed ones
 
 | Way | Verdict |
@@ -25,7 +29,7 @@ it is now limited by the cached pages in it (`8507650`). With that, and spinning
 | Protect every page, and note its first store | A fault for each page: 426,000 for a matrix product in the trial |
 | Asynchronous protection, and a scan | Only reasoned about. It cannot be mixed with the blocking kind, which eviction needs |
 | Copy and hash every victim, and compare digests (`badc031`) | Chosen. A write-back needs the digest anyway. It also finds pages that were written and put back, as by reference counts |
-| Also protect regions that seem only to be read, and drop those with no copy (`6f6e0ae`) | Removed. A wrong guess costs one fault for the region |
+| Also protect regions that seem only to be read, and drop those with no copy (`6f6e0ae`) | Removed in `76f0d8c`. A wrong guess costs one fault for the region |
 
 We expected the last to save a fifth of a read-mostly job's paging. **We could not show that it saves anything.**
 

@@ -20,9 +20,6 @@ on four CPUs of a busy host, so trust the ratios.
 The last won. The scheduler counts a CPU with only an idle-class thread as idle, so the woken thread goes back there and
 no other CPU is interrupted. A normal-class spinner was as fast, but takes time from the job, which has no other cores.
 
-Serving the fault in the thread itself, by `SIGBUS`, was only reasoned about. It saves some 4 µs, but a system call on an
-evicted buffer then fails with `EFAULT`, and programs block signals or have handlers of their own.
-
 ## Then, in the pager
 
 | At `8507650`, switched by `SK_POLL` and `SK_MAIL` | One thread | Four threads |
@@ -39,6 +36,52 @@ pass it that thread's faults. 97% are served where they arose.
 Jobs whose traffic is mostly bulk gain nothing: at a 50% cache the matrix product, DuckDB and the JVM took 6.2, 12.2 and
 9.3 s with sleepers alone, against 6.6 to 6.9, 10.7 to 13.5 and 10.2 to 10.4 s.
 
+## In the faulting thread
+
+With `SIGBUS` in place of a sleep, a thread can fetch its own page. We built that against real memory nodes (`77839fe`,
+removed in `6d47a10`), beside handlers at their best: pinned, with a userfaultfd for each thread. Neither side evicts or
+keeps tables. A system call on an absent buffer fails with `EFAULT`, so the fallback touches the buffer and calls again.
+
+| One quiet EPYC host, one run: median µs, and misses a second | In the thread | Handlers |
+|---|---|---|
+| One thread, loads | 27.1; 33,000 | 31.8; 27,800 |
+| One thread, system calls | 31.5; 27,700 | 34.3; 26,000 |
+| Four threads, loads | 29.8; 113,800 | 33.6; 104,000 |
+| Four threads, system calls | 34.3; 100,600 | 34.6; 103,200 |
+| Sixteen threads, loads (the memory nodes were the limit) | 88.5; 112,400 | 91.9; 109,000 |
+
+It saves 4 or 5 µs, as we had reasoned, and it cannot be hidden. Programs block `SIGBUS` or have handlers of their own, the
+signal needs stack that may itself be evicted, and a real fallback would have to know every buffer of every system call,
+including those that fail after doing half their work. The program would also hold the job's links and tables. Handlers stay.
+
+## Why four threads were slower than one
+
+We had put the gap down to queueing at memory nodes and to write-protected spans. That was wrong. A picture of every context
+switch showed **the four threads sharing one or two CPUs** for tens of milliseconds, while the other pollers had nothing to
+do. An eviction chases a thread to a neighbour's CPU. The scheduler thinks that CPU idle, so the thread stays there, and
+two threads that sleep in turn never look like load.
+
+Now a poller with nothing to do takes a fault that waits at another (`a55be8b`). Before waking the thread it promotes the
+crowded poller for a moment. That CPU then has load, and the scheduler moves the thread to its waker's.
+
+| Four threads on four CPUs, quiet EPYC hosts | Misses a second | p99 µs |
+|---|---|---|
+| Before (`55523b1`) | 54,000 to 55,000 | 400 |
+| Taking over faults, without the promotion | 60,000 to 61,000 | 170 |
+| With it (kept) | 66,000 to 69,000 | 150 to 160 |
+| Never taking over (an earlier trial on another host, where taking over gave 56,000 to 65,000) | 38,000 to 46,000 | 250 to 270 |
+
+All but the first row include three smaller changes (`4242ba7`, `cb5ffaf`):
+
+- The agent runs on its caller's CPU. Each eviction used to preempt three pollers, any of which might hold the job's lock.
+- Only one worker is woken for a batch, and choosing victims holds the lock for less.
+- A memory node passed its polling to another thread whenever four requests in a row were waiting. That wake-up cost more
+  than it saved: with sixteen threads a fetch took 109 µs with it, and 45 without.
+
+**The mix gained nothing that we could show.** The geometric mean of the matrix product, sort and the JVM at 50% and xz at 75%
+was 1.96 and 1.86 before, and 1.81 and 1.88 after. Spinning on `poll` for an answer, and yielding less often in memory
+nodes, changed nothing in the storm and were not kept.
+
 ## What it costs
 
 - **CPU seconds.** Pollers burn the idle time of the job's own CPUs, and the tables show it. Single-threaded SQLite's
@@ -48,6 +91,14 @@ Jobs whose traffic is mostly bulk gain nothing: at a 50% cache the matrix produc
 
 ## What is left
 
-With four threads, about 27 µs are the path itself, 7 are eviction, and most of the rest is queueing at memory nodes and
-waiting for write-protected spans. Hiding eviction in the wait for the network was only reasoned about: it would keep
-spans protected for several milliseconds.
+**Sixteen CPUs are slower than eight.** Eight threads take 77,000 to 86,000 misses a second, and 32 take 58,000 to 61,000
+(44,000 before). Two locks are shared by all. Sixteen threads waited some 30 µs a miss for the job's lock, whose data
+moves from CPU to CPU. And the kernel wakes a thread while it holds the userfaultfd's lock, where a profile of 32 threads found 40% of
+all time. A userfaultfd and a table for each stripe of addresses would cure both. That was only reasoned about: it splits
+the program's mappings, which `mremap` would show.
+
+The watcher frees a fault that has waited 3 ms in a mailbox (`a1cbea8`). With 0.1 ms, 32 threads kept losing their homes and fell
+to 34,000, though on another host and with twice the memory.
+
+Memory nodes are no longer the limit. Three served 101,000 to 104,000 single reads a second to sixteen threads. Now more of their
+threads poll while a flood lasts (`0299b52`), and they serve 242,000 to 251,000, with a p99 of 0.14 ms instead of 0.75.
