@@ -1,8 +1,14 @@
 //! What the files that describe a machine say of a virtual node. Formats are from proc(5) and cgroups(7).
+//!
+//! Texts keep their length where the format allows. The kernel learns a file's size and its bytes separately, so
+//! while several threads read, one may get a new text at the old size.
 
 use std::fmt::Write;
 
 use crate::cpus::cpu_line;
+
+/// The last line of `stat` is padded to a multiple of this.
+const STAT_BYTES_STEP: usize = 4096;
 
 pub struct Machine<'a> {
     pub memory_bytes: u64,
@@ -30,7 +36,8 @@ impl Machine<'_> {
         rows.push(("AnonPages", used));
         rows.extend(["Mapped", "Shmem", "Slab", "SReclaimable", "SUnreclaim"].map(|name| (name, 0)));
         rows.extend([("CommitLimit", total), ("Committed_AS", used), ("Hugepagesize", 2048)]);
-        rows.iter().map(|(name, kib)| format!("{:<16}{kib:>8} kB\n", format!("{name}:"))).collect()
+        let width = total.to_string().len().max(8);
+        rows.iter().map(|(name, kib)| format!("{:<16}{kib:>width$} kB\n", format!("{name}:"))).collect()
     }
 
     pub fn cpuinfo(&self, host: &str) -> String {
@@ -67,7 +74,8 @@ impl Machine<'_> {
         let mut text = format!("cpu {}\n", row(&total));
         text.extend(ours.iter().map(|(cpu, ticks)| format!("cpu{cpu}{}\n", row(ticks))));
         text.extend(host.lines().filter(|line| !line.starts_with("cpu")).map(|line| format!("{line}\n")));
-        text
+        let text = text.trim_end();
+        format!("{text}{}\n", " ".repeat((text.len() + 1).next_multiple_of(STAT_BYTES_STEP) - text.len() - 1))
     }
 
     /// Such as `0-3,8`.
@@ -92,10 +100,17 @@ mod tests {
     }
 
     #[test]
+    fn growing_numbers_leave_a_texts_length_alone() {
+        let large = |used_bytes| Machine { memory_bytes: 200 << 30, used_bytes, ..MACHINE }.meminfo().len();
+        assert_eq!(large(0), large(150 << 30));
+        assert_eq!(MACHINE.stat("cpu1 9\nctxt 9\n").len(), MACHINE.stat("cpu1 10\nctxt 10\n").len());
+    }
+
+    #[test]
     fn a_job_sees_only_its_own_cpus() {
         assert_eq!(MACHINE.cpu_list(), "1-2,5\n");
         let stat = MACHINE.stat("cpu  7 70\ncpu0 1 10\ncpu1 2 20\ncpu2 4 40\nbtime 9\n");
-        assert_eq!(stat, "cpu  6 60\ncpu1 2 20\ncpu2 4 40\nbtime 9\n");
+        assert_eq!(stat.trim_end(), "cpu  6 60\ncpu1 2 20\ncpu2 4 40\nbtime 9");
         let cpuinfo =
             MACHINE.cpuinfo("processor\t: 0\ncpu cores\t: 16\n\nprocessor\t: 1\ncpu cores\t: 16\n\n");
         assert_eq!(cpuinfo, "processor\t: 1\ncpu cores\t: 3\n\n");
