@@ -36,6 +36,10 @@ A replica that restarts while another is down waits, even though its disk is alm
 quorum meanwhile. `status` says so and names `splitkernel recover --without NODE`. The argument is for three voters:
 with five, a leader's quorum might leave out a candidate that holds our forgotten vote.
 
+That override may lose changes, and at first it left the names group's sessions alive. A client could then hold an inode number
+that the group had forgotten and gave to another file. So an overridden replica skips to the next multiple of 2³² terms. No quorum
+that includes it has a leader below that, so the leader learns of the override from its own term, and ends all sessions first.
+
 A gain that we had not expected: since any disk may be old, a damaged log needs no repair. It is cut at the first bad checksum.
 
 ## Evidence

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Addresses, LogId, MemberId, Vote};
 
+/// An operator's override skips to the next multiple of this, so every later leader knows of it from its term.
+pub const TERMS_PER_ERA: u64 = 1 << 32;
+
 /// What one replica has, at some time after the asker started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
@@ -69,14 +72,20 @@ impl Census {
         // The newest log decides, since a later membership in another log may never have been committed.
         let newest = answers().filter(|answer| answer.last_log == Some(newest_log));
         let voters = newest.flat_map(|answer| answer.voters.keys().copied());
-        let missing: BTreeSet<_> =
-            voters.filter(unheard).filter(|member| !excused.contains(member)).collect();
-        if !missing.is_empty() && !answers().any(|answer| answer.confirmed_leader) {
+        let has_leader = answers().any(|answer| answer.confirmed_leader);
+        let (skipped, missing): (BTreeSet<_>, BTreeSet<_>) = voters
+            .filter(|member| !has_leader && unheard(member))
+            .partition(|member| excused.contains(member));
+        if !missing.is_empty() {
             return Verdict::WaitFor(missing);
         }
         // Not as a committed vote: a replica that led must not simply carry on, with a log that may be short.
         let leader = answers().filter_map(|answer| Some(answer.vote?.leader_id)).max();
-        let vote = leader.map(|leader| Vote::new(leader.term, leader.node_id));
+        let next_era = leader.map_or(0, |leader| leader.term) / TERMS_PER_ERA + 1;
+        let vote = match skipped.first() {
+            Some(&member) => Some(Vote::new(next_era * TERMS_PER_ERA, member)),
+            None => leader.map(|leader| Vote::new(leader.term, leader.node_id)),
+        };
         Verdict::Join { vote, newest_log: Some(newest_log) }
     }
 }

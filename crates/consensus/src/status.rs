@@ -7,6 +7,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Raft, RaftMetrics, ServerState};
 use sk_protocol::ids::NodeName;
 
+use crate::census::TERMS_PER_ERA;
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
 use crate::{LogId, MemberId, Types};
@@ -29,6 +30,13 @@ pub struct GroupStatus {
     pub lagging: BTreeSet<NodeName>,
     /// Why a member cannot serve, in plain words.
     pub waiting: Option<String>,
+}
+
+impl GroupStatus {
+    /// Rises when an operator overrides a census. What was confirmed in an earlier era may have been lost.
+    pub fn era(&self) -> u64 {
+        self.term / TERMS_PER_ERA
+    }
 }
 
 impl<S: StateMachine> Replica<S> {

@@ -24,13 +24,13 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, call: NamesCall) -> Names
     if !is_allowed(&peer, &call.request) {
         return NamesResponse::Answer(Err(FileError::NotPermitted));
     }
-    let (leads, leader) = {
+    let (leads, era, leader) = {
         let status = monitor.group.watch();
         let status = status.borrow();
-        (status.is_leader, status.leader.map(|name| Disk(name.index)))
+        (status.is_leader, status.era(), status.leader.map(|name| Disk(name.index)))
     };
     if leads {
-        return lead(&monitor, call.request)
+        return lead(&monitor, era, call.request)
             .await
             .map_or(NamesResponse::NotLeader(None), NamesResponse::Answer);
     }
@@ -60,8 +60,11 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
     }
 }
 
-async fn lead(monitor: &Monitor, request: NamesRequest) -> Answer {
+async fn lead(monitor: &Monitor, era: u64, request: NamesRequest) -> Answer {
     let now = SystemTime::now().into();
+    if era > 0 && monitor.group.read_local(Names::era) < era {
+        _ = monitor.group.propose(&Command::BeginEra(era, now)).await?;
+    }
     let command = match request {
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
         NamesRequest::CloseSession(session) => Command::EndSession(session, now),

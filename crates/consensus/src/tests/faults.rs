@@ -135,6 +135,24 @@ fn the_operator_can_restart_a_group_without_a_missing_member() {
 }
 
 #[test]
+fn a_member_that_ran_all_along_learns_of_an_override_from_its_era() {
+    let mut cluster = Cluster::new(3);
+    cluster.commit(7);
+    (0..3).for_each(|member| cluster.wait_until_it_has(member, 7));
+    let (leader, wiped, running) = cluster.roles();
+    cluster.switch_off(&[leader, wiped]);
+    cluster.shelf.remove(&wiped);
+    cluster.start(wiped);
+    assert_eq!(cluster.group(running).watch().borrow().era(), 0);
+
+    cluster.clients.block_on(cluster.group(wiped).0.handle(Request::ProceedWithout(leader)));
+    cluster.commit(8);
+    cluster.start(leader);
+    (0..3).for_each(|member| cluster.wait_until_it_has(member, 8));
+    wait_for("the new era", || (cluster.group(running).watch().borrow().era() == 1).then_some(()));
+}
+
+#[test]
 fn an_idle_leader_refills_a_wiped_member_from_a_snapshot() {
     let mut cluster = Cluster::new(3);
     (0..400).for_each(|number| cluster.commit(number));

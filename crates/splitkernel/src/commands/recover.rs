@@ -8,7 +8,8 @@ use crate::rack::Rack;
 
 /// A restarted manager or storage node cannot tell whether its disk is current, so with no leader it waits to hear
 /// from every member of its group. This ends that wait. If one of the remaining disks is old or empty, changes that
-/// only the missing member still had are lost.
+/// only the missing member still had are lost. So for a storage node it also ends all running jobs and mounts, which
+/// may have seen those changes.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The members that will not answer, as `status` names them

@@ -6,7 +6,7 @@ use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::User;
 use sk_protocol::storage::*;
 use sk_storage_client::{Session, StorageClient, StoredChunk};
-use sk_testkit::{PATIENCE, Rack};
+use sk_testkit::{PATIENCE, Rack, wait_until};
 use sk_transport::{Authority, Endpoint, Peer};
 
 use crate::storage::{storage_rack, wait_until_stored};
@@ -102,6 +102,31 @@ async fn a_tmp_that_storage_refuses_fails_alone() {
 
     commit(&second, create(&second, bystander).await, store(&second).await).await.unwrap();
     assert_eq!(second.attributes(file).await.unwrap().links, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_session_outlives_an_override_that_may_have_lost_its_inode_numbers() {
+    let rack = storage_rack(3);
+    let session = compute_session(&rack).await;
+    let remaining = ["storage-0", "storage-1"];
+    remaining.iter().for_each(|node| rack.freeze(node));
+    remaining.iter().for_each(|node| rack.back_up(node));
+    remaining.iter().for_each(|node| rack.resume(node));
+    let lost = create(&session, InodeId::FILES).await;
+
+    rack.kill("storage-2");
+    remaining.iter().for_each(|node| rack.kill(node));
+    remaining.iter().for_each(|node| rack.restore(node));
+    remaining.iter().for_each(|node| rack.start(node));
+    let mut told = String::new();
+    wait_until("both go on without the third", || {
+        told += &rack.cli("recover --without storage-2").stdout;
+        remaining.iter().all(|node| told.contains(node))
+    });
+
+    assert_eq!(session.attributes(lost).await, Err(FileError::SessionEnded));
+    create(&visitor(&rack).await, InodeId::FILES).await;
+    wait_until("jobs run again", || rack.run("", &["touch", "/rack/after"]).status.success());
 }
 
 /// Makes a file and renames it to `file`. Gives its inode.

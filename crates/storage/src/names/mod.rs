@@ -81,6 +81,8 @@ pub enum Command {
     ReleaseCopies(Disk, Vec<ChunkId>),
     ReserveInodes,
     Replay(ChangeId, Vec<Step>),
+    /// An operator's override may have lost changes.
+    BeginEra(u64, Timestamp),
 }
 
 impl StateMachine for Names {
@@ -91,6 +93,7 @@ impl StateMachine for Names {
         match command {
             Command::OpenSession { holder, token, now } => return self.open_session(holder, token, now),
             Command::EndSession(session, now) => self.end_session(session, now),
+            Command::BeginEra(era, now) => self.begin_era(era, now),
             Command::Fence(node, now) => self.fence(node, now),
             Command::Change(id, change, now) => {
                 let directory = change.directory();

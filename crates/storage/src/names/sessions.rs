@@ -14,6 +14,8 @@ use super::{Names, Outcome};
 pub struct Sessions {
     live: BTreeMap<SessionId, Session>,
     last: SessionId,
+    /// The group's era, in which all live sessions began.
+    era: u64,
     /// Earlier incarnations are fenced.
     first_allowed: BTreeMap<NodeName, Incarnation>,
 }
@@ -116,6 +118,19 @@ impl Names {
             sessions.last
         });
         Ok(NamesReply::Session(id, self.catalog.map().clone()))
+    }
+
+    pub fn era(&self) -> u64 {
+        self.sessions.era
+    }
+
+    /// Ends every session, since each may know of inode numbers that will now be given to other files.
+    pub(super) fn begin_era(&mut self, era: u64, now: Timestamp) {
+        if era > self.sessions.era {
+            self.sessions.era = era;
+            let live: Vec<_> = self.sessions.live.keys().copied().collect();
+            live.into_iter().for_each(|id| self.end_session(id, now));
+        }
     }
 
     pub(super) fn fence(&mut self, node: NodeId, now: Timestamp) {
