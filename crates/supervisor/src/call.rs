@@ -64,12 +64,15 @@ pub enum Call {
     LendPages,
     /// `process_vm_writev`.
     WriteRemotely,
-    OpenDirect,
+    Open {
+        folder: i32,
+        name: u64,
+        flags: Flags,
+    },
     SetDirect {
         descriptor: i32,
         flags: i32,
     },
-    OpenHow(u64),
     /// One that the kernel will reject or that changes nothing.
     Other,
 }
@@ -124,6 +127,12 @@ impl Map {
     pub fn names(&self) -> Option<Range<u64>> {
         pages(self.address, self.length).filter(|_| self.address != 0)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flags {
+    Given(i32),
+    At(u64),
 }
 
 impl Call {
@@ -187,8 +196,10 @@ impl Call {
             },
             libc::SYS_vmsplice => Self::LendPages,
             libc::SYS_process_vm_writev => Self::WriteRemotely,
-            libc::SYS_open | libc::SYS_openat => Self::OpenDirect,
-            libc::SYS_openat2 => Self::OpenHow(c),
+            libc::SYS_creat => Self::Open { folder: AT_FDCWD, name: a, flags: Flags::Given(O_WRONLY) },
+            libc::SYS_open => Self::Open { folder: AT_FDCWD, name: a, flags: Flags::Given(b as i32) },
+            libc::SYS_openat => Self::Open { folder: a as i32, name: b, flags: Flags::Given(c as i32) },
+            libc::SYS_openat2 => Self::Open { folder: a as i32, name: b, flags: Flags::At(c) },
             _ => return None,
         })
     }

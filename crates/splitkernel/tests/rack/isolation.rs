@@ -137,3 +137,11 @@ for node, service in zip(sys.argv[1::2], sys.argv[2::2]):
     job.arg(probe).args(services.iter().flat_map(|(node, service)| [node, service]));
     assert_eq!(finish(&mut job).succeeded(), "open\nrefused\nrefused\nrefused\n");
 }
+
+#[test]
+fn memory_cannot_be_opened_for_writes_that_an_eviction_could_lose() {
+    let script = "cd /proc/self; for name in /proc/self/mem /proc/thread-self/mem mem; do (: 3<>$name) || echo refused; done
+                  : 3<mem; cd /tmp; echo ordinary > mem; cat mem";
+    let rack = Rack::up("");
+    assert_eq!(rack.run("", &["sh", "-c", script]).succeeded(), "refused\nrefused\nrefused\nordinary\n");
+}

@@ -137,9 +137,15 @@ fn timed_wait_rules() -> Rules {
 
 /// Calls after which the kernel may write to pages behind the page tables.
 fn pinning_rules() -> Rules {
+    let open = |flags| {
+        let may_write_to_memory =
+            vec![argument(flags).has_any(O_WRONLY | O_RDWR), !argument(flags).has_any(O_EXCL)];
+        vec![(vec![argument(flags).has_any(O_DIRECT)], Trap), (may_write_to_memory, Trap)]
+    };
     vec![
-        (SYS_open, vec![(vec![argument(1).has_any(O_DIRECT)], Trap)]),
-        (SYS_openat, vec![(vec![argument(2).has_any(O_DIRECT)], Trap)]),
+        (SYS_creat, always(Trap)),
+        (SYS_open, open(1)),
+        (SYS_openat, open(2)),
         (SYS_openat2, always(Trap)),
         (SYS_vmsplice, always(Trap)),
         (SYS_process_vm_writev, always(Trap)),

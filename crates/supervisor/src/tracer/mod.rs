@@ -3,6 +3,7 @@
 mod adoption;
 mod file_mappings;
 mod lifecycle;
+mod opens;
 mod patrol;
 mod pins;
 mod seals;

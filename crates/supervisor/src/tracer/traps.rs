@@ -60,15 +60,7 @@ impl Tracer {
                 self.task(tracee).restart.on_timed_wait(&thread, &registers, Instant::now());
                 None
             }
-            Call::OpenHow(how)
-                if self.reach(tracee).read_words(how).is_ok_and(|[it]| it as i32 & libc::O_DIRECT == 0) =>
-            {
-                None
-            }
-            Call::OpenDirect | Call::OpenHow(_) => {
-                self.task(tracee).sequel = Some(Sequel::ReadThroughCache);
-                None
-            }
+            Call::Open { folder, name, flags } => self.begin_open(tracee, folder, name, flags),
             Call::SetDirect { descriptor, flags } => {
                 pins::read_through_cache(tracee, descriptor, Some(flags)).map(|()| 0)
             }
