@@ -58,6 +58,23 @@ PageRank's graph is built with 6.6 million scattered stores. On the Xeon host sc
 still took over 100 s. SQLite, the JVM and Python gain nothing: their next miss is thousands of steps away, or depends on the
 last one. Their instructions soon rest, and trips took under 2% of their time.
 
+## Programs that we had not tuned on
+
+We then wrote six small programs that do little but miss, and ran each at 25%. Scouts worked on three at once. Go's maps hash with
+AES instructions and Rust's search their tags with vectors, so we added those. Pages that had been evicted as zeros were then
+most of the faults left, so scouts fill those too. Seconds on 8-CPU EPYC machines, one run without and two with:
+
+| | Without scouts | With |
+|---|---|---|
+| NumPy indexing by an array | 17.6 | 5.4 and 6.5 |
+| C++ `unordered_map` | 18.0 | 6.2 and 6.3 |
+| Breadth-first search in C | 8.4 | 2.5 and 2.6 |
+| Go map | 28.3 | 7.4 and 7.6 |
+| Rust `HashMap` | 29.4 | 8.5 and 11.8 |
+| Node.js, with an index that passes through floating point | 15.2 | 11.8 and 13.3 |
+
+Natively they take under half a second, so they are still 9 to 44 times slower.
+
 ## What a review found
 
 A second reader found four faults in `1fd27ef`, before any test had. A scout's read between an `mmap` and its registration

@@ -226,6 +226,11 @@ impl JobState {
         self.ledger.cached() + self.unpaged() + buffers
     }
 
+    /// Whether pages may be filled that the job has not touched, and may never.
+    pub fn may_grow_on_a_guess(&self) -> bool {
+        self.total_pages() + 8 * REGION < self.reserved
+    }
+
     /// An upper bound on the job's memory.
     pub fn total_pages(&self) -> u64 {
         self.ledger.total() + self.others.total_bytes.div_ceil(PAGE)

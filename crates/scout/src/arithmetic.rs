@@ -20,6 +20,15 @@ pub enum Function {
     Divide,
     Remainder,
     KeepLowBits,
+    /// Adds as many bytes of `right` as the step's constant says to the checksum in `left`.
+    Crc32,
+    /// Half of a round without its key, from this half of the state and the other.
+    AesRound,
+    EqualBytes,
+    /// Shifts `left` up, to make room for the top bit of each byte of `right`.
+    AppendSigns,
+    /// Each byte of the step's constant picks one from `left` and `right`, laid end to end.
+    Shuffle,
     /// The rest ignore `left`.
     TrailingZeros,
     LeadingZeros,
@@ -32,7 +41,7 @@ pub enum Function {
 impl Function {
     /// The operands have been cut to `bytes`. The result has not.
     #[inline(always)]
-    pub fn apply(self, left: u64, right: u64, bytes: u8) -> u64 {
+    pub fn apply(self, left: u64, right: u64, bytes: u8, constant: u64) -> u64 {
         let bits = u32::from(bytes) * 8;
         let count = right as u32 & if bytes == 8 { 63 } else { 31 };
         let rotate_left = |by: u32| left << (by % bits) | left.unbounded_shr(bits - by % bits);
@@ -54,12 +63,36 @@ impl Function {
             Self::Divide => left / right.max(1),
             Self::Remainder => left % right.max(1),
             Self::KeepLowBits => left & !u64::MAX.unbounded_shl(right as u32 & 255),
+            Self::Crc32 | Self::AesRound | Self::EqualBytes | Self::AppendSigns | Self::Shuffle => {
+                self.apply_to_bytes(left, right, constant)
+            }
             Self::TrailingZeros => right.trailing_zeros().min(bits).into(),
             Self::LeadingZeros => (right.leading_zeros() - (64 - bits)).into(),
             Self::HighestBit => right.max(1).ilog2().into(),
             Self::CountOnes => right.count_ones().into(),
             Self::ClearLowestBit => right & right.wrapping_sub(1),
             Self::SwapBytes => right.swap_bytes() >> (64 - bits),
+        }
+    }
+
+    #[inline(never)]
+    fn apply_to_bytes(self, left: u64, right: u64, constant: u64) -> u64 {
+        let both = (u128::from(right) << 64 | u128::from(left)).to_le_bytes();
+        let each = |byte: &dyn Fn(usize) -> u8| u64::from_le_bytes(std::array::from_fn(byte));
+        match self {
+            Self::Crc32 => {
+                (!crc32c::crc32c_append(!(left as u32), &both[8..][..constant.min(8) as usize])).into()
+            }
+            Self::AesRound => {
+                let mut state = both.into();
+                aes::hazmat::cipher_round(&mut state, &[0; 16].into());
+                each(&|place| state[place])
+            }
+            Self::EqualBytes => each(&|place| if both[place] == both[8 + place] { 0xFF } else { 0 }),
+            Self::AppendSigns => {
+                both[8..].iter().rfold(left, |signs, byte| signs << 1 | u64::from(byte >> 7))
+            }
+            _ => each(&|place| both[usize::from(constant.to_le_bytes()[place] % 16)]),
         }
     }
 }

@@ -94,14 +94,15 @@ impl Machine {
                 both.map(|(left, right)| left.wrapping_sub(right))
             }
             Action::Logic(function) => {
-                let result =
-                    self.get_both(program, step).map(|(left, right)| function.apply(left, right, bytes));
+                let result = self
+                    .get_both(program, step)
+                    .map(|(left, right)| function.apply(left, right, bytes, step.constant));
                 self.flags = result.ok().map(|result| Flags::of_result(result, bytes));
                 result
             }
-            Action::Compute(function) => {
-                self.get_both(program, step).map(|(left, right)| function.apply(left, right, bytes))
-            }
+            Action::Compute(function) => self
+                .get_both(program, step)
+                .map(|(left, right)| function.apply(left, right, bytes, step.constant)),
             Action::Select(condition) => {
                 let chosen = if self.decide(condition, &mut step.habit) { step.right } else { step.left };
                 self.get(program, step, chosen)

@@ -15,6 +15,7 @@ pub const RSI: Register = 6;
 pub const RDI: Register = 7;
 pub const ZERO: Register = 16;
 pub const UNKNOWN: Register = 17;
+/// The one after it is spare too.
 pub const SCRATCH: Register = 18;
 /// Compilers move pointers through vector registers, so this many 8-byte lanes of each are followed.
 pub const LANES: u8 = 4;

@@ -162,3 +162,32 @@ fn no_code_and_no_registers_can_make_a_scout_panic() {
         (0..8).all(|_| scout.advance(&mut noise, 128).is_some());
     }
 }
+
+/// Hashes `rdi` as Go does and `rsi` with CRC-32C, and searches 16 tags for one as a Swiss table does.
+const HASH_AND_SEARCH: &[&[u8]] = &[
+    &[0x66, 0x48, 0x0f, 0x6e, 0xc7],             // movq xmm0, rdi
+    &[0x66, 0x48, 0x0f, 0x3a, 0x22, 0xc6, 0x01], // pinsrq xmm0, rsi, 1
+    &[0x66, 0x0f, 0x6f, 0xd0],                   // movdqa xmm2, xmm0
+    &[0x66, 0x0f, 0x38, 0xdc, 0xc2],             // aesenc xmm0, xmm2
+    &[0x66, 0x48, 0x0f, 0x3a, 0x16, 0xc1, 0x01], // pextrq rcx, xmm0, 1
+    &[0xf2, 0x48, 0x0f, 0x38, 0xf1, 0xce],       // crc32 rcx, rsi
+    &[0x66, 0x0f, 0x6e, 0xcf],                   // movd xmm1, edi
+    &[0x66, 0x0f, 0x60, 0xc9],                   // punpcklbw xmm1, xmm1
+    &[0xf2, 0x0f, 0x70, 0xc9, 0x00],             // pshuflw xmm1, xmm1, 0
+    &[0x66, 0x0f, 0x70, 0xc9, 0x44],             // pshufd xmm1, xmm1, 0x44
+    &[0x66, 0x0f, 0x74, 0xca],                   // pcmpeqb xmm1, xmm2
+    &[0x66, 0x0f, 0xd7, 0xf9],                   // pmovmskb edi, xmm1
+    &[0x0f, 0xb6, 0xcd],                         // movzx ecx, ch
+    &[0xc1, 0xe7, 0x04],                         // shl edi, 4
+    &[0x31, 0xcf],                               // xor edi, ecx
+    &LOAD_PAGE,
+    &[0xcc; 16],
+];
+
+#[test]
+fn a_scout_follows_the_vector_instructions_of_hash_tables() {
+    let (code, keys) = (HASH_AND_SEARCH.concat(), [0x0107_0203_0704_0507, 0x0708_090a_0b0c_070d]);
+    let (seen, _) = trip(&mut Scout::default(), code.as_ptr() as u64, keys, Gait::Walk);
+    // What a processor gives.
+    assert_eq!(seen.table_pages, [0x824a5]);
+}

@@ -50,7 +50,7 @@ pub fn claim(
     let extent = space.table.layout.at(span.start).expect("the pages are mapped").part(span.clone());
     let region = space.table.region_mut(span.start, ledger);
     ledger.now.0 += pages.len() as u64;
-    let flags = Entry::CACHED | Entry::BUSY | if pages.len() > 1 { Entry::GUESSED } else { 0 };
+    let flags = Entry::CACHED | Entry::BUSY | if pages.len() > 1 || prefetching { Entry::GUESSED } else { 0 };
     let mut versions = Vec::with_capacity(pages.len());
     for &page in &pages {
         versions.push(region.digest(page).map(|digest| PageVersion { number: extent.number(page), digest }));

@@ -186,8 +186,7 @@ pub fn for_hint(state: &mut JobState) -> Option<(Arc<Process>, Fill)> {
             continue;
         }
         let (process, pages) = (space.process.clone(), absent(state, id, &window));
-        let is_affordable =
-            state.total_pages() + 8 * REGION < state.reserved || needs_buffer(state, id, &pages);
+        let is_affordable = state.may_grow_on_a_guess() || needs_buffer(state, id, &pages);
         if !pages.is_empty() && is_affordable {
             return Some((process, claim(state, id, pages, true, |_| Reason::Pattern)));
         }

@@ -17,6 +17,12 @@ impl Translation<'_> {
         let count = instruction.op_count();
         let is_high_byte =
             |index| matches!(instruction.op_register(index), Named::AH | Named::BH | Named::CH | Named::DH);
+        if instruction.mnemonic() == M::Movzx && is_high_byte(1) {
+            let (scratch, word) = (Operand::whole(SCRATCH), Operand { bytes: 2, ..self.operand(1) });
+            self.with_constant(Compute(Function::ShiftRight), scratch, word, 8);
+            self.copy(self.operand(0), scratch);
+            return true;
+        }
         if (0..count).any(is_high_byte) {
             return false;
         }
@@ -53,6 +59,10 @@ impl Translation<'_> {
             M::Inc => self.with_constant(Add, first, first, 1),
             M::Dec => self.with_constant(Subtract, first, first, 1),
             M::Not => self.with_constant(Compute(Function::Xor), first, first, u64::MAX),
+            M::Crc32 => {
+                self.constant = second.bytes.into();
+                self.emit(Compute(Function::Crc32), first, first, second);
+            }
             M::Bswap => self.emit(Compute(Function::SwapBytes), first, zero, first),
             M::Adc | M::Sbb => {
                 let action = if instruction.mnemonic() == M::Adc { Add } else { Subtract };

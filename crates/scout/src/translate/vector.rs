@@ -1,21 +1,29 @@
-//! Vector instructions, as far as they only move words about.
+//! Vector instructions, as far as they move words about, hash keys, or search a hash table's tags.
 
 use iced_x86::{Mnemonic as M, OpKind, Register as Named};
 
 use super::{Translation, lane};
+use crate::arithmetic::Function;
+use crate::step::Action::Compute;
 use crate::step::{LANES, Operand, SCRATCH, ZERO};
+
+const ZEROS: Operand = Operand::whole(ZERO);
+const SPARE: Operand = Operand::whole(SCRATCH);
 
 impl Translation<'_> {
     /// Says whether it was one that we follow.
     pub(super) fn vector(&mut self) -> bool {
         let instruction = self.instruction;
-        let count = instruction.op_count();
+        let has_immediate = instruction.op_kinds().any(|kind| kind == OpKind::Immediate8);
+        let count = instruction.op_count() - u32::from(has_immediate);
         let widest = (0..count).map(|index| instruction.op_register(index).size()).max().unwrap_or(0);
         let lanes = (widest / 8) as u8;
-        if !(2..=LANES).contains(&lanes) || count < 2 || instruction.op_mask() != Named::None {
+        let is_masked = instruction.op_mask() != Named::None || instruction.op0_register().is_k();
+        if !(2..=LANES).contains(&lanes) || count < 2 || is_masked {
             return false;
         }
-        let (left, right, zero) = (count - 2, count - 1, Operand::whole(ZERO));
+        // The sources. With only two operands, the first is the result too.
+        let (left, right) = (count - 2, count - 1);
         let is_loaded = instruction.op0_register().is_vector_register();
         match instruction.mnemonic() {
             M::Movups
@@ -28,38 +36,124 @@ impl Translation<'_> {
             | M::Vmovdqa
             | M::Vmovdqu64
             | M::Vmovdqa64 => {
-                for index in 0..lanes {
-                    self.copy(self.lane_of(0, index), self.lane_of(1, index));
-                    self.address.displacement = self.address.displacement.wrapping_add(8);
-                }
+                self.each_lane(lanes, |this, at| this.copy(this.lane_of(0, at), this.lane_of(1, at)))
             }
             M::Movq | M::Vmovq | M::Movd | M::Vmovd => {
                 self.copy(self.operand(0), self.operand(1));
                 if is_loaded {
-                    self.copy(self.lane_of(0, 1), zero);
+                    self.copy(self.lane_of(0, 1), ZEROS);
                 }
-            }
-            M::Pxor | M::Vpxor | M::Xorps | M::Vxorps if self.operand(left) == self.operand(right) => {
-                (0..lanes).for_each(|index| self.copy(self.lane_of(0, index), zero));
             }
             M::Punpcklqdq | M::Vpunpcklqdq | M::Movlhps | M::Movhps | M::Vmovhps
                 if is_loaded && lanes == 2 =>
             {
-                self.copy(Operand::whole(SCRATCH), self.operand(right));
-                self.copy(self.operand(0), self.operand(left));
-                self.copy(self.lane_of(0, 1), Operand::whole(SCRATCH));
+                self.join(left, right);
             }
-            _ => return false,
+            M::Pinsrq | M::Vpinsrq if self.constant == 1 => self.join(left, right),
+            M::Pextrq | M::Vpextrq => self.copy(self.operand(0), self.lane_of(1, self.constant as u8 & 1)),
+            M::Pmovmskb | M::Vpmovmskb => {
+                let mask = Operand::register(SCRATCH, 8);
+                self.copy(mask, ZEROS);
+                (0..lanes).rev().for_each(|at| {
+                    self.emit(Compute(Function::AppendSigns), mask, mask, self.lane_of(1, at))
+                });
+                self.copy(self.operand(0), mask);
+            }
+            M::Vpbroadcastb => {
+                self.shuffle(SPARE, [self.operand(1), ZEROS], [0; 8]);
+                (0..lanes).for_each(|at| self.copy(self.lane_of(0, at), SPARE));
+            }
+            M::Punpcklbw | M::Vpunpcklbw if lanes == 2 => {
+                let sources = [self.operand(left), self.operand(right)];
+                self.shuffle_both(sources, [[0, 8, 1, 9, 2, 10, 3, 11], [4, 12, 5, 13, 6, 14, 7, 15]]);
+            }
+            M::Pshuflw | M::Vpshuflw if lanes == 2 && instruction.op1_kind() == OpKind::Register => {
+                let (order, sources) = (self.constant as u8, [self.lane_of(1, 0), self.lane_of(1, 1)]);
+                self.shuffle_both(sources, [chosen(order, 2), [8, 9, 10, 11, 12, 13, 14, 15]]);
+            }
+            M::Pshufd | M::Vpshufd if lanes == 2 && instruction.op1_kind() == OpKind::Register => {
+                let (order, sources) = (self.constant as u8, [self.lane_of(1, 0), self.lane_of(1, 1)]);
+                self.shuffle_both(sources, [chosen(order, 4), chosen(order >> 4, 4)]);
+            }
+            M::Aesenc | M::Vaesenc if lanes == 2 => {
+                let (low, high) = (self.lane_of(left, 0), self.lane_of(left, 1));
+                let mixed = [SPARE, Operand::whole(SCRATCH + 1)];
+                self.emit(Compute(Function::AesRound), mixed[0], low, high);
+                self.emit(Compute(Function::AesRound), mixed[1], high, low);
+                self.each_lane(2, |this, at| {
+                    this.emit(
+                        Compute(Function::Xor),
+                        this.lane_of(0, at),
+                        mixed[usize::from(at)],
+                        this.lane_of(right, at),
+                    );
+                });
+            }
+            mnemonic => {
+                let Some(function) = lane_by_lane(mnemonic) else { return false };
+                // Such a pair gives a constant, whatever the register held.
+                let is_idiom = self.operand(left) == self.operand(right)
+                    && !matches!(function, Function::And | Function::Or);
+                self.each_lane(lanes, |this, at| {
+                    let [left, right] =
+                        [left, right].map(|index| if is_idiom { ZEROS } else { this.lane_of(index, at) });
+                    this.emit(Compute(function), this.lane_of(0, at), left, right);
+                });
+            }
         }
         true
     }
 
-    fn lane_of(&self, operand: u32, index: u8) -> Operand {
-        match self.instruction.op_kind(operand) {
-            OpKind::Register if self.instruction.op_register(operand).is_vector_register() => {
-                lane(self.instruction.op_register(operand), index)
-            }
+    fn each_lane(&mut self, lanes: u8, translate: impl Fn(&mut Self, u8)) {
+        for at in 0..lanes {
+            translate(self, at);
+            self.address.displacement = self.address.displacement.wrapping_add(8);
+        }
+    }
+
+    /// The result is the first word of each.
+    fn join(&mut self, low: u32, high: u32) {
+        self.copy(SPARE, self.operand(high));
+        self.copy(self.operand(0), self.operand(low));
+        self.copy(self.lane_of(0, 1), SPARE);
+    }
+
+    /// Each of `bytes` is a place in the two sources, laid end to end.
+    fn shuffle(&mut self, to: Operand, [low, high]: [Operand; 2], bytes: [u8; 8]) {
+        // One that is not used may be unknown.
+        let low = if bytes.iter().any(|&byte| byte < 8) { low } else { ZEROS };
+        let high = if bytes.iter().any(|&byte| byte >= 8) { high } else { ZEROS };
+        self.constant = u64::from_le_bytes(bytes);
+        self.emit(Compute(Function::Shuffle), to, low, high);
+    }
+
+    fn shuffle_both(&mut self, sources: [Operand; 2], [low, high]: [[u8; 8]; 2]) {
+        self.shuffle(SPARE, sources, low);
+        self.shuffle(self.lane_of(0, 1), sources, high);
+        self.copy(self.lane_of(0, 0), SPARE);
+    }
+
+    fn lane_of(&self, operand: u32, at: u8) -> Operand {
+        match self.instruction.op_register(operand) {
+            register if register.is_vector_register() => lane(register, at),
             _ => self.operand(operand),
         }
     }
+}
+
+/// The bytes of a word whose elements of `size` bytes are each chosen by two bits of `order`.
+fn chosen(order: u8, size: u8) -> [u8; 8] {
+    std::array::from_fn(|byte| (order >> (2 * (byte as u8 / size)) & 3) * size + byte as u8 % size)
+}
+
+fn lane_by_lane(mnemonic: M) -> Option<Function> {
+    Some(match mnemonic {
+        M::Pxor | M::Vpxor | M::Xorps | M::Vxorps => Function::Xor,
+        M::Pand | M::Vpand => Function::And,
+        M::Pandn | M::Vpandn => Function::AndNot,
+        M::Por | M::Vpor => Function::Or,
+        // Wider ones are nearly always there to make all ones.
+        M::Pcmpeqb | M::Vpcmpeqb | M::Pcmpeqd | M::Vpcmpeqd => Function::EqualBytes,
+        _ => return None,
+    })
 }

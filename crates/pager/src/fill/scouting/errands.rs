@@ -14,7 +14,7 @@ use crate::fill::{Filler, SMALL_FILL, install, load};
 use crate::policy::replacement::Reason;
 use crate::process::Process;
 use crate::state::JobState;
-use crate::table::{Entry, Page};
+use crate::table::{Entry, Origin, Page};
 
 /// Pages that a thread will soon want, no more than fit a filler's own buffer.
 struct Errand {
@@ -97,10 +97,15 @@ fn claim_all(
     if room < state.geometry.batch as i64 {
         state.ran_out_of_room();
     }
+    let may_grow = state.may_grow_on_a_guess();
     let space = state.spaces.get(&id).filter(|space| space.takes_background_work())?;
     pages.retain(|&page| {
         let entry = space.table.entry(page);
-        entry.has(Entry::STORED) && !entry.has(Entry::CACHED) && !space.is_changing(&(page..page + 1))
+        let is_zeros =
+            || matches!(space.table.layout.at(page).map(|extent| &extent.origin), Some(Origin::Zero));
+        (entry.has(Entry::STORED) || (may_grow && is_zeros()))
+            && !entry.has(Entry::CACHED)
+            && !space.is_changing(&(page..page + 1))
     });
     pages.truncate(room.max(0) as usize);
     pages.sort_unstable();

@@ -23,7 +23,7 @@ pub struct Lookout<'a> {
     /// Not yet looked up, since that takes the job's lock.
     pub touched: Vec<Page>,
     seen: FxHashSet<Page>,
-    /// Stored pages that are absent, in the order in which they will be wanted.
+    /// Pages that have been evicted, in the order in which they will be wanted.
     pub found: Vec<Page>,
     /// Some of these are on their way out, and can be fetched by the end of the trip.
     pub busy: Vec<Page>,
@@ -66,7 +66,7 @@ impl<'a> Lookout<'a> {
                 region.set(page, entry.stamped(ledger.now), ledger);
             } else if entry.has(Entry::BUSY) {
                 self.busy.push(page);
-            } else if entry.has(Entry::STORED)
+            } else if (entry.has(Entry::STORED) || entry.has_been_cached())
                 && !entry.has(Entry::CACHED)
                 && self.seen.insert(page)
                 // A stream has to miss at its frontier to go on.

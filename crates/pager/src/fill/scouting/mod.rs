@@ -40,7 +40,7 @@ pub struct Trip {
 
 /// Decides whether a miss is to be followed by a trip.
 pub fn plan(state: &mut JobState, fault: &Waiter, fill: &Fill, registers: Option<Registers>) -> Option<Trip> {
-    let registers = registers.filter(|_| fill.pages.len() <= FEW_PAGES && !fill.is_blank())?;
+    let registers = registers.filter(|_| fill.pages.len() <= if fill.is_blank() { 1 } else { FEW_PAGES })?;
     if state.roster.is_held(fault.thread) {
         return None;
     }
