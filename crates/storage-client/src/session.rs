@@ -154,7 +154,7 @@ impl Session {
     }
 
     /// For an `open` whose answer we know, since it must fail on a node that is fenced and has not heard yet.
-    pub(crate) async fn check_not_fenced(&self) -> Result<(), FileError> {
+    pub async fn check_not_fenced(&self) -> Result<(), FileError> {
         self.query_stored(Query::Attributes(InodeId::ROOT)).await.map(drop)
     }
 

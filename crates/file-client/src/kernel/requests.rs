@@ -348,7 +348,12 @@ impl Filesystem for Volume {
 
     fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let (handle, _) = self.directories.insert(|_| Cursor::new(self.root.inode(ino)).into());
-        reply.opened(FileHandle(handle), FopenFlags::empty());
+        // A handle that is never released does no harm, since the mount ends with the session.
+        self.serve(
+            reply,
+            async |client| client.session.check_not_fenced().await,
+            move |reply, ()| reply.opened(FileHandle(handle), FopenFlags::empty()),
+        );
     }
 
     fn readdir(&self, _: &Request, _: INodeNo, handle: FileHandle, position: u64, mut reply: ReplyDirectory) {
