@@ -54,8 +54,7 @@ On quiet 8-CPU EPYC machines, one run each, before [turns](load-control.md):
 | JVM | 36, and 1.2 million | 36, and 1.2 million |
 | Matrix product | 10 | 10 to 12 |
 
-PageRank's graph is built with 6.6 million scattered stores. On the Xeon host scouts made that 2.5 times as fast, and the job
-still took over 100 s. SQLite, the JVM and Python gain nothing: their next miss is thousands of steps away, or depends on the
+PageRank's graph is built with 6.6 million scattered stores. It took 388 s without scouts, and takes 80 with them. SQLite, the JVM and Python gain nothing: their next miss is thousands of steps away, or depends on the
 last one. Their instructions soon rest, and trips took under 2% of their time.
 
 ## Programs that we had not tuned on
