@@ -14,12 +14,13 @@ fn stored_inodes(rack: &Rack) -> u64 {
 fn names_in_tmp_do_not_wait_for_storage_nodes() {
     let rack = Rack::up("");
     let mut job = Puppet::on(&rack, "compute-0");
-    job.run("chdir('/tmp'); f = open('file', O_CREAT | O_RDWR)");
+    // Every open does wait for them, since it must fail on a node that has been fenced.
+    job.run("chdir('/tmp'); f = open('file', O_CREAT | O_RDWR); folder = open('.', O_RDONLY)");
     let storage = ["storage-0", "storage-1", "storage-2"];
     storage.iter().for_each(|node| rack.freeze(node));
     job.run("mkdir('a'); mknod('a/file'); rename('file', 'a/file'); write(f, b'kept'); symlink('a', 'link')");
     job.run("link('a/file', 'twin'); rename('a', 'b'); unlink('twin'); chmod('b/file', 0o604)");
-    assert_eq!(job.ask("sorted(listdir()), readlink('link')"), "(['b', 'link'], 'a')");
+    assert_eq!(job.ask("sorted(listdir(folder)), readlink('link')"), "(['b', 'link'], 'a')");
     storage.iter().for_each(|node| rack.resume(node));
 
     job.run("fsync(f); unlink('b/file'); pwrite(f, b' open', 4); fsync(f); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)");
