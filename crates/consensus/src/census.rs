@@ -38,6 +38,7 @@ pub enum Verdict {
 }
 
 pub struct Census {
+    me: MemberId,
     /// Every node that is, was or may become a member.
     candidates: Addresses,
     answers: BTreeMap<MemberId, Answer>,
@@ -45,7 +46,7 @@ pub struct Census {
 
 impl Census {
     pub fn new(candidates: Addresses, me: MemberId, mine: Answer) -> Self {
-        let mut census = Self { candidates, answers: BTreeMap::new() };
+        let mut census = Self { me, candidates, answers: BTreeMap::new() };
         census.record(me, mine);
         census
     }
@@ -72,6 +73,7 @@ impl Census {
         // The newest log decides, since a later membership in another log may never have been committed.
         let newest = answers().filter(|answer| answer.last_log == Some(newest_log));
         let voters = newest.flat_map(|answer| answer.voters.keys().copied());
+        let is_voter = voters.clone().any(|voter| voter == self.me);
         let has_leader = answers().any(|answer| answer.confirmed_leader);
         let (skipped, missing): (BTreeSet<_>, BTreeSet<_>) = voters
             .filter(|member| !has_leader && unheard(member))
@@ -82,10 +84,32 @@ impl Census {
         // Not as a committed vote: a replica that led must not simply carry on, with a log that may be short.
         let leader = answers().filter_map(|answer| Some(answer.vote?.leader_id)).max();
         let next_era = leader.map_or(0, |leader| leader.term) / TERMS_PER_ERA + 1;
-        let vote = match skipped.first() {
+        // A spare that began an era of its own would end every session when it was promoted, long afterwards.
+        let vote = match skipped.first().filter(|_| is_voter) {
             Some(&member) => Some(Vote::new(next_era * TERMS_PER_ERA, member)),
             None => leader.map(|leader| Vote::new(leader.term, leader.node_id)),
         };
         Verdict::Join { vote, newest_log: Some(newest_log) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_override_makes_a_voter_begin_an_era_but_not_a_spare() {
+        let vote = Vote::new(5, 0);
+        let voters: Addresses = (0..3).map(|member| (member, String::new())).collect();
+        let last_log = Some(LogId::new(vote.leader_id, 9));
+        let answer = Answer { vote: Some(vote), last_log, voters: voters.clone(), confirmed_leader: false };
+        for (me, term) in [(1, TERMS_PER_ERA), (3, 5)] {
+            let mut census = Census::new(voters.clone(), me, Answer::default());
+            (0..2).for_each(|member| census.record(member, answer.clone()));
+            let Verdict::Join { vote: Some(vote), .. } = census.verdict(&[2].into()) else {
+                panic!("it may join")
+            };
+            assert_eq!(vote.leader_id.term, term);
+        }
     }
 }
