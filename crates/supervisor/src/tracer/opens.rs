@@ -18,7 +18,9 @@ impl Tracer {
     pub(super) fn begin_open(&mut self, tracee: Tracee, folder: i32, name: u64, flags: Flags) -> Option<i64> {
         let flags = match flags {
             Flags::Given(flags) => flags,
-            Flags::At(address) => self.reach(tracee).read_words(address).ok().map(|[flags]| flags as i32)?,
+            Flags::At(address) => {
+                self.reach(tracee).read_words(address).map_or(libc::O_DIRECT, |[flags]| flags as i32)
+            }
         };
         // Such a write holds its page for an instant with no call that we see, and an eviction then would lose it.
         if flags & libc::O_ACCMODE != libc::O_RDONLY && self.names_memory(tracee, folder, name) == Some(true)
