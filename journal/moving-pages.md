@@ -31,6 +31,8 @@ receiver now takes the cache misses. But that receiver is a memory node, and rea
 The price is that the kernel reads a lent page at some later time. Once its job has closed, or its node has given the
 group away, the page may have been reused by then. The digest catches that, so it had only to become harmless: a node
 asks again for a damaged write, which is then copied, and a reader asks each node twice before it gives a page up.
+At first a node also ended the job if one version arrived damaged twice. An audit found the flaw: a frozen node can wake to two
+lent sendings of the same version, both long since reused, and it killed a healthy job. Now only copied sendings count.
 Between memory nodes pages are still copied. A head lets go of a frame as soon as it is overwritten, so a lent one
 could arrive damaged every time (only reasoned about).
 

@@ -108,7 +108,8 @@ impl Shared {
         result
     }
 
-    fn queue(&self, Outgoing { to, change, entry, pages, is_repeat }: Outgoing<Part>) -> Arc<Sender> {
+    fn queue(&self, Outgoing { to, change, entry, pages }: Outgoing<Part>) -> Arc<Sender> {
+        let is_repeat = change.is_repeat;
         let parcel =
             Parcel::of(&Downstream::Change(change)).with_pages(pages.len(), Selection { entry, pages });
         // The log keeps the pages still until they are acknowledged, which may be before a repeat has been read.

@@ -29,7 +29,6 @@ pub struct Outgoing<D> {
     pub entry: Arc<Entry<D>>,
     /// Which of the entry's pages this change carries.
     pub pages: Vec<usize>,
-    pub is_repeat: bool,
 }
 
 pub struct Entry<D> {
@@ -190,8 +189,9 @@ impl<D> ChangeLog<D> {
                 let Some(head) = self.view.placement.group(group).head() else { continue };
                 for (position, (sequence, entry)) in log.waiting.iter().enumerate() {
                     let step = Step { group, sequence: *sequence, is_oldest: position == 0 };
-                    self.outgoing
-                        .push(Outgoing { is_repeat: true, ..self.address(attempt, head, vec![step], entry) });
+                    let mut repeat = self.address(attempt, head, vec![step], entry);
+                    repeat.change.is_repeat = true;
+                    self.outgoing.push(repeat);
                 }
             }
         }
@@ -228,8 +228,8 @@ impl<D> ChangeLog<D> {
         };
         let JobLog { salt, reservation_bytes, .. } = self.jobs[&attempt];
         let job = JobKey { attempt, owner: self.me };
-        let change = Change { epoch: map.epoch, job, salt, reservation_bytes, steps, edit };
-        Outgoing { to, change, entry: entry.clone(), pages, is_repeat: false }
+        let change = Change { epoch: map.epoch, job, salt, reservation_bytes, steps, edit, is_repeat: false };
+        Outgoing { to, change, entry: entry.clone(), pages }
     }
 }
 

@@ -89,6 +89,8 @@ pub struct Change {
     /// The groups that the edit is for. It leaves all others alone.
     pub steps: Vec<Step>,
     pub edit: Edit,
+    /// Its writer has sent it before. So its pages were copied, and cannot have changed on the way by being lent.
+    pub is_repeat: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ pub struct Node<F> {
     handovers: BTreeMap<GroupId, BTreeSet<JobKey>>,
     /// The groups in which we are the incoming node and have all the tables.
     described: BTreeSet<GroupId>,
-    /// The latest versions that arrived damaged.
+    /// The latest versions that arrived damaged though they were copied.
     rejected: VecDeque<Digest>,
     is_full: bool,
     actions: Vec<Action<F>>,
@@ -143,15 +143,17 @@ impl<F: Page> Node<F> {
 
     /// Stands in for `handle` when a page of a compute node's change does not match its digest.
     ///
-    /// That is normal once, for a page that was lent to the kernel and then given up by its job.
+    /// That is normal, any number of times, for pages that were lent to the kernel and then given up by their job.
     pub fn reject(&mut self, change: &Change, page: PageVersion) {
-        if self.rejected.contains(&page.digest) {
-            return self.reply(change.job.owner, Upstream::Damaged { job: change.job });
+        if change.is_repeat {
+            if self.rejected.contains(&page.digest) {
+                return self.reply(change.job.owner, Upstream::Damaged { job: change.job });
+            }
+            if self.rejected.len() == MAX_REJECTED {
+                self.rejected.pop_front();
+            }
+            self.rejected.push_back(page.digest);
         }
-        if self.rejected.len() == MAX_REJECTED {
-            self.rejected.pop_front();
-        }
-        self.rejected.push_back(page.digest);
         let groups = change.steps.iter().map(|step| step.group).collect();
         self.reply(change.job.owner, Upstream::Resend { groups });
     }

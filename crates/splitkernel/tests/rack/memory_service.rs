@@ -149,6 +149,26 @@ fn a_full_node_refuses_only_the_job_that_is_over_its_reservation() {
 }
 
 #[test]
+fn lent_pages_that_were_reused_while_a_node_was_frozen_do_not_end_their_job() {
+    let rack = Rack::up("--memory 3");
+    let compute = stand_in(&rack, "compute-0");
+    let job = compute.open_job(1, PLENTY);
+    // One in each of many regions, so that every node heads some chain.
+    let regions = |version| (0..32).map(move |region| Pages::new(region * 512..region * 512 + 8, version));
+    regions(1).for_each(|pages| pages.write(&job, PARENT).recv_timeout(PATIENCE).unwrap().unwrap());
+
+    rack.freeze("memory-0");
+    let mut lent: Vec<_> = regions(2).collect();
+    let written: Vec<_> = lent.iter().flat_map(|pages| [(); 2].map(|()| pages.write(&job, PARENT))).collect();
+    written.iter().for_each(|outcome| outcome.recv_timeout(PATIENCE).unwrap().unwrap());
+    lent.iter_mut().filter_map(Arc::get_mut).for_each(|pages| pages.contents.fill(0));
+    rack.resume("memory-0");
+
+    rack.wait_for_state("memory-0", "up");
+    regions(3).for_each(|pages| pages.write(&job, PARENT).recv_timeout(PATIENCE).unwrap().unwrap());
+}
+
+#[test]
 fn a_page_that_goes_bad_before_it_is_stored_ends_only_its_own_job() {
     let rack = Rack::up("--memory 2");
     let compute = stand_in(&rack, "compute-0");
