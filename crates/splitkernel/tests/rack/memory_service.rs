@@ -161,7 +161,9 @@ fn lent_pages_that_were_reused_while_a_node_was_frozen_do_not_end_their_job() {
     let mut lent: Vec<_> = regions(2).collect();
     let written: Vec<_> = lent.iter().flat_map(|pages| [(); 2].map(|()| pages.write(&job, PARENT))).collect();
     written.iter().for_each(|outcome| outcome.recv_timeout(PATIENCE).unwrap().unwrap());
-    lent.iter_mut().filter_map(Arc::get_mut).for_each(|pages| pages.contents.fill(0));
+    let mut free: Vec<_> = lent.iter_mut().filter_map(Arc::get_mut).collect();
+    assert!(!free.is_empty());
+    free.iter_mut().for_each(|pages| pages.contents.fill(0));
     rack.resume("memory-0");
 
     rack.wait_for_state("memory-0", "up");
