@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
-use sk_protocol::compute::{Compute, Request, Response};
+use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::job::JobReport;
 use sk_protocol::size::ByteSize;
 use sk_transport::{Endpoint, Peer};
@@ -103,7 +103,7 @@ fn misses_midway(rack: &Rack, name: &str) -> Result<u64> {
     let node = rack.node("compute-0")?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let compute =
-            Endpoint::load(rack.folder(), &Peer::Admin, true)?.client::<Compute>(node.name, &node.address);
+            Endpoint::load(rack.folder(), &Peer::Admin, true)?.client::<ComputeRpc>(node.name, &node.address);
         let misses = async || match compute.call(Request::LiveJobs, Duration::from_secs(5)).await? {
             Ok(Response::LiveJobs(jobs)) => {
                 let job = jobs.into_iter().find(|job| Some(job.attempt.job.0) == id);

@@ -16,6 +16,7 @@ mod program;
 mod restart;
 mod sandbox;
 mod service;
+mod status;
 pub mod streams;
 mod view;
 

@@ -1,9 +1,7 @@
 //! Starts the monitor's parts, and carries out the manager's orders until the node is fenced.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -11,9 +9,8 @@ use sk_file_client::{FileClient, Mounts};
 use sk_membership::Membership;
 use sk_memory_client::MemoryClient;
 use sk_pager::Pager;
-use sk_protocol::compute::{ATTACH_SERVICE, Compute};
+use sk_protocol::compute::{ATTACH_SERVICE, ComputeRpc};
 use sk_protocol::job::Order;
-use sk_protocol::manager::NodeStatus;
 use sk_protocol::size::GIB;
 use sk_protocol::storage::SessionHolder;
 use sk_shared_memory::SharedMemory;
@@ -26,9 +23,8 @@ use crate::cpus::CpuPool;
 use crate::jobs::{Job, Jobs};
 use crate::sandbox::{SHARED_MEMORY_DIR, STORAGE_DIR, Sandbox, VIEW_DIR, image};
 use crate::view::Views;
-use crate::{attach, restart, service};
+use crate::{attach, restart, service, status};
 
-pub const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const DEFAULT_CACHE_BYTES: u64 = GIB;
 
 pub struct Monitor {
@@ -58,7 +54,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         std::mem::forget(monitor.clone());
         tokio::select! {
             () = monitor.follow_orders() => {}
-            () = monitor.report_status() => {}
+            () = status::keep_reporting(&monitor) => {}
             () = monitor.files.fenced() => {}
         }
         anyhow::Ok(())
@@ -120,7 +116,7 @@ impl Monitor {
         let monitor = self.clone();
         self.context
             .listener
-            .serve::<Compute, _>(move |peer, request| service::answer(monitor.clone(), peer, request));
+            .serve::<ComputeRpc, _>(move |peer, request| service::answer(monitor.clone(), peer, request));
         let (jobs, mut links) = (self.jobs.clone(), self.context.listener.accept(ATTACH_SERVICE));
         tokio::spawn(async move {
             while let Some((peer, link)) = links.recv().await {
@@ -144,33 +140,6 @@ impl Monitor {
                     self.jobs.get(attempt).inspect(|job| job.stop(state, reason));
                 }
             }
-        }
-    }
-
-    async fn report_status(&self) {
-        let metrics = &self.context.metrics;
-        let running_jobs = metrics.gauge("jobs_running", "Jobs on this node");
-        let cached_bytes = metrics.gauge("job_cached_bytes", "Job memory that is on this node");
-        let memory_bytes = metrics.gauge("job_memory_bytes", "Job memory, wherever it is");
-        loop {
-            let jobs = self.jobs.all();
-            let memories = || jobs.iter().filter_map(|job| Some(&job.running.get()?.memory));
-            let cached: u64 = memories().map(|memory| memory.cached_bytes()).sum();
-            let used: u64 = memories().map(|memory| memory.used_bytes()).sum();
-            running_jobs.set(jobs.len() as i64);
-            cached_bytes.set(cached as i64);
-            memory_bytes.set(used as i64);
-            drop(jobs);
-            self.membership.report(NodeStatus {
-                epoch: self.membership.view().epoch,
-                used_bytes: cached,
-                ready: true,
-                fully_replicated: true,
-                details: BTreeMap::from([("job_memory_bytes".into(), used)]),
-                ..NodeStatus::default()
-            });
-            self.cpus.lock().observe(&std::fs::read_to_string("/proc/stat").unwrap_or_default());
-            tokio::time::sleep(STATUS_INTERVAL).await;
         }
     }
 

@@ -11,7 +11,8 @@ use tokio::net::{UnixListener, UnixStream};
 
 use crate::jobs::Job;
 use crate::logs;
-use crate::monitor::{Monitor, STATUS_INTERVAL};
+use crate::monitor::Monitor;
+use crate::status::STATUS_INTERVAL;
 
 const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
 const LOG_PIECE_BYTES: u32 = 1 << 20;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, Change, Changed, FileError, FileKind, InodeId, Name, NewInode, RenameMode,
-    SetTime, Timestamp,
+    AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, InodeId, Name, NewInode,
+    RenameMode, SetTime,
 };
 
 use crate::client::{Client, Result};
@@ -115,7 +115,7 @@ impl Client {
         if node.is_shared() || old.kind != FileKind::Regular {
             return None;
         }
-        let resolve = |time, old: Timestamp| match time {
+        let resolve = |time, old: FileTime| match time {
             Some(SetTime::Now) => SystemTime::now().into(),
             Some(SetTime::To(time)) => time,
             None => old,

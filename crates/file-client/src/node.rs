@@ -4,7 +4,7 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, InodeId, Timestamp};
+use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, FileTime, InodeId};
 use tokio::sync::watch;
 
 use crate::data::{Layouts, Pending, Twins};
@@ -46,9 +46,9 @@ pub struct State {
     pub lease: Lease,
     pub layouts: Layouts,
     pub pending: Pending,
-    pub written_at: Option<Timestamp>,
+    pub written_at: Option<FileTime>,
     /// A scratch file's access and modification times, which the kernel sets at each close.
-    pub unsaved_times: Option<(Timestamp, Timestamp)>,
+    pub unsaved_times: Option<(FileTime, FileTime)>,
     pub saving_times: bool,
     pub losses: Losses,
     pub twins: Twins,
@@ -189,9 +189,9 @@ pub fn directory(inode: InodeId, mode: u16) -> Attributes {
         device: 0,
         size: 0,
         stored_bytes: 0,
-        accessed: Timestamp::default(),
-        modified: Timestamp::default(),
-        changed: Timestamp::default(),
+        accessed: FileTime::default(),
+        modified: FileTime::default(),
+        changed: FileTime::default(),
         version: DataVersion::default(),
     }
 }

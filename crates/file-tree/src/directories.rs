@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{
-    FileError, FileKind, InodeId, NAME_BYTES_MAX, Name, NewInode, RenameMode, SYMLINK_BYTES_MAX, Timestamp,
+    FileError, FileKind, FileTime, InodeId, NAME_BYTES_MAX, Name, NewInode, RenameMode, SYMLINK_BYTES_MAX,
     scratch_name,
 };
 
@@ -15,7 +15,7 @@ const SET_GROUP_ID: u16 = 0o2000;
 
 pub fn first_inodes() -> impl Iterator<Item = Inode> {
     let directory = |id, mode| {
-        Inode::new(id, InodeId::ROOT, NewInode::new(FileKind::Directory, mode, 0, 0), Timestamp::default())
+        Inode::new(id, InodeId::ROOT, NewInode::new(FileKind::Directory, mode, 0, 0), FileTime::default())
     };
     let mut root = directory(InodeId::ROOT, 0o755);
     let folders = [
@@ -57,7 +57,7 @@ impl Tree {
         name: Name,
         mut new: NewInode,
         id: InodeId,
-        now: Timestamp,
+        now: FileTime,
     ) -> Outcome<InodeId> {
         if self.find_to_change(parent, &name)?.is_some() {
             return Err(FileError::Exists);
@@ -80,7 +80,7 @@ impl Tree {
         id: InodeId,
         parent: InodeId,
         name: Name,
-        now: Timestamp,
+        now: FileTime,
     ) -> Outcome<InodeId> {
         if self.find_to_change(parent, &name)?.is_some() {
             return Err(FileError::Exists);
@@ -102,7 +102,7 @@ impl Tree {
         parent: InodeId,
         name: &[u8],
         directory: bool,
-        now: Timestamp,
+        now: FileTime,
     ) -> Outcome<InodeId> {
         let id = self.find_to_change(parent, name)?.ok_or(FileError::NotFound)?;
         self.check_removable(id, directory)?;
@@ -116,7 +116,7 @@ impl Tree {
         (parent, name): (InodeId, Name),
         (new_parent, new_name): (InodeId, Name),
         mode: RenameMode,
-        now: Timestamp,
+        now: FileTime,
     ) -> Outcome<InodeId> {
         let moving = self.find_to_change(parent, &name)?.ok_or(FileError::NotFound)?;
         let displaced = self.find_to_change(new_parent, &new_name)?;
@@ -150,7 +150,7 @@ impl Tree {
         attempt: AttemptId,
         (uid, gid): (u32, u32),
         id: InodeId,
-        now: Timestamp,
+        now: FileTime,
     ) -> Outcome<InodeId> {
         let name = scratch_name(attempt).into_bytes();
         if self.find(InodeId::SCRATCH, &name)?.is_some() {
@@ -165,7 +165,7 @@ impl Tree {
         ))
     }
 
-    pub(crate) fn remove_scratch(&mut self, attempt: AttemptId, now: Timestamp) -> Outcome<InodeId> {
+    pub(crate) fn remove_scratch(&mut self, attempt: AttemptId, now: FileTime) -> Outcome<InodeId> {
         let name = scratch_name(attempt).into_bytes();
         let top = self.find(InodeId::SCRATCH, &name)?.ok_or(FileError::NotFound)?;
         self.detach(InodeId::SCRATCH, &name, now);
@@ -201,7 +201,7 @@ impl Tree {
         name: Name,
         new: NewInode,
         id: InodeId,
-        now: Timestamp,
+        now: FileTime,
     ) -> InodeId {
         self.last_inode = self.last_inode.max(id);
         self.inodes.insert(id, Inode::new(id, parent, new, now).into());
@@ -209,7 +209,7 @@ impl Tree {
         id
     }
 
-    fn attach(&mut self, parent: InodeId, name: Name, id: InodeId, now: Timestamp) {
+    fn attach(&mut self, parent: InodeId, name: Name, id: InodeId, now: FileTime) {
         let child = self.named(id);
         child.mark_changed(now);
         if let Body::Directory(directory) = &mut child.body {
@@ -219,7 +219,7 @@ impl Tree {
         self.entries_to_change(parent, now).insert(name, id);
     }
 
-    fn detach(&mut self, parent: InodeId, name: &[u8], now: Timestamp) {
+    fn detach(&mut self, parent: InodeId, name: &[u8], now: FileTime) {
         let id = self.entries_to_change(parent, now).remove(name).expect("the name was found");
         let child = self.named(id);
         child.mark_changed(now);
@@ -237,7 +237,7 @@ impl Tree {
         }
     }
 
-    fn entries_to_change(&mut self, id: InodeId, now: Timestamp) -> &mut BTreeMap<Name, InodeId> {
+    fn entries_to_change(&mut self, id: InodeId, now: FileTime) -> &mut BTreeMap<Name, InodeId> {
         let inode = self.named(id);
         inode.mark_modified(now);
         let Body::Directory(directory) = &mut inode.body else { unreachable!("a parent is a directory") };

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::storage::{
-    Attributes, DataVersion, FileError, FileKind, InodeId, Name, NewInode, Timestamp,
-};
+use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, FileTime, InodeId, Name, NewInode};
 
 use crate::Outcome;
 use crate::extents::Extents;
@@ -43,7 +41,7 @@ pub struct Directory {
 }
 
 impl Inode {
-    pub fn new(id: InodeId, parent: InodeId, new: NewInode, now: Timestamp) -> Self {
+    pub fn new(id: InodeId, parent: InodeId, new: NewInode, now: FileTime) -> Self {
         let (links, size, body) = match new.kind {
             FileKind::Regular => (1, 0, Body::File(File::default())),
             FileKind::Directory => {
@@ -91,12 +89,12 @@ impl Inode {
 
     /// Clients tell newer attributes from older by this time, so it never goes back, though a new leader's
     /// clock may.
-    pub fn mark_changed(&mut self, now: Timestamp) {
+    pub fn mark_changed(&mut self, now: FileTime) {
         let changed = &mut self.attributes.changed;
         *changed = if now >= *changed { now } else { (SystemTime::from(*changed) + TICK).into() };
     }
 
-    pub fn mark_modified(&mut self, now: Timestamp) {
+    pub fn mark_modified(&mut self, now: FileTime) {
         self.attributes.modified = now;
         self.mark_changed(now);
         self.attributes.version.0 += 1;

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, Change, Changed, FileError, InodeId, Listing, NamesReply, PAGE_ITEMS_MAX,
-    Query, SetTime, Timestamp,
+    AttributeChanges, Attributes, Change, Changed, FileError, FileTime, InodeId, Listing, NamesReply,
+    PAGE_ITEMS_MAX, Query, SetTime,
 };
 
 pub use crate::extents::{Extents, lines_up};
@@ -49,7 +49,7 @@ impl Default for Tree {
 impl Tree {
     /// Makes a change to names or attributes, and gives the inode in question. Sizes are left to whoever keeps the
     /// files' contents. A new inode gets `number`, which must have been reserved, or else the next one.
-    pub fn change(&mut self, change: Change, number: Option<InodeId>, now: Timestamp) -> Outcome<InodeId> {
+    pub fn change(&mut self, change: Change, number: Option<InodeId>, now: FileTime) -> Outcome<InodeId> {
         if number.is_some_and(|number| self.inodes.contains_key(&number)) {
             return Err(FileError::Invalid);
         }
@@ -128,7 +128,7 @@ impl Tree {
         self.orphans.remove(&number).and_then(|id| self.inodes.remove(&id));
     }
 
-    fn set_attributes(&mut self, id: InodeId, changes: AttributeChanges, now: Timestamp) -> Outcome<InodeId> {
+    fn set_attributes(&mut self, id: InodeId, changes: AttributeChanges, now: FileTime) -> Outcome<InodeId> {
         let time = |time| match time {
             SetTime::Now => now,
             SetTime::To(time) => time,

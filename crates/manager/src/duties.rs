@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_consensus::GroupError;
 use sk_membership::Heartbeats;
 use sk_protocol::ids::{Incarnation, NodeId, Role};
 use sk_protocol::job::Timestamp;
@@ -15,23 +14,15 @@ use sk_transport::NodeContext;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
-use crate::Manager;
-use crate::state::{Command, MemberChange, RackState, Reply};
+use crate::monitor::Monitor;
+use crate::state::{Command, MemberChange};
 
 const CHORE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A queued job's `run` command asks after it every second.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
-impl Manager {
-    pub async fn propose(&self, command: Command) -> Result<Reply, GroupError> {
-        self.group.propose(&(Timestamp::now(), command)).await
-    }
-
-    pub fn read<T>(&self, read: impl FnOnce(&RackState) -> T) -> T {
-        self.group.read_local(|replicated| read(&replicated.state))
-    }
-
+impl Monitor {
     pub async fn do_duties(self: &Arc<Self>, context: &NodeContext) -> anyhow::Result<()> {
         // Replicas hear from each other as from any node. They never join, so they have no real incarnation.
         let heartbeats = Heartbeats::start(context, replica_id(self.name), RackView::default())?;

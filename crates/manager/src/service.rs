@@ -11,7 +11,7 @@ use sk_transport::Peer;
 use tokio::sync::Notify;
 use tokio::time::timeout_at;
 
-use crate::Manager;
+use crate::monitor::Monitor;
 use crate::state::{Application, Command, RackState, Reply, check_spec};
 
 /// A configured node that has never joined is waited for this long.
@@ -19,7 +19,7 @@ const START_UP: Duration = Duration::from_secs(120);
 
 type Answer = Result<Response, GroupError>;
 
-impl Manager {
+impl Monitor {
     pub async fn answer(self: Arc<Self>, peer: Peer, request: Request) -> Response {
         let answer = match authorize(&peer, request) {
             Ok(request) => self.carry_out(request).await,

@@ -10,12 +10,12 @@ use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus};
 use sk_protocol::view::MemberState;
 use sk_transport::Metrics;
 
-use crate::Manager;
 use crate::detector::Detector;
 use crate::duties::replica_id;
+use crate::monitor::Monitor;
 use crate::state::RackState;
 
-impl Manager {
+impl Monitor {
     pub fn status(&self) -> RackStatus {
         let group = self.group.status();
         self.read(|state| {
@@ -24,28 +24,28 @@ impl Manager {
     }
 
     pub fn register_metrics(self: &Arc<Self>, metrics: &Metrics) {
-        let gauge = |name, help, read: fn(&Manager) -> u64| {
-            let manager = self.clone();
-            metrics.gauge_with(name, help, move || read(&manager));
+        let gauge = |name, help, read: fn(&Monitor) -> u64| {
+            let monitor = self.clone();
+            metrics.gauge_with(name, help, move || read(&monitor));
         };
-        gauge("manager_is_leader", "1 on the replica that leads", |manager| {
-            manager.group.status().is_leader.into()
+        gauge("manager_is_leader", "1 on the replica that leads", |monitor| {
+            monitor.group.status().is_leader.into()
         });
-        gauge("manager_term", "The Raft term, which rises with each election", |manager| {
-            manager.group.status().term
+        gauge("manager_term", "The Raft term, which rises with each election", |monitor| {
+            monitor.group.status().term
         });
-        gauge("manager_epoch", "The number of the latest view", |manager| manager.news.view.borrow().epoch.0);
-        gauge("manager_pending_jobs", "Jobs that wait", |manager| {
-            manager.read(|state| state.queue.pending_jobs() as u64)
+        gauge("manager_epoch", "The number of the latest view", |monitor| monitor.news.view.borrow().epoch.0);
+        gauge("manager_pending_jobs", "Jobs that wait", |monitor| {
+            monitor.read(|state| state.queue.pending_jobs() as u64)
         });
-        gauge("manager_running_jobs", "Jobs that run", |manager| {
-            manager.read(|state| state.queue.running_jobs() as u64)
+        gauge("manager_running_jobs", "Jobs that run", |monitor| {
+            monitor.read(|state| state.queue.running_jobs() as u64)
         });
-        gauge("manager_reserved_bytes", "The running jobs' --mem", |manager| {
-            manager.read(|state| state.queue.reserved_bytes())
+        gauge("manager_reserved_bytes", "The running jobs' --mem", |monitor| {
+            monitor.read(|state| state.queue.reserved_bytes())
         });
-        gauge("manager_fully_replicated", "1 if everything has all its copies", |manager| {
-            manager.status().fully_replicated.into()
+        gauge("manager_fully_replicated", "1 if everything has all its copies", |monitor| {
+            monitor.status().fully_replicated.into()
         });
         let applied = self.group.applied();
         metrics

@@ -2,8 +2,11 @@
 //!
 //! [`store`] and [`node`] are the protocol, as plain values. [`run`] gives them sockets and threads.
 
+mod frames;
+mod monitor;
 pub mod node;
 mod service;
+mod status;
 pub mod store;
 
-pub use service::run;
+pub use monitor::run;

@@ -61,9 +61,9 @@ pub enum FromJob {
     Ended(Outcome),
 }
 
-pub struct Compute;
+pub struct ComputeRpc;
 
-impl Rpc for Compute {
+impl Rpc for ComputeRpc {
     const SERVICE: &'static str = "compute";
     const OPEN_TO_USERS: bool = true;
     type Request = Request;

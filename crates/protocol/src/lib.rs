@@ -15,5 +15,6 @@ pub mod view;
 
 /// The wire protocol's version. Peers with another are refused when they connect.
 ///
-/// 1: the first.
+/// 1. The first.
+/// 2. The names in a job's `/tmp` reach the names group in batches.
 pub const VERSION: u32 = 2;

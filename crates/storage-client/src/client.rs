@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, Role};
 use sk_protocol::storage::{
-    ChunkError, ChunkReply, ChunkRequest, Chunks, Disk, DiskMap, Names, NamesRequest,
+    ChunkError, ChunkReply, ChunkRequest, ChunksRpc, Disk, DiskMap, NamesRequest, NamesRpc,
 };
 use sk_transport::{Client, Endpoint};
 
@@ -34,8 +34,8 @@ pub(crate) struct Shared {
 
 pub(crate) struct Node {
     address: String,
-    pub names: Client<Names>,
-    chunks: Client<Chunks>,
+    pub names: Client<NamesRpc>,
+    chunks: Client<ChunksRpc>,
     health: Mutex<Health>,
     /// Copies still on their way to this node, though their writers have moved on.
     pub straggling_bytes: AtomicUsize,

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sk_protocol::storage::{ChangeId, ChunkId, Heartbeat, InodeId, SessionId};
+use sk_protocol::storage::{ChangeId, ChunkId, InodeId, SessionHeartbeat, SessionId};
 
 #[derive(Clone)]
 pub(crate) struct Ledger {
@@ -57,13 +57,13 @@ impl Ledger {
         Hold { ledger: self.clone(), inode }
     }
 
-    pub fn heartbeat(&self, map_version: u64) -> Heartbeat {
+    pub fn heartbeat(&self, map_version: u64) -> SessionHeartbeat {
         let mut state = self.state.lock();
         let finished_below = state.finished_below();
         if let Some((orphans, _)) = state.orphans_unconfirmed.take_if(|(_, after)| *after <= finished_below) {
             state.orphans_heard = orphans;
         }
-        Heartbeat {
+        SessionHeartbeat {
             session: self.session,
             orphans_heard: state.orphans_heard,
             held: state.held.keys().copied().collect(),

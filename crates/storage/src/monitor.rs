@@ -1,10 +1,10 @@
-//! What the tasks of one storage monitor share.
+//! Starts the monitor's parts, and holds what they share.
 
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use sk_consensus::Group;
-use sk_protocol::storage::{Disk, DiskReport, Life, NamesReply, NamesRequest, Receipt};
+use sk_protocol::storage::{ChunksRpc, Disk, DiskReport, Life, NamesReply, NamesRequest, NamesRpc, Receipt};
 use sk_protocol::view::RackView;
 use sk_storage_client::StorageClient;
 use sk_transport::{Counter, NodeContext};
@@ -14,6 +14,7 @@ use crate::leader::Leadership;
 use crate::names::Names;
 use crate::store::ChunkStore;
 use crate::upkeep::Doubts;
+use crate::{leader, service, status, upkeep};
 
 /// Repair fetches this much at a time, which leaves most of the disk to clients.
 const COPYING_BYTES_MAX: usize = 16 << 20;
@@ -43,8 +44,22 @@ pub struct Counters {
     pub lost_copies: Counter,
 }
 
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    let monitor = Arc::new(Monitor::start(context).await?);
+    let listener = &monitor.context.listener;
+    let served = monitor.clone();
+    listener
+        .serve::<ChunksRpc, _>(move |peer, request| service::chunks::answer(served.clone(), peer, request));
+    let served = monitor.clone();
+    listener.serve::<NamesRpc, _>(move |peer, call| service::names::answer(served.clone(), peer, call));
+
+    tokio::spawn(leader::run(monitor.clone()));
+    tokio::spawn(upkeep::run(monitor.clone()));
+    status::report_to_manager(&monitor).await
+}
+
 impl Monitor {
-    pub async fn start(context: NodeContext) -> anyhow::Result<Self> {
+    async fn start(context: NodeContext) -> anyhow::Result<Self> {
         let folder = context.data_dir();
         crate::format::claim(folder, context.name)?;
         let store = ChunkStore::open(folder, context.node().capacity.map(|size| size.0))

@@ -9,8 +9,8 @@ use sk_protocol::memory::{Change, Downstream, Hello, MAX_PAGES};
 use sk_transport::{Link, Peer};
 use tokio::sync::mpsc;
 
-use super::Monitor;
-use super::frames::SharedFrame;
+use crate::frames::SharedFrame;
+use crate::monitor::Monitor;
 
 /// The sender gives up sooner than this, and makes a new connection.
 const VIEW_PATIENCE: Duration = Duration::from_secs(10);

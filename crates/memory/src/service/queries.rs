@@ -7,7 +7,7 @@ use sk_protocol::placement::GroupId;
 use sk_protocol::rpc::Payload;
 use sk_transport::Peer;
 
-use super::Monitor;
+use crate::monitor::Monitor;
 
 pub fn answer(monitor: &Monitor, peer: &Peer, query: Query) -> Result<Answer, String> {
     match (peer, query) {

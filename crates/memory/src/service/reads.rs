@@ -22,9 +22,9 @@ use sk_transport::{Link, Peer, SyncReader, SyncWriter};
 use tokio::sync::mpsc;
 use zerocopy::FromBytes;
 
-use super::Monitor;
-use super::frames::Frames;
 use super::seats::{Seat, Seats};
+use crate::frames::Frames;
+use crate::monitor::Monitor;
 
 const SPIN: Duration = Duration::from_millis(3);
 const MAX_THREADS: usize = 4;

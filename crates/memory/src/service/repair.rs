@@ -15,8 +15,8 @@ use sk_protocol::view::MemberState;
 use sk_transport::Client;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Monitor;
-use super::frames::SharedFrame;
+use crate::frames::SharedFrame;
+use crate::monitor::Monitor;
 use crate::node::Pull;
 
 /// Changes share a link with tables, and should not wait behind more than this.

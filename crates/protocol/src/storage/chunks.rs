@@ -73,9 +73,9 @@ pub struct Receipt {
 }
 
 /// The service that every storage node offers for its own disk.
-pub struct Chunks;
+pub struct ChunksRpc;
 
-impl Rpc for Chunks {
+impl Rpc for ChunksRpc {
     const SERVICE: &'static str = "chunks";
     const BULK: bool = true;
     type Request = ChunkRequest;

@@ -45,12 +45,12 @@ typed_number! {
 
 /// Time since 1970, which may be negative.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Timestamp {
+pub struct FileTime {
     pub seconds: i64,
     pub nanoseconds: u32,
 }
 
-impl From<SystemTime> for Timestamp {
+impl From<SystemTime> for FileTime {
     fn from(time: SystemTime) -> Self {
         let nanoseconds = match time.duration_since(UNIX_EPOCH) {
             Ok(after) => after.as_nanos() as i128,
@@ -63,8 +63,8 @@ impl From<SystemTime> for Timestamp {
     }
 }
 
-impl From<Timestamp> for SystemTime {
-    fn from(time: Timestamp) -> Self {
+impl From<FileTime> for SystemTime {
+    fn from(time: FileTime) -> Self {
         let whole = Duration::from_secs(time.seconds.unsigned_abs());
         let second = if time.seconds < 0 { UNIX_EPOCH - whole } else { UNIX_EPOCH + whole };
         second.checked_add(Duration::from_nanos(time.nanoseconds.into())).unwrap_or(second)
@@ -97,9 +97,9 @@ pub struct Attributes {
     /// The size without holes.
     pub stored_bytes: u64,
     /// Reading does not change it, as with `noatime`.
-    pub accessed: Timestamp,
-    pub modified: Timestamp,
-    pub changed: Timestamp,
+    pub accessed: FileTime,
+    pub modified: FileTime,
+    pub changed: FileTime,
     pub version: DataVersion,
 }
 
@@ -127,7 +127,7 @@ impl NewInode {
 pub enum SetTime {
     /// By the clock of the names group's leader, like all other times.
     Now,
-    To(Timestamp),
+    To(FileTime),
 }
 
 /// The change time is always set. A size also sets the modification time, unless one is given.

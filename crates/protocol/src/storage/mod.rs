@@ -1,8 +1,8 @@
 //! Files: what clients and storage monitors say to each other.
 //!
 //! A file is a list of [`Extent`]s, each a byte range of an immutable chunk. Chunks are spread over all
-//! storage nodes and travel by the [`Chunks`] service. Everything else (names, inodes, extents, sessions,
-//! locks, and which nodes hold each chunk) is the state of one consensus group, behind the [`Names`] service.
+//! storage nodes and travel by the [`ChunksRpc`] service. Everything else (names, inodes, extents, sessions,
+//! locks, and which nodes hold each chunk) is the state of one consensus group, behind the [`NamesRpc`] service.
 //!
 //! A writer first stores a chunk on the disks of at least two nodes, then commits extents that name it. A
 //! commit replaces exactly the bytes that it names, so writers never undo each other, and an old disk can

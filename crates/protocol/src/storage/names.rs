@@ -146,7 +146,7 @@ pub struct Step {
     pub change: Change,
     /// For the inode that it makes, if it makes one. From [`NamesRequest::ReserveInodes`].
     pub number: Option<InodeId>,
-    pub at: Timestamp,
+    pub at: FileTime,
 }
 
 /// What is true after a change.
@@ -235,7 +235,7 @@ impl Query {
 /// Opening a file is not recorded. Instead, an inode that loses its last name becomes a numbered orphan,
 /// and is destroyed once every session has heard of that number and then said that it does not hold it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heartbeat {
+pub struct SessionHeartbeat {
     pub session: SessionId,
     /// `held` was listed after hearing that there had been this many orphans.
     pub orphans_heard: u64,
@@ -253,7 +253,7 @@ pub enum NamesRequest {
         token: u64,
     },
     CloseSession(SessionId),
-    Heartbeat(Heartbeat),
+    Heartbeat(SessionHeartbeat),
     Change(ChangeId, Change),
     Query(SessionId, Query),
     /// Answered when the lock may be worth trying again, or after a second.
@@ -347,9 +347,9 @@ pub enum NamesReply {
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.
-pub struct Names;
+pub struct NamesRpc;
 
-impl Rpc for Names {
+impl Rpc for NamesRpc {
     const SERVICE: &'static str = "names";
     type Request = NamesCall;
     type Response = NamesResponse;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
-use sk_protocol::compute::{Compute, Request};
+use sk_protocol::compute::{ComputeRpc, Request};
 use sk_protocol::ids::NodeName;
 use sk_protocol::memory::{Answer, Found, JobKey, MemoryRpc, Query, SpaceUsage, Usage};
 use sk_protocol::page::{Mapping, PAGE_BYTES, PageNumber, REGION_BYTES, REGION_PAGES, SpaceId};
@@ -62,7 +62,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         .next()
         .with_context(|| format!("job {name} is not running, so it has no memory"))?;
     if arguments.flush {
-        let compute = queue.endpoint.client::<Compute>(owner.name, address);
+        let compute = queue.endpoint.client::<ComputeRpc>(owner.name, address);
         let flushed = compute.call(Request::Flush(attempt.job), FLUSH_TIMEOUT).await;
         flushed
             .with_context(|| format!("{} did not flush the job", owner.name))?

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use sk_protocol::compute::{Compute, Request, Response};
+use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::ids::{AttemptId, Role};
 use sk_protocol::job::{JobInfo, obituary};
 use sk_protocol::view::MemberState;
@@ -102,7 +102,7 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
 /// Logs are on storage nodes, which only nodes may talk to. Any compute node reads them for their owner.
 struct LogReader<'a> {
     queue: &'a Queue,
-    node: Option<Client<Compute>>,
+    node: Option<Client<ComputeRpc>>,
     last_piece: Bytes,
 }
 
@@ -136,7 +136,7 @@ impl LogReader<'_> {
         bail!("logs are read through a compute node, and none answers; see `splitkernel status`")
     }
 
-    async fn any_compute_node(&self) -> Result<Option<Client<Compute>>> {
+    async fn any_compute_node(&self) -> Result<Option<Client<ComputeRpc>>> {
         let mut nodes: Vec<_> = self.queue.manager.view().await?.members.into_iter().collect();
         nodes.retain(|(name, node)| name.role == Role::Compute && node.state != MemberState::Fenced);
         nodes.shuffle(&mut rand::rng());

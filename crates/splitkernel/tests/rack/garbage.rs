@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sk_protocol::compute::{ATTACH_SERVICE, Attach, Compute, FromJob, ToJob};
+use sk_protocol::compute::{ATTACH_SERVICE, Attach, ComputeRpc, FromJob, ToJob};
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::manager::{self, ManagerRpc};
 use sk_protocol::memory::{self, MemoryRpc};
-use sk_protocol::storage::{Chunks, Names};
+use sk_protocol::storage::{ChunksRpc, NamesRpc};
 use sk_testkit::{Fuzzer, PATIENCE, Rack};
 use sk_transport::{MetricsRpc, Payload, Peer, Rpc, Service};
 
@@ -21,11 +21,11 @@ pub fn services_of(role: Role) -> Vec<Service> {
     let consensus = Service::new("consensus");
     let mut services = match role {
         Role::Manager => vec![Service::of::<ManagerRpc>(), manager::HEARTBEATS, consensus],
-        Role::Compute => vec![Service::of::<Compute>(), ATTACH_SERVICE],
+        Role::Compute => vec![Service::of::<ComputeRpc>(), ATTACH_SERVICE],
         Role::Memory => {
             vec![Service::of::<MemoryRpc>(), memory::CHANGES, memory::DEMAND_READS, memory::PREFETCH_READS]
         }
-        Role::Storage => vec![Service::of::<Names>(), Service::of::<Chunks>(), consensus],
+        Role::Storage => vec![Service::of::<NamesRpc>(), Service::of::<ChunksRpc>(), consensus],
     };
     services.push(Service::of::<MetricsRpc>());
     services
@@ -103,7 +103,7 @@ fn senseless_requests_from_a_user_take_nothing_down() {
         let (leader, compute) = (rack.leader().parse().unwrap(), NodeName::new(Role::Compute, 0));
         let (endpoint, address) = (user.endpoint(), &config.nodes[&compute].address);
         let manager = endpoint.client::<ManagerRpc>(leader, &config.nodes[&leader].address);
-        let node = endpoint.client::<Compute>(compute, address);
+        let node = endpoint.client::<ComputeRpc>(compute, address);
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             for _ in 0..100 {
                 let submissions = (0..20).map(|_| submission(&mut fuzzer)).collect::<Vec<_>>();
@@ -185,10 +185,10 @@ fn fuzz_service<R: Rpc>(fuzzer: &mut Fuzzer) {
 fn no_damaged_message_makes_its_decoder_panic() {
     let fuzzer = &mut Fuzzer::from_environment();
     fuzz_service::<ManagerRpc>(fuzzer);
-    fuzz_service::<Compute>(fuzzer);
+    fuzz_service::<ComputeRpc>(fuzzer);
     fuzz_service::<MemoryRpc>(fuzzer);
-    fuzz_service::<Names>(fuzzer);
-    fuzz_service::<Chunks>(fuzzer);
+    fuzz_service::<NamesRpc>(fuzzer);
+    fuzz_service::<ChunksRpc>(fuzzer);
     fuzz_decoder::<(manager::Heartbeat, sk_protocol::view::RackView)>(fuzzer);
     fuzz_decoder::<(Attach, ToJob, FromJob)>(fuzzer);
     fuzz_decoder::<(memory::Hello, memory::Downstream, memory::Upstream)>(fuzzer);

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use sk_membership::ManagerClient;
-use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, Compute, FromJob};
+use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, FromJob};
 use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources, User};
 use sk_protocol::manager::JobFilter;
@@ -201,7 +201,7 @@ async fn a_user_cannot_reach_anothers_jobs_logs_or_files() {
         assert!(!attempt.status.success() && attempt.stdout.is_empty(), "{attempt:?}");
     }
     assert_eq!(mallory.cli("jobs --json").succeeded().trim(), "[]");
-    let compute = mallory.endpoint().client::<Compute>(COMPUTE, &rack.config().nodes[&COMPUTE].address);
+    let compute = mallory.endpoint().client::<ComputeRpc>(COMPUTE, &rack.config().nodes[&COMPUTE].address);
     let attempt = AttemptId { job: JobId(id.parse().unwrap()), attempt: 0 };
     for request in [compute::Request::ReadLog { attempt, offset: 0 }, compute::Request::Flush(attempt.job)] {
         assert!(compute.call(request, PATIENCE).await.unwrap().is_err());

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sk_protocol::storage::{Heartbeat, SessionId};
+use sk_protocol::storage::{SessionHeartbeat, SessionId};
 use tokio::sync::watch;
 
 pub use self::members::standing;
@@ -29,7 +29,7 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    pub fn hear(&self, heartbeat: Heartbeat) {
+    pub fn hear(&self, heartbeat: SessionHeartbeat) {
         self.heard.lock().insert(heartbeat.session, heartbeat.into());
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
-use sk_protocol::storage::{Heartbeat, InodeId, PAGE_ITEMS_MAX, SessionHolder, SessionId};
+use sk_protocol::storage::{InodeId, PAGE_ITEMS_MAX, SessionHeartbeat, SessionHolder, SessionId};
 
 use crate::monitor::Monitor;
 use crate::names::{Command, Names};
@@ -23,8 +23,8 @@ pub struct LastHeard {
     held: Vec<InodeId>,
 }
 
-impl From<Heartbeat> for LastHeard {
-    fn from(heartbeat: Heartbeat) -> Self {
+impl From<SessionHeartbeat> for LastHeard {
+    fn from(heartbeat: SessionHeartbeat) -> Self {
         Self { silent_ticks: 0, orphans_heard: heartbeat.orphans_heard, held: heartbeat.held }
     }
 }

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use sk_file_tree::{Body, Extents, lines_up};
 use sk_protocol::storage::{
-    CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError, InodeId,
-    NewChunk, SessionId, Timestamp,
+    CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError, FileTime,
+    InodeId, NewChunk, SessionId,
 };
 
 use super::{Names, Outcome};
@@ -17,7 +17,7 @@ const EXTENTS_ALLOWED: u64 = 64;
 const BYTES_PER_FURTHER_EXTENT: u64 = 32 << 10;
 
 impl Names {
-    pub(super) fn commit(&mut self, session: SessionId, commit: Commit, now: Timestamp) -> Outcome<InodeId> {
+    pub(super) fn commit(&mut self, session: SessionId, commit: Commit, now: FileTime) -> Outcome<InodeId> {
         let Commit { inode: id, mode, mut extents, chunks } = commit;
         let inode = self.tree.inode(id)?;
         inode.file()?;
@@ -68,14 +68,14 @@ impl Names {
         Ok(id)
     }
 
-    pub(super) fn punch(&mut self, id: InodeId, range: Range<u64>, now: Timestamp) -> Outcome<InodeId> {
+    pub(super) fn punch(&mut self, id: InodeId, range: Range<u64>, now: FileTime) -> Outcome<InodeId> {
         self.tree.inode(id)?.file()?;
         self.edit_extents(id, |extents| extents.cut(range));
         self.tree.inode_mut(id)?.mark_modified(now);
         Ok(id)
     }
 
-    pub(super) fn extend(&mut self, id: InodeId, size: u64, now: Timestamp) -> Outcome<InodeId> {
+    pub(super) fn extend(&mut self, id: InodeId, size: u64, now: FileTime) -> Outcome<InodeId> {
         if size > self.tree.inode(id)?.attributes.size {
             self.resize(id, size, now)?;
         }
@@ -89,7 +89,7 @@ impl Names {
         self.tree.remove_orphan(number);
     }
 
-    pub(super) fn resize(&mut self, id: InodeId, size: u64, now: Timestamp) -> Outcome<()> {
+    pub(super) fn resize(&mut self, id: InodeId, size: u64, now: FileTime) -> Outcome<()> {
         self.tree.inode(id)?.file()?;
         if size > FILE_BYTES_MAX {
             return Err(FileError::TooLarge);

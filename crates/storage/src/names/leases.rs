@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::storage::{Change, FileError, InodeId, SessionId, Timestamp};
+use sk_protocol::storage::{Change, FileError, FileTime, InodeId, SessionId};
 
 use super::{Names, Outcome};
 
@@ -19,7 +19,7 @@ pub struct Leases(BTreeMap<InodeId, Leased>);
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Leased {
     holders: BTreeSet<SessionId>,
-    recalled_at: Option<Timestamp>,
+    recalled_at: Option<FileTime>,
 }
 
 impl Leases {
@@ -46,7 +46,7 @@ impl Leases {
         if self.is_leased(inode) { Err(FileError::Leased(inode)) } else { Ok(()) }
     }
 
-    pub(super) fn recall(&mut self, inode: InodeId, now: Timestamp) {
+    pub(super) fn recall(&mut self, inode: InodeId, now: FileTime) {
         self.0.entry(inode).and_modify(|leased| leased.recalled_at = Some(now));
     }
 
@@ -58,8 +58,8 @@ impl Leases {
         self.0.values_mut().for_each(|leased| _ = leased.holders.remove(&session));
     }
 
-    fn grant(&mut self, inode: InodeId, session: SessionId, now: Timestamp) -> Outcome<()> {
-        let is_recent = |time: Timestamp| time.seconds.abs_diff(now.seconds) < QUIET_SECONDS;
+    fn grant(&mut self, inode: InodeId, session: SessionId, now: FileTime) -> Outcome<()> {
+        let is_recent = |time: FileTime| time.seconds.abs_diff(now.seconds) < QUIET_SECONDS;
         self.0.retain(|_, leased| !leased.holders.is_empty() || leased.recalled_at.is_some_and(is_recent));
         let leased = self.0.entry(inode).or_default();
         if leased.recalled_at.is_some() {
@@ -75,7 +75,7 @@ impl Names {
         &self.leases
     }
 
-    pub(super) fn take_lease(&mut self, session: SessionId, id: InodeId, now: Timestamp) -> Outcome<InodeId> {
+    pub(super) fn take_lease(&mut self, session: SessionId, id: InodeId, now: FileTime) -> Outcome<InodeId> {
         // An orphan is destroyed without a recall.
         if self.tree.inode(id)?.attributes.links == 0 || self.locks.has_exclusive_record(id) {
             return Err(FileError::Locked);

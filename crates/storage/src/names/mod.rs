@@ -17,8 +17,8 @@ use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
 use sk_protocol::ids::NodeId;
 use sk_protocol::storage::{
-    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, InodeId, Life, NamesReply, Receipt,
-    SessionHolder, SessionId, Step, Timestamp,
+    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, InodeId, Life, NamesReply,
+    Receipt, SessionHolder, SessionId, Step,
 };
 
 pub use self::catalog::Catalog;
@@ -49,12 +49,12 @@ pub enum Command {
     OpenSession {
         holder: SessionHolder,
         token: u64,
-        now: Timestamp,
+        now: FileTime,
     },
-    EndSession(SessionId, Timestamp),
-    Fence(NodeId, Timestamp),
-    Change(ChangeId, Change, Timestamp),
-    Recall(InodeId, Timestamp),
+    EndSession(SessionId, FileTime),
+    Fence(NodeId, FileTime),
+    Change(ChangeId, Change, FileTime),
+    Recall(InodeId, FileTime),
     /// These chunks of a session will never be committed.
     Abandon(SessionId, Vec<u64>),
     /// No session holds the orphans with these numbers.
@@ -82,7 +82,7 @@ pub enum Command {
     ReserveInodes,
     Replay(ChangeId, Vec<Step>),
     /// An operator's override may have lost changes.
-    BeginEra(u64, Timestamp),
+    BeginEra(u64, FileTime),
 }
 
 impl StateMachine for Names {
@@ -162,7 +162,7 @@ impl Names {
         answer
     }
 
-    fn change_once(&mut self, id: ChangeId, change: Change, now: Timestamp) -> Outcome {
+    fn change_once(&mut self, id: ChangeId, change: Change, now: FileTime) -> Outcome {
         self.once(id, |names| match change {
             Change::Create { .. } if names.inode_count() >= INODES_MAX => Err(FileError::NoSpace),
             change => names.change(id.session, Step { change, number: None, at: now }),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Incarnation, NodeId, NodeName};
 use sk_protocol::storage::{
-    Change, ChangeId, ChunkId, FileError, NamesReply, SessionHolder, SessionId, Timestamp,
+    Change, ChangeId, ChunkId, FileError, FileTime, NamesReply, SessionHolder, SessionId,
 };
 
 use super::{Names, Outcome};
@@ -91,7 +91,7 @@ impl Names {
         &mut self,
         holder: SessionHolder,
         token: u64,
-        now: Timestamp,
+        now: FileTime,
     ) -> Outcome<NamesReply> {
         if let SessionHolder::Node(node) = holder {
             if self.sessions.first_allowed.get(&node.name).is_some_and(|&first| node.incarnation < first) {
@@ -125,7 +125,7 @@ impl Names {
     }
 
     /// Ends every session, since each may know of inode numbers that will now be given to other files.
-    pub(super) fn begin_era(&mut self, era: u64, now: Timestamp) {
+    pub(super) fn begin_era(&mut self, era: u64, now: FileTime) {
         if era > self.sessions.era {
             self.sessions.era = era;
             let live: Vec<_> = self.sessions.live.keys().copied().collect();
@@ -133,14 +133,14 @@ impl Names {
         }
     }
 
-    pub(super) fn fence(&mut self, node: NodeId, now: Timestamp) {
+    pub(super) fn fence(&mut self, node: NodeId, now: FileTime) {
         self.fence_before(
             NodeId { incarnation: Incarnation(node.incarnation.0.saturating_add(1)), ..node },
             now,
         );
     }
 
-    fn fence_before(&mut self, first: NodeId, now: Timestamp) {
+    fn fence_before(&mut self, first: NodeId, now: FileTime) {
         let allowed = self.sessions.first_allowed.entry(first.name).or_default();
         *allowed = first.incarnation.max(*allowed);
         let is_fenced = |session: &Session| matches!(session.holder, SessionHolder::Node(node) if node.name == first.name && node < first);
@@ -149,7 +149,7 @@ impl Names {
         fenced.into_iter().for_each(|id| self.end_session(id, now));
     }
 
-    pub(super) fn end_session(&mut self, id: SessionId, now: Timestamp) {
+    pub(super) fn end_session(&mut self, id: SessionId, now: FileTime) {
         let Some(session) = self.sessions.live.remove(&id) else { return };
         self.locks.forget_session(id);
         self.leases.forget_session(id);

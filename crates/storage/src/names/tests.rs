@@ -4,7 +4,7 @@ use sk_protocol::storage::*;
 
 use super::{Command, Names, Outcome, StateMachine};
 
-const NOW: Timestamp = Timestamp { seconds: 0, nanoseconds: 0 };
+const NOW: FileTime = FileTime { seconds: 0, nanoseconds: 0 };
 const ATTEMPT: AttemptId = AttemptId { job: JobId(7), attempt: 0 };
 
 fn compute(index: u16, incarnation: u64) -> NodeId {
@@ -348,7 +348,7 @@ fn a_change_under_a_leader_whose_clock_is_behind_still_looks_newer() {
     let mut change_at = |seconds| {
         let change = Change::SetAttributes { inode: file, changes: AttributeChanges::default() };
         rack.names
-            .change(session, Step { change, number: None, at: Timestamp { seconds, nanoseconds: 0 } })
+            .change(session, Step { change, number: None, at: FileTime { seconds, nanoseconds: 0 } })
             .unwrap()
             .changed
     };

@@ -1,14 +1,12 @@
 //! What every storage node does for its own disk, in the background.
 
 mod scrub;
-mod status;
 mod sweep;
 
 use std::sync::Arc;
 
 use sk_protocol::storage::{ChunkId, DiskReport, NamesReply};
 
-pub use self::status::report_to_manager;
 pub use self::sweep::Doubts;
 use crate::monitor::Monitor;
 

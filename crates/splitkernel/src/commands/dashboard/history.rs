@@ -8,7 +8,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use serde::Serialize;
 use sk_membership::ManagerClient;
-use sk_protocol::compute::{Compute, LiveJob, Request, Response};
+use sk_protocol::compute::{ComputeRpc, LiveJob, Request, Response};
 use sk_protocol::ids::{JobId, Role};
 use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::manager::{JobFilter, RackStatus};
@@ -68,7 +68,7 @@ impl History {
         self.samples.lock().get(&job).cloned().unwrap_or_default()
     }
 
-    async fn sample(&self, manager: &ManagerClient, compute: &Clients<Compute>) -> Result<()> {
+    async fn sample(&self, manager: &ManagerClient, compute: &Clients<ComputeRpc>) -> Result<()> {
         let status = manager.status().await?;
         self.overview.lock().status = Some(status.clone());
         let busy = status.nodes.iter().filter(|node| node.name.role == Role::Compute && node.jobs > 0);

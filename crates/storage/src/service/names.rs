@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
-    Disk, DiskReport, FileError, Heartbeat, InodeId, Lock, NamesCall, NamesReply, NamesRequest,
-    NamesResponse, PAGE_ITEMS_MAX, Query, SessionHolder, SessionId,
+    Disk, DiskReport, FileError, InodeId, Lock, NamesCall, NamesReply, NamesRequest, NamesResponse,
+    PAGE_ITEMS_MAX, Query, SessionHeartbeat, SessionHolder, SessionId,
 };
 use sk_transport::Peer;
 use tokio::sync::watch;
@@ -93,7 +93,7 @@ async fn lead(monitor: &Monitor, era: u64, request: NamesRequest) -> Answer {
     monitor.group.propose(&command).await
 }
 
-async fn hear(monitor: &Monitor, mut heartbeat: Heartbeat) -> Answer {
+async fn hear(monitor: &Monitor, mut heartbeat: SessionHeartbeat) -> Answer {
     let (group, session) = (&monitor.group, heartbeat.session);
     if !group.read_local(|names| names.has_session(session))
         && !group.read(|names| names.has_session(session)).await?

@@ -13,7 +13,8 @@ use sk_transport::{Link, NodeContext, Payload};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use crate::{Manager, detector};
+use crate::detector;
+use crate::monitor::Monitor;
 
 const ECHO_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that was only slow makes a new link, so the old one need not be kept for ever.
@@ -22,26 +23,26 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_PAUSES_MS: [u64; 6] = [2, 8, 20, 50, 150, 300];
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
-struct Ear {
-    manager: Arc<Manager>,
+struct Hearing {
+    monitor: Arc<Monitor>,
     probing: Mutex<BTreeSet<NodeId>>,
     encoded_view: Mutex<(Epoch, Payload)>,
 }
 
-impl Manager {
-    pub fn listen(self: &Arc<Self>, context: &NodeContext) -> io::Result<()> {
-        let ear = Arc::new(Ear {
-            manager: self.clone(),
+impl Monitor {
+    pub fn hear_heartbeats(self: &Arc<Self>, context: &NodeContext) -> io::Result<()> {
+        let hearing = Arc::new(Hearing {
+            monitor: self.clone(),
             probing: Mutex::default(),
             encoded_view: Mutex::default(),
         });
         let thread = spawn_urgent_thread("detector")?;
         let mut links = context.listener.accept(HEARTBEATS);
-        thread.spawn(ear.clone().keep_time());
+        thread.spawn(hearing.clone().keep_time());
         thread.spawn(async move {
             while let Some((peer, link)) = links.recv().await {
                 if let Some(name) = peer.node() {
-                    tokio::spawn(ear.clone().follow(name, link));
+                    tokio::spawn(hearing.clone().follow(name, link));
                 }
             }
         });
@@ -49,15 +50,15 @@ impl Manager {
     }
 }
 
-impl Ear {
+impl Hearing {
     async fn keep_time(self: Arc<Self>) {
         let started = Instant::now();
-        let group = self.manager.group.watch();
+        let group = self.monitor.group.watch();
         loop {
-            let view = self.manager.news.view.borrow().clone();
+            let view = self.monitor.news.view.borrow().clone();
             let has_leader = group.borrow().leader.is_some();
-            self.manager.detector.lock().tick(started.elapsed(), &view, has_leader);
-            self.manager.alarm.notify_one();
+            self.monitor.detector.lock().tick(started.elapsed(), &view, has_leader);
+            self.monitor.alarm.notify_one();
             sleep(detector::TICK).await;
         }
     }
@@ -79,8 +80,8 @@ impl Ear {
         node: &mut Option<NodeId>,
     ) -> io::Result<()> {
         let mut link = link.into_async()?;
-        let mut views = self.manager.news.view.subscribe();
-        let group = self.manager.group.watch();
+        let mut views = self.monitor.news.view.subscribe();
+        let group = self.monitor.group.watch();
         let mut echoed = Instant::now();
         // What the node has or was sent, and what this replica had at the node's last heartbeat.
         let (mut known, mut overdue) = (Epoch(u64::MAX), Epoch(0));
@@ -112,18 +113,18 @@ impl Ear {
                 self.probe(peer);
             }
         }
-        let mut detector = self.manager.detector.lock();
+        let mut detector = self.monitor.detector.lock();
         let before = detector.status(beat.node);
         if before
             .is_none_or(|before| (before.ready, &before.filled) != (beat.status.ready, &beat.status.filled))
         {
-            self.manager.alarm.notify_one();
+            self.monitor.alarm.notify_one();
         }
         detector.heard(beat);
     }
 
     fn latest_view(&self) -> (Epoch, Payload) {
-        let view = self.manager.news.view.borrow().clone();
+        let view = self.monitor.news.view.borrow().clone();
         let mut encoded = self.encoded_view.lock();
         if encoded.0 != view.epoch {
             *encoded = (view.epoch, postcard::to_stdvec(&*view).expect("a view is plain data").into());
@@ -132,25 +133,25 @@ impl Ear {
     }
 
     fn probe(self: &Arc<Self>, node: NodeId) {
-        let view = self.manager.news.view.borrow().clone();
-        let configured = || self.manager.config.nodes.get(&node.name).map(|node| &node.address);
+        let view = self.monitor.news.view.borrow().clone();
+        let configured = || self.monitor.config.nodes.get(&node.name).map(|node| &node.address);
         let address = view.members.get(&node.name).map(|member| &member.address).or_else(configured);
         let Some(address) = address.cloned().filter(|_| !view.is_fenced(node)) else { return };
         if !self.probing.lock().insert(node) {
             return;
         }
-        let ear = self.clone();
+        let hearing = self.clone();
         tokio::spawn(async move {
             for pause in PROBE_PAUSES_MS {
                 let connection = timeout(PROBE_TIMEOUT, TcpStream::connect(&address)).await;
                 if matches!(connection, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
-                    ear.manager.detector.lock().refused(node);
-                    ear.manager.alarm.notify_one();
+                    hearing.monitor.detector.lock().refused(node);
+                    hearing.monitor.alarm.notify_one();
                     break;
                 }
                 sleep(Duration::from_millis(pause)).await;
             }
-            ear.probing.lock().remove(&node);
+            hearing.probing.lock().remove(&node);
         });
     }
 }

@@ -1,0 +1,37 @@
+//! Tells the manager, and the node's metrics, how much memory its jobs have.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sk_protocol::manager::NodeStatus;
+
+use crate::monitor::Monitor;
+
+pub const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+
+pub async fn keep_reporting(monitor: &Monitor) {
+    let metrics = &monitor.context.metrics;
+    let running_jobs = metrics.gauge("jobs_running", "Jobs on this node");
+    let cached_bytes = metrics.gauge("job_cached_bytes", "Job memory that is on this node");
+    let memory_bytes = metrics.gauge("job_memory_bytes", "Job memory, wherever it is");
+    loop {
+        let jobs = monitor.jobs.all();
+        let memories = || jobs.iter().filter_map(|job| Some(&job.running.get()?.memory));
+        let cached: u64 = memories().map(|memory| memory.cached_bytes()).sum();
+        let used: u64 = memories().map(|memory| memory.used_bytes()).sum();
+        running_jobs.set(jobs.len() as i64);
+        cached_bytes.set(cached as i64);
+        memory_bytes.set(used as i64);
+        drop(jobs);
+        monitor.membership.report(NodeStatus {
+            epoch: monitor.membership.view().epoch,
+            used_bytes: cached,
+            ready: true,
+            fully_replicated: true,
+            details: BTreeMap::from([("job_memory_bytes".into(), used)]),
+            ..NodeStatus::default()
+        });
+        monitor.cpus.lock().observe(&std::fs::read_to_string("/proc/stat").unwrap_or_default());
+        tokio::time::sleep(STATUS_INTERVAL).await;
+    }
+}

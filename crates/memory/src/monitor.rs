@@ -1,0 +1,169 @@
+//! Starts the monitor's parts, and connects its [`Node`] to the network and the manager's views.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use sk_membership::Membership;
+use sk_memory_link::{Dialer, LinkOwner, Parcel, Sender};
+use sk_protocol::ids::{Epoch, NodeId};
+use sk_protocol::memory::{CHANGES, DEMAND_READS, MemoryRpc, PREFETCH_READS, Upstream};
+use sk_transport::{Counter, Endpoint, NodeContext};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+
+use crate::frames::{Frames, Pool, SharedFrame};
+use crate::node::{Action, Node};
+use crate::service::{changes, queries, reads, repair};
+use crate::status;
+use crate::store::Store;
+
+pub struct Monitor {
+    pub endpoint: Endpoint,
+    pub membership: Membership,
+    pub capacity_bytes: u64,
+    pub pool: Arc<Pool>,
+    pub store: Arc<Store<SharedFrame>>,
+    pub node: Mutex<Node<SharedFrame>>,
+    /// The map that the node has followed.
+    pub map_epoch: watch::Sender<Epoch>,
+    pub dialer: Dialer,
+    /// The way back to each node that sends us changes. Changed only under the node's lock.
+    pub upstream: Mutex<BTreeMap<NodeId, Arc<Sender>>>,
+    pub handover_due: Notify,
+    pub repair_due: Notify,
+    pub report_due: Notify,
+    pub read_bytes: Counter,
+    pub read_nanoseconds: Counter,
+    pub written_bytes: Counter,
+    pub repaired_bytes: Counter,
+}
+
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    let capacity = context.node().capacity;
+    let capacity =
+        capacity.with_context(|| format!("give {} a capacity in the rack's file", context.name))?;
+    let pool = Pool::start(capacity.0)
+        .with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
+    let [changes, demand, prefetch] =
+        [CHANGES, DEMAND_READS, PREFETCH_READS].map(|service| context.listener.accept(service));
+    let membership = Membership::join(&context, capacity.0, 0).await?;
+    let monitor = Monitor::new(&context, membership, capacity.0, pool);
+
+    let answering = monitor.clone();
+    context.listener.serve::<MemoryRpc, _>(move |peer, query| {
+        let monitor = answering.clone();
+        async move { queries::answer(&monitor, &peer, query) }
+    });
+    tokio::spawn(changes::accept(monitor.clone(), changes));
+    tokio::spawn(reads::serve(monitor.clone(), "demand-reads", demand)?);
+    tokio::spawn(reads::serve(monitor.clone(), "prefetch-reads", prefetch)?);
+    tokio::spawn(repair::hand_over_tables(monitor.clone()));
+    tokio::spawn(repair::pull_pages(monitor.clone(), context.config.repair_rate));
+    tokio::spawn(status::keep_reporting(monitor.clone()));
+    monitor.follow_views().await
+}
+
+impl Monitor {
+    fn new(context: &NodeContext, membership: Membership, capacity_bytes: u64, pool: Arc<Pool>) -> Arc<Self> {
+        let (view, metrics) = (membership.view(), &context.metrics);
+        let store = Arc::new(Store::new(view.placement.group_count()));
+        let frames = pool.clone();
+        metrics.gauge_with("memory_used_bytes", "Frames in use", move || frames.used_bytes());
+        Arc::new_cyclic(|owner: &Weak<Self>| Self {
+            dialer: Dialer::new(
+                context.endpoint.clone(),
+                membership.clone(),
+                Handle::current(),
+                owner.clone(),
+            ),
+            map_epoch: watch::Sender::new(view.placement.epoch),
+            node: Mutex::new(Node::new(membership.id(), view, store.clone())),
+            endpoint: context.endpoint.clone(),
+            membership,
+            capacity_bytes,
+            pool,
+            store,
+            upstream: Mutex::default(),
+            handover_due: Notify::new(),
+            repair_due: Notify::new(),
+            report_due: Notify::new(),
+            read_bytes: metrics.counter("memory_read_bytes", "Pages sent to compute nodes"),
+            read_nanoseconds: metrics.counter("memory_read_nanoseconds", "Spent serving reads, not polling"),
+            written_bytes: metrics.counter("memory_written_bytes", "Pages received in writes"),
+            repaired_bytes: metrics.counter("memory_repaired_bytes", "Pages fetched from other memory nodes"),
+        })
+    }
+
+    /// Acts on the node, then sends what that gave rise to.
+    pub fn act<T>(&self, act: impl FnOnce(&mut Node<SharedFrame>) -> T) -> T {
+        let mut node = self.node.lock();
+        let result = act(&mut node);
+        let senders: Vec<_> =
+            node.take_actions().into_iter().filter_map(|action| self.queue(action)).collect();
+        drop(node);
+        senders.iter().for_each(|sender| sender.flush());
+        result
+    }
+
+    fn queue(&self, action: Action<SharedFrame>) -> Option<Arc<Sender>> {
+        match action {
+            Action::Forward { to, message, frames } => {
+                let frames = Frames(frames.into_iter().map(Some).collect());
+                let parcel = Parcel::of(&message).with_pages(frames.0.len(), frames);
+                Some(self.dialer.queue(to, parcel))
+            }
+            Action::Reply { to, message } => {
+                let sender = self.upstream.lock().get(&to)?.clone();
+                sender.queue(Parcel::of(&message));
+                Some(sender)
+            }
+        }
+    }
+
+    async fn follow_views(&self) -> anyhow::Result<()> {
+        let mut views = self.membership.watch();
+        loop {
+            let view = views.borrow_and_update().clone();
+            self.act(|node| {
+                node.follow(view.clone());
+                // A write that a vanished node left half sent would keep its frames.
+                let mut upstream = self.upstream.lock();
+                upstream
+                    .extract_if(.., |&node, _| view.is_fenced(node))
+                    .for_each(|(_, sender)| sender.close());
+            });
+            self.dialer.forget(|node| view.is_fenced(node));
+            if view.is_fenced(self.membership.id()) {
+                self.rejoin().await?;
+                continue;
+            }
+            self.map_epoch.send_replace(view.placement.epoch);
+            [&self.handover_due, &self.repair_due, &self.report_due].iter().for_each(|due| due.notify_one());
+            views.changed().await?;
+        }
+    }
+
+    async fn rejoin(&self) -> anyhow::Result<()> {
+        tracing::warn!("the rack has fenced this node; joining it again, empty");
+        let me = self.membership.rejoin().await?;
+        self.act(|node| {
+            self.dialer.forget(|_| true);
+            std::mem::take(&mut *self.upstream.lock()).values().for_each(|sender| sender.close());
+            *node = Node::new(me, self.membership.view(), self.store.clone());
+        });
+        Ok(())
+    }
+}
+
+impl LinkOwner for Monitor {
+    fn receive(&self, from: NodeId, message: Upstream) {
+        self.act(|node| node.handle_reply(from, message));
+    }
+
+    fn connected(&self, peer: NodeId, open: &mut dyn FnMut() -> bool) {
+        self.act(|node| open().then(|| node.link_was_reset(peer)));
+        self.handover_due.notify_one();
+    }
+}

@@ -1,0 +1,64 @@
+//! Tells the manager how full this node is, and whether its pages have both their copies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sk_protocol::manager::NodeStatus;
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::placement::COPIES;
+use sk_protocol::view::MemberState;
+use tokio::time::{sleep, timeout};
+
+use crate::monitor::Monitor;
+
+const QUIET_SPELL: Duration = Duration::from_millis(500);
+/// The least time between reports.
+const REPORT_DELAY: Duration = Duration::from_millis(20);
+
+pub async fn keep_reporting(monitor: Arc<Monitor>) {
+    loop {
+        let status = describe(&monitor);
+        let used_bytes = status.used_bytes;
+        monitor.membership.report(status);
+        sleep(REPORT_DELAY).await;
+        // Nothing announces that frames in transit have been freed, as when their link fails.
+        while timeout(QUIET_SPELL, monitor.report_due.notified()).await.is_err()
+            && monitor.pool.used_bytes() == used_bytes
+        {}
+    }
+}
+
+fn describe(monitor: &Monitor) -> NodeStatus {
+    let (me, view, filled) = monitor.act(|node| (node.id(), node.view().clone(), node.filled()));
+    let mine = || view.placement.iter().filter(|(_, group)| group.chain().any(|node| node == me));
+    let wanted = |(id, _)| monitor.store.wanted_count(id);
+    let is_draining = view.members.get(&me.name).is_some_and(|member| member.state == MemberState::Draining);
+    let note = if mine().any(|(_, group)| group.chain().count() < COPIES) {
+        Some("holds the only copy of some pages; start another memory node")
+    } else if mine().any(|(_, group)| group.holders.len() < COPIES) {
+        Some("rebuilding second copies")
+    } else if mine().filter(|(_, group)| group.holders.contains(&me)).map(wanted).any(|pages| pages > 0) {
+        Some("replacing damaged pages")
+    } else if is_draining && view.placement.uses(me.name) {
+        Some("giving its pages away")
+    } else {
+        None
+    };
+    let details = [
+        ("groups".into(), mine().count() as u64),
+        ("repair_bytes_left".into(), (mine().map(wanted).sum::<usize>() * PAGE_BYTES) as u64),
+        ("repaired_bytes".into(), monitor.repaired_bytes.get()),
+        ("read_bytes".into(), monitor.read_bytes.get()),
+        ("read_nanoseconds".into(), monitor.read_nanoseconds.get()),
+        ("written_bytes".into(), monitor.written_bytes.get()),
+    ];
+    NodeStatus {
+        epoch: view.epoch,
+        used_bytes: monitor.pool.used_bytes(),
+        ready: true,
+        fully_replicated: note.is_none(),
+        note: note.map(String::from),
+        details: details.into(),
+        filled,
+    }
+}
