@@ -65,9 +65,7 @@ pub enum Call {
     /// `process_vm_writev`.
     WriteRemotely,
     Open {
-        folder: i32,
-        name: u64,
-        flags: Flags,
+        may_be_direct: bool,
     },
     SetDirect {
         descriptor: i32,
@@ -127,12 +125,6 @@ impl Map {
     pub fn names(&self) -> Option<Range<u64>> {
         pages(self.address, self.length).filter(|_| self.address != 0)
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flags {
-    Given(i32),
-    At(u64),
 }
 
 impl Call {
@@ -196,10 +188,10 @@ impl Call {
             },
             libc::SYS_vmsplice => Self::LendPages,
             libc::SYS_process_vm_writev => Self::WriteRemotely,
-            libc::SYS_creat => Self::Open { folder: AT_FDCWD, name: a, flags: Flags::Given(O_WRONLY) },
-            libc::SYS_open => Self::Open { folder: AT_FDCWD, name: a, flags: Flags::Given(b as i32) },
-            libc::SYS_openat => Self::Open { folder: a as i32, name: b, flags: Flags::Given(c as i32) },
-            libc::SYS_openat2 => Self::Open { folder: a as i32, name: b, flags: Flags::At(c) },
+            libc::SYS_creat => Self::Open { may_be_direct: false },
+            libc::SYS_open => Self::Open { may_be_direct: b as i32 & libc::O_DIRECT != 0 },
+            libc::SYS_openat => Self::Open { may_be_direct: c as i32 & libc::O_DIRECT != 0 },
+            libc::SYS_openat2 => Self::Open { may_be_direct: true },
             _ => return None,
         })
     }

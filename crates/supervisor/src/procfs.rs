@@ -124,6 +124,15 @@ pub fn open_file(pid: i32, descriptor: i32) -> Option<(FileType, (u32, u32))> {
     Some((FileType::from_raw_mode(status.stx_mode.into()), (status.stx_rdev_major, status.stx_rdev_minor)))
 }
 
+/// Whether the descriptor is some `/proc/PID/mem`, opened for writing.
+pub fn writes_to_memory(pid: i32, descriptor: i32) -> bool {
+    let path = descriptor_path(pid, descriptor);
+    // The name comes first, because the other questions can reach a file system's server.
+    std::fs::read_link(&path).is_ok_and(|name| name.ends_with("mem") || name.ends_with("mem (deleted)"))
+        && std::fs::symlink_metadata(&path).is_ok_and(|link| link.mode() & 0o200 != 0)
+        && rustix::fs::statfs(&path).is_ok_and(|it| it.f_type == rustix::fs::PROC_SUPER_MAGIC)
+}
+
 /// The number of the task's descriptor for a seccomp filter's listener.
 pub fn seccomp_listener(pid: i32) -> io::Result<i32> {
     let is_listener =

@@ -1,14 +1,14 @@
 //! What the files that describe a machine say of a virtual node. Formats are from proc(5) and cgroups(7).
 //!
-//! Texts keep their length where the format allows. The kernel learns a file's size and its bytes separately, so
-//! while several threads read, one may get a new text at the old size.
+//! A text never changes its length. The kernel learns a file's size and its bytes separately, so while several
+//! threads read, one could get a new text at the old size.
 
 use std::fmt::Write;
 
 use crate::cpus::cpu_line;
 
-/// The last line of `stat` is padded to a multiple of this.
-const STAT_BYTES_STEP: usize = 4096;
+/// The most that a counter and the space before it can take.
+const WORD_BYTES: usize = 21;
 
 pub struct Machine<'a> {
     pub memory_bytes: u64,
@@ -73,9 +73,19 @@ impl Machine<'_> {
         let row = |ticks: &[u64]| ticks.iter().map(|ticks| format!(" {ticks}")).collect::<String>();
         let mut text = format!("cpu {}\n", row(&total));
         text.extend(ours.iter().map(|(cpu, ticks)| format!("cpu{cpu}{}\n", row(ticks))));
-        text.extend(host.lines().filter(|line| !line.starts_with("cpu")).map(|line| format!("{line}\n")));
-        let text = text.trim_end();
-        format!("{text}{}\n", " ".repeat((text.len() + 1).next_multiple_of(STAT_BYTES_STEP) - text.len() - 1))
+        for line in host.lines().filter(|line| !line.starts_with("cpu")) {
+            // Of the interrupts only the total is kept, because devices come and go.
+            let words = if line.starts_with("intr ") { 2 } else { usize::MAX };
+            _ = writeln!(text, "{}", line.split(' ').take(words).collect::<Vec<_>>().join(" "));
+        }
+        let width = text.split_whitespace().count() * WORD_BYTES;
+        format!("{:<width$}\n", text.trim_end())
+    }
+
+    /// Padded with empty lines, which parsers skip more readily than spaces. Shells would read leading zeros as octal.
+    pub fn memory_current(&self) -> String {
+        let width = self.memory_bytes.to_string().len();
+        format!("{:\n<width$}\n", self.used_bytes.min(self.memory_bytes))
     }
 
     /// Such as `0-3,8`.
@@ -103,7 +113,9 @@ mod tests {
     fn growing_numbers_leave_a_texts_length_alone() {
         let large = |used_bytes| Machine { memory_bytes: 200 << 30, used_bytes, ..MACHINE }.meminfo().len();
         assert_eq!(large(0), large(150 << 30));
-        assert_eq!(MACHINE.stat("cpu1 9\nctxt 9\n").len(), MACHINE.stat("cpu1 10\nctxt 10\n").len());
+        let current = |used_bytes| Machine { used_bytes, ..MACHINE }.memory_current();
+        assert_eq!([current(9999999), current(2 << 30)], ["9999999\n\n\n\n", "1073741824\n"]);
+        assert_eq!(MACHINE.stat("cpu1 9\nintr 9 9\n").len(), MACHINE.stat("cpu1 10\nintr 10 9 1\n").len());
     }
 
     #[test]

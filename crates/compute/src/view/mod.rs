@@ -54,7 +54,7 @@ const INODES: [(usize, &str, Option<Render>); 13] = [
     (CGROUP, "cgroup.controllers", Some(|_, _| "cpuset cpu memory\n".into())),
     (CGROUP, "cpu.max", Some(|_, machine| format!("{}00000 100000\n", machine.cpus.len()))),
     (CGROUP, "cpuset.cpus.effective", Some(|_, machine| machine.cpu_list())),
-    (CGROUP, "memory.current", Some(|_, machine| format!("{}\n", machine.used_bytes))),
+    (CGROUP, "memory.current", Some(|_, machine| machine.memory_current())),
     (CGROUP, "memory.high", Some(|_, _| "max\n".into())),
     (CGROUP, "memory.max", Some(|_, machine| format!("{}\n", machine.memory_bytes))),
     (CGROUP, "memory.swap.max", Some(|_, _| "0\n".into())),

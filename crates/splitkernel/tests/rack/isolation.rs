@@ -140,8 +140,11 @@ for node, service in zip(sys.argv[1::2], sys.argv[2::2]):
 
 #[test]
 fn memory_cannot_be_opened_for_writes_that_an_eviction_could_lose() {
-    let script = "cd /proc/self; for name in /proc/self/mem /proc/thread-self/mem mem; do (: 3<>$name) || echo refused; done
-                  : 3<mem; cd /tmp; echo ordinary > mem; cat mem";
-    let rack = Rack::up("");
-    assert_eq!(rack.run("", &["sh", "-c", script]).succeeded(), "refused\nrefused\nrefused\nordinary\n");
+    let script = "ln -s /proc/self/mem /tmp/link; exec 4</proc/self/mem; cd /
+        for name in /proc/self/mem /proc/thread-self/mem proc/self/mem /tmp/link /proc/self/fd/4; do
+            true 3<>$name || echo refused
+        done
+        ls /proc/$$/fd; cd /tmp; echo ordinary > /proc/self/cwd/mem; cat mem";
+    let expected = "refused\n".repeat(5) + "0\n1\n2\n4\nordinary\n";
+    assert_eq!(Rack::up("").run("", &["sh", "-c", script]).succeeded(), expected);
 }

@@ -71,7 +71,9 @@ struct Task {
 enum Sequel {
     /// Put back the registers as the program set them.
     Restore(Box<Registers>),
-    ReadThroughCache,
+    Open {
+        may_be_direct: bool,
+    },
     Unpin {
         _pinned: Pinned,
     },
@@ -268,7 +270,7 @@ impl Tracer {
             let rax = tracee.registers()?.rax;
             match sequel {
                 Sequel::Restore(entry) => tracee.set_registers(&Registers { rax, ..*entry })?,
-                Sequel::ReadThroughCache => _ = pins::read_through_cache(tracee, rax as i32, None),
+                Sequel::Open { may_be_direct } => self.end_open(tracee, rax as i32, may_be_direct)?,
                 Sequel::Unpin { .. } => {}
             }
         } else {

@@ -60,12 +60,10 @@ impl Tracer {
                 self.task(tracee).restart.on_timed_wait(&thread, &registers, Instant::now());
                 None
             }
-            // We must read its name, which may lie in memory that only the end of that call lets us reach.
-            Call::Open { .. } if !self.reach(tracee).changing.is_empty() => {
-                self.space_of(tracee).waiting.push_back(tracee);
-                return Ok(());
+            Call::Open { may_be_direct } => {
+                self.task(tracee).sequel = Some(Sequel::Open { may_be_direct });
+                None
             }
-            Call::Open { folder, name, flags } => self.begin_open(tracee, folder, name, flags),
             Call::SetDirect { descriptor, flags } => {
                 pins::read_through_cache(tracee, descriptor, Some(flags)).map(|()| 0)
             }
