@@ -2,7 +2,12 @@
 
 One file for each key decision: the problem, the options with their numbers, the wrong guesses, and why the winner won.
 Designs that lost are in the history, under the commits that the files name. [docs/internals](../docs/internals) says how
-each part works now.
+each part works now, and [the glossary](../docs/glossary.md) has the words. A figure here is true of the commit and the machine on
+which it was taken. [docs/performance.md](../docs/performance.md) has the present ones.
+
+## The whole
+
+- [a-kernel-in-user-space](a-kernel-in-user-space.md): why jobs are ordinary Linux processes, paged from outside
 
 ## The pager
 

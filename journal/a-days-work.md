@@ -37,7 +37,7 @@ Only one job sees its `/tmp`, and it dies with that job's node. Nobody needs to 
 
 | Option | Verdict |
 |---|---|
-| A local tmpfs | It holds file data without bound on the compute node, which the rules forbid |
+| A local tmpfs | It holds file data without bound on the compute node, which [the rules of measurement](../docs/internals/benchmarks.md) forbid |
 | Names only in the monitor, and a numbered file on storage for each one's data | Only reasoned about. A million names would take the monitor hundreds of megabytes, and there is nowhere to spill them |
 | Send every change at once, and do not wait | Only reasoned about. Nothing local could say that a name is taken, or a folder not empty |
 | **A local tree that runs the names group's own code, and a log of steps that is sent when needed** (`e54d92e`) | Chosen. Spilling is sending the log and dropping the tree |
@@ -67,7 +67,7 @@ run on any of the node's CPUs. On a full node all others have a job, while the s
 
 The machines drifted, so the ranges overlap, but pinning won 17 of the 18 pairs. Short slices did nothing.
 
-A whole day now runs at 60 to 68% of the servers' rate.
+A whole day then ran at 60 to 68% of the rate of ordinary servers. [Later runs](../docs/performance.md#a-days-work) have their own figures.
 
 ## What is left
 

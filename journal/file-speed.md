@@ -55,5 +55,5 @@ sort's 5, and a push that races a write puts old bytes over new.
 Creating a file in `/tmp` took three round trips: the directory's attributes, which the kernel drops after every change,
 a lookup, and the change. Now a change is answered with its directory's attributes, and the client knows which names a
 job's `/tmp` never had (`b35e57d`). A small file now takes 1.2 to 1.6 ms there (busy), where it took 2.1 to 2.7 on the
-quiet host. The one trip that is left waits for two disks. Writing names behind, with inode numbers given out in
-advance, is the next step for jobs that make many small files, and has not been tried.
+quiet host. The one trip that was left waited for two disks. We later removed that too, by
+[keeping the names of `/tmp` on the compute node](a-days-work.md#names-without-consensus).

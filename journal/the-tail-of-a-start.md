@@ -43,6 +43,6 @@ run each to part them. A rack with one compute node to a machine never had the p
 
 ## The full ten minutes
 
-The p99 was [66 ms](../docs/performance.md#churn), so the target is still missed. Five minutes were near 30 ms, and four between
+In the first run the p99 was 66 ms, which misses the target. Five minutes were near 30 ms, and four between
 48 and 91, on a machine that was itself kept waiting by its host. The failover holds up about a second's jobs, which is a
-sixth of the 1% that may be late.
+sixth of the 1% that may be late. [A second run](../docs/performance.md#churn), on another machine, gave 25 ms.
