@@ -9,6 +9,7 @@ mod drafts;
 mod fetch;
 mod heartbeat;
 mod leader;
+mod read;
 mod session;
 mod spread;
 mod store;

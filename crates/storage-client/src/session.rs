@@ -1,25 +1,23 @@
 //! One client's operations on files.
 
-use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use sk_protocol::storage::{
-    Attributes, BLOCK_BYTES, Blocks, CHUNK_BYTES_MAX, Change, Changed, ChunkLocation, Commit, CommitMode,
-    Extent, FileError, InodeId, Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query,
-    SessionHolder, SessionId, Space, Step, blocks_of,
+    Attributes, Blocks, CHUNK_BYTES_MAX, Change, Changed, Commit, CommitMode, Extent, FileError, InodeId,
+    Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space,
+    Step,
 };
 use tokio::sync::watch;
 
 use crate::drafts::Drafts;
 use crate::heartbeat::Ledger;
-use crate::{FetchError, Hold, StorageClient, StoredChunk};
+use crate::{Hold, StorageClient, StoredChunk};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Deleted files keep their space until we answer the news of them, so answer it early.
 const HEARTBEAT_PERIOD_AFTER_NEWS: Duration = Duration::from_millis(200);
-const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Unwraps the one kind of reply that a request can have.
 macro_rules! expect_reply {
@@ -145,6 +143,10 @@ impl Session {
         self.ask(NamesRequest::Replay(under_way.id, steps)).await.map(drop)
     }
 
+    pub(crate) fn client(&self) -> &StorageClient {
+        &self.0.client
+    }
+
     pub(crate) fn drafts(&self) -> &Drafts {
         &self.0.drafts
     }
@@ -246,50 +248,6 @@ impl Session {
         }
     }
 
-    /// Reads these bytes of a chunk, checked against the writer's checksums.
-    ///
-    /// `ChunkGone` means that the layout has changed since it was read.
-    pub async fn read(&self, chunk: &ChunkLocation, bytes: Range<u32>) -> Result<Bytes, FileError> {
-        assert!(bytes.start < bytes.end && bytes.end <= chunk.length);
-        let blocks = blocks_of(bytes.clone());
-        let skipped = bytes.start as usize - blocks.start as usize * BLOCK_BYTES;
-        let got = self.unless_ended(self.read_blocks(chunk, blocks)).await?;
-        Ok(got.data.slice(skipped..skipped + bytes.len()))
-    }
-
-    async fn read_blocks(&self, chunk: &ChunkLocation, blocks: Range<u32>) -> Result<Blocks, FileError> {
-        let client = &self.0.client;
-        if let Ok(got) = client.fetch(chunk, blocks.clone()).await {
-            return Ok(got);
-        }
-        let mut deadline = None;
-        loop {
-            let current = self.locate(chunk).await?;
-            let failure = match client.fetch(&current, blocks.clone()).await {
-                Ok(got) => return Ok(got),
-                Err(failure) => failure,
-            };
-            if let Ok(got) = client.fetch_from_anyone(chunk, blocks.clone()).await {
-                return Ok(got);
-            }
-            let deadline = *deadline.get_or_insert(Instant::now() + client.0.grace);
-            // The chunk may have been deleted or moved while we looked.
-            if (failure == FetchError::Lost || Instant::now() > deadline)
-                && self.locate(chunk).await? == current
-            {
-                return Err(FileError::Unreadable);
-            }
-            tokio::time::sleep(READ_AGAIN_AFTER).await;
-        }
-    }
-
-    async fn locate(&self, chunk: &ChunkLocation) -> Result<ChunkLocation, FileError> {
-        let reply = self.query(Query::Locate(chunk.id)).await?;
-        let (found, map) = expect_reply!(reply, NamesReply::Location(found, map) => (found, map))?;
-        self.0.client.learn_map(map);
-        Ok(if found.holders.is_empty() { chunk.clone() } else { found })
-    }
-
     /// Renews the receipts that lapsed because a node restarted between `store` and `commit`.
     async fn store_again(&self, chunks: &[StoredChunk]) -> Result<(), FileError> {
         for chunk in chunks {
@@ -304,7 +262,7 @@ impl Session {
         Ok(())
     }
 
-    async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
+    pub(crate) async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
         match self.drafts().enter(query.subject()).await {
             Some(draft) => self.query_draft(&draft, query).await,
             None => self.query_stored(query).await,
@@ -328,7 +286,7 @@ impl Session {
         answer
     }
 
-    async fn unless_ended<T>(
+    pub(crate) async fn unless_ended<T>(
         &self,
         work: impl Future<Output = Result<T, FileError>>,
     ) -> Result<T, FileError> {

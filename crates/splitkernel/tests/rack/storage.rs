@@ -90,7 +90,7 @@ fn with_detail(rack: &Rack, detail: &str) -> Vec<String> {
     chosen.map(|node| node["name"].as_str().unwrap().into()).collect()
 }
 
-fn names_leader(rack: &Rack) -> String {
+pub fn names_leader(rack: &Rack) -> String {
     wait_for("the names have a leader", || with_detail(rack, "names_leader").pop())
 }
 

@@ -9,16 +9,20 @@ use sk_storage_client::{Session, StorageClient, StoredChunk};
 use sk_testkit::{PATIENCE, Rack, wait_until};
 use sk_transport::{Authority, Endpoint, Peer};
 
-use crate::storage::{storage_rack, wait_until_stored};
+use crate::storage::{names_leader, storage_rack, wait_until_stored};
 
 const COMPUTE: NodeId = NodeId { name: NodeName::new(Role::Compute, 9), incarnation: Incarnation(1) };
 const LOCK: Lock =
     Lock { family: LockFamily::Flock, owner: 1, pid: 1, mode: LockMode::Exclusive, first: 0, last: u64::MAX };
 const CHUNK_BYTES: u32 = 1000;
 
-fn client(rack: &Rack, peer: Peer) -> StorageClient {
+pub fn endpoint(rack: &Rack, peer: Peer) -> Endpoint {
     let credential = Authority::load(&Authority::path(rack.dir())).unwrap().issue(&peer).unwrap();
-    StorageClient::new(Endpoint::new(&credential, rack.config().trusted_network).unwrap(), &rack.config())
+    Endpoint::new(&credential, rack.config().trusted_network).unwrap()
+}
+
+pub fn client(rack: &Rack, peer: Peer) -> StorageClient {
+    StorageClient::new(endpoint(rack, peer), &rack.config())
 }
 
 async fn visitor(rack: &Rack) -> Session {
@@ -66,6 +70,26 @@ async fn a_fenced_node_commits_nothing_and_its_locks_scratch_and_chunks_are_recl
     let locked = visitor(&rack).await.change(Change::SetLock { inode: file, lock: LOCK }).await;
     assert_eq!(locked.unwrap().attributes.size, 0);
     wait_until_stored(&rack, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_does_not_wait_for_a_silent_copy_of_a_chunk_that_was_overwritten() {
+    let rack = storage_rack(3);
+    let session = visitor(&rack).await;
+    let file = create(&session, InodeId::FILES).await;
+    commit(&session, file, store(&session).await).await.unwrap();
+    wait_until_stored(&rack, 3 * u64::from(CHUNK_BYTES));
+    let layout = session.layout(file, 0, 1).await.unwrap();
+    let mut old = layout.location(layout.extents[0].chunk).unwrap().clone();
+    old.holders = (0..3).map(Disk).collect();
+    let changes = AttributeChanges { size: Some(0), ..AttributeChanges::default() };
+    session.change(Change::SetAttributes { inode: file, changes }).await.unwrap();
+    wait_until_stored(&rack, 0);
+
+    rack.freeze(if names_leader(&rack) == "storage-0" { "storage-1" } else { "storage-0" });
+    // Half of what the silent node is given to answer.
+    let read = tokio::time::timeout(Duration::from_secs(5), session.read(&old, 0..CHUNK_BYTES));
+    assert_eq!(read.await, Ok(Err(FileError::ChunkGone)));
 }
 
 async fn make_scratch(session: &Session, job: u64) -> InodeId {

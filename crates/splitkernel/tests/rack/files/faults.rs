@@ -3,9 +3,13 @@
 use std::fs::File;
 use std::time::Duration;
 
+use sk_membership::ManagerClient;
+use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_testkit::{Rack, procfs, wait_until};
+use sk_transport::Peer;
 
 use super::Puppet;
+use crate::storage_sessions::{client, endpoint};
 
 #[test]
 fn a_full_disk_gives_enospc_and_never_wrong_bytes() {
@@ -114,6 +118,29 @@ fn a_fenced_node_commits_nothing_and_opens_nothing_from_its_cache() {
     rack.wait_for_state("compute-0", "up");
     assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""));
     assert_eq!(rack.shell("-w compute-0", "cat /rack/cached /rack/late"), "new");
+}
+
+/// Only the storage nodes are told, so the node runs on until it next hears from them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fenced_node_that_has_not_heard_opens_no_folder() {
+    let rack = Rack::up("--compute 3");
+    let manager = client(&rack, Peer::Node(NodeName::new(Role::Manager, 0)));
+    for (index, folder) in (0..).zip(["/rack", "/tmp", "/tmp/folder"]) {
+        let name = NodeName::new(Role::Compute, index);
+        let mut job = Puppet::on(&rack, &name.to_string());
+        // Often enough for every cache and lease to have it.
+        let open = format!("open('{folder}', O_DIRECTORY)");
+        job.run(&format!("mkdir('/tmp/folder'); [close({open}) for _ in range(100)]"));
+        manager.fence(incarnation(&rack, name).await).await;
+        job.begin(&open);
+        let ended = job.0.finish_without_closing_input();
+        assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""), "{folder}");
+    }
+}
+
+async fn incarnation(rack: &Rack, name: NodeName) -> NodeId {
+    let manager = ManagerClient::new(&endpoint(rack, Peer::Admin), &rack.config());
+    NodeId { name, incarnation: manager.view().await.unwrap().members[&name].incarnation }
 }
 
 /// Dropping a cached page waits in the kernel for its read, which a killed client will never answer.
