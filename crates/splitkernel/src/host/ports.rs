@@ -1,7 +1,7 @@
 //! Loopback ports for racks that share a host.
 //!
-//! A stopped node must get its port back. So ports come from below the kernel's ephemeral range, where
-//! no outgoing connection lands, and each is claimed by a link to its rack's folder for as long as that exists.
+//! A stopped node must get its port back. So its address is one where no outgoing connection lands, and
+//! each port is claimed by a link to its rack's folder for as long as that exists.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -14,14 +14,25 @@ use sk_protocol::ids::NodeName;
 
 const PORTS: Range<u16> = 10_000..32_000;
 const CLAIMS: &str = "/run/splitkernel-ports";
+const EPHEMERAL_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+/// Connections to any loopback address come from 127.0.0.1, so none takes a port of this one.
+const SECOND_LOOPBACK: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
 pub fn claim_address(rack_dir: &Path) -> Result<String> {
+    let host = if are_ephemeral(PORTS) { SECOND_LOOPBACK } else { Ipv4Addr::LOCALHOST };
     let start = rand::random_range(PORTS);
     let port = (start..PORTS.end)
         .chain(PORTS.start..start)
-        .find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok() && claim(port, rack_dir))
+        .find(|&port| TcpListener::bind((host, port)).is_ok() && claim(port, rack_dir))
         .context("no loopback port is free; stop some of the racks on this host")?;
-    Ok(format!("{}:{port}", Ipv4Addr::LOCALHOST))
+    Ok(format!("{host}:{port}"))
+}
+
+/// Whether the kernel may give any of these to an outgoing connection. By default it starts at 32768.
+fn are_ephemeral(ports: Range<u16>) -> bool {
+    let range = fs::read_to_string(EPHEMERAL_PORTS).unwrap_or_default();
+    let lowest = range.split_whitespace().next().and_then(|port| port.parse::<u16>().ok());
+    lowest.is_none_or(|lowest| lowest < ports.end)
 }
 
 /// Without a place to keep claims, chance alone keeps racks apart.

@@ -76,6 +76,36 @@ fn a_node_of_any_role_starts_again_on_its_port_without_its_disk() {
 }
 
 #[test]
+fn no_outgoing_connection_can_take_a_nodes_port() {
+    const SCRIPT: &str = r#"
+import ctypes, os, pathlib, socket, subprocess, sys, tomllib
+def splitkernel(*arguments): subprocess.run([sys.argv[1], *arguments], check=True)
+outgoing_ports = pathlib.Path('/proc/sys/net/ipv4/ip_local_port_range')
+subprocess.run(['ip', 'link', 'set', 'lo', 'up'], check=True)
+outgoing_ports.write_text('1024 65535')
+splitkernel('up', '--compute', '0')
+splitkernel('down')
+
+# A new network has none of the old one's closing connections, which would keep the port from being given out.
+CLONE_NEWNET = 0x40000000
+assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
+subprocess.run(['ip', 'link', 'set', 'lo', 'up'], check=True)
+nodes = tomllib.loads(pathlib.Path(os.environ['SPLITKERNEL_RACK'], 'rack.toml').read_text())['nodes']
+host, port = nodes['memory-0']['address'].split(':')
+outgoing_ports.write_text(f'{port} {port}')
+server = socket.create_server((host, 1000))
+outgoing = socket.create_connection((host, 1000))
+assert outgoing.getsockname()[1] == int(port)
+outgoing_ports.write_text('1024 65535')
+splitkernel('up')
+"#;
+    let rack = Rack::empty();
+    let mut script = Command::new("unshare");
+    script.args(["--net", "python3", "-c", SCRIPT]).arg(binary()).env("SPLITKERNEL_RACK", rack.dir());
+    finish(&mut script).succeeded();
+}
+
+#[test]
 fn racks_that_start_together_never_meet() {
     let racks = std::thread::scope(|scope| {
         [(); 3].map(|()| scope.spawn(|| Rack::up(""))).map(|up| up.join().unwrap())
