@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::frames::{Frames, Pool, SharedFrame};
 use crate::node::{Action, Node};
-use crate::service::{changes, queries, reads, repair};
+use crate::service::{changes, queries, reads, repair, scrub};
 use crate::status;
 use crate::store::Store;
 
@@ -38,6 +38,7 @@ pub struct Monitor {
     pub read_nanoseconds: Counter,
     pub written_bytes: Counter,
     pub repaired_bytes: Counter,
+    pub scrubbed_bytes: Counter,
 }
 
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
@@ -62,6 +63,8 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     tokio::spawn(repair::hand_over_tables(monitor.clone()));
     tokio::spawn(repair::pull_pages(monitor.clone(), context.config.repair_rate));
     tokio::spawn(status::keep_reporting(monitor.clone()));
+    let scrubbed = monitor.clone();
+    std::thread::Builder::new().name("scrub".into()).spawn(move || scrub::run(&scrubbed))?;
     monitor.follow_views().await
 }
 
@@ -93,6 +96,7 @@ impl Monitor {
             read_nanoseconds: metrics.counter("memory_read_nanoseconds", "Spent serving reads, not polling"),
             written_bytes: metrics.counter("memory_written_bytes", "Pages received in writes"),
             repaired_bytes: metrics.counter("memory_repaired_bytes", "Pages fetched from other memory nodes"),
+            scrubbed_bytes: metrics.counter("memory_scrubbed_bytes", "Pages checked in the background"),
         })
     }
 

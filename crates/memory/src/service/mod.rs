@@ -1,7 +1,8 @@
-//! What the monitor does for its peers: it takes changes, serves reads, answers queries and repairs its copies.
+//! What the monitor does for its peers: it takes changes, serves reads, answers queries and keeps its copies whole.
 
 pub mod changes;
 pub mod queries;
 pub mod reads;
 pub mod repair;
+pub mod scrub;
 mod seats;

@@ -81,6 +81,17 @@ impl<F: Page> Store<F> {
         Err(Found::Damaged)
     }
 
+    pub fn regions(&self, group: GroupId) -> Vec<(JobKey, u64)> {
+        let shards = self.shards(group);
+        shards.iter().flat_map(|(&job, shard)| shard.regions().map(move |region| (job, region))).collect()
+    }
+
+    /// The pages of a region whose contents are here.
+    pub fn held(&self, job: JobKey, region: u64) -> Vec<PageVersion> {
+        let shards = self.shards(self.group_of(job.attempt, region));
+        shards.get(&job).map(|shard| shard.held(region)).unwrap_or_default()
+    }
+
     pub fn wanted_count(&self, group: GroupId) -> usize {
         self.shards(group).values().map(Shard::wanted_count).sum()
     }

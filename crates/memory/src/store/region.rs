@@ -148,11 +148,11 @@ impl<F: Clone> Region<F> {
         self.wanted
     }
 
-    pub fn wanted(&self) -> Vec<(usize, Digest)> {
-        let wanted = self.versions.iter().filter(|(_, version)| matches!(version.contents, Contents::Wanted));
-        let mut wanted: Vec<_> = wanted.map(|(&digest, version)| (version.slot.into(), digest)).collect();
-        wanted.sort_unstable_by_key(|&(slot, digest)| (slot, digest.0));
-        wanted
+    pub fn versions(&self, choose: fn(&Contents<F>) -> bool) -> Vec<(usize, Digest)> {
+        let chosen = self.versions.iter().filter(|(_, version)| choose(&version.contents));
+        let mut chosen: Vec<_> = chosen.map(|(&digest, version)| (version.slot.into(), digest)).collect();
+        chosen.sort_unstable_by_key(|&(slot, digest)| (slot, digest.0));
+        chosen
     }
 
     pub fn table_of(&self, space: SpaceId) -> Option<&[Option<Digest>; REGION_PAGES]> {

@@ -98,8 +98,20 @@ impl<F: Clone> Shard<F> {
     }
 
     pub fn wanted(&self, region: u64) -> Vec<PageVersion> {
-        let wanted = self.regions.get(&region).map(Region::wanted).unwrap_or_default();
-        wanted
+        self.versions(region, |contents| matches!(contents, Contents::Wanted))
+    }
+
+    pub fn held(&self, region: u64) -> Vec<PageVersion> {
+        self.versions(region, |contents| matches!(contents, Contents::Held(_)))
+    }
+
+    pub fn regions(&self) -> impl Iterator<Item = u64> {
+        self.regions.keys().copied()
+    }
+
+    fn versions(&self, region: u64, choose: fn(&Contents<F>) -> bool) -> Vec<PageVersion> {
+        let chosen = self.regions.get(&region).map(|region| region.versions(choose)).unwrap_or_default();
+        chosen
             .into_iter()
             .map(|(slot, digest)| PageVersion { number: number(region, slot), digest })
             .collect()

@@ -145,6 +145,17 @@ fn one_corrupt_copy_is_repaired_and_the_job_never_knows() {
 }
 
 #[test]
+fn a_corrupt_copy_that_nobody_reads_is_repaired_before_the_other_is_lost() {
+    let rack = Rack::up("--memory 2");
+    let mut job = start_keeper(&rack);
+    assert!(corrupt(&rack, "memory-0", 700..701) > 0);
+    wait_until("the page is repaired", || detail(&rack, "memory-0", "repaired_bytes") > 0);
+    rack.wait_until_replicated();
+    rack.kill("memory-1");
+    assert_right(&mut job);
+}
+
+#[test]
 fn two_corrupt_copies_kill_the_job_and_are_named() {
     let rack = Rack::up("--memory 2");
     let job = start_keeper(&rack);
