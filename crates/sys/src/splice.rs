@@ -5,8 +5,13 @@ use std::io::{self, IoSlice, PipeReader, PipeWriter};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr;
 
-/// Pipes count against their user, and past a limit that user's jobs get tiny ones. See pipe(7).
+use rustix::process::{Uid, getuid};
+use rustix::thread::set_thread_res_uid;
+
 const PIPE_BYTES: i32 = 256 << 10;
+/// Pipes count against the real user that made them, and past a limit that user's jobs get tiny ones: see
+/// pipe(7). So ours are made as this one, which is nobody's because it once meant "no user".
+const PIPE_OWNER: u32 = 65535;
 
 /// The peer gets whatever the memory holds when the kernel reads it, which can be long after the call.
 pub struct Splicer {
@@ -18,7 +23,7 @@ pub struct Splicer {
 impl Splicer {
     /// Fails if this user may not have a large pipe, since copying beats a small one.
     pub fn new() -> io::Result<Self> {
-        let (reader, writer) = io::pipe()?;
+        let (reader, writer) = as_pipe_owner(io::pipe)?;
         // SAFETY: this takes no pointer.
         length(unsafe { libc::fcntl(writer.as_raw_fd(), libc::F_SETPIPE_SZ, PIPE_BYTES) } as isize)?;
         Ok(Self { reader, writer, bin: File::options().write(true).open("/dev/null")? })
@@ -48,6 +53,17 @@ impl Splicer {
     }
 }
 
+/// Only this thread changes, and it keeps its privileges. One that has none stays who it is.
+fn as_pipe_owner<T>(make: impl FnOnce() -> T) -> T {
+    let user = getuid();
+    let changed = set_thread_res_uid(Uid::from_raw(PIPE_OWNER), None, None).is_ok();
+    let made = make();
+    if changed {
+        set_thread_res_uid(user, None, None).expect("a thread that may change its user may change it back");
+    }
+    made
+}
+
 fn length(outcome: isize) -> io::Result<usize> {
     usize::try_from(outcome).map_err(|_| io::Error::last_os_error())
 }
@@ -56,6 +72,9 @@ fn length(outcome: isize) -> io::Result<usize> {
 mod tests {
     use std::io::Read;
     use std::os::unix::net::UnixStream;
+
+    use rustix::pipe::fcntl_getpipe_size;
+    use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
     use super::*;
 
@@ -70,5 +89,15 @@ mod tests {
         let mut received = Vec::new();
         peer.read_to_end(&mut received).unwrap();
         assert_eq!(received, b"next");
+    }
+
+    #[test]
+    fn any_number_of_splicers_leave_roots_jobs_their_ordinary_pipes() {
+        let allowance = std::fs::read_to_string("/proc/sys/fs/pipe-user-pages-soft").unwrap();
+        let too_many = allowance.trim().parse::<usize>().unwrap() * 4096 / PIPE_BYTES as usize + 1;
+        let _pipes: Vec<_> = (0..too_many).map(|_| Splicer::new().unwrap().reader).collect();
+        let (none, before) = (CapabilitySet::empty(), capabilities(None).unwrap());
+        set_capabilities(None, CapabilitySets { effective: none, ..before }).unwrap();
+        assert_eq!(fcntl_getpipe_size(io::pipe().unwrap().0), Ok(64 << 10));
     }
 }
