@@ -26,6 +26,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use sk_fuse::Mount;
+pub use sk_fuse::detach_dead_mounts;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
@@ -42,7 +43,7 @@ const LEASES_MAX: usize = 128;
 #[derive(Clone)]
 pub struct FileClient(Arc<Client>);
 
-/// A compute node's mounts. Dropping them fails every request still waiting, and unmounts.
+/// A compute node's mounts. Dropping them fails every request still waiting.
 pub struct Mounts {
     shared: Mount,
     scratch: Mount,

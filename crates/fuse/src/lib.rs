@@ -9,5 +9,5 @@ mod page_cache;
 mod watchdog;
 
 pub use attributes::fresh_attributes;
-pub use mount::{Mount, MountSettings};
+pub use mount::{Mount, MountSettings, detach_dead_mounts};
 pub use page_cache::{PageCache, PageCacheLimits};

@@ -21,7 +21,7 @@ pub struct MountSettings {
     pub dirty_bytes: Option<u64>,
 }
 
-/// A mounted file system. Dropping it fails whatever still uses the mount, and unmounts it.
+/// A mounted file system. Dropping it fails whatever uses the mount, until [`detach_dead_mounts`].
 pub struct Mount {
     directory: PathBuf,
     connection: u32,
@@ -86,7 +86,7 @@ fn device_of(path: &Path) -> io::Result<(u32, u32)> {
     Ok((found.stx_dev_major, found.stx_dev_minor))
 }
 
-fn detach_dead_mounts(directory: &Path) {
+pub fn detach_dead_mounts(directory: &Path) {
     while rustix::fs::statfs(directory).err() == Some(rustix::io::Errno::NOTCONN)
         && rustix::mount::unmount(directory, UnmountFlags::DETACH).is_ok()
     {}

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use sk_file_client::FileClient;
+use sd_notify::NotifyState;
+use sk_file_client::{FileClient, detach_dead_mounts};
 use sk_protocol::storage::SessionHolder;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -26,7 +27,8 @@ pub fn execute(rack: &Rack, Arguments { directory }: Arguments) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKERS).enable_all().build()?;
     let outcome = runtime.block_on(serve(rack, &directory));
     runtime.shutdown_background();
-    outcome
+    // After a failure the dead mount stays until the next start, so that nothing is written to the disk below.
+    outcome.inspect(|()| detach_dead_mounts(&directory))
 }
 
 async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
@@ -47,6 +49,7 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
             format!("cannot mount on {}; it takes root and /dev/fuse", directory.display())
         })?;
         tracing::info!(directory = %directory.display(), "mounted");
+        sd_notify::notify(&[NotifyState::Ready]).context("cannot tell systemd that the files are mounted")?;
         let unmounted = async {
             while mount.is_attached() {
                 tokio::time::sleep(UNMOUNT_POLL).await;

@@ -1,6 +1,7 @@
 //! What an operator does: install, configure, drain, restart and upgrade.
 
 use std::fs;
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::Command;
 
@@ -136,6 +137,24 @@ fn the_operators_guide_leads_to_a_first_job_on_separate_hosts() {
     guide.arg(Path::new(REPOSITORY).join("crates/splitkernel/tests/rack/follow_the_guide.sh"));
     guide.arg(binary()).arg(Path::new(REPOSITORY).join("packaging/rack.toml")).current_dir(folder.dir());
     assert_eq!(finish(&mut guide).succeeded(), "2000000\n2000000\n");
+}
+
+#[test]
+fn a_mount_tells_systemd_once_it_is_there_and_is_gone_once_it_is_stopped() {
+    let rack = Rack::up("--compute 0");
+    fs::write(rack.files().join("file"), "").unwrap();
+    let (folder, socket) = (rack.dir().join("second"), rack.dir().join("notify"));
+    let systemd = UnixDatagram::bind(&socket).unwrap();
+    systemd.set_read_timeout(Some(sk_testkit::PATIENCE)).unwrap();
+    let mount = sk_testkit::start(rack.command("mount").arg(&folder).env("NOTIFY_SOCKET", socket));
+    let mut news = [0; 7];
+    systemd.recv(&mut news).unwrap();
+    assert_eq!(&news, b"READY=1");
+
+    let _in_use = fs::File::open(folder.join("file")).unwrap();
+    mount.signal(procfs::Signal::TERM);
+    mount.finish().succeeded();
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
 }
 
 #[test]
