@@ -10,6 +10,7 @@ mod files;
 mod fuzz;
 mod grow;
 mod large;
+mod matrix;
 mod pages;
 mod procfs;
 mod rack;
@@ -33,6 +34,8 @@ use clap::Parser;
 enum Benchmark {
     /// The mix of real programs with a small cache, against plain Linux
     Slowdown(slowdown::Options),
+    /// All of `slowdown` that docs/performance.md gives, with several racks side by side
+    Matrix(matrix::Options),
     /// Puts the results of `slowdown` into docs/performance.md, with a plot
     Render(render::Options),
     /// What a short process (fork, exec, exit) costs inside a job, against plain Linux
@@ -72,6 +75,7 @@ enum Benchmark {
 fn main() -> ExitCode {
     let outcome = match Benchmark::parse() {
         Benchmark::Slowdown(options) => slowdown::run(options),
+        Benchmark::Matrix(options) => matrix::run(options),
         Benchmark::Render(options) => render::run(options),
         Benchmark::Calls(options) => calls::run(options),
         Benchmark::Suites(options) => suites::run(options),

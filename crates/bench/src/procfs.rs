@@ -54,7 +54,17 @@ pub fn huge_page_bytes() -> u64 {
     sum_of_fields("/proc/meminfo", ["AnonHugePages:", "ShmemHugePages:"])
 }
 
-fn sum_of_fields(path: &str, names: [&str; 2]) -> u64 {
+pub fn memory_bytes() -> u64 {
+    sum_of_fields("/proc/meminfo", ["MemTotal:"])
+}
+
+pub fn cpu_model() -> String {
+    let text = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let model = text.lines().find_map(|line| line.strip_prefix("model name")?.split_once(": "));
+    model.map_or("unknown CPUs", |(_, model)| model).into()
+}
+
+fn sum_of_fields<const N: usize>(path: &str, names: [&str; N]) -> u64 {
     let text = fs::read_to_string(path).unwrap_or_default();
     let values = text.lines().filter_map(|line| names.iter().find_map(|name| line.strip_prefix(name)));
     values.filter_map(|value| value.trim_end_matches("kB").trim().parse::<u64>().ok()).sum::<u64>() * KIB

@@ -95,8 +95,7 @@ pub fn run(options: Options) -> Result<()> {
         encrypted: options.rack.encrypt,
         interleaved: !options.native_once,
         scale: options.scale,
-        runs: Vec::new(),
-        floors: Vec::new(),
+        ..Results::default()
     };
     let save = |results: &Results| options.json.iter().try_for_each(|path| results.save(path));
     for name in &options.jobs {

@@ -174,8 +174,11 @@ pub struct Floor {
     pub slowdown: f64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Results {
+    /// The machine and the build, in words.
+    #[serde(default)]
+    pub setting: String,
     pub encrypted: bool,
     pub interleaved: bool,
     pub scale: f64,
@@ -184,19 +187,24 @@ pub struct Results {
 }
 
 impl Results {
+    /// Each run gets a line of its own.
     pub fn save(&self, path: &Path) -> Result<()> {
-        Ok(std::fs::write(path, serde_json::to_vec(self)?)?)
+        let json = serde_json::to_string(self)?.replace(r#"{"job":""#, "\n{\"job\":\"");
+        Ok(std::fs::write(path, json + "\n")?)
     }
 
     /// Joins the results of several invocations.
     pub fn load(paths: &[PathBuf]) -> Result<Self> {
-        let mut all = Self { encrypted: false, interleaved: true, scale: 1.0, runs: vec![], floors: vec![] };
+        let mut all = Self { interleaved: true, scale: 1.0, ..Self::default() };
         let mut links = BTreeSet::new();
         for path in paths {
             let json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             let part: Self = serde_json::from_slice(&json)?;
             ensure!(part.interleaved && part.scale == 1.0, "{} is only fit for tuning", path.display());
             links.extend(part.systems().contains(&System::Rack).then_some(part.encrypted));
+            if !all.setting.contains(&part.setting) {
+                all.setting += &(part.setting + "\n");
+            }
             all.runs.extend(part.runs);
             all.floors.extend(part.floors);
         }

@@ -12,7 +12,8 @@ use crate::stats::{geometric_mean, median, percentile};
 
 pub fn summary(results: &Results) -> String {
     let links = if results.encrypted { "encrypted" } else { "authenticated but not encrypted" };
-    let mut text = format!("Median slowdown, and the worst in brackets. Links were {links}.\n");
+    let mut text = results.setting.clone();
+    text += &format!("Median slowdown, and the worst in brackets. Links were {links}.\n");
     text += "`>` marks a run stopped at the time limit, and `!` one that broke the cache's bound.\n";
     if !results.interleaved || results.scale != 1.0 {
         text += "These runs were scaled or not interleaved, so they are for tuning only.\n";
