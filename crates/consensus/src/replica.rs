@@ -1,6 +1,6 @@
 //! One replica: it takes the census, then starts Raft, and guards Raft's door meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -21,7 +21,7 @@ use crate::disk::Disk;
 use crate::log::Log;
 use crate::machine::{Driver, Machine, StateMachine};
 use crate::messages::{Request, Response, SnapshotPart};
-use crate::network::{Connector, Network};
+use crate::network::{Connection, Connector, Network};
 use crate::status::GroupStatus;
 use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Types, Vote};
 
@@ -113,7 +113,7 @@ impl<S: StateMachine> Replica<S> {
         let mut census = Census::new(candidates, self.me, self.answer(false));
         let mut asked = BTreeSet::from([self.me]);
         let mut calls = FuturesUnordered::new();
-        let ask = |member, connection: Box<dyn crate::network::Connection>, pause| async move {
+        let ask = |member, connection: Box<dyn Connection>, pause| async move {
             sleep(pause).await;
             let response = connection.call(Request::Census, CENSUS_TIMEOUT).await;
             (member, connection, response)
@@ -205,7 +205,7 @@ impl<S: StateMachine> Replica<S> {
 /// Every founder writes the same first entry, so it does not matter which of them get to do so.
 fn founding_entry(founders: Addresses) -> anyhow::Result<Entry> {
     let voters = founders.keys().copied().collect();
-    let nodes: std::collections::BTreeMap<_, _> =
+    let nodes: BTreeMap<_, _> =
         founders.into_iter().map(|(member, address)| (member, BasicNode::new(address))).collect();
     let payload = EntryPayload::Membership(Membership::new(vec![voters], nodes)?);
     Ok(Entry { log_id: LogId::new(LeaderId { term: 0, node_id: 0 }, 0), payload })

@@ -182,6 +182,7 @@ impl Detector {
         changes
     }
 
+    /// Fences one end of a link that has long been cut, if the rack can spare either.
     fn judge_cuts(&self, reporter: &Heard, view: &RackView) -> Option<MemberChange> {
         let is_live = |node: NodeId| self.status(node).is_some() && !view.is_fenced(node);
         let cuts: Vec<_> = reporter.out_of_reach.iter().filter(|(peer, _)| is_live(**peer)).collect();
@@ -200,6 +201,7 @@ impl Detector {
     }
 }
 
+/// What a node has got done that the replicas have yet to agree on.
 fn progress(node: NodeId, status: &NodeStatus, members: &Members) -> impl Iterator<Item = MemberChange> {
     let ready =
         (status.ready != members.is_ready(node.name)).then_some(MemberChange::Ready(node, status.ready));

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_membership::Heartbeats;
-use sk_protocol::ids::{Incarnation, NodeId, Role};
+use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::NodeStatus;
+use sk_protocol::storage::Disk;
 use sk_protocol::view::RackView;
 use sk_storage_client::StorageClient;
 use sk_transport::NodeContext;
@@ -80,7 +81,7 @@ impl Monitor {
         loop {
             let wanted = self.read(|state| {
                 for (node, member) in state.members.of_role(Role::Storage) {
-                    storage.learn_address(sk_protocol::storage::Disk(node.name.index), &member.address);
+                    storage.learn_address(Disk(node.name.index), &member.address);
                 }
                 state.members.unconfirmed_fences.clone()
             });
@@ -114,19 +115,7 @@ impl Monitor {
             let (overdue, queued): (_, Vec<_>) = self.read(|state| {
                 (state.queue.overdue(Timestamp::now()), state.queue.queued_attached_jobs().collect())
             });
-            let abandoned: Vec<_> = {
-                let mut watched = self.watched.lock();
-                let now = Instant::now();
-                // After a pause of our own, nobody has had the chance to ask.
-                let last_asked =
-                    |job| watched.get(&job).copied().filter(|_| now - slept < ABANDONED_AFTER / 2);
-                *watched = queued.into_iter().map(|job| (job, last_asked(job).unwrap_or(now))).collect();
-                watched
-                    .iter()
-                    .filter(|(_, asked)| now - **asked > ABANDONED_AFTER)
-                    .map(|(job, _)| *job)
-                    .collect()
-            };
+            let abandoned = self.abandoned_among(queued, slept);
             if !overdue.is_empty() {
                 let _ = self.propose(Command::Overdue(overdue)).await;
             }
@@ -135,8 +124,18 @@ impl Monitor {
             }
         }
     }
+
+    /// The queued jobs that nobody has asked after for too long. `slept` is when this replica last looked.
+    fn abandoned_among(&self, queued: Vec<JobId>, slept: Instant) -> Vec<JobId> {
+        let mut watched = self.watched.lock();
+        let now = Instant::now();
+        // After a pause of our own, nobody has had the chance to ask.
+        let last_asked = |job| watched.get(&job).copied().filter(|_| now - slept < ABANDONED_AFTER / 2);
+        *watched = queued.into_iter().map(|job| (job, last_asked(job).unwrap_or(now))).collect();
+        watched.iter().filter(|(_, asked)| now - **asked > ABANDONED_AFTER).map(|(job, _)| *job).collect()
+    }
 }
 
-pub fn replica_id(name: sk_protocol::ids::NodeName) -> NodeId {
+pub fn replica_id(name: NodeName) -> NodeId {
     NodeId { name, incarnation: Incarnation(0) }
 }

@@ -83,15 +83,16 @@ impl Hearing {
         let mut views = self.monitor.news.view.subscribe();
         let group = self.monitor.group.watch();
         let mut echoed = Instant::now();
-        // What the node has or was sent, and what this replica had at the node's last heartbeat.
-        let (mut known, mut overdue) = (Epoch(u64::MAX), Epoch(0));
+        // The newest view that the node has or was sent. It is sent none before its first heartbeat.
+        let mut known = Epoch(u64::MAX);
+        let mut ours_at_last_beat = Epoch(0);
         loop {
             let mut is_overdue = false;
             tokio::select! {
                 beat = timeout(LINK_TIMEOUT, link.receive::<Heartbeat>()) => {
                     let Some(beat) = beat??.filter(|beat| beat.node.name == name) else { return Ok(()) };
                     known = if node.replace(beat.node).is_none() { beat.epoch } else { known.max(beat.epoch) };
-                    is_overdue = known < std::mem::replace(&mut overdue, views.borrow().epoch);
+                    is_overdue = known < std::mem::replace(&mut ours_at_last_beat, views.borrow().epoch);
                     self.hear(beat);
                 }
                 _ = views.changed() => {}
@@ -132,6 +133,7 @@ impl Hearing {
         encoded.clone()
     }
 
+    /// Finds out whether the node's port refuses connections, which shows a crash at once.
     fn probe(self: &Arc<Self>, node: NodeId) {
         let view = self.monitor.news.view.borrow().clone();
         let configured = || self.monitor.config.nodes.get(&node.name).map(|node| &node.address);

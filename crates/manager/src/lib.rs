@@ -6,6 +6,7 @@
 pub mod detector;
 mod duties;
 mod heartbeats;
+mod metrics;
 mod monitor;
 mod replicated;
 mod service;

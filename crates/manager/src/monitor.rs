@@ -14,6 +14,7 @@ use sk_transport::NodeContext;
 use tokio::sync::Notify;
 
 use crate::detector::{Detector, Timing};
+use crate::metrics;
 use crate::replicated::{News, Replicated};
 use crate::state::{Command, RackState, Reply};
 
@@ -44,7 +45,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         alarm: Notify::new(),
         watched: Mutex::default(),
     });
-    monitor.register_metrics(&context.metrics);
+    metrics::register(&monitor, &context.metrics);
     monitor.hear_heartbeats(&context)?;
     let served = monitor.clone();
     context.listener.serve::<ManagerRpc, _>(move |peer, request| served.clone().answer(peer, request));

@@ -1,14 +1,13 @@
 //! The rack as an operator sees it: what the replicas agree on, and what this one has heard since.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use sk_consensus::GroupStatus;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus};
+use sk_protocol::placement::COPIES;
 use sk_protocol::view::MemberState;
-use sk_transport::Metrics;
 
 use crate::detector::Detector;
 use crate::duties::replica_id;
@@ -22,37 +21,9 @@ impl Monitor {
             Survey { config: &self.config, group: &group, state, detector: &self.detector.lock() }.status()
         })
     }
-
-    pub fn register_metrics(self: &Arc<Self>, metrics: &Metrics) {
-        let gauge = |name, help, read: fn(&Monitor) -> u64| {
-            let monitor = self.clone();
-            metrics.gauge_with(name, help, move || read(&monitor));
-        };
-        gauge("manager_is_leader", "1 on the replica that leads", |monitor| {
-            monitor.group.status().is_leader.into()
-        });
-        gauge("manager_term", "The Raft term, which rises with each election", |monitor| {
-            monitor.group.status().term
-        });
-        gauge("manager_epoch", "The number of the latest view", |monitor| monitor.news.view.borrow().epoch.0);
-        gauge("manager_pending_jobs", "Jobs that wait", |monitor| {
-            monitor.read(|state| state.queue.pending_jobs() as u64)
-        });
-        gauge("manager_running_jobs", "Jobs that run", |monitor| {
-            monitor.read(|state| state.queue.running_jobs() as u64)
-        });
-        gauge("manager_reserved_bytes", "The running jobs' --mem", |monitor| {
-            monitor.read(|state| state.queue.reserved_bytes())
-        });
-        gauge("manager_fully_replicated", "1 if everything has all its copies", |monitor| {
-            monitor.status().fully_replicated.into()
-        });
-        let applied = self.group.applied();
-        metrics
-            .counter_with("manager_log_entries", "Entries applied from the log", move || *applied.borrow());
-    }
 }
 
+/// All that the status is worked out from.
 pub struct Survey<'a> {
     pub config: &'a RackConfig,
     pub group: &'a GroupStatus,
@@ -69,7 +40,8 @@ impl Survey<'_> {
         let mut problems: Vec<_> = self.group.waiting.iter().cloned().collect();
         problems.extend(without_repeats(nodes.iter().filter_map(|node| self.missing_copies(node))));
         if !members.view.placement.fully_replicated() {
-            let short = members.view.placement.groups.iter().filter(|group| group.holders.len() < 2).count();
+            let short =
+                members.view.placement.groups.iter().filter(|group| group.holders.len() < COPIES).count();
             problems.push(format!(
                 "{short} of {} groups of pages lack a second copy",
                 members.view.placement.groups.len()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::Role;
+use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::manager::{LONG_POLL, ManagerRpc, Request, Response};
 use sk_transport::{CallError, Client, Endpoint};
 use tokio::time::{Instant, sleep_until};
@@ -51,54 +51,88 @@ impl Route {
         let held = matches!(request, Request::Orders { .. } | Request::Watch { seen: Some(_), .. });
         let others_at = started + ASK_OTHERS_AFTER + if held { LONG_POLL } else { Duration::ZERO };
         let first = self.last_answered.load(Ordering::Relaxed);
-        // When to ask each replica next, unless a call to it is under way.
-        let mut due: Vec<_> =
-            (0..self.replicas.len()).map(|i| Some(if i == first { started } else { others_at })).collect();
-        let mut asked = vec![false; due.len()];
+        let mut plans: Vec<_> = (0..self.replicas.len())
+            .map(|index| Plan { due: Some(if index == first { started } else { others_at }), asked: false })
+            .collect();
         let mut calls = FuturesUnordered::new();
-        let (mut stated_reason, mut last_error, mut explained) = (None, None, false);
+        let (mut excuse, mut explained) = (Excuse::default(), false);
         loop {
             let now = Instant::now();
-            for (i, replica) in self.replicas.iter().enumerate() {
-                if due[i].take_if(|at| *at <= now).is_some() {
-                    asked[i] = true;
+            for (index, replica) in self.replicas.iter().enumerate() {
+                if plans[index].take_if_due(now) {
                     let request = aged(request, now - started);
-                    calls.push(async move { (i, replica.call(request, CALL_TIMEOUT).await) });
+                    calls.push(async move { (index, replica.call(request, CALL_TIMEOUT).await) });
                 }
             }
-            let reason = || stated_reason.clone().unwrap_or_else(|| no_answer(last_error.as_ref()));
             if waiting.patience.is_some_and(|patience| now - started > patience) {
-                return Err(ManagerError::Unavailable(reason()));
+                return Err(ManagerError::Unavailable(excuse.in_words()));
             }
             if now - started > EXPLAIN_AFTER && !std::mem::replace(&mut explained, true) {
-                (waiting.explain)(&reason());
+                (waiting.explain)(&excuse.in_words());
             }
-            let wake = due.iter().flatten().min().copied().unwrap_or(now + ASK_AGAIN_AFTER);
-            let (i, response) = tokio::select! {
+            let wake = plans.iter().filter_map(|plan| plan.due).min().unwrap_or(now + ASK_AGAIN_AFTER);
+            let (index, response) = tokio::select! {
                 Some(answer) = calls.next() => answer,
                 () = sleep_until(wake) => continue,
             };
-            let mut hint = None;
             match response {
                 Ok(Response::NotLeader { leader, reason }) => {
-                    hint = leader;
-                    stated_reason = reason.or(stated_reason);
+                    excuse.stated = reason.or(excuse.stated);
+                    self.try_elsewhere(&mut plans, index, leader);
+                }
+                Err(error) => {
+                    excuse.last_error = Some(error);
+                    self.try_elsewhere(&mut plans, index, None);
                 }
                 Ok(Response::Refused(reason)) => return Err(ManagerError::Refused(reason)),
                 Ok(response) => {
-                    self.last_answered.store(i, Ordering::Relaxed);
+                    self.last_answered.store(index, Ordering::Relaxed);
                     return Ok(response);
-                }
-                Err(error) => last_error = Some(error),
-            }
-            let now = Instant::now();
-            due[i] = Some(now + ASK_AGAIN_AFTER);
-            for (other, replica) in self.replicas.iter().enumerate().filter(|(other, _)| !asked[*other]) {
-                if hint.is_none_or(|leader| leader == replica.name()) {
-                    due[other] = Some(now);
                 }
             }
         }
+    }
+
+    /// Goes at once to the leader that the `failed` replica named, or else to all that have not been asked yet.
+    fn try_elsewhere(&self, plans: &mut [Plan], failed: usize, leader: Option<NodeName>) {
+        let now = Instant::now();
+        plans[failed].due = Some(now + ASK_AGAIN_AFTER);
+        for (plan, replica) in plans.iter_mut().zip(&self.replicas) {
+            if !plan.asked && leader.is_none_or(|leader| leader == replica.name()) {
+                plan.due = Some(now);
+            }
+        }
+    }
+}
+
+/// One request's dealings with one replica.
+struct Plan {
+    /// When to ask it next, unless a call to it is under way.
+    due: Option<Instant>,
+    asked: bool,
+}
+
+impl Plan {
+    fn take_if_due(&mut self, now: Instant) -> bool {
+        let is_due = self.due.take_if(|at| *at <= now).is_some();
+        self.asked |= is_due;
+        is_due
+    }
+}
+
+/// Why there is no answer yet.
+#[derive(Default)]
+struct Excuse {
+    stated: Option<String>,
+    last_error: Option<CallError>,
+}
+
+impl Excuse {
+    fn in_words(&self) -> String {
+        self.stated.clone().unwrap_or_else(|| {
+            let cause = self.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
+            format!("the rack's manager does not answer{cause}; check that the rack is up")
+        })
     }
 }
 
@@ -108,9 +142,4 @@ fn aged(request: &Request, elapsed: Duration) -> Request {
         *age = elapsed;
     }
     request
-}
-
-fn no_answer(error: Option<&CallError>) -> String {
-    let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
-    format!("the rack's manager does not answer{cause}; check that the rack is up")
 }

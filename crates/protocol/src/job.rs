@@ -149,7 +149,7 @@ pub enum Exit {
 }
 
 impl Exit {
-    pub const KILLED: Exit = Exit::Signal(9);
+    pub const KILLED: Exit = Exit::Signal(libc::SIGKILL);
 }
 
 /// How one attempt ended.

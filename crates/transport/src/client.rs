@@ -12,7 +12,7 @@ use sk_protocol::rpc::{Rpc, Service};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::frame::Frame;
-use crate::{CallError, Endpoint};
+use crate::{AsyncReader, AsyncWriter, CallError, Endpoint, Link};
 
 const QUEUED_REQUESTS: usize = 64;
 /// A call that times out on a connection silent for this long makes later calls use a new one.
@@ -51,6 +51,16 @@ struct Calls {
     silent_since: Option<Instant>,
     given_up: bool,
     failure: Option<CallError>,
+}
+
+impl Calls {
+    /// Leaves out the requests whose callers have given up, and starts to time the silence.
+    fn prepare_to_send(&mut self, requests: &mut Vec<Frame>) {
+        requests.retain(|request| self.waiting.contains_key(&request.call()));
+        if !requests.is_empty() {
+            self.silent_since.get_or_insert_with(Instant::now);
+        }
+    }
 }
 
 impl<R> Clone for Client<R> {
@@ -150,49 +160,49 @@ impl Driver {
         self.calls.lock().failure = failure;
     }
 
-    async fn pump(&mut self, link: Result<crate::Link, CallError>) -> Result<(), CallError> {
+    async fn pump(&mut self, link: Result<Link, CallError>) -> Result<(), CallError> {
         let (mut reader, mut writer) = link?.into_async()?.split();
-        let Self { calls, queue } = self;
-        let receive = async {
-            while let Some(response) = reader.receive_frame().await? {
-                let mut calls = calls.lock();
-                calls.silent_since = None;
-                if let Some(respond) = calls.waiting.remove(&response.call()) {
-                    let _ = respond.send(response);
-                }
-            }
-            Err(CallError::Reset)
-        };
-        let send = async {
-            let mut batch = Vec::new();
-            loop {
-                let is_waiting = !calls.lock().waiting.is_empty();
-                let received = tokio::select! {
-                    received = queue.recv_many(&mut batch, QUEUED_REQUESTS) => received,
-                    () = tokio::time::sleep(NUDGE_AFTER), if is_waiting => {
-                        if !calls.lock().waiting.is_empty() {
-                            Frame::write_all(&[Frame::nudge()], &mut writer).await?;
-                        }
-                        continue;
-                    }
-                };
+        tokio::select! {
+            result = receive_responses(&self.calls, &mut reader) => result,
+            result = send_requests(&self.calls, &mut self.queue, &mut writer) => result,
+        }
+    }
+}
+
+async fn receive_responses(calls: &Mutex<Calls>, reader: &mut AsyncReader) -> Result<(), CallError> {
+    while let Some(response) = reader.receive_frame().await? {
+        let mut calls = calls.lock();
+        calls.silent_since = None;
+        if let Some(respond) = calls.waiting.remove(&response.call()) {
+            let _ = respond.send(response);
+        }
+    }
+    Err(CallError::Reset)
+}
+
+/// Ends when the last [`Connection`] has been dropped.
+async fn send_requests(
+    calls: &Mutex<Calls>,
+    queue: &mut mpsc::Receiver<Frame>,
+    writer: &mut AsyncWriter,
+) -> Result<(), CallError> {
+    let is_waiting = || !calls.lock().waiting.is_empty();
+    let mut batch = Vec::new();
+    loop {
+        tokio::select! {
+            received = queue.recv_many(&mut batch, QUEUED_REQUESTS) => {
                 if received == 0 {
                     return Ok(());
                 }
-                {
-                    let mut calls = calls.lock();
-                    batch.retain(|request| calls.waiting.contains_key(&request.call()));
-                    if !batch.is_empty() {
-                        calls.silent_since.get_or_insert_with(Instant::now);
-                    }
-                }
-                Frame::write_all(&batch, &mut writer).await?;
+                calls.lock().prepare_to_send(&mut batch);
+                Frame::write_all(&batch, writer).await?;
                 batch.clear();
             }
-        };
-        tokio::select! {
-            result = receive => result,
-            result = send => result,
+            () = tokio::time::sleep(NUDGE_AFTER), if is_waiting() => {
+                if is_waiting() {
+                    Frame::write_all(&[Frame::nudge()], writer).await?;
+                }
+            }
         }
     }
 }

@@ -6,15 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use sk_protocol::ids::NodeName;
 use sk_protocol::job::User;
 use sk_protocol::rpc::{Rpc, Service};
 
 use crate::credentials::damaged;
 use crate::handshake::{Dial, Hello};
+use crate::tls::Tls;
 use crate::{CallError, Client, Credential, CredentialError, Link, Peer, relay};
 
 /// The longest that making a connection may take, unless the caller is less patient.
@@ -35,46 +33,14 @@ enum Route {
     Relayed(Arc<Path>),
 }
 
-#[derive(Clone)]
-pub(crate) struct Tls {
-    pub client: Arc<ClientConfig>,
-    pub server: Arc<ServerConfig>,
-}
-
 impl Endpoint {
     pub fn new(credential: &Credential, trusted_network: bool) -> Result<Self, CredentialError> {
         let ([certificate, authority], key) = credential.parts()?;
         let identity = Peer::of_certificate(&certificate).ok_or_else(|| damaged("it names nobody"))?;
-        let mut roots = RootCertStore::empty();
-        roots.add(authority).map_err(damaged)?;
-        let roots = Arc::new(roots);
-        let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            kx_groups: vec![aws_lc_rs::kx_group::X25519],
-            ..aws_lc_rs::default_provider()
-        });
-
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(damaged)?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())
-            .map_err(damaged)?;
-        client.resumption = rustls::client::Resumption::disabled();
-
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(damaged)?
-            .with_client_cert_verifier(verifier.map_err(damaged)?)
-            .with_single_cert(vec![certificate], key)
-            .map_err(damaged)?;
-        server.session_storage = Arc::new(NoServerSessionStorage {});
-        server.send_tls13_tickets = 0;
-
+        let tls = Tls::new(certificate, authority, key)?;
         Ok(Self {
             identity: Arc::new(identity),
-            route: Route::Direct(Tls { client: Arc::new(client), server: Arc::new(server) }),
+            route: Route::Direct(tls),
             trusted_network,
             version: sk_protocol::VERSION,
         })

@@ -138,6 +138,14 @@ struct PartialFrame {
     drawn: Option<OwnedSemaphorePermit>,
 }
 
+impl PartialFrame {
+    fn into_frame(self) -> Frame {
+        let mut payloads = Bytes::from(self.body);
+        let message = payloads.split_to(self.header.message_bytes.get() as usize);
+        Frame { header: self.header, message, payloads: vec![payloads], drawn: self.drawn }
+    }
+}
+
 impl FrameReader {
     pub fn new(allowance: Option<Allowance>) -> Self {
         Self { allowance, ahead: Vec::new(), partial: None }
@@ -146,14 +154,7 @@ impl FrameReader {
     pub async fn next(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Frame>> {
         loop {
             if let Some(done) = self.partial.take_if(|partial| partial.filled == partial.body.len()) {
-                let mut payloads = Bytes::from(done.body);
-                let message = payloads.split_to(done.header.message_bytes.get() as usize);
-                return Ok(Some(Frame {
-                    header: done.header,
-                    message,
-                    payloads: vec![payloads],
-                    drawn: done.drawn,
-                }));
+                return Ok(Some(done.into_frame()));
             } else if let Some(partial) = &mut self.partial {
                 match reader.read(&mut partial.body[partial.filled..]).await? {
                     0 => return Err(ErrorKind::UnexpectedEof.into()),

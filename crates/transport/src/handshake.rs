@@ -118,7 +118,7 @@ impl Greeter {
     }
 }
 
-fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, CallError> {
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, CallError> {
     postcard::from_bytes(bytes).map_err(|error| CallError::Malformed(error.to_string()))
 }
 

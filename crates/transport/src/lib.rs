@@ -8,6 +8,7 @@ mod async_link;
 mod client;
 mod context;
 mod credentials;
+mod encryption;
 mod endpoint;
 mod error;
 mod frame;
@@ -17,6 +18,7 @@ mod listener;
 mod metrics;
 mod relay;
 mod server;
+mod tls;
 
 pub use async_link::{AsyncLink, AsyncReader, AsyncWriter};
 pub use client::Client;

@@ -1,8 +1,7 @@
 //! An authenticated byte stream for plain threads. In the clear, each call is one system call.
 
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::TcpStream;
-use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 
@@ -11,10 +10,8 @@ use rustls::Connection;
 
 use crate::AsyncLink;
 use crate::allowance::Allowance;
+use crate::encryption::{Decrypt, Encrypt};
 use crate::frame::FrameReader;
-
-/// The most ciphertext that one half of a link holds.
-const TLS_BUFFER_BYTES: usize = 64 * 1024;
 
 /// A connection that has finished its handshake.
 pub struct Link {
@@ -41,8 +38,8 @@ impl Link {
     }
 
     fn into_halves(self) -> SyncLink {
-        let decrypt = self.tls.clone().map(|tls| Decrypt { tls, ciphertext: Vec::new(), unread: 0..0 });
-        let encrypt = self.tls.map(|tls| Encrypt { tls, ciphertext: Vec::new(), sent: 0 });
+        let decrypt = self.tls.clone().map(Decrypt::new);
+        let encrypt = self.tls.map(Encrypt::new);
         SyncLink {
             reader: SyncReader { socket: self.socket.clone(), decrypt },
             writer: SyncWriter { socket: self.socket, encrypt },
@@ -77,84 +74,7 @@ pub struct SyncWriter {
 impl SyncWriter {
     /// Whether bytes that `write` took have yet to reach the socket. Never so in the clear.
     pub fn needs_flush(&self) -> bool {
-        self.encrypt.as_ref().is_some_and(|encrypt| !encrypt.ciphertext.is_empty())
-    }
-}
-
-/// The session's lock is never held across a system call.
-struct Decrypt {
-    tls: Arc<Mutex<Connection>>,
-    ciphertext: Vec<u8>,
-    unread: Range<usize>,
-}
-
-impl Decrypt {
-    fn read(&mut self, mut socket: &TcpStream, into: &mut [u8]) -> io::Result<usize> {
-        loop {
-            let filled = self.read_buffered(into)?;
-            if filled > 0 || into.is_empty() {
-                return Ok(filled);
-            }
-            self.ciphertext.resize(TLS_BUFFER_BYTES, 0);
-            self.unread = 0..socket.read(&mut self.ciphertext)?;
-            if self.unread.is_empty() {
-                return Ok(0);
-            }
-        }
-    }
-
-    fn read_buffered(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let mut tls = self.tls.lock();
-        let mut filled = 0;
-        while filled < into.len() {
-            match tls.reader().read(&mut into[filled..]) {
-                Ok(0) => break,
-                Ok(length) => filled += length,
-                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-                Err(_) if self.unread.is_empty() => break,
-                Err(_) => {
-                    self.unread.start += tls.read_tls(&mut &self.ciphertext[self.unread.clone()])?;
-                    tls.process_new_packets()
-                        .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
-                }
-            }
-        }
-        Ok(filled)
-    }
-}
-
-struct Encrypt {
-    tls: Arc<Mutex<Connection>>,
-    ciphertext: Vec<u8>,
-    sent: usize,
-}
-
-impl Encrypt {
-    fn write(&mut self, socket: &TcpStream, slices: &[IoSlice]) -> io::Result<usize> {
-        self.flush(socket)?;
-        let mut tls = self.tls.lock();
-        let taken = tls.writer().write_vectored(slices)?;
-        while tls.wants_write() {
-            tls.write_tls(&mut self.ciphertext)?;
-        }
-        drop(tls);
-        match self.flush(socket) {
-            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
-            _ => Ok(taken),
-        }
-    }
-
-    fn flush(&mut self, mut socket: &TcpStream) -> io::Result<()> {
-        while self.sent < self.ciphertext.len() {
-            match socket.write(&self.ciphertext[self.sent..]) {
-                Ok(length) => self.sent += length,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        self.ciphertext.clear();
-        self.sent = 0;
-        Ok(())
+        self.encrypt.as_ref().is_some_and(Encrypt::needs_flush)
     }
 }
 

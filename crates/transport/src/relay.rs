@@ -9,13 +9,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::NodeName;
 use sk_protocol::job::User;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::endpoint::CONNECT_TIMEOUT;
+use crate::handshake::decode;
 use crate::{CallError, Endpoint, Link};
 
 /// The request and its answer each have this size. After them the socket carries the link's own bytes.
@@ -28,10 +28,6 @@ fn encode(message: &impl Serialize) -> io::Result<[u8; MESSAGE_BYTES]> {
     let mut bytes = [0; MESSAGE_BYTES];
     postcard::to_slice(message, &mut bytes).map_err(io::Error::other)?;
     Ok(bytes)
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, CallError> {
-    postcard::from_bytes(bytes).map_err(|error| CallError::Malformed(error.to_string()))
 }
 
 /// The job's side.

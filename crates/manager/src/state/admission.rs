@@ -4,6 +4,7 @@ use sk_protocol::ids::Role;
 use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::placement::COPIES;
 use sk_protocol::size::{ByteSize, MIB};
+use sk_protocol::storage::DURABLE_COPIES;
 
 use super::Members;
 use super::capacity::{reservable_bytes, suits};
@@ -13,8 +14,6 @@ const SPEC_BYTES_MAX: usize = MIB as usize;
 /// What stays in the history, which is all but the program's arguments and environment.
 const SUMMARY_BYTES_MAX: usize = 16 << 10;
 const ARRAY_TASKS_MAX: usize = 10_000;
-/// `fsync` needs two disks.
-const STORAGE_NODES_MIN: usize = 2;
 
 pub fn encoded_bytes(spec: &JobSpec) -> usize {
     postcard::serialize_with_flavor(spec, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
@@ -55,6 +54,11 @@ pub fn check_spec(spec: &JobSpec) -> Result<(), String> {
 
 /// Counts the nodes that are down too, since they may come back.
 pub fn check_could_ever_fit(resources: &Resources, members: &Members) -> Result<(), String> {
+    check_fits_memory_nodes(resources, members)?;
+    check_fits_a_compute_node(resources, members)
+}
+
+fn check_fits_memory_nodes(resources: &Resources, members: &Members) -> Result<(), String> {
     let capacities: Vec<_> = members.of_role(Role::Memory).map(|(_, node)| node.capacity_bytes).collect();
     let most = match capacities[..] {
         [only] => only,
@@ -68,6 +72,10 @@ pub fn check_could_ever_fit(resources: &Resources, members: &Members) -> Result<
             ByteSize(most / MIB * MIB),
         ));
     }
+    Ok(())
+}
+
+fn check_fits_a_compute_node(resources: &Resources, members: &Members) -> Result<(), String> {
     let nodes = || {
         members
             .of_role(Role::Compute)
@@ -99,7 +107,7 @@ impl Members {
 
     /// Why no job at all may start now.
     pub fn admission_hold(&self) -> Option<&'static str> {
-        let storage_needed = self.of_role(Role::Storage).count().clamp(1, STORAGE_NODES_MIN);
+        let storage_needed = self.of_role(Role::Storage).count().clamp(1, DURABLE_COPIES);
         if self.usable(Role::Memory).count() < COPIES {
             Some("fewer than two memory nodes are up, so a new job's memory could not have two copies")
         } else if !self.view.placement.fully_replicated() {

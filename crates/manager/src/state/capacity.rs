@@ -1,6 +1,7 @@
 //! How much memory the rack may promise, and what a job takes of a compute node.
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::ids::NodeName;
 use sk_protocol::job::Resources;
 use sk_protocol::size::MIB;
 use sk_protocol::view::Member;
@@ -64,7 +65,7 @@ impl Share {
 }
 
 /// Whether the job could run on this node, were it empty.
-pub fn suits(resources: &Resources, name: sk_protocol::ids::NodeName, node: &Member) -> bool {
+pub fn suits(resources: &Resources, name: NodeName, node: &Member) -> bool {
     resources.node.is_none_or(|wanted| wanted == name)
         && Share::whole(node).covers(Share::needed(resources, node))
 }

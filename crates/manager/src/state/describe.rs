@@ -7,9 +7,11 @@ use sk_protocol::job::{ArrayTask, JobInfo, JobState, Order, OutputFiles, Timesta
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use super::RackState;
-use super::queue::{Job, Priority, Queue};
+use super::queue::{Job, Priority, Queue, ROOT};
 
 const PAGE_JOBS: usize = 500;
+/// This many fit in one message, even with the largest programs.
+const PAGE_ORDERS: usize = 32;
 
 impl Job {
     fn array_task(&self) -> Option<ArrayTask> {
@@ -55,8 +57,7 @@ impl Queue {
             }
         }
         orders.sort_by_key(|(number, _)| *number);
-        // Even the largest programs then fit in one message.
-        orders.truncate(32);
+        orders.truncate(PAGE_ORDERS);
         orders
     }
 
@@ -125,7 +126,7 @@ impl RackState {
         };
         let jobs = self.queue.jobs.range((start, Bound::Unbounded)).take_while(|(id, _)| wanted.contains(id));
         let shown = jobs.filter(|(_, job)| !(filter.active_only && job.state.has_ended()));
-        let own = shown.filter(|(_, job)| uid == 0 || self.queue.spec_of(job).user.uid == uid);
+        let own = shown.filter(|(_, job)| uid == ROOT || self.queue.spec_of(job).user.uid == uid);
         let page: Vec<_> = own.take(PAGE_JOBS).filter_map(|(&id, _)| self.job(id, uid).ok()).collect();
         let more = page.len() == PAGE_JOBS;
         Ok((page, more))

@@ -8,13 +8,13 @@ use sk_protocol::ids::{Epoch, Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::Token;
 use sk_protocol::placement::{COPIES, Filled};
+use sk_protocol::storage;
 use sk_protocol::view::{Member, MemberState, RackView};
 
 use super::capacity::two_copy_bytes;
 
 /// Enough that a delayed copy of an old application cannot fence the incarnation that came after it.
 const TOKENS_PER_NODE: usize = 8;
-const STORAGE_COPIES: usize = 3;
 /// Sums over all nodes must not overflow: a command that stopped one replica would stop them all, at every start.
 const CAPACITY_BYTES_MAX: u64 = 1 << 54;
 const CPUS_MAX: u32 = 1 << 14;
@@ -162,7 +162,7 @@ impl Members {
         let capacities: Vec<_> = others.map(|(_, member)| member.capacity_bytes).collect();
         let copies = match role {
             Role::Memory => COPIES,
-            Role::Storage => STORAGE_COPIES,
+            Role::Storage => storage::COPIES,
             Role::Compute | Role::Manager => 0,
         };
         if capacities.len() < copies {

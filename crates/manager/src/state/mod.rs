@@ -17,7 +17,7 @@ use sk_protocol::manager::Token;
 
 pub use admission::check_spec;
 pub use members::{Application, MemberChange, Members};
-pub use queue::{Queue, Touched};
+pub use queue::{Queue, ROOT};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {

@@ -12,6 +12,8 @@ use sk_protocol::manager::{OrderNumber, Token};
 use super::admission::encoded_bytes;
 use super::capacity::Share;
 
+/// The user who sees, and may cancel, everybody's jobs.
+pub const ROOT: u32 = 0;
 /// No one user may fill more than half of either bound.
 const ACTIVE_JOBS_MAX: usize = 50_000;
 const ACTIVE_BYTES_MAX: usize = 64 << 20;
@@ -56,6 +58,7 @@ pub(super) enum Priority {
     Ordinary,
 }
 
+/// What one `run` or `submit` asked for: a job, or an array of them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Submission {
     pub spec: Arc<JobSpec>,
@@ -96,6 +99,7 @@ pub(super) struct Stop {
     pub reason: String,
 }
 
+/// What runs on one compute node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Load {
     pub jobs: BTreeSet<JobId>,
@@ -116,6 +120,7 @@ impl Submission {
 }
 
 impl Queue {
+    /// The job that an earlier try with this token made, if there was one.
     pub(super) fn earlier_submission(
         &self,
         now: Timestamp,
@@ -146,33 +151,14 @@ impl Queue {
             spec.batch.is_none()
                 && self.find(parent, uid).is_ok_and(|parent| parent.state == JobState::Running)
         });
-        let mut awaited = BTreeSet::new();
-        for &dependency in &spec.after_ok {
-            self.find(dependency, uid)?;
-            match self.has_succeeded(dependency) {
-                Some(true) => {}
-                Some(false) => {
-                    return Err(format!("job {dependency} did not succeed, so this job could never start"));
-                }
-                None => drop(awaited.insert(dependency)),
-            }
-        }
+        let awaited = self.unfinished_among(&spec.after_ok, uid)?;
         let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
         let indexes: Vec<_> =
             array.map_or(vec![None], |array| array.indexes.iter().copied().map(Some).collect());
         self.charge(uid, Usage { jobs: indexes.len(), bytes: encoded_bytes(&spec) })?;
 
         let (id, tasks) = (JobId(self.last_job.0 + 1), indexes.len());
-        let mut held = BTreeSet::new();
-        for array_index in indexes {
-            self.last_job.0 += 1;
-            held.insert(self.last_job);
-            let state = JobState::Pending;
-            let job =
-                Job { submission: id, array_index, attempt: 0, state, start: None, stop: None, end: None };
-            self.jobs.insert(self.last_job, job);
-        }
-        self.unfinished_jobs += tasks;
+        let held = indexes.into_iter().map(|array_index| self.add_job(id, array_index)).collect();
         self.tokens.insert(token, id);
         self.dependents.extend(awaited.iter().map(|&dependency| (dependency, id)));
         let spec = Arc::new(spec);
@@ -191,6 +177,31 @@ impl Queue {
         Ok(id)
     }
 
+    /// The dependencies that have yet to succeed. It is an error if one never can.
+    fn unfinished_among(&self, dependencies: &[JobId], uid: u32) -> Result<BTreeSet<JobId>, String> {
+        let mut awaited = BTreeSet::new();
+        for &dependency in dependencies {
+            self.find(dependency, uid)?;
+            match self.has_succeeded(dependency) {
+                Some(true) => {}
+                Some(false) => {
+                    return Err(format!("job {dependency} did not succeed, so this job could never start"));
+                }
+                None => drop(awaited.insert(dependency)),
+            }
+        }
+        Ok(awaited)
+    }
+
+    fn add_job(&mut self, submission: JobId, array_index: Option<u32>) -> JobId {
+        let state = JobState::Pending;
+        let job = Job { submission, array_index, attempt: 0, state, start: None, stop: None, end: None };
+        self.last_job.0 += 1;
+        self.jobs.insert(self.last_job, job);
+        self.unfinished_jobs += 1;
+        self.last_job
+    }
+
     fn charge(&mut self, uid: u32, more: Usage) -> Result<(), String> {
         let add = |a: Usage, b: &Usage| Usage { jobs: a.jobs + b.jobs, bytes: a.bytes + b.bytes };
         let exceeds =
@@ -207,7 +218,7 @@ impl Queue {
 
     /// Someone else's job looks the same as none.
     pub(super) fn find(&self, id: JobId, uid: u32) -> Result<&Job, String> {
-        let job = self.jobs.get(&id).filter(|job| uid == 0 || self.spec_of(job).user.uid == uid);
+        let job = self.jobs.get(&id).filter(|job| uid == ROOT || self.spec_of(job).user.uid == uid);
         job.ok_or_else(|| {
             format!("you have no job {id}, or it ended long ago; `splitkernel jobs` lists yours")
         })
@@ -233,6 +244,7 @@ impl Queue {
         }
     }
 
+    /// Makes as many of a submission's held tasks runnable as its dependencies and its limit allow.
     pub(super) fn release(&mut self, id: JobId) {
         let submission = self.submissions.get_mut(&id).expect("only ended submissions are forgotten");
         let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());

@@ -50,19 +50,19 @@ impl FileError {
     /// Linux's number for it, as in `errno(3)`.
     pub fn errno(self) -> i32 {
         match self {
-            Self::NotPermitted => 1,
-            Self::NotFound => 2,
-            Self::SessionEnded | Self::ChunkGone | Self::NotDurable | Self::Unreadable => 5,
-            Self::Locked | Self::Leased(_) => 11,
-            Self::Exists => 17,
-            Self::NotDirectory => 20,
-            Self::IsDirectory => 21,
-            Self::Invalid => 22,
-            Self::TooLarge => 27,
-            Self::NoSpace => 28,
-            Self::NameTooLong => 36,
-            Self::NotEmpty => 39,
-            Self::InodeGone => 116,
+            Self::NotPermitted => libc::EPERM,
+            Self::NotFound => libc::ENOENT,
+            Self::SessionEnded | Self::ChunkGone | Self::NotDurable | Self::Unreadable => libc::EIO,
+            Self::Locked | Self::Leased(_) => libc::EAGAIN,
+            Self::Exists => libc::EEXIST,
+            Self::NotDirectory => libc::ENOTDIR,
+            Self::IsDirectory => libc::EISDIR,
+            Self::Invalid => libc::EINVAL,
+            Self::TooLarge => libc::EFBIG,
+            Self::NoSpace => libc::ENOSPC,
+            Self::NameTooLong => libc::ENAMETOOLONG,
+            Self::NotEmpty => libc::ENOTEMPTY,
+            Self::InodeGone => libc::ESTALE,
         }
     }
 }

@@ -10,16 +10,24 @@
 //!
 //! Only nodes and the rack's administrator are served. They check their own users' permissions.
 
+mod changes;
 mod chunks;
 mod error;
 mod files;
 mod locks;
 mod names;
 mod nodes;
+mod queries;
+mod reports;
+mod sessions;
 
+pub use changes::*;
 pub use chunks::*;
 pub use error::*;
 pub use files::*;
 pub use locks::*;
 pub use names::*;
 pub use nodes::*;
+pub use queries::*;
+pub use reports::*;
+pub use sessions::*;

@@ -1,5 +1,7 @@
 //! Answers requests: checks who asks, then reads the state or proposes a command.
 
+mod authorize;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -7,12 +9,14 @@ use sk_consensus::GroupError;
 use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
+use sk_protocol::view::{MemberState, RackView};
 use sk_transport::Peer;
 use tokio::sync::Notify;
 use tokio::time::timeout_at;
 
+use self::authorize::authorize;
 use crate::monitor::Monitor;
-use crate::state::{Application, Command, RackState, Reply, check_spec};
+use crate::state::{Application, Command, ROOT, RackState, Reply, check_spec};
 
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);
@@ -46,7 +50,7 @@ impl Monitor {
             }
             Request::Orders { node, after } => self.orders(node, after).await,
             Request::Ended { node, attempt, outcome } => {
-                self.command(Command::Ended { node, attempt, outcome }, 0).await
+                self.command(Command::Ended { node, attempt, outcome }, ROOT).await
             }
             Request::Submit { token, age, spec } => {
                 // Checked here too, to keep what is oversized out of the log.
@@ -63,7 +67,7 @@ impl Monitor {
                 let page = self.group.read(|replicated| replicated.state.jobs(&filter, uid)).await?;
                 Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))
             }
-            Request::Drain { node, draining } => self.command(Command::Drain { node, draining }, 0).await,
+            Request::Drain { node, draining } => self.command(Command::Drain { node, draining }, ROOT).await,
         }
     }
 
@@ -80,21 +84,17 @@ impl Monitor {
 
     async fn admit_node(&self, application: Application) -> Answer {
         let name = application.name;
-        let witness = self.read(|state| {
-            let view = &state.members.view;
-            let was_fenced = |member: &sk_protocol::view::Member| {
-                view.is_fenced(NodeId { name, incarnation: member.incarnation })
-            };
-            self.detector
-                .lock()
-                .cut_off_from(name, view)
-                .filter(|_| view.members.get(&name).is_some_and(was_fenced))
-        });
-        if let Some(witness) = witness {
+        if let Some(witness) = self.read(|state| self.still_cut_off_from(name, &state.members.view)) {
             let reason = format!("{witness} cannot reach {name}; check the network between them");
             return Ok(Response::NotLeader { leader: None, reason: Some(reason) });
         }
-        self.command(Command::Join(application), 0).await
+        self.command(Command::Join(application), ROOT).await
+    }
+
+    /// If this node is fenced, a member that still cannot reach it.
+    fn still_cut_off_from(&self, name: NodeName, view: &RackView) -> Option<NodeName> {
+        view.members.get(&name).filter(|member| member.state == MemberState::Fenced)?;
+        self.detector.lock().cut_off_from(name, view)
     }
 
     /// Whether the rack's size is settled, as far as a job's needs go. While it first starts, it is not.
@@ -162,33 +162,4 @@ fn has_advanced(job: &JobInfo, seen: &Seen) -> bool {
         _ => 3,
     };
     (job.attempt.attempt, stage(job.state)) > (seen.attempt, stage(seen.state))
-}
-
-/// A user's credential decides who they are, whatever their request says.
-fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str> {
-    let is = |name: NodeName| peer.node() == Some(name);
-    match (&mut request, peer) {
-        (Request::Join { name, .. }, _) if !is(*name) => {
-            return Err("a node joins only with its own credential");
-        }
-        (Request::Orders { node, .. } | Request::Ended { node, .. }, _) if !is(node.name) => {
-            return Err("only a compute node itself may speak for its jobs");
-        }
-        (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
-            return Err("only the rack's administrator may drain a node");
-        }
-        (Request::Submit { .. } | Request::Cancel { .. } | Request::CancelTask { .. }, Peer::Node(_)) => {
-            return Err("a node's credential cannot submit or cancel jobs");
-        }
-        (Request::Submit { spec, .. }, Peer::User(user)) => spec.user = user.clone(),
-        (
-            Request::Watch { uid, .. }
-            | Request::Cancel { uid, .. }
-            | Request::CancelTask { uid, .. }
-            | Request::Jobs { uid, .. },
-            Peer::User(user),
-        ) => *uid = user.uid,
-        _ => {}
-    }
-    Ok(request)
 }

@@ -1,27 +1,19 @@
-//! The memory service: ordered changes down a chain of nodes, reads from any of them, and rare queries.
+//! Changes, which pass in order down a group's chain of nodes, and the acknowledgements that come back.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::ids::{AttemptId, Epoch, JobId, NodeId};
+use super::JobKey;
+use crate::ids::{AttemptId, Epoch, NodeId};
 use crate::page::{Digest, Mapping, PageNumber, PageVersion, Salt, SpaceId};
 use crate::placement::GroupId;
-use crate::rpc::{Payload, Rpc, Service};
+use crate::rpc::Service;
 use crate::typed_number;
 
 /// A [`Hello`], then [`Downstream`] messages one way and [`Upstream`] messages the other.
 pub const CHANGES: Service = Service::new("memory-changes").bulk();
-/// The reader's incarnation in eight bytes, then [`ReadRequest`]s. A program is waiting for these.
-pub const DEMAND_READS: Service = Service::new("memory-demand").bulk();
-/// The same, served by other threads.
-pub const PREFETCH_READS: Service = Service::new("memory-prefetch").bulk();
-
-/// The most pages in one message of any kind.
-pub const MAX_PAGES: usize = 1024;
 
 typed_number! {
     /// Counts one job's changes to one group, from 1.
@@ -33,13 +25,6 @@ typed_number! {
 typed_number! {
     /// Counts one node's connections to another. What arrives on a superseded one is ignored.
     Session(u64)
-}
-
-/// Memory is filed under the compute node that wrote it, which alone can change it or fetch it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct JobKey {
-    pub attempt: AttemptId,
-    pub owner: NodeId,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -175,105 +160,4 @@ pub struct ShardImage {
 pub struct TableImage {
     pub spaces: Vec<SpaceId>,
     pub slots: Vec<(u16, Digest)>,
-}
-
-/// Followed by `pages` [`ReadEntry`]s.
-///
-/// The answer is the node's map epoch in eight bytes, then exactly that many pages, so that they can land in
-/// place. A page that the node lacks is sent as filler, which fails its digest.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct ReadRequest {
-    job: U64,
-    attempt: U32,
-    pages: U32,
-}
-
-impl ReadRequest {
-    pub fn new(attempt: AttemptId, pages: usize) -> Self {
-        Self { job: attempt.job.0.into(), attempt: attempt.attempt.into(), pages: (pages as u32).into() }
-    }
-
-    pub fn attempt(&self) -> AttemptId {
-        AttemptId { job: JobId(self.job.get()), attempt: self.attempt.get() }
-    }
-
-    pub fn pages(&self) -> usize {
-        self.pages.get() as usize
-    }
-}
-
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct ReadEntry {
-    number: U64,
-    digest: [u8; 12],
-}
-
-impl From<PageVersion> for ReadEntry {
-    fn from(page: PageVersion) -> Self {
-        Self { number: page.number.0.into(), digest: page.digest.0 }
-    }
-}
-
-impl From<ReadEntry> for PageVersion {
-    fn from(entry: ReadEntry) -> Self {
-        Self { number: PageNumber(entry.number.get()), digest: Digest(entry.digest) }
-    }
-}
-
-pub struct MemoryRpc;
-
-impl Rpc for MemoryRpc {
-    const SERVICE: &'static str = "memory";
-    const BULK: bool = true;
-    type Request = Query;
-    type Response = Result<Answer, String>;
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Query {
-    /// From a memory node that repairs its copy. Answered with `Pages`.
-    Pull { job: JobKey, pages: Vec<PageVersion> },
-    /// From the job's compute node, which got these wrong. Answered with `Checked`.
-    Check { job: JobKey, pages: Vec<PageVersion> },
-    /// From the administrator: what a job has in these groups. Answered with `Usage`.
-    Describe { job: JobKey, groups: Vec<GroupId> },
-    /// From the administrator: a space's current pages in one region. Answered with `Pages`.
-    Peek { job: JobKey, space: SpaceId, region: u64 },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Answer {
-    /// `contents` has the pages that were found, one after another.
-    Pages {
-        found: Vec<Found>,
-        contents: Payload,
-    },
-    Checked,
-    Usage(Usage),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Found {
-    Intact,
-    /// A page table has it, but its contents are corrupt or not there.
-    Damaged,
-    /// No page table has it.
-    Absent,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Usage {
-    /// Frames, each counted once however many spaces share it.
-    pub frames: u64,
-    pub spaces: std::collections::BTreeMap<SpaceId, SpaceUsage>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct SpaceUsage {
-    pub pages: u64,
-    /// Those whose frame another space has too.
-    pub shared_pages: u64,
-    pub layout: Option<Arc<[Mapping]>>,
 }

@@ -1,0 +1,58 @@
+//! How a node shows that it is alive, and hears of new views.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, NodeId};
+use crate::placement::Filled;
+use crate::rpc::{Payload, Service};
+
+/// Every node keeps such a link to each replica of the manager. It sends [`Heartbeat`]s, and gets [`Echo`]es.
+pub const HEARTBEATS: Service = Service::new("heartbeats");
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// A node accepts these links and drops them, so that a peer can tell whether it gets through.
+pub const PINGS: Service = Service::new("pings");
+
+/// Shows that the link works, and may bring a newer [view](crate::view::RackView), which is encoded once for all nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub view: Option<Payload>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub node: NodeId,
+    /// The newest view that the node has.
+    pub epoch: Epoch,
+    pub status: NodeStatus,
+    /// The peers that it failed to reach, and has not reached since.
+    pub unreachable: Vec<(NodeId, Unreachable)>,
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The view that `fully_replicated` was judged against. A claim from before the last loss counts as false.
+    pub epoch: Epoch,
+    pub used_bytes: u64,
+    /// Caught up and serving. Only then is the node shown as up, and given jobs.
+    pub ready: bool,
+    /// All that the node holds has all its copies. A draining node says so once it may be switched off.
+    pub fully_replicated: bool,
+    /// Why not, or anything else that an operator should know, in plain words.
+    pub note: Option<String>,
+    /// Figures for people, such as `repair_bytes_left`.
+    pub details: BTreeMap<String, u64>,
+    /// The groups that a memory node has finished copying.
+    pub filled: Vec<Filled>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unreachable {
+    /// The connection was refused or reset, which is how a crash looks.
+    Refused,
+    /// A request timed out, which is how a freeze or a cut link looks.
+    Silent,
+}

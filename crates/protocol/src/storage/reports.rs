@@ -1,0 +1,48 @@
+//! What a storage node tells the names group about its own disk, and what it is told.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ChunkId, DiskMap, Life};
+use crate::ids::Epoch;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskReport {
+    /// Begins a new life, unless `token` began the present one.
+    Started { address: String, capacity_bytes: u64, token: u64 },
+    /// Asks which chunks it is thought to hold.
+    ListHeld { after: Option<ChunkId> },
+    /// Its copies of these are missing or damaged.
+    Lost(Vec<ChunkId>),
+    /// It has compared its disk with the list, and has reported all that it lost.
+    Checked(Life),
+    /// Asks which of these it does not need.
+    Judge(Vec<ChunkId>),
+    /// Asks which of these surplus copies it may delete, and takes back its word that it has them.
+    Release(Vec<ChunkId>),
+    /// Asks what to tell the manager.
+    Standing,
+}
+
+/// The chunks that are in none of these are needed where they are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdicts {
+    /// In no file, now or ever.
+    pub garbage: Vec<ChunkId>,
+    /// Other nodes have all the copies.
+    pub surplus: Vec<ChunkId>,
+    /// Not committed yet, or short of copies. Ask again later.
+    pub undecided: Vec<ChunkId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The manager's view by which the leader judged.
+    pub epoch: Epoch,
+    /// Why the files are not fully replicated, or a draining node may not be switched off yet.
+    pub shortfall: Option<String>,
+    /// The node was counted out, and should say `Checked` again if it is well.
+    pub missed: bool,
+    /// It is a member of the names group.
+    pub voter: bool,
+    pub map: DiskMap,
+}

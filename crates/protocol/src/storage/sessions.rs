@@ -1,0 +1,36 @@
+//! How the names group knows its clients, and that they are still there.
+
+use serde::{Deserialize, Serialize};
+
+use super::InodeId;
+use crate::ids::NodeId;
+use crate::typed_number;
+
+typed_number! {
+    /// One client's dealings with the names group. Its locks, leases, scratch folders, open files and
+    /// uncommitted chunks end with it, and it can change nothing afterwards. It is never used twice.
+    SessionId(u64)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionHolder {
+    /// Ends when this incarnation is fenced, or a later one opens a session.
+    Node(NodeId),
+    /// A login machine's mount, or a tool. Ends when it has been silent for the rack's grace time.
+    Visitor { description: String },
+}
+
+/// Keeps a session alive, and with it the unlinked files that it has open.
+///
+/// Opening a file is not recorded. Instead, an inode that loses its last name becomes a numbered orphan,
+/// and is destroyed once every session has heard of that number and then said that it does not hold it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionHeartbeat {
+    pub session: SessionId,
+    /// `held` was listed after hearing that there had been this many orphans.
+    pub orphans_heard: u64,
+    pub held: Vec<InodeId>,
+    /// The sequence numbers of chunks that will never be committed.
+    pub abandoned: Vec<u64>,
+    pub map_version: u64,
+}
