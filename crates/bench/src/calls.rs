@@ -4,9 +4,9 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::rack::{Rack, RackOptions, output_of};
-use crate::stats::{median, percentile};
-use crate::workloads;
+use crate::harness::rack::{Rack, RackOptions, output_of};
+use crate::harness::stats::{median, percentile};
+use crate::harness::workloads;
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -8,10 +8,10 @@ use rustix::process::Signal;
 use sk_protocol::ids::Role;
 use sk_protocol::size::ByteSize;
 
-use crate::cpus::Cpus;
-use crate::pages::{Answer, Pages, Shape, reservation};
-use crate::rack::{Rack, RackOptions, output_of};
-use crate::workloads;
+use crate::harness::cpus::Cpus;
+use crate::harness::pages::{Answer, Pages, Shape, reservation};
+use crate::harness::rack::{Rack, RackOptions, output_of};
+use crate::harness::workloads;
 
 const VICTIM: &str = "memory-1";
 /// The job reports this often, so that its speed during the repair can be told from the rest.
@@ -69,9 +69,9 @@ fn fail_once(rack: &Rack, job: &mut Pages, signal: Signal) -> Result<String> {
     let (slices, (noticed, whole)) = std::thread::scope(|scope| {
         let watcher = scope.spawn(|| {
             victim.signal(signal)?;
-            poll(|| Ok(!is_replicated(rack)?))?;
+            poll(|| Ok(!rack.is_replicated()?))?;
             let noticed = Instant::now();
-            poll(|| is_replicated(rack))?;
+            poll(|| rack.is_replicated())?;
             Ok::<_, anyhow::Error>((noticed, Instant::now()))
         });
         let mut slices = Vec::new();
@@ -124,11 +124,6 @@ fn repaired_bytes(rack: &Rack) -> Result<u64> {
         .into_iter()
         .filter(|node| node.name.role == Role::Memory && node.name.to_string() != VICTIM);
     Ok(others.filter_map(|node| node.details.get("repaired_bytes").copied()).sum())
-}
-
-fn is_replicated(rack: &Rack) -> Result<bool> {
-    let status: serde_json::Value = serde_json::from_str(&output_of(rack.command("status").arg("--json"))?)?;
-    Ok(status["fully_replicated"] == true)
 }
 
 fn poll(condition: impl Fn() -> Result<bool>) -> Result<()> {

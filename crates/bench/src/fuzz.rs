@@ -4,8 +4,9 @@ use anyhow::{Result, ensure};
 use sk_protocol::job::JobReport;
 use sk_protocol::size::ByteSize;
 
-use crate::rack::{Rack, RackOptions};
-use crate::workloads;
+use crate::harness::cpus::Cpus;
+use crate::harness::rack::{Rack, RackOptions};
+use crate::harness::workloads;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -26,7 +27,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let cpus = options.rack.compute_cpus(options.threads.min(crate::cpus::Cpus::allowed()?.count() / 2))?;
+    let cpus = options.rack.compute_cpus(options.threads.min(Cpus::allowed()?.count() / 2))?;
     let rack = Rack::up(&options.rack, &format!("--node-memory 16G --compute-cpus {cpus}"))?;
     let program = workloads::install(&rack, "fuzz")?;
     let Options { operations, threads, cache: ByteSize(cache), .. } = options;

@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use sk_protocol::ids::Role;
 use sk_protocol::size::{ByteSize, MIB};
 
-use crate::pages::{Pages, Shape, reservation};
-use crate::rack::{Rack, RackOptions, output_of};
-use crate::workloads;
+use crate::harness::pages::{Pages, Shape, reservation};
+use crate::harness::rack::{Rack, RackOptions, output_of};
+use crate::harness::workloads;
 
 /// Writes one more 32 MiB file, with its checksum beside it.
 const WRITE_FILE: &str =

@@ -6,10 +6,10 @@ use anyhow::Result;
 use rustix::process::Signal;
 use sk_protocol::size::ByteSize;
 
-use crate::pages::{Pages, Shape, reservation};
-use crate::rack::{Rack, RackOptions};
-use crate::stats::median;
-use crate::{procfs, workloads};
+use crate::harness::pages::{Pages, Shape, reservation};
+use crate::harness::rack::{Rack, RackOptions};
+use crate::harness::stats::median;
+use crate::harness::{procfs, workloads};
 
 const TIME_TO_TIDY: Duration = Duration::from_secs(3);
 

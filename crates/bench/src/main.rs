@@ -1,29 +1,24 @@
 //! Benchmarks and long checks. Each is a subcommand with a module of its own, and checks every answer.
+//!
+//! What they share is in [`harness`].
 
 mod calls;
 mod churn;
-mod cleanup;
-mod cpus;
 mod day;
 mod failover;
 mod files;
 mod fuzz;
 mod grow;
+mod harness;
 mod large;
 mod matrix;
-mod pages;
-mod procfs;
-mod rack;
 mod render;
 mod shared;
 mod slowdown;
 mod spawn;
-mod stats;
 mod storm;
 mod suites;
 mod transfer;
-mod warm;
-mod workloads;
 
 use std::process::ExitCode;
 

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use sk_protocol::size::GIB;
 use tempfile::TempDir;
 
-use crate::cpus::Cpus;
-use crate::procfs;
+use crate::harness::cpus::Cpus;
+use crate::harness::procfs;
 use crate::slowdown::MIX;
 use crate::slowdown::results::Results;
 

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use crate::rack::{Rack, RackOptions, output_of};
-use crate::stats::median;
+use crate::harness::rack::{Rack, RackOptions, output_of};
+use crate::harness::stats::median;
 
 #[derive(clap::Args)]
 pub struct Options {

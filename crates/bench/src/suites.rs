@@ -12,8 +12,9 @@ use sk_protocol::job::JobReport;
 use sk_protocol::size::ByteSize;
 use sk_transport::{Endpoint, Peer};
 
-use crate::rack::{Rack, RackOptions, output_of};
-use crate::workloads;
+use crate::harness::cpus::Cpus;
+use crate::harness::rack::{Rack, RackOptions, output_of};
+use crate::harness::workloads;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -31,7 +32,7 @@ const IDLE: &str = "16M idle";
 const SMALLEST_CACHE: u64 = 16 << 20;
 
 pub fn run(options: Options) -> Result<()> {
-    let cpus = options.rack.compute_cpus(crate::cpus::Cpus::allowed()?.count().div_ceil(2))?;
+    let cpus = options.rack.compute_cpus(Cpus::allowed()?.count().div_ceil(2))?;
     let rack = Rack::up(&options.rack, &format!("--compute 1 --node-memory 16G --compute-cpus {cpus}"))?;
     rack.upload(&workloads::path("suites"), "suites")?;
     workloads::install(&rack, "crowd")?;
@@ -98,7 +99,7 @@ fn run_case(rack: &Rack, case: &str, least_misses: u64) -> Result<Passed> {
 fn misses_midway(rack: &Rack, name: &str) -> Result<u64> {
     let start = Instant::now();
     std::thread::sleep(MIDWAY.start);
-    let jobs: Vec<Value> = serde_json::from_str(&output_of(rack.command("jobs").arg("--json"))?)?;
+    let jobs: Vec<Value> = rack.json("jobs")?;
     let id = jobs.iter().find(|job| job["name"] == name).and_then(|job| job["id"].as_u64());
     let node = rack.node("compute-0")?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

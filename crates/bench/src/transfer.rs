@@ -1,6 +1,7 @@
 //! What moving pages costs the compute node, with no pager or program in the way.
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,8 +15,8 @@ use sk_protocol::size::ByteSize;
 use sk_sys::buffer::PageBuffer;
 use sk_testkit::stand_in::{Pages, StandIn};
 
-use crate::rack::{Rack, RackOptions};
-use crate::stats::{median, percentile};
+use crate::harness::rack::{Rack, RackOptions};
+use crate::harness::stats::{median, percentile};
 
 const SPACE: SpaceId = SpaceId(1);
 const SINGLE_READS: usize = 50_000;
@@ -28,12 +29,45 @@ pub struct Options {
     size: ByteSize,
     /// Fill pages from this file, such as a core dump, instead of with noise
     #[arg(long, value_name = "FILE")]
-    contents: Option<std::path::PathBuf>,
+    contents: Option<PathBuf>,
     /// After one more that warms the memory nodes
     #[arg(long, default_value_t = 5)]
     rounds: u64,
     #[arg(long, default_value_t = 3)]
     memory_nodes: u32,
+}
+
+/// The same pages, cut up in two ways.
+struct Batches {
+    /// A region each.
+    dense: Vec<Arc<Pages>>,
+    scattered: Vec<Arc<Pages>>,
+    /// Every page, by its number.
+    versions: Vec<PageVersion>,
+    /// Every page's number, in a random order.
+    shuffled: Vec<u64>,
+}
+
+impl Batches {
+    fn make(size: ByteSize, contents: Option<&Path>) -> Result<Self> {
+        let sample = contents.map(std::fs::read).transpose()?.unwrap_or_default();
+        let sample: Vec<&[u8]> = sample.chunks_exact(PAGE_BYTES).collect();
+        let batch = |numbers: &[u64]| {
+            let numbers: BTreeSet<u64> = numbers.iter().copied().collect();
+            if sample.is_empty() {
+                return Pages::new(numbers, 0);
+            }
+            let contents: Vec<_> =
+                numbers.iter().map(|&number| sample[number as usize % sample.len()]).collect();
+            Pages::of(numbers, contents.concat())
+        };
+        let mut numbers: Vec<u64> = (0..size.0 / PAGE_BYTES as u64).collect();
+        let dense: Vec<_> = numbers.chunks(REGION_PAGES).map(batch).collect();
+        numbers.shuffle(&mut rand::rng());
+        let scattered = numbers.chunks(64).map(batch).collect();
+        let versions = dense.iter().flat_map(|batch| batch.versions.iter().copied()).collect();
+        Ok(Self { dense, scattered, versions, shuffled: numbers })
+    }
 }
 
 pub fn run(options: Options) -> Result<()> {
@@ -47,24 +81,7 @@ pub fn run(options: Options) -> Result<()> {
     cpus.confine_this_thread()?;
     let compute = StandIn::join(rack.folder(), "compute-0");
 
-    let page_count = size.0 / PAGE_BYTES as u64;
-    let mut numbers: Vec<u64> = (0..page_count).collect();
-    let sample = options.contents.map(std::fs::read).transpose()?.unwrap_or_default();
-    let sample: Vec<&[u8]> = sample.chunks_exact(PAGE_BYTES).collect();
-    let pages = |numbers: BTreeSet<u64>| {
-        if sample.is_empty() {
-            return Pages::new(numbers, 0);
-        }
-        let contents: Vec<_> = numbers.iter().map(|&number| sample[number as usize % sample.len()]).collect();
-        Pages::of(numbers, contents.concat())
-    };
-    let in_batches = |numbers: &[u64], size: usize| -> Vec<Arc<Pages>> {
-        numbers.chunks(size).map(|batch| pages(batch.iter().copied().collect())).collect()
-    };
-    let dense = in_batches(&numbers, REGION_PAGES);
-    numbers.shuffle(&mut rand::rng());
-    let scattered = in_batches(&numbers, 64);
-    let versions: Vec<PageVersion> = dense.iter().flat_map(|batch| batch.versions.iter().copied()).collect();
+    let Batches { dense, scattered, versions, shuffled } = Batches::make(size, options.contents.as_deref())?;
 
     let mut jobs = (1..).map(|job| compute.open_job(job, size.0));
     let mut job = jobs.next().expect("numbers do not run out");
@@ -95,7 +112,8 @@ pub fn run(options: Options) -> Result<()> {
                 .try_for_each(|wanted| reader.read(&job, SPACE, wanted, &mut buffer))?)
         })?;
     }
-    let random: Vec<_> = numbers.iter().take(SINGLE_READS).map(|&number| versions[number as usize]).collect();
+    let random: Vec<_> =
+        shuffled.iter().take(SINGLE_READS).map(|&number| versions[number as usize]).collect();
     single_reads(&mut compute.client.reader(Urgency::Demand), &job, &random)?;
 
     let began = Instant::now();

@@ -5,12 +5,12 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use serde_json::Value;
 use sk_protocol::ids::Role;
 use sk_protocol::size::ByteSize;
 
-use super::json;
-use crate::procfs::{descendants, resident_bytes};
-use crate::rack::Rack;
+use crate::harness::procfs::{descendants, resident_bytes};
+use crate::harness::rack::Rack;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -29,7 +29,7 @@ impl Ledger {
     pub fn when_quiet(rack: &Rack) -> Result<Self> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let (nodes, status) = (rack.nodes()?, json(rack, "status")?);
+            let (nodes, status) = (rack.nodes()?, rack.json::<Value>("status")?);
             let holders = nodes.iter().filter(|node| matches!(node.name.role, Role::Compute | Role::Memory));
             let used = ByteSize(holders.map(|node| node.used_bytes).sum());
             if used.0 == 0 && status["reserved_bytes"] == 0 && status["fully_replicated"] == true {

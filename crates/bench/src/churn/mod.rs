@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use self::ledger::Ledger;
-use crate::procfs::cpu_seconds_by_part;
-use crate::rack::{Rack, RackOptions, output_of};
+use crate::harness::procfs::cpu_seconds_by_part;
+use crate::harness::rack::{Rack, RackOptions, output_of};
 
 const IDLE_TIME: Duration = Duration::from_secs(10);
 const ATTACHED_CLIENTS: usize = 48;
@@ -51,7 +51,7 @@ pub fn run(options: Options) -> Result<()> {
 }
 
 fn measure(rack: &Rack, options: &Options) -> Result<()> {
-    let program = crate::workloads::install(rack, "churn")?;
+    let program = crate::harness::workloads::install(rack, "churn")?;
     // Connections and pools are made on first use, and are no leak.
     steady::warm_up(rack, &program, options.compute)?;
     report_idle(rack)?;
@@ -90,12 +90,8 @@ fn report_idle(rack: &Rack) -> Result<()> {
     Ok(())
 }
 
-fn json(rack: &Rack, subcommand: &str) -> Result<Value> {
-    Ok(serde_json::from_str(&output_of(rack.command(subcommand).arg("--json"))?)?)
-}
-
 fn leader(rack: &Rack) -> Result<String> {
-    json(rack, "status")?["leader"].as_str().map(String::from).context("the rack has no leader")
+    rack.json::<Value>("status")?["leader"].as_str().map(String::from).context("the rack has no leader")
 }
 
 /// Counts whole jobs, from submission until all have ended, so starts are at least this fast.

@@ -1,6 +1,7 @@
 //! Jobs that arrive on a fixed schedule, however the rack keeps up.
 
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use std::process::Stdio;
 use std::sync::mpsc;
 use std::thread;
@@ -9,9 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 
-use super::{Options, json, leader, with_cores};
-use crate::rack::{Rack, output_of};
-use crate::stats::percentile;
+use super::{Options, leader, with_cores};
+use crate::harness::rack::{Rack, output_of};
+use crate::harness::stats::percentile;
 
 /// Two or three regions, and so about five memory nodes, behind a cache of half their size.
 const JOB: [&str; 4] = ["--mem", "32M", "--cache", "2M"];
@@ -87,7 +88,13 @@ pub fn run(rack: &Rack, program: &str, options: &Options) -> Result<()> {
     ensure!(made == u64::from(jobs), "{jobs} submissions made {made} jobs");
 
     println!("{jobs} jobs at {} a minute, every one right; {cores}", options.rate);
-    let in_failover = |due: Instant| (killed - gap * 4..killed + FAILOVER).contains(&due);
+    print_waits(&starts, killed - gap * 4..killed + FAILOVER);
+    Ok(())
+}
+
+/// `starts` has the moments at which each job was due, and first spoke.
+fn print_waits(starts: &[(Instant, Instant)], failover: Range<Instant>) {
+    let in_failover = |due: Instant| failover.contains(&due);
     let report = |what: &str, counts: &dyn Fn(Instant) -> bool| {
         let waits = starts.iter().filter(|(due, _)| counts(*due)).map(|(due, started)| *started - *due);
         let ms: Vec<_> = waits.map(|wait| wait.as_secs_f64() * 1e3).collect();
@@ -102,10 +109,9 @@ pub fn run(rack: &Rack, program: &str, options: &Options) -> Result<()> {
         percentile(&ms, 0.99)
     });
     println!("  p99 in each tenth of the run: {:.0?} ms", tenths.collect::<Vec<_>>());
-    Ok(())
 }
 
 fn last_job_id(rack: &Rack) -> Result<u64> {
-    let jobs = json(rack, "jobs")?;
+    let jobs: serde_json::Value = rack.json("jobs")?;
     Ok(jobs.as_array().into_iter().flatten().filter_map(|job| job["id"].as_u64()).max().unwrap_or(0))
 }

@@ -9,10 +9,10 @@ use rand::seq::IndexedRandom;
 use sk_protocol::size::MIB;
 use tempfile::TempDir;
 
-use crate::cpus::Cpus;
-use crate::rack::output_of;
+use crate::harness::cpus::Cpus;
+use crate::harness::rack::output_of;
+use crate::harness::workloads;
 use crate::slowdown::{MIX, environment};
-use crate::workloads;
 
 pub struct Size {
     scale: f64,

@@ -11,9 +11,9 @@ use rand::rngs::StdRng;
 use sk_protocol::size::ByteSize;
 
 use self::catalogue::{Catalogue, Kind, SIZES};
-use crate::rack::RackOptions;
+use crate::harness::rack::RackOptions;
+use crate::harness::stats::{median, percentile};
 use crate::slowdown::MIX;
-use crate::stats::{median, percentile};
 
 #[derive(clap::Args)]
 pub struct Options {

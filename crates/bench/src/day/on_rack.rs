@@ -12,8 +12,8 @@ use sk_protocol::job::Timestamp;
 
 use super::catalogue::{Catalogue, Kind, SCRIPT};
 use super::{Day, Finished, Options};
-use crate::cpus::Cpus;
-use crate::rack::{Rack, output_of};
+use crate::harness::cpus::Cpus;
+use crate::harness::rack::{Rack, output_of};
 use crate::slowdown::environment;
 
 const DOWNTIME: Duration = Duration::from_secs(3);

@@ -9,8 +9,8 @@ use anyhow::{Result, ensure};
 
 use super::catalogue::Kind;
 use super::{Day, Finished};
-use crate::cpus::Cpus;
-use crate::rack::output_of;
+use crate::harness::cpus::Cpus;
+use crate::harness::rack::output_of;
 
 struct Server {
     free_cpus: BTreeSet<usize>,

@@ -13,10 +13,10 @@ use anyhow::{Context, Result, ensure};
 pub use load::Load;
 use sk_protocol::size::{ByteSize, KIB, MIB};
 
-use crate::cpus::Cpus;
-use crate::procfs::cpu_seconds_by_part;
-use crate::rack::{Rack, RackOptions, output_of};
-use crate::stats::{median, percentile};
+use crate::harness::cpus::Cpus;
+use crate::harness::procfs::cpu_seconds_by_part;
+use crate::harness::rack::{Rack, RackOptions, output_of};
+use crate::harness::stats::{median, percentile};
 
 const COMPUTE_NODES: usize = 4;
 const CREATING_THREADS: u32 = 32;

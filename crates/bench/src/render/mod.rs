@@ -8,9 +8,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 
 use self::plot::{Line, Point};
+use crate::harness::stats::median;
 use crate::slowdown::results::{Cache, Floor, Results, Run, System, Verdict};
 use crate::slowdown::{MIX, table};
-use crate::stats::median;
 
 const BEGIN: &str = "<!-- sk-bench render: begin -->";
 const END: &str = "<!-- sk-bench render: end -->";

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_sys::measuring::cached_bytes;
 
-use crate::procfs;
+use crate::harness::procfs;
 
 /// The compute monitor may use this, and 0.5% of its jobs' memory, besides their caches.
 const MONITOR_ALLOWANCE: u64 = 64 * MIB;

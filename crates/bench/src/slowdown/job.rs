@@ -14,7 +14,7 @@ use twox_hash::XxHash3_128;
 use super::footprint::TreeWatch;
 use super::results::{NativeTime, Verdict};
 use super::{Conditions, timed};
-use crate::{procfs, workloads};
+use crate::harness::{procfs, workloads};
 
 pub const MIX: [&str; 9] = ["sort", "polars", "matmul", "xz", "duckdb", "sqlite", "pagerank", "jvm", "pool"];
 /// The first this many of the mix mostly stream through their memory.

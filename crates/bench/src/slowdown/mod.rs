@@ -21,9 +21,9 @@ use tempfile::TempDir;
 use self::job::Job;
 pub use self::job::{MIX, environment};
 use self::results::{Cache, Measured, Results, Run, System, Verdict};
-use crate::cpus::Cpus;
-use crate::rack::RackOptions;
-use crate::warm::WarmMemory;
+use crate::harness::cpus::Cpus;
+use crate::harness::rack::RackOptions;
+use crate::harness::warm::WarmMemory;
 
 /// Every program of the mix is told to use this many threads.
 const THREADS: usize = 4;

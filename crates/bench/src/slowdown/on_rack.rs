@@ -12,8 +12,8 @@ use super::Conditions;
 use super::footprint::NodeWatch;
 use super::job::{COMMAND, Job, environment};
 use super::results::{Measured, Verdict};
-use crate::procfs;
-use crate::rack::Rack;
+use crate::harness::procfs;
+use crate::harness::rack::Rack;
 
 pub fn measure(
     job: &Job,

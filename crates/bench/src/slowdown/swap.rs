@@ -13,8 +13,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::Conditions;
 use super::job::Job;
 use super::results::{Measured, System, Verdict};
-use crate::cleanup::Cleanup;
-use crate::rack::output_of;
+use crate::harness::cleanup::Cleanup;
+use crate::harness::rack::output_of;
 
 /// What differs between the two versions of cgroups.
 struct Version {

@@ -8,7 +8,7 @@ use sk_protocol::size::{ByteSize, MIB};
 
 use super::job::{MIX, STREAMING};
 use super::results::{Cache, Results, Run, System, Verdict};
-use crate::stats::{geometric_mean, median, percentile};
+use crate::harness::stats::{geometric_mean, median, percentile};
 
 pub fn summary(results: &Results) -> String {
     let links = if results.encrypted { "encrypted" } else { "authenticated but not encrypted" };

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::results::Verdict;
-use crate::cleanup::Cleanup;
+use crate::harness::cleanup::Cleanup;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 

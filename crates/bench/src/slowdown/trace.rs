@@ -16,7 +16,7 @@ use super::Conditions;
 use super::job::Job;
 use super::results::{System, Verdict};
 use super::swap::SwappingGroup;
-use crate::procfs;
+use crate::harness::procfs;
 
 /// Of the job's own CPU time, on all its threads together.
 const MOMENT_SECONDS: f64 = 0.025;

@@ -11,10 +11,10 @@ use sk_protocol::ids::Role;
 use sk_protocol::size::{ByteSize, MIB};
 
 use super::{Phase, memory_work_seconds};
-use crate::cpus::Cpus;
-use crate::pages::{Answer, Pages, Shape, reservation};
-use crate::rack::{Node, Rack, RackOptions, output_of};
-use crate::{procfs, workloads};
+use crate::harness::cpus::Cpus;
+use crate::harness::pages::{Answer, Pages, Shape, reservation};
+use crate::harness::rack::{Node, Rack, RackOptions, output_of};
+use crate::harness::{procfs, workloads};
 
 const CACHE: ByteSize = ByteSize(32 * MIB);
 const QUIET_PAUSE_US: u32 = 1000;

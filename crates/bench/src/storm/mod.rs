@@ -7,9 +7,9 @@ use anyhow::Result;
 use sk_protocol::ids::Role;
 use sk_protocol::size::ByteSize;
 
-use crate::pages::{Pages, Shape, reservation};
-use crate::rack::{Rack, RackOptions};
-use crate::{procfs, workloads};
+use crate::harness::pages::{Pages, Shape, reservation};
+use crate::harness::rack::{Rack, RackOptions};
+use crate::harness::{procfs, workloads};
 
 #[derive(clap::Args)]
 pub struct Options {

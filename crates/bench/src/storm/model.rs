@@ -12,7 +12,7 @@ use sk_protocol::placement::{GROUP_COUNT, GroupId, PlacementMap};
 use sk_protocol::view::{Member, MemberState};
 
 use super::Phase;
-use crate::stats::percentile;
+use crate::harness::stats::percentile;
 
 const PATIENCE_US: f64 = 600.0;
 const AVOIDANCE_US: f64 = 100.0 * PATIENCE_US;

@@ -43,7 +43,7 @@ pub struct Equipment {
 }
 
 impl Agent {
-    /// Takes charge of the agent that a thread has just created by running [`super::code`] in `area`.
+    /// Takes charge of the agent that a thread has just created by running [`mod@super::code`] in `area`.
     pub fn connect(host_pid: i32, area: Area) -> io::Result<Self> {
         let pidfd = pidfd_open(Pid::from_raw(host_pid).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
         let socket = UnixStream::from(pidfd_getfd(&pidfd, FAR_END as i32, PidfdGetfdFlags::empty())?);

@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Result;
 use tempfile::TempDir;
 
-use crate::rack::{Rack, output_of};
+use crate::harness::rack::{Rack, output_of};
 
 /// In the working directory if that is a checkout, so that a copied binary works too.
 pub fn path(name: &str) -> PathBuf {

@@ -11,8 +11,8 @@ use anyhow::Result;
 use sk_protocol::size::MIB;
 use sk_sys::measuring::Ballast;
 
-use crate::cpus::Cpus;
-use crate::procfs::huge_page_bytes;
+use crate::harness::cpus::Cpus;
+use crate::harness::procfs::huge_page_bytes;
 
 const PIECE_BYTES: u64 = 32 * MIB;
 /// Pieces that are freed at the start of a run, before anyone has shown a need.

@@ -6,7 +6,7 @@ use std::fs;
 use sk_protocol::size::KIB;
 use sk_sys::measuring::same_address_space;
 
-use crate::rack::Node;
+use crate::harness::rack::Node;
 
 pub fn descendants(pid: u32) -> Vec<u32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();

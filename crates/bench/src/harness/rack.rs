@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
 use tempfile::TempDir;
 
-use crate::cleanup::Cleanup;
-use crate::cpus::Cpus;
+use crate::harness::cleanup::Cleanup;
+use crate::harness::cpus::Cpus;
 
 /// What every benchmark needs to know to start its rack. Confine the whole benchmark with `taskset`.
 #[derive(Clone, clap::Args)]
@@ -100,8 +102,17 @@ impl Rack {
         command
     }
 
+    /// The output of `splitkernel SUBCOMMAND --json`.
+    pub fn json<T: DeserializeOwned>(&self, subcommand: &str) -> Result<T> {
+        Ok(serde_json::from_str(&output_of(self.command(subcommand).arg("--json"))?)?)
+    }
+
     pub fn nodes(&self) -> Result<Vec<Node>> {
-        Ok(serde_json::from_str(&output_of(self.command("nodes").arg("--json"))?)?)
+        self.json("nodes")
+    }
+
+    pub fn is_replicated(&self) -> Result<bool> {
+        Ok(self.json::<Value>("status")?["fully_replicated"] == true)
     }
 
     pub fn node(&self, name: &str) -> Result<Node> {
@@ -128,11 +139,7 @@ impl Rack {
     }
 
     pub fn wait_until_replicated(&self) -> Result<()> {
-        wait_until("the rack is fully replicated", || {
-            let status: serde_json::Value =
-                serde_json::from_str(&output_of(self.command("status").arg("--json"))?)?;
-            Ok(status["fully_replicated"] == true)
-        })
+        wait_until("the rack is fully replicated", || self.is_replicated())
     }
 
     /// Copies the files of `folder` to `/rack/NAME`, and waits until storage nodes have them.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use sk_protocol::size::{ByteSize, MIB};
 
-use crate::rack::Rack;
+use crate::harness::rack::Rack;
 
 /// The program's answer to one command. Latencies are of misses, as its own threads timed them.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -1,0 +1,10 @@
+//! What benchmarks share: a temporary rack, programs to run on it, and ways to watch both.
+
+pub mod cleanup;
+pub mod cpus;
+pub mod pages;
+pub mod procfs;
+pub mod rack;
+pub mod stats;
+pub mod warm;
+pub mod workloads;
