@@ -9,9 +9,8 @@ const HUGE_PAGE: u64 = 2 << 20;
 
 pub(super) const MAX_DATA: usize = 32 << 10;
 pub(super) const MAX_CALLS: usize = 512;
-/// A call is its number, six arguments, and the result it must give, or [`ANY_RESULT`].
-pub(super) const CALL_BYTES: usize = 64;
-pub(super) const ANY_RESULT: i64 = i32::MIN as i64;
+/// A call is its number and six arguments.
+pub(super) const CALL_BYTES: usize = 56;
 /// A request is the number of calls, the padded length of the data, the data, and the calls.
 pub(super) const HEADER_BYTES: usize = 16;
 
@@ -194,15 +193,9 @@ sk_agent_code_start:
     syscall
     mov [rbx + r14 * 8 + {RESULTS}], rax
     inc r14
-    cmp qword ptr [r13 + 56], {ANY_RESULT}
-    je .Lsk_go_on
-    cmp [r13 + 56], rax
-    jne .Lsk_reply
-.Lsk_go_on:
     add r13, {CALL_BYTES}
     cmp r14, r12
     jb .Lsk_next_call
-.Lsk_reply:
     mov eax, {SYS_write}
     xor edi, edi
     lea rsi, [rbx + {RESULTS}]
@@ -220,7 +213,6 @@ sk_agent_code_end:
     RESULTS = const RESULTS,
     SCRATCH = const SCRATCH,
     HEADER_BYTES = const HEADER_BYTES,
-    ANY_RESULT = const ANY_RESULT,
     CALL_BYTES = const CALL_BYTES,
     WRITABLE_BYTES = const Area::BYTES - REQUEST,
     FINAL_CALL = const FINAL_CALL,

@@ -17,8 +17,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Signal, pidfd_send_signal};
 
-use self::code::{ANY_RESULT, CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
 pub use self::code::{Area, FINAL_CALL, code};
+use self::code::{CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
 pub use self::setup::{Equipment, Source};
 
 /// The agent's descriptors, besides its socket.
@@ -29,8 +29,6 @@ const OWN_PIDFD: u64 = 2;
 pub struct Syscall {
     pub number: i64,
     pub arguments: [u64; 6],
-    /// If the call gives any other result, the calls after it are not made.
-    pub expect: Option<i64>,
 }
 
 impl Syscall {
@@ -38,11 +36,7 @@ impl Syscall {
     pub fn new(number: i64, given: &[u64]) -> Self {
         let mut arguments = [0; 6];
         arguments[..given.len()].copy_from_slice(given);
-        Self { number, arguments, expect: None }
-    }
-
-    pub fn expecting(self, result: i64) -> Self {
-        Self { expect: Some(result), ..self }
+        Self { number, arguments }
     }
 }
 
@@ -107,8 +101,7 @@ impl Agent {
 
     /// Copies up to 32 KiB of `data` to [`Agent::data_address`], then makes up to 512 calls in order.
     ///
-    /// Returns the raw result of each call made: only an unmet [`Syscall::expect`] ends the list early.
-    /// An error means that the agent is dead.
+    /// Returns the raw result of each. An error means that the agent is dead.
     pub fn run(&self, calls: &[Syscall], data: &[u8]) -> io::Result<Vec<i64>> {
         if calls.is_empty() {
             return Ok(Vec::new());
@@ -142,7 +135,6 @@ impl Channel {
         for call in calls {
             self.buffer.extend(call.number.to_ne_bytes());
             self.buffer.extend(call.arguments.iter().flat_map(|argument| argument.to_ne_bytes()));
-            self.buffer.extend(call.expect.unwrap_or(ANY_RESULT).to_ne_bytes());
         }
         self.socket.write_all(&self.buffer)
     }
