@@ -2,6 +2,7 @@
 
 mod commands;
 mod host;
+mod interruptions;
 mod job;
 mod logging;
 mod output;

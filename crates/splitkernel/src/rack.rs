@@ -2,8 +2,10 @@
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use sk_membership::ManagerClient;
 use sk_protocol::compute::{JOB_RACK_DIR, RELAY_SOCKET};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
@@ -13,6 +15,8 @@ use sk_transport::{Credential, Endpoint, Peer};
 const INSTALLED_RACK: &str = "/etc/splitkernel";
 const HOST_RACK: &str = "/var/lib/splitkernel/rack";
 const CONFIG_FILE: &str = "rack.toml";
+/// Any replica answers at once, so a longer silence means that none is there.
+const OBSERVER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The folder need not exist yet.
 #[derive(Clone)]
@@ -93,6 +97,11 @@ impl Rack {
                 format!("you have no credential in {dir}; ask its operator to run `splitkernel credentials --user {uid}`")
             })
     }
+}
+
+/// A client for commands that only look, and would rather fail than wait.
+pub fn observer(config: &RackConfig, endpoint: &Endpoint) -> ManagerClient {
+    ManagerClient::new(endpoint, config).with_patience(OBSERVER_PATIENCE).on_wait(|_| {})
 }
 
 fn parse_config(text: &str) -> Result<RackConfig> {

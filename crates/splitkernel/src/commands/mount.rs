@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use sd_notify::NotifyState;
 use sk_file_client::{FileClient, detach_dead_mounts};
 use sk_protocol::storage::SessionHolder;
-use tokio::signal::unix::{SignalKind, signal};
 
+use crate::interruptions::Interruptions;
 use crate::rack::Rack;
 
 const WORKERS: usize = 4;
@@ -35,15 +35,12 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
     let (config, endpoint) = rack.connect()?;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let holder = SessionHolder::Visitor { description: format!("{host}:{}", directory.display()) };
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let mut stopped = std::pin::pin!(async {
-        tokio::select! { _ = interrupt.recv() => {} _ = terminate.recv() => {} }
-    });
+    let mut interruptions = Interruptions::catch()?;
     loop {
         tracing::info!("waiting for the storage nodes");
         let client = tokio::select! {
             client = FileClient::start(endpoint.clone(), &config, holder.clone()) => client?,
-            () = &mut stopped => return Ok(()),
+            _ = interruptions.next() => return Ok(()),
         };
         let mount = client.mount_files(directory).with_context(|| {
             format!("cannot mount on {}; it takes root and /dev/fuse", directory.display())
@@ -61,7 +58,7 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
                 continue;
             }
             () = unmounted => {}
-            () = &mut stopped => {}
+            _ = interruptions.next() => {}
         }
         _ = tokio::time::timeout(FAREWELL, client.close()).await;
         return Ok(());

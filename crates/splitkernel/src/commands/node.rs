@@ -81,11 +81,8 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 async fn run_monitor(context: NodeContext) -> Result<()> {
     match context.name.role {
         Role::Manager => sk_manager::run(context).await,
-
         Role::Compute => sk_compute::run(context).await,
-
         Role::Memory => sk_memory::run(context).await,
-
         Role::Storage => sk_storage::run(context).await,
     }
 }

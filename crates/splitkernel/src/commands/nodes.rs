@@ -8,10 +8,9 @@ use sk_protocol::ids::Role;
 use sk_protocol::manager::{NodeInfo, NodeState};
 use sk_protocol::size::ByteSize;
 
-use super::status::observer;
 use crate::host::Host;
 use crate::output;
-use crate::rack::Rack;
+use crate::rack::{Rack, observer};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -9,10 +9,9 @@ use sk_protocol::manager::NodeState;
 use sk_transport::MetricsRpc;
 use tokio::time::{sleep, timeout};
 
-use super::status::observer;
 use crate::host::{self, Host, Started};
 use crate::output;
-use crate::rack::Rack;
+use crate::rack::{Rack, observer};
 
 const POLL: Duration = Duration::from_millis(20);
 const LISTEN_WAIT: Duration = Duration::from_secs(30);

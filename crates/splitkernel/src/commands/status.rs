@@ -1,31 +1,18 @@
 //! `splitkernel status`
 
-use std::time::Duration;
-
 use anyhow::Result;
-use sk_membership::ManagerClient;
-use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::{NodeState, RackStatus};
 use sk_protocol::size::ByteSize;
-use sk_transport::Endpoint;
 
 use crate::output;
-use crate::rack::Rack;
-
-/// Any replica answers at once, so a longer silence means that none is there.
-const PATIENCE: Duration = Duration::from_secs(3);
+use crate::rack::{Rack, observer};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Print JSON
     #[arg(long)]
     json: bool,
-}
-
-/// A client for commands that only look, and would rather fail than wait.
-pub fn observer(config: &RackConfig, endpoint: &Endpoint) -> ManagerClient {
-    ManagerClient::new(endpoint, config).with_patience(PATIENCE).on_wait(|_| {})
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {

@@ -7,13 +7,12 @@ use anyhow::{Result, bail, ensure};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::{NodeState, RackStatus};
-use tokio::signal::unix::{SignalKind, signal};
 
 use super::credentials;
-use super::status::observer;
 use crate::host::{self, Host, Shape, Started};
+use crate::interruptions::Interruptions;
 use crate::output;
-use crate::rack::Rack;
+use crate::rack::{Rack, observer};
 
 const PATIENCE: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(20);
@@ -38,8 +37,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
     shape.check()?;
     host::require_fitness_for(Role::Compute)?;
-    let (mut interrupted, mut terminated) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut interruptions = Interruptions::catch()?;
     let host = Host::lock(rack)?;
     let is_new = !rack.config_path().exists();
     let config = configure(rack, &host, shape)?;
@@ -48,8 +46,7 @@ pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
     let mut started = Vec::new();
     let outcome = tokio::select! {
         outcome = start_and_wait(rack, &host, &config, is_new, &mut started) => outcome,
-        _ = interrupted.recv() => Err(anyhow::anyhow!("interrupted")),
-        _ = terminated.recv() => Err(anyhow::anyhow!("terminated")),
+        how = interruptions.next() => Err(anyhow::anyhow!(how)),
     };
     if outcome.is_err() {
         host.stop(started)?;

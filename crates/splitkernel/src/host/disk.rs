@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use sk_protocol::ids::NodeName;
 
-/// The version of everything that any monitor keeps on disk.
+/// The version of the folder as a whole. The Raft log and the chunk store also have their own.
 ///
 /// 1: the first.
 const FORMAT: &str = "1";

@@ -95,14 +95,7 @@ impl Shape {
                 wanted >= present,
                 "this rack has {present} {role} nodes; to shrink it, drain a node and take it out of rack.toml"
             );
-            let (capacity, cpus) = (config.nodes_of(role).next())
-                .map_or((usual_size, None), |(_, sibling)| (sibling.capacity, sibling.cpus.clone()));
-            let first_free = config.nodes_of(role).last().map_or(0, |(name, _)| name.index + 1);
-            for name in (first_free..).take(wanted - present).map(|index| NodeName::new(role, index)) {
-                let (address, data_dir) = (ports::claim_address(rack_dir)?, format!("disks/{name}").into());
-                config.nodes.insert(name, NodeConfig { address, data_dir, capacity, cpus: cpus.clone() });
-            }
-
+            add_nodes(&mut config, role, wanted - present, usual_size, rack_dir)?;
             let cpus = if role == Role::Compute { &self.compute_cpus } else { &other_cpus };
             for (_, node) in config.nodes.iter_mut().filter(|(name, _)| name.role == role) {
                 node.capacity = size.or(node.capacity);
@@ -113,4 +106,23 @@ impl Shape {
         }
         Ok(config)
     }
+}
+
+/// New nodes are like the first of their role, if there is one.
+fn add_nodes(
+    config: &mut RackConfig,
+    role: Role,
+    count: usize,
+    usual_size: Option<ByteSize>,
+    rack_dir: &Path,
+) -> Result<()> {
+    let (capacity, cpus) = (config.nodes_of(role).next())
+        .map_or((usual_size, None), |(_, sibling)| (sibling.capacity, sibling.cpus.clone()));
+    let first_free = config.nodes_of(role).last().map_or(0, |(name, _)| name.index + 1);
+    for name in (first_free..).take(count).map(|index| NodeName::new(role, index)) {
+        let (address, data_dir) = (ports::claim_address(rack_dir)?, format!("disks/{name}").into());
+        config.nodes.insert(name, NodeConfig { address, data_dir, capacity, cpus: cpus.clone() });
+    }
+
+    Ok(())
 }

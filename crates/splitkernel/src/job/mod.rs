@@ -1,6 +1,7 @@
 //! What the commands about jobs have in common.
 
 pub mod attached;
+mod conversation;
 mod options;
 pub mod signals;
 mod stdio;

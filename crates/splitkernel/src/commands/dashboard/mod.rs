@@ -20,9 +20,8 @@ use sk_protocol::ids::JobId;
 use self::access::Access;
 use self::history::History;
 use self::metrics::Scraper;
-use super::status::observer;
 use crate::output;
-use crate::rack::Rack;
+use crate::rack::{Rack, observer};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

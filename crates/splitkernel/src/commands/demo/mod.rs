@@ -15,12 +15,11 @@ use sk_membership::ManagerClient;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::job::JobReport;
 use sk_protocol::size::{ByteSize, GIB, MIB};
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::status::observer;
 use super::up::bring_up;
 use crate::host::{self, Host, Shape};
-use crate::rack::Rack;
+use crate::interruptions::Interruptions;
+use crate::rack::{Rack, observer};
 
 const MOST_CPUS: usize = 4;
 const MOST_MEMORY: u64 = 16 * GIB;
@@ -44,8 +43,7 @@ pub struct Arguments {
 
 pub async fn execute(arguments: Arguments) -> Result<ExitCode> {
     host::require_fitness_for(Role::Compute)?;
-    let (mut interrupted, mut terminated) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut interruptions = Interruptions::catch()?;
     let stage = Stage::new()?;
     let show = async {
         match arguments.command.is_empty() {
@@ -55,8 +53,7 @@ pub async fn execute(arguments: Arguments) -> Result<ExitCode> {
     };
     tokio::select! {
         outcome = show => outcome,
-        _ = interrupted.recv() => bail!("interrupted"),
-        _ = terminated.recv() => bail!("terminated"),
+        how = interruptions.next() => bail!(how),
     }
 }
 

@@ -1,0 +1,74 @@
+//! `splitkernel inspect`. Unless it is told to flush first, it never asks the job's compute node.
+
+mod memory;
+mod print;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use sk_protocol::compute::{ComputeRpc, Request};
+use sk_protocol::memory::JobKey;
+use sk_protocol::page::{PAGE_BYTES, SpaceId};
+use sk_protocol::size::ByteSize;
+use sk_transport::Peer;
+
+use self::memory::Memory;
+use crate::job::Queue;
+use crate::job::syntax::JobName;
+use crate::rack::Rack;
+
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(600);
+const PAGE: u64 = PAGE_BYTES as u64;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(value_name = "ID")]
+    job: JobName,
+    /// First have the compute node write back its cached pages and its layouts
+    #[arg(long)]
+    flush: bool,
+    /// Print JSON, with every mapping
+    #[arg(long)]
+    json: bool,
+    /// Copy memory from this virtual address, in hexadecimal, to standard output. Stop and flush the job first
+    #[arg(long, value_name = "ADDRESS", value_parser = hexadecimal, requires = "space", conflicts_with = "json")]
+    read: Option<u64>,
+    /// The address space to read
+    #[arg(long, value_name = "NUMBER", requires = "read")]
+    space: Option<u64>,
+    /// How much to read
+    #[arg(long, value_name = "SIZE", default_value = "4K", requires = "read")]
+    length: ByteSize,
+}
+
+fn hexadecimal(text: &str) -> Result<u64, std::num::ParseIntError> {
+    u64::from_str_radix(text.trim_start_matches("0x"), 16)
+}
+
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let queue = Queue::connect(rack)?.impatient();
+    ensure!(
+        *queue.endpoint.identity() == Peer::Admin,
+        "memory nodes answer only the rack's administrator; `splitkernel jobs` shows what your jobs use"
+    );
+    let name = arguments.job;
+    let running = queue.find(name).await?.into_iter().filter(|job| !job.state.has_ended());
+    let (attempt, (owner, address)) = running
+        .filter_map(|job| Some((job.attempt, job.compute?)))
+        .next()
+        .with_context(|| format!("job {name} is not running, so it has no memory"))?;
+    if arguments.flush {
+        let compute = queue.endpoint.client::<ComputeRpc>(owner.name, address);
+        let flushed = compute.call(Request::Flush(attempt.job), FLUSH_TIMEOUT).await;
+        flushed
+            .with_context(|| format!("{} did not flush the job", owner.name))?
+            .map_err(|why| anyhow!(why))?;
+    }
+    let view = queue.manager.view().await?;
+    let memory = Memory::new(JobKey { attempt, owner }, view, &queue.endpoint);
+    match arguments.read.zip(arguments.space) {
+        Some((address, space)) => memory.copy_out(SpaceId(space), address, arguments.length.0).await,
+        None if arguments.json => print::json(&memory.survey().await?),
+        None => print::tables(&memory.survey().await?),
+    }
+}
