@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sk_protocol::storage::{Disk, FileError, NamesCall, NamesReply, NamesRequest, NamesResponse};
+use sk_protocol::storage::{Disk, FileError, LONG_POLL, NamesCall, NamesReply, NamesRequest, NamesResponse};
 
 use crate::StorageClient;
 
@@ -14,7 +14,6 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer than an election: if others still name a leader that we cannot reach, the link is cut.
 const RELAY_AFTER: Duration = Duration::from_secs(2);
 const RELAY_FOR: Duration = Duration::from_secs(10);
-const LONG_POLL: Duration = Duration::from_secs(1);
 
 /// The way by which the last answer came.
 #[derive(Clone, Copy)]

@@ -12,7 +12,7 @@ use sk_protocol::storage::{
 use tokio::sync::watch;
 
 use crate::drafts::Drafts;
-use crate::heartbeat::Ledger;
+use crate::ledger::Ledger;
 use crate::{Hold, StorageClient, StoredChunk};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);

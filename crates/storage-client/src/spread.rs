@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use sk_protocol::storage::{Blocks, ChunkError, ChunkId, ChunkReply, ChunkRequest, Disk, Receipt};
 
 use crate::StorageClient;
+use crate::client::Node;
 
 pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const HEDGE_AFTER: Duration = Duration::from_secs(1);
@@ -109,17 +110,24 @@ impl StorageClient {
             }
         }
         if !attempts.is_empty() {
-            let stragglers: Vec<_> = waiting_for.into_iter().filter_map(|disk| self.node(disk)).collect();
-            let bytes = (copies.length as usize).max(STRAGGLER_BYTES_MIN);
-            stragglers.iter().for_each(|node| _ = node.straggling_bytes.fetch_add(bytes, Ordering::Relaxed));
-            tokio::spawn(async move {
-                attempts.count().await;
-                stragglers
-                    .iter()
-                    .for_each(|node| _ = node.straggling_bytes.fetch_sub(bytes, Ordering::Relaxed));
-            });
+            self.leave_to_finish(attempts.count(), waiting_for, copies.length);
         }
         refusals
+    }
+
+    /// Lets slow nodes' copies go on in the background, and counts them against those nodes meanwhile.
+    fn leave_to_finish(&self, attempts: impl Future + Send + 'static, disks: Vec<Disk>, length: u32) {
+        let stragglers: Vec<_> = disks.into_iter().filter_map(|disk| self.node(disk)).collect();
+        let bytes = (length as usize).max(STRAGGLER_BYTES_MIN);
+        for node in &stragglers {
+            node.straggling_bytes.fetch_add(bytes, Ordering::Relaxed);
+        }
+        tokio::spawn(async move {
+            attempts.await;
+            for node in stragglers {
+                node.straggling_bytes.fetch_sub(bytes, Ordering::Relaxed);
+            }
+        });
     }
 
     async fn offer_to(self, disk: Disk, request: ChunkRequest) -> Result<Receipt, ChunkError> {
@@ -131,9 +139,8 @@ impl StorageClient {
     }
 
     pub(crate) fn keeps_up(&self, disk: Disk) -> bool {
-        let is_behind = |node: Arc<crate::client::Node>| {
-            node.straggling_bytes.load(Ordering::Relaxed) >= STRAGGLING_BYTES_MAX
-        };
+        let is_behind =
+            |node: Arc<Node>| node.straggling_bytes.load(Ordering::Relaxed) >= STRAGGLING_BYTES_MAX;
         !self.is_shunned(disk) && !self.node(disk).is_some_and(is_behind)
     }
 }

@@ -8,7 +8,7 @@ use sk_protocol::storage::{
 };
 
 use crate::StorageClient;
-use crate::heartbeat::Uncommitted;
+use crate::ledger::Uncommitted;
 use crate::spread::{Copies, HEDGE_AFTER};
 
 /// From this size on, sending three copies costs the writer's CPU more than the extra hop costs in time.

@@ -1,6 +1,7 @@
 //! Requests to the names group. All of them are linearizable, and a change is on two disks when answered.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,8 @@ use crate::rpc::Rpc;
 
 /// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
 pub const PAGE_ITEMS_MAX: u32 = 4096;
+/// The longest that the leader holds a request that waits for news.
+pub const LONG_POLL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NamesRequest {

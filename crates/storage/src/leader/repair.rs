@@ -27,13 +27,25 @@ struct Repair<'a> {
     avoided_until: BTreeMap<Disk, Instant>,
     /// Committed with two receipts. The third copy is usually on its way, so it gets a tick to arrive.
     fresh: HashSet<ChunkId>,
-    /// The version of the map that rebalancing works towards, and how far it has got unless it is done.
-    rebalancing: (u64, Option<Option<ChunkId>>),
+    rebalancing: Rebalancing,
+}
+
+/// One pass over all chunks, which starts again whenever the map changes.
+#[derive(Default)]
+struct Rebalancing {
+    map_version: u64,
+    is_under_way: bool,
+    /// The last chunk that it has looked at.
+    after: Option<ChunkId>,
 }
 
 pub async fn run(monitor: &Monitor) {
-    let mut repair =
-        Repair { monitor, avoided_until: BTreeMap::new(), fresh: HashSet::new(), rebalancing: (0, None) };
+    let mut repair = Repair {
+        monitor,
+        avoided_until: BTreeMap::new(),
+        fresh: HashSet::new(),
+        rebalancing: Rebalancing::default(),
+    };
     let mut pause = TICK;
     loop {
         let losses = repair.catalog(Catalog::losses);
@@ -74,17 +86,16 @@ impl Repair<'_> {
                     break;
                 }
                 page.retain(|chunk| !routine || waited.contains(&chunk.id) || !self.fresh.insert(chunk.id));
-                self.copy(&page, |chunk| {
-                    let targets =
-                        map.ranked(chunk.id).into_iter().filter(|disk| !chunk.holders.contains(disk));
-                    targets
+                let targets = |chunk: &ChunkLocation| {
+                    map.ranked(chunk.id)
+                        .into_iter()
+                        .filter(|disk| !chunk.holders.contains(disk))
                         .filter(|&disk| self.can_take_copies(disk))
                         .take(map.copies().saturating_sub(copies))
                         .collect()
-                })
-                .await
-                .into_iter()
-                .for_each(|disk| self.avoid(disk));
+                };
+                let failed = self.copy(&page, targets).await;
+                self.avoid(failed);
                 whole &= self.catalog(|catalog| !page.iter().any(|chunk| catalog.is_short(chunk.id)));
                 if !more {
                     break;
@@ -98,24 +109,23 @@ impl Repair<'_> {
     /// brings back. Returns whether there is more to do.
     async fn rebalance_a_page(&mut self) -> bool {
         let map = self.catalog(|catalog| catalog.map().clone());
-        if self.rebalancing.0 != map.version {
-            self.rebalancing = (map.version, Some(None));
+        if self.rebalancing.map_version != map.version {
+            self.rebalancing = Rebalancing { map_version: map.version, is_under_way: true, after: None };
         }
-        let Some(after) = self.rebalancing.1 else { return false };
+        let Rebalancing { is_under_way: true, after, .. } = self.rebalancing else { return false };
         let (page, more) = self.catalog(|catalog| page_of(catalog.chunks_after(after), &map));
-        self.rebalancing.1 = more.then(|| page.last().map(|chunk| chunk.id));
+        (self.rebalancing.is_under_way, self.rebalancing.after) = (more, page.last().map(|chunk| chunk.id));
 
         let best =
             |chunk: &ChunkLocation| map.ranked(chunk.id).into_iter().take(map.copies()).collect::<Vec<_>>();
-        self.copy(&page, |chunk| {
+        let targets = |chunk: &ChunkLocation| {
             best(chunk)
                 .into_iter()
                 .filter(|&disk| !chunk.holders.contains(&disk) && self.can_take_copies(disk))
                 .collect()
-        })
-        .await
-        .into_iter()
-        .for_each(|disk| self.avoid(disk));
+        };
+        let failed = self.copy(&page, targets).await;
+        self.avoid(failed);
 
         let mut extra = BTreeMap::<Disk, Vec<ChunkId>>::new();
         for chunk in &page {
@@ -127,7 +137,7 @@ impl Repair<'_> {
         for (disk, chunks) in extra {
             let trim = Command::TrimCopies(chunks.iter().map(|&chunk| (chunk, disk)).collect());
             if self.monitor.group.propose(&trim).await.is_err() {
-                self.rebalancing.1 = Some(after);
+                (self.rebalancing.is_under_way, self.rebalancing.after) = (true, after);
             }
             _ = self.monitor.client.ask_disk(disk, ChunkRequest::Sweep(chunks), SWEEP_TIMEOUT).await;
         }
@@ -135,8 +145,8 @@ impl Repair<'_> {
         more
     }
 
-    fn avoid(&mut self, disk: Disk) {
-        self.avoided_until.insert(disk, Instant::now() + AVOID);
+    fn avoid(&mut self, disks: Vec<Disk>) {
+        self.avoided_until.extend(disks.into_iter().map(|disk| (disk, Instant::now() + AVOID)));
     }
 
     fn can_take_copies(&self, disk: Disk) -> bool {

@@ -26,7 +26,7 @@ use self::leases::Leases;
 use self::locks::Locks;
 use self::sessions::Sessions;
 
-/// Every member keeps all inodes in memory, and pauses to take a snapshot of them.
+/// Every member keeps all inodes in memory, and writes them all in each snapshot.
 const INODES_MAX: usize = 10_000_000;
 const INODES_RESERVED_AT_ONCE: u64 = 1 << 16;
 

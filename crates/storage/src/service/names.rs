@@ -1,13 +1,13 @@
 //! Turns requests to the names group into commands and linearizable reads.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
-    Disk, DiskReport, FileError, InodeId, Lock, NamesCall, NamesReply, NamesRequest, NamesResponse,
-    PAGE_ITEMS_MAX, Query, SessionHeartbeat, SessionHolder, SessionId,
+    Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, NamesCall, NamesReply, NamesRequest,
+    NamesResponse, PAGE_ITEMS_MAX, Query, SessionHeartbeat, SessionHolder, SessionId,
 };
 use sk_transport::Peer;
 use tokio::sync::watch;
@@ -15,8 +15,6 @@ use tokio::sync::watch;
 use crate::leader;
 use crate::monitor::Monitor;
 use crate::names::{Command, Names};
-
-const LONG_POLL: Duration = Duration::from_secs(1);
 
 type Answer = Result<Result<NamesReply, FileError>, GroupError>;
 
