@@ -113,7 +113,7 @@ impl Attempt {
         let init_account = memory.account();
         init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
         let shared_memory = monitor.shared_memory.open(memory.clone(), node.resources.memory.0);
-        let view = monitor.views.open(memory.clone(), node.resources.memory.0, cpus.clone());
+        let machine_files = monitor.machine_files.open(memory.clone(), node.resources.memory.0, cpus.clone());
         // If the node is fenced, `publish_files` below keeps the outcome from anybody.
         _ = monitor.files.create_scratch(node.attempt, &node.user).await;
         let (streams, batch) = match wiring {
@@ -127,7 +127,7 @@ impl Attempt {
             files: monitor.mounts.files(),
             scratch: monitor.mounts.scratch(node.attempt),
             shared_memory: shared_memory.path().into(),
-            view: view.path.clone(),
+            machine_files: machine_files.path.clone(),
             mounts: monitor.context.config.mounts.clone(),
             batch,
         };
@@ -144,7 +144,7 @@ impl Attempt {
         let release = tokio::task::spawn_blocking(move || {
             // A flush may still hold the supervisor, whose thread has nothing left to do by now anyway.
             supervisor.and_then(Arc::into_inner).into_iter().for_each(Supervisor::join);
-            drop((shared_memory, view));
+            drop((shared_memory, machine_files));
             memory.close();
             if was_large {
                 sk_sys::heap::give_back_free_memory();

@@ -36,7 +36,7 @@ pub struct Launch {
     pub scratch: PathBuf,
     pub shared_memory: PathBuf,
     /// The folder of files that describe its machine.
-    pub view: PathBuf,
+    pub machine_files: PathBuf,
     /// Rack folders, by the path at which the job also sees them.
     pub mounts: BTreeMap<PathBuf, PathBuf>,
     /// Without this, the monitor has sent the three standard streams.

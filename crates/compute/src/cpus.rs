@@ -34,8 +34,7 @@ impl CpuPool {
 
     /// The CPUs that this process may use.
     pub fn of_this_process() -> std::io::Result<Self> {
-        let allowed = rustix::thread::sched_getaffinity(None)?;
-        Ok(Self::new((0..rustix::thread::CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu))))
+        Ok(Self::new(sk_sys::cpus::allowed()?))
     }
 
     pub fn size(&self) -> usize {

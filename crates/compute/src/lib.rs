@@ -10,6 +10,7 @@ mod cpus;
 mod init;
 mod jobs;
 mod logs;
+mod machine_files;
 mod monitor;
 mod process;
 mod program;
@@ -18,7 +19,6 @@ mod sandbox;
 mod service;
 mod status;
 pub mod streams;
-mod view;
 
 use std::io;
 

@@ -21,8 +21,8 @@ use tokio::sync::oneshot;
 use crate::attempt::Attempt;
 use crate::cpus::CpuPool;
 use crate::jobs::{Job, Jobs};
-use crate::sandbox::{SHARED_MEMORY_DIR, STORAGE_DIR, Sandbox, VIEW_DIR, image};
-use crate::view::Views;
+use crate::machine_files::MachineFiles;
+use crate::sandbox::{MACHINE_FILES_DIR, SHARED_MEMORY_DIR, STORAGE_DIR, Sandbox, image};
 use crate::{attach, restart, service, status};
 
 const DEFAULT_CACHE_BYTES: u64 = GIB;
@@ -35,7 +35,7 @@ pub struct Monitor {
     pub sandbox: Sandbox,
     pub mounts: Mounts,
     pub shared_memory: SharedMemory,
-    pub views: Views,
+    pub machine_files: MachineFiles,
     pub cpus: Mutex<CpuPool>,
     pub jobs: Arc<Jobs>,
     pub jobs_started: Counter,
@@ -86,12 +86,12 @@ impl Monitor {
         let build = move || {
             let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
             let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR), memory)?;
-            let views = Views::mount(Path::new(VIEW_DIR))?;
+            let machine_files = MachineFiles::mount(Path::new(MACHINE_FILES_DIR))?;
             let relay = image::build(&config, &secrets).context("cannot build the jobs' system image")?;
             relay.set_nonblocking(true)?;
-            anyhow::Ok((mounts, shared_memory, views, relay))
+            anyhow::Ok((mounts, shared_memory, machine_files, relay))
         };
-        let (mounts, shared_memory, views, relay) = sandbox.inside(build).await?;
+        let (mounts, shared_memory, machine_files, relay) = sandbox.inside(build).await?;
 
         let monitor = Arc::new(Self {
             jobs_started: context.metrics.counter("jobs_started", "Jobs that this node has started"),
@@ -104,7 +104,7 @@ impl Monitor {
             sandbox,
             mounts,
             shared_memory,
-            views,
+            machine_files,
             jobs,
         });
         monitor.offer_services(UnixListener::from_std(relay)?);

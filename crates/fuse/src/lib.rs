@@ -6,8 +6,10 @@ pub mod escort;
 mod ledger;
 mod mount;
 mod page_cache;
+mod table;
 mod watchdog;
 
 pub use attributes::fresh_attributes;
 pub use mount::{Mount, MountSettings, detach_dead_mounts};
 pub use page_cache::{PageCache, PageCacheLimits};
+pub use table::mounts_in;

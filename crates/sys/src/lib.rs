@@ -6,6 +6,7 @@ pub mod agent;
 pub mod alarm;
 pub mod anchor;
 pub mod buffer;
+pub mod cpus;
 pub mod descriptors;
 pub mod fault_log;
 pub mod frames;

@@ -7,8 +7,8 @@ use std::process::Command;
 use std::str::FromStr;
 use std::sync::OnceLock;
 
-use anyhow::{Result, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use anyhow::{Context, Result, ensure};
+use sk_sys::cpus;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cpus(BTreeSet<usize>);
@@ -16,9 +16,8 @@ pub struct Cpus(BTreeSet<usize>);
 impl Cpus {
     /// The CPUs that this process was started with.
     pub fn allowed() -> Result<Self> {
-        static AT_START: OnceLock<rustix::io::Result<CpuSet>> = OnceLock::new();
-        let set = (*AT_START.get_or_init(|| sched_getaffinity(None)))?;
-        Ok(Self((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect()))
+        static AT_START: OnceLock<rustix::io::Result<Vec<usize>>> = OnceLock::new();
+        Ok(AT_START.get_or_init(cpus::allowed).clone()?.into_iter().collect())
     }
 
     pub fn count(&self) -> usize {
@@ -49,9 +48,7 @@ impl Cpus {
 
     /// Threads and programs that it starts later inherit this.
     pub fn confine_this_thread(&self) -> Result<()> {
-        let mut set = CpuSet::new();
-        self.0.iter().for_each(|&cpu| set.set(cpu));
-        Ok(sched_setaffinity(None, &set)?)
+        Ok(cpus::confine_to(self.iter())?)
     }
 
     /// A command that runs `program` on these CPUs.
@@ -69,15 +66,10 @@ impl FromIterator<usize> for Cpus {
 }
 
 impl FromStr for Cpus {
-    type Err = std::num::ParseIntError;
+    type Err = anyhow::Error;
 
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut cpus = BTreeSet::new();
-        for part in text.split(',') {
-            let (low, high) = part.split_once('-').unwrap_or((part, part));
-            cpus.extend(low.parse::<usize>()?..=high.parse()?);
-        }
-        Ok(Self(cpus))
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(cpus::parse_list(text).context("write a list such as 0-3,8")?.into_iter().collect())
     }
 }
 

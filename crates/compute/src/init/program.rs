@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use nix::errno::Errno;
 use rustix::process::Rlimit;
-use rustix::thread::CpuSet;
 use sk_protocol::job::Program;
 
 use super::privileges;
@@ -55,9 +54,7 @@ fn prepare(launch: &Launch, [input, output, error]: [OwnedFd; 3], mut go: PipeRe
     rustix::stdio::dup2_stderr(error)?;
     anyhow::ensure!(!launch.program.arguments.is_empty(), "no command was given");
     rustix::process::setpgid(None, None)?;
-    let mut cpus = CpuSet::new();
-    launch.cpus.iter().for_each(|&cpu| cpus.set(cpu));
-    rustix::thread::sched_setaffinity(None, &cpus).context("cannot move to the job's CPUs")?;
+    sk_sys::cpus::confine_to(launch.cpus.iter().copied()).context("cannot move to the job's CPUs")?;
     sk_sys::launch::reset_signals(launch.program.ignored_signals);
 
     go.read_exact(&mut [0])?;

@@ -10,9 +10,9 @@ use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::mount::MountFlags;
 
 use crate::control::Launch;
+use crate::machine_files::{PROC_FILES, SYS_PATHS};
 use crate::sandbox::mounts::{Access, bind, bind_open};
 use crate::sandbox::{IMAGE_DIR, in_image};
-use crate::view::{PROC_FILES, SYS_PATHS};
 
 /// The parts of `/proc` through which user 0 could change the machine, even with no capabilities.
 const MACHINE_CONTROLS: [&str; 8] =
@@ -38,9 +38,9 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
         c"newinstance,ptmxmode=0666,mode=0620",
     )
     .context("cannot mount /dev/pts")?;
-    mount_proc(&launch.view, launch.user.uid == 0)?;
+    mount_proc(&launch.machine_files, launch.user.uid == 0)?;
     for (name, path) in SYS_PATHS.into_iter().filter(|(_, path)| in_image(path).exists()) {
-        bind(launch.view.join(name), in_image(path), Access::ReadOnly)?;
+        bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
     }
 
     // Unlike `pivot_root`, this needs no unmounting. It also makes the kernel refuse new user namespaces,
@@ -49,12 +49,12 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
     Ok(rustix::process::chdir("/")?)
 }
 
-fn mount_proc(view: &Path, user_is_root: bool) -> anyhow::Result<()> {
+fn mount_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {
     let proc = in_image("/proc");
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
     rustix::mount::mount("proc", &proc, "proc", flags, None).context("cannot mount /proc")?;
     for name in PROC_FILES {
-        bind(view.join(name), proc.join(name), Access::ReadOnly)?;
+        bind(machine_files.join(name), proc.join(name), Access::ReadOnly)?;
     }
     if user_is_root {
         for control in MACHINE_CONTROLS.iter().map(|name| proc.join(name)).filter(|path| path.exists()) {

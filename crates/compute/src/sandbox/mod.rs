@@ -8,7 +8,7 @@
 //!   image/                   the root of every job, read-only
 //!   storage/                 the file client's mounts
 //!   shared-memory/           a folder a job
-//!   view/                    a folder a job, with meminfo, cpuinfo and their kin
+//!   machine-files/           a folder a job, with meminfo, cpuinfo and their kin
 //! ```
 
 pub mod image;
@@ -34,7 +34,7 @@ const STAGE_DIR: &str = "/tmp";
 pub const IMAGE_DIR: &str = "/tmp/image";
 pub const STORAGE_DIR: &str = "/tmp/storage";
 pub const SHARED_MEMORY_DIR: &str = "/tmp/shared-memory";
-pub const VIEW_DIR: &str = "/tmp/view";
+pub const MACHINE_FILES_DIR: &str = "/tmp/machine-files";
 
 /// Starting a process holds a thread until the new one has been given a CPU, which on a busy node is slow.
 const THREADS: usize = 8;
@@ -95,21 +95,16 @@ fn enter_namespace() -> anyhow::Result<()> {
     rustix::process::umask(rustix::fs::Mode::from_bits_truncate(0o022));
     rustix::mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
     // Our copies of these would show jobs other racks' files, and keep those mounts alive.
-    for mount_point in rack_mounts(&fs::read_to_string("/proc/thread-self/mounts")?).into_iter().rev() {
+    for mount_point in rack_mounts(&fs::read("/proc/thread-self/mounts")?).into_iter().rev() {
         _ = rustix::mount::unmount(&mount_point, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
     }
     rustix::mount::mount("stage", STAGE_DIR, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=0700")?;
-    Ok([STORAGE_DIR, SHARED_MEMORY_DIR, VIEW_DIR].iter().try_for_each(fs::create_dir)?)
+    Ok([STORAGE_DIR, SHARED_MEMORY_DIR, MACHINE_FILES_DIR].iter().try_for_each(fs::create_dir)?)
 }
 
-fn rack_mounts(table: &str) -> Vec<String> {
-    let mount_point_if_ours = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
-        [source, mount_point, kind, ..] if kind.starts_with("fuse") && source.starts_with("splitkernel") => {
-            Some(mount_point.replace("\\040", " "))
-        }
-        _ => None,
-    };
-    table.lines().filter_map(mount_point_if_ours).collect()
+fn rack_mounts(table: &[u8]) -> Vec<PathBuf> {
+    let ours = sk_fuse::mounts_in(table).filter(|(source, _)| source.starts_with(b"splitkernel"));
+    ours.map(|(_, directory)| directory).collect()
 }
 
 /// Starts this very binary as pid 1 of a new namespace. The standard library does that with `vfork`, so it
@@ -143,6 +138,6 @@ mod tests {
         let table = "/dev/vda / ext4 rw 0 0\n\
                      splitkernel /srv/my\\040rack/files fuse.splitkernel rw 0 0\n\
                      host:/ /mnt/far fuse.sshfs rw 0 0\n";
-        assert_eq!(rack_mounts(table), ["/srv/my rack/files"]);
+        assert_eq!(rack_mounts(table.as_bytes()), [Path::new("/srv/my rack/files")]);
     }
 }

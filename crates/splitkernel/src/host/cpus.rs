@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use sk_sys::cpus;
 
 /// Never empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,8 +13,7 @@ pub struct Cpus(BTreeSet<usize>);
 
 impl Cpus {
     pub fn allowed() -> Result<Self> {
-        let set = sched_getaffinity(None)?;
-        Ok(Self((0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect()))
+        Ok(Self(cpus::allowed()?.into_iter().collect()))
     }
 
     pub fn online() -> Result<Self> {
@@ -28,9 +27,8 @@ impl Cpus {
 
     /// Binds only the calling thread and those that it starts later.
     pub fn confine_this_process(&self) -> Result<()> {
-        let mut set = CpuSet::new();
-        self.0.iter().for_each(|&cpu| set.set(cpu));
-        sched_setaffinity(None, &set).with_context(|| format!("cannot use the CPUs {self}; choose others"))
+        cpus::confine_to(self.0.iter().copied())
+            .with_context(|| format!("cannot use the CPUs {self}; choose others"))
     }
 }
 
@@ -38,25 +36,15 @@ impl FromStr for Cpus {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let range = |part: &str| {
-            let (first, last) = part.split_once('-').unwrap_or((part, part));
-            let (first, last): (usize, usize) = (first.parse().ok()?, last.parse().ok()?);
-            (first <= last && last < CpuSet::MAX_CPU).then_some(first..=last)
-        };
-        let ranges: Option<Vec<_>> = text.trim().split(',').map(range).collect();
-        let ranges = ranges.with_context(|| format!("`{text}` is not a list of CPUs such as 0-3,8"))?;
-        Ok(Self(ranges.into_iter().flatten().collect()))
+        let list = cpus::parse_list(text)
+            .with_context(|| format!("`{text}` is not a list of CPUs such as 0-3,8"))?;
+        Ok(Self(list.into_iter().collect()))
     }
 }
 
 impl fmt::Display for Cpus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let cpus: Vec<_> = self.0.iter().copied().collect();
-        let runs = cpus.chunk_by(|before, after| before + 1 == *after).map(|run| match run {
-            [first, .., last] => format!("{first}-{last}"),
-            _ => run[0].to_string(),
-        });
-        f.pad(&runs.collect::<Vec<_>>().join(","))
+        f.pad(&cpus::format_list(self.0.iter().copied()))
     }
 }
 

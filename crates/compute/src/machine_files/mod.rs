@@ -37,14 +37,14 @@ const INODES_EACH: u64 = 16;
 const ROOT: usize = 0;
 const CGROUP: usize = 1;
 
-type Render = fn(&View, &Machine) -> String;
+type Render = fn(&Server, &Machine) -> String;
 
 /// The parent, name and contents of a job's inodes. Folders have no contents.
 const INODES: [(usize, &str, Option<Render>); 13] = [
     (usize::MAX, "", None),
     (ROOT, "cgroup", None),
     (ROOT, "meminfo", Some(|_, machine| machine.meminfo())),
-    (ROOT, "cpuinfo", Some(|view, machine| machine.cpuinfo(&view.host_cpuinfo))),
+    (ROOT, "cpuinfo", Some(|server, machine| machine.cpuinfo(&server.host_cpuinfo))),
     (
         ROOT,
         "stat",
@@ -76,50 +76,56 @@ struct Snapshot {
     modified: SystemTime,
 }
 
-pub struct Views {
+pub struct MachineFiles {
     mount: Mount,
     folders: Folders,
     opened: Mutex<u64>,
 }
 
 /// One job's folder, until this is dropped.
-pub struct JobView {
+pub struct MachineFolder {
     pub path: PathBuf,
     number: u64,
     folders: Folders,
     notifier: Notifier,
 }
 
-impl Views {
+impl MachineFiles {
     pub fn mount(directory: &Path) -> io::Result<Self> {
         let folders = Folders::default();
-        let view = View { folders: folders.clone(), host_cpuinfo: std::fs::read_to_string("/proc/cpuinfo")? };
+        let server =
+            Server { folders: folders.clone(), host_cpuinfo: std::fs::read_to_string("/proc/cpuinfo")? };
         let settings = MountSettings {
-            name: "splitkernel-view",
+            name: "splitkernel-machine",
             threads: 1,
             read_ahead_bytes: 128 << 10,
             dirty_bytes: None,
         };
-        Ok(Self { mount: Mount::new(view, directory, &settings)?, folders, opened: Mutex::new(0) })
+        Ok(Self { mount: Mount::new(server, directory, &settings)?, folders, opened: Mutex::new(0) })
     }
 
-    pub fn open(&self, memory: JobMemory, memory_bytes: u64, cpus: Vec<usize>) -> JobView {
+    pub fn open(&self, memory: JobMemory, memory_bytes: u64, cpus: Vec<usize>) -> MachineFolder {
         let mut number = self.opened.lock();
         *number += 1;
         self.folders.lock().insert(*number, Folder { memory, memory_bytes, cpus, snapshots: HashMap::new() });
         let path = self.mount.directory().join(number.to_string());
-        JobView { path, number: *number, folders: self.folders.clone(), notifier: self.mount.notifier() }
+        MachineFolder {
+            path,
+            number: *number,
+            folders: self.folders.clone(),
+            notifier: self.mount.notifier(),
+        }
     }
 }
 
-impl Drop for JobView {
+impl Drop for MachineFolder {
     fn drop(&mut self) {
         self.folders.lock().remove(&self.number);
         _ = self.notifier.inval_entry(INodeNo::ROOT, self.number.to_string().as_ref());
     }
 }
 
-struct View {
+struct Server {
     folders: Folders,
     host_cpuinfo: String,
 }
@@ -147,7 +153,7 @@ fn life_of(attributes: &FileAttr) -> Duration {
     if attributes.kind == FileType::Directory { FOREVER } else { Duration::ZERO }
 }
 
-impl View {
+impl Server {
     fn attributes(&self, ino: INodeNo) -> Option<FileAttr> {
         let Some(render) = INODES[place_of(ino)].2 else { return Some(blank_attributes(ino)) };
         let mut folders = self.folders.lock();
@@ -163,7 +169,7 @@ impl View {
     }
 }
 
-impl Filesystem for View {
+impl Filesystem for Server {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         config
             .add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA)

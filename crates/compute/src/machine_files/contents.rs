@@ -90,11 +90,7 @@ impl Machine<'_> {
 
     /// Such as `0-3,8`.
     pub fn cpu_list(&self) -> String {
-        let runs = self.cpus.chunk_by(|left, right| left + 1 == *right).map(|run| match run {
-            [first, .., last] => format!("{first}-{last}"),
-            _ => run[0].to_string(),
-        });
-        runs.collect::<Vec<_>>().join(",") + "\n"
+        sk_sys::cpus::format_list(self.cpus.iter().copied()) + "\n"
     }
 }
 
