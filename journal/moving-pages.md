@@ -83,4 +83,6 @@ still did when both ran the same code. The benchmark's first buffer was a `Vec` 
 aligned one the prefetch went from 1.6 to 3.5 GB/s.
 
 We also gave each sending thread a pipe of 1 MiB. Linux counts pipes against their user, and once root had 64 MiB of them,
-root's jobs got pipes of only 8 KiB. Ours are now a quarter of that size, which moves the limit but does not remove it.
+root's jobs got pipes of only 8 KiB. Making ours a quarter of that size only moved the limit, to some 256 threads. A pipe
+is counted against the real user that made it, so a thread now takes a user that has no jobs, 65535, for that one call. A pool of
+pipes was only reasoned about: it puts a lock on the path of every read, and many nodes on one host would still reach the limit.

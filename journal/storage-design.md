@@ -59,3 +59,18 @@ A checker, now part of `sk-audit`, records eight clients, on compute nodes and l
 manager nodes are killed, paused, wiped and restored from old copies. Storage nodes have loop devices that drop unsynced
 writes when their power is cut. Twenty rounds on one host, at `64968b6`: 301 faults, 370,604 operations, 149,093 of them
 syncs, and no violation. The slowest operation took 2.7 s.
+
+## A read that waited for a frozen node
+
+The audit saw reads take 10 s while a storage node was frozen, though the other two answered at once. That is the timeout for
+reading a chunk, so we guessed that the chunk had just been overwritten: two holders say that they have none, and the reader waits
+for the third before it asks where the chunk has gone. The guess was right. One job rewrote two files, and another opened them and
+read up to 0.6 s later, while each storage node in turn was frozen for 11 s (one busy host).
+
+| | Freezes in which a read took over 5 s | The longest read |
+|---|---|---|
+| Before | 15 of 36 | 10.0 s |
+| A waiting read asks twice a second whether its chunk has gone or moved | 0 of 36 | 1.04 s |
+
+Two other cures were only reasoned about. A shorter timeout would fail reads from a disk that is merely slow. Giving up at the
+first denial would not help when the chunk has moved, and the silent copy may be the only one.
