@@ -46,9 +46,30 @@ thread that reads ahead. In a profile, on a busy host, that thread spent 0.66 s 
 copying.
 
 Bypassing the kernel's cache saves those pages, but loses its read-ahead: 0.52 to 0.66 GB/s against 1.17 to 1.39 (busy).
-With a read-ahead of our own it might win, but then every small `read` would be a round trip. Pushing pages into the
-cache from the monitor would move that work to another core. We only reasoned about it: it would save about 0.1 s of
-sort's 5, and a push that races a write puts old bytes over new.
+With a read-ahead of our own it might win, but then every small `read` would be a round trip.
+
+We came back to it on a quiet EPYC host, with a small reader in C (`e8e857f`; twelve runs of each in turn, median and range). Its thread
+was busy for 95 to 99% of the time in all of these, and of the job's four CPUs nearly two were idle. There three fifths of that thread's
+time was the copy, so our first profile had overstated the allocation, at least for this processor.
+
+| | GB/s |
+|---|---|
+| As shipped: the kernel reads 4 MiB ahead | 1.33 (1.26 to 1.45) |
+| 8 MiB | 1.34 (1.11 to 1.43) |
+| 16 MiB | 1.29 (1.23 to 1.39) |
+| The program has a second thread call `posix_fadvise(WILLNEED)`, 16 MiB ahead | 1.86 (1.57 to 1.93) |
+
+In three runs each, 2 MiB gave 1.01 to 1.09, and a third thread in the monitor's runtime gave nothing. So no setting helps, but making
+the pages on another core is worth 40%, which would meet the target. A program can do that for itself. The monitor could, in two ways
+that we only reasoned about:
+
+| Option | Against it |
+|---|---|
+| Push pages into the kernel's cache | A push that races a write or a truncation puts old bytes over new |
+| Open the file through its own mount, and advise | The monitor would wait for itself, on requests that it stops answering once it is fenced |
+
+Either would also hide the reader from us, since it sends no request for a page that is there. And the gain is about 0.1 s of sort's 5,
+at best, because a job that keeps its four cores busy has no other core. We left the target missed.
 
 ## New names
 

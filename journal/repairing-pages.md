@@ -37,3 +37,10 @@ too few to decide anything. We do not know why the slowdown varies so.
 
 The first runs had the job 42% and 49% slower, and we looked for the cause in the memory nodes. Some of it was the
 benchmark, which started a `splitkernel status` every 15 ms during the repair, and let those run on the job's CPUs.
+
+## Scrubbing
+
+At first a corrupt copy was found only when it was read. But reads go to one copy, so the other could be bad for the whole of a job,
+and then one node's loss would kill it. Since a corrupt frame is just a page to pull, a scrub needed only a thread that walks the
+tables and hashes. At 32 MiB/s it took 0.54% of a core on a node that held 2 GiB, and 5 µs a second on an empty one (one quiet host,
+one run each). No other rate was tried.

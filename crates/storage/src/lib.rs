@@ -5,7 +5,6 @@
 //!
 //! Files stay readable and writable without the manager, which only says who is away or draining.
 
-mod format;
 mod leader;
 mod monitor;
 mod names;
@@ -15,3 +14,8 @@ mod store;
 mod upkeep;
 
 pub use monitor::run;
+
+/// Covers chunk files, packs, and the encoding of the names group's state and commands.
+///
+/// 1: the first. 2: the names group keeps leases. 3: and the era of its sessions.
+pub const DISK_FORMAT: u32 = 3;

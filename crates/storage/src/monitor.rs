@@ -61,7 +61,6 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
 impl Monitor {
     async fn start(context: NodeContext) -> anyhow::Result<Self> {
         let folder = context.data_dir();
-        crate::format::claim(folder, context.name)?;
         let store = ChunkStore::open(folder, context.node().capacity.map(|size| size.0))
             .map(Arc::new)
             .with_context(|| format!("cannot keep chunks in {}", folder.display()))?;

@@ -6,13 +6,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use sk_protocol::ids::NodeName;
+use sk_protocol::ids::{NodeName, Role};
 
-/// The version of the folder as a whole. The Raft log and the chunk store also have their own.
-///
-/// 1: the first.
-const FORMAT: &str = "1";
-/// The label is an empty file named like `storage-2.format-1`, which no torn write can damage.
+/// The version of any folder but a storage node's. The Raft log also has its own.
+const FORMAT: u32 = 1;
+/// The label is an empty file named like `memory-2.format-1`, which no torn write can damage.
 const LABEL_SEPARATOR: &str = ".format-";
 /// How long the node's last incarnation may take to finish dying.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
@@ -40,16 +38,17 @@ impl Disk {
 }
 
 fn check_label(dir: &Path, node: NodeName) -> Result<()> {
+    let ours = if node.role == Role::Storage { sk_storage::DISK_FORMAT } else { FORMAT };
     for entry in fs::read_dir(dir)? {
         if let Some((owner, format)) = entry?.file_name().to_string_lossy().split_once(LABEL_SEPARATOR) {
             ensure!(
-                format == FORMAT,
-                "it has format {format} and this build reads format {FORMAT}; run the release that wrote it, \
+                format == ours.to_string(),
+                "it has format {format} and this build reads format {ours}; run the release that wrote it, \
                  or empty the folder so that the node catches up from the others"
             );
             ensure!(owner == node.to_string(), "it belongs to {owner}; give each node a folder of its own");
         }
     }
-    File::create(dir.join(format!("{node}{LABEL_SEPARATOR}{FORMAT}")))?;
+    File::create(dir.join(format!("{node}{LABEL_SEPARATOR}{ours}")))?;
     Ok(())
 }

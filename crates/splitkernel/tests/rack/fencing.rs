@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{CuttableLink, Rack, Running, wait_until};
 
+use crate::storage::names_leader;
+
 const PROMISE: Duration = Duration::from_secs(5);
 const SIGKILL: i32 = 9;
 
@@ -28,14 +30,6 @@ fn start_hoarder(rack: &Rack, node: &str) -> Running {
 fn assert_intact(hoarder: &mut Running) {
     hoarder.write_line("");
     assert_eq!(hoarder.read_line(), "True");
-}
-
-fn names_leader(rack: &Rack) -> String {
-    sk_testkit::wait_for("the storage nodes have a leader", || {
-        let nodes = rack.json("nodes");
-        let leader = nodes.as_array()?.iter().find(|node| node["details"]["names_leader"] == 1)?;
-        leader["name"].as_str().map(String::from)
-    })
 }
 
 /// `compute-1` has a job whose parent is at a terminal, and one whose parent is a job on `compute-0`.

@@ -295,12 +295,3 @@ fn racks_with_one_or_two_storage_nodes_keep_that_many_copies_and_can_grow() {
     lose(&rack, "storage-0");
     verify(&rack, 0..9);
 }
-
-#[test]
-fn a_disk_of_another_format_is_refused() {
-    let rack = storage_rack(1);
-    rack.kill("storage-0");
-    fs::write(rack.disk("storage-0").join("format"), "storage-0 format 999\n").unwrap();
-    let refused = rack.cli("start storage-0");
-    assert!(refused.refusal().contains("format 999"), "{}", refused.refusal());
-}
