@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_sys::measuring::cached_bytes;
@@ -21,6 +22,29 @@ const WALK_EVERY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct TreeWatch {
     samples: Vec<(Instant, u64)>,
+    paged_by: Option<Pager>,
+}
+
+/// The compute monitor that is to keep a job within a cache.
+#[derive(Clone, Copy)]
+struct Pager {
+    monitor: u32,
+    cache_bytes: u64,
+}
+
+impl Pager {
+    /// Memory that passes from one process to another during a walk is counted twice. With the monitor stopped none
+    /// is evicted, so the job can only grow, and a walk gives at least what it held when the monitor stopped.
+    fn while_stopped(self, walk: impl FnOnce() -> u64) -> u64 {
+        let signal = |signal| Pid::from_raw(self.monitor as i32).map(|pid| kill_process(pid, signal));
+        signal(Signal::STOP);
+        while !procfs::is_still(self.monitor) {
+            std::thread::yield_now();
+        }
+        let bytes = walk();
+        signal(Signal::CONT);
+        bytes
+    }
 }
 
 impl TreeWatch {
@@ -38,7 +62,11 @@ impl TreeWatch {
             // When a sharer exits midway, the others' shares grow and pages are counted twice.
             let walk = || spaces.iter().map(|&pid| procfs::proportional_bytes(pid)).sum::<u64>();
             let first = walk();
-            if first > self.peak_bytes() { first.min(walk()) } else { first }
+            match self.paged_by {
+                Some(pager) if first > pager.cache_bytes => pager.while_stopped(walk),
+                _ if first > self.peak_bytes() => first.min(walk()),
+                _ => first,
+            }
         };
         self.samples.push((Instant::now(), bytes));
         Some(bytes)
@@ -96,8 +124,10 @@ pub struct NodeWatch {
 }
 
 impl NodeWatch {
-    pub fn new(monitor: u32, folder: &Path) -> Self {
-        let (files, job, peaks) = Default::default();
+    pub fn new(monitor: u32, folder: &Path, cache_bytes: Option<u64>) -> Self {
+        let (files, samples, peaks) = Default::default();
+        let job =
+            TreeWatch { samples, paged_by: cache_bytes.map(|cache_bytes| Pager { monitor, cache_bytes }) };
         Self { monitor, folder: folder.into(), files, listed: None, job, peaks }
     }
 

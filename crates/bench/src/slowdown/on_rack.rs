@@ -53,7 +53,7 @@ pub fn measure(
     command.arg("-D").arg(&folder).arg("--report").arg(&report).arg("--").args(COMMAND);
     command.env_clear().envs(environment());
 
-    let mut watch = NodeWatch::new(compute.pid()?, &folder);
+    let mut watch = NodeWatch::new(compute.pid()?, &folder, cache_bytes);
     let mut kill_after = kill_memory_node_after;
     let mut killed = Ok(());
     let before = procfs::cpu_seconds_by_part(&nodes);
