@@ -6,7 +6,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::job::Job;
-use crate::state::{ForkState, JobState};
 use crate::table::PAGE;
 
 /// The memory nodes may be away for long, and the holder has other work.
@@ -45,13 +44,18 @@ impl Account {
             let mut state = self.job.state.lock();
             state.promised += pages;
             self.job.settle(state);
-            // Nothing is evicted from a space that forks, and our caller may be the one to end the fork.
-            let forks =
-                |state: &JobState| state.spaces.values().any(|space| space.fork == ForkState::UnderWay);
-            let is_full = |state: &mut JobState| state.room() < 0 && !forks(state) && !self.job.is_killed();
-            self.job.progress.wait_while_for(&mut self.job.state.lock(), is_full, PATIENCE_FOR_ROOM);
+            self.wait_for_room(PATIENCE_FOR_ROOM);
         }
         self.replace(usage, pages);
+    }
+
+    /// Whether the pager has yet to make room for all that has been charged.
+    pub fn is_overdrawn(&self) -> bool {
+        self.job.state.lock().room() < 0
+    }
+
+    pub fn wait_for_room(&self, patience: Duration) {
+        self.job.wait_for_room(patience);
     }
 
     fn replace(&self, usage: Usage, promised: u64) {

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::thread::{CpuSet, sched_setaffinity};
@@ -17,7 +18,7 @@ use crate::fill::{Errands, FaultLogs};
 use crate::handler::Inbox;
 use crate::policy::Geometry;
 use crate::process::Process;
-use crate::state::{JobState, Operation, SpaceState, Waiter};
+use crate::state::{ForkState, JobState, Operation, SpaceState, Waiter};
 use crate::table::{PAGE, PageTable};
 use crate::{Account, KillReason, Node, Space, evict, rescue, worker};
 
@@ -245,6 +246,13 @@ impl Job {
             (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
         }
         self.state.lock()
+    }
+
+    pub fn wait_for_room(&self, patience: Duration) {
+        // Nothing is evicted from a space that forks, and our caller may be the one to end the fork.
+        let forks = |state: &JobState| state.spaces.values().any(|space| space.fork == ForkState::UnderWay);
+        let is_full = |state: &mut JobState| state.room() < 0 && !forks(state) && !self.is_killed();
+        self.progress.wait_while_for(&mut self.state.lock(), is_full, patience);
     }
 
     /// Ends an operation on a space, and unlocks.

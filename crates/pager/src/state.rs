@@ -19,8 +19,10 @@ use crate::statistics::Statistics;
 use crate::table::{Ledger, PAGE, Page, PageTable, REGION, Tick, overlap};
 use crate::turns::Roster;
 
-/// An agent's own code, stack and message pages.
-const AGENT_PAGES: u64 = 16;
+/// An agent's pages for its code, its results and scratch. Its requests take more, as they grow with the batch.
+const AGENT_PAGES: u64 = 3;
+/// The most that a request says about one page: a call, and its argument.
+const REQUEST_BYTES_A_PAGE: u64 = 104;
 /// Kept free for what cannot wait for room: urgent faults, and growth that we hear of afterwards.
 const MARGIN_PAGES: u64 = 192;
 
@@ -82,8 +84,6 @@ pub struct SpaceState {
     pub pinned_pages: u64,
     /// Faults that met an operation, a change or a fork.
     pub waiting: Vec<Waiter>,
-    /// What a newborn child inherited. It cannot have copied any of it, so it is not charged yet.
-    pub unborn_pages: u64,
     pub layout_published: bool,
     pub closing: bool,
     /// A page that the table calls cached, and how many times in a row it has faulted all the same.
@@ -159,19 +159,15 @@ impl JobState {
     }
 
     fn unpaged(&self) -> u64 {
-        self.others.local_bytes.div_ceil(PAGE) + AGENT_PAGES * self.spaces.len() as u64
+        let agent = AGENT_PAGES + (self.geometry.batch * REQUEST_BYTES_A_PAGE).div_ceil(PAGE);
+        self.others.local_bytes.div_ceil(PAGE) + agent * self.spaces.len() as u64
     }
 
     /// How many more pages fit in the cache. It is negative while there are too many.
     pub fn room(&self) -> i64 {
         let pageable = self.geometry.limit.saturating_sub(self.unpaged() + self.promised + MARGIN_PAGES);
         let buffers = (self.fill_buffers.paid_for() + self.eviction_buffers.paid_for()) * self.geometry.batch;
-        let unborn = match self.ledger.inherited {
-            0 => 0,
-            _ => self.spaces.values().map(|space| space.unborn_pages).sum(),
-        };
-        (pageable.max(self.immovable + self.geometry.floor()) + unborn) as i64
-            - (self.ledger.cached() + buffers) as i64
+        pageable.max(self.immovable + self.geometry.floor()) as i64 - (self.ledger.cached() + buffers) as i64
     }
 
     /// The room beyond the headroom.
@@ -275,7 +271,6 @@ impl SpaceState {
             pins: Vec::new(),
             pinned_pages: 0,
             waiting: Vec::new(),
-            unborn_pages: 0,
             layout_published: false,
             closing: false,
             doubted: (0, 0),

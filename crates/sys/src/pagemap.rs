@@ -33,11 +33,10 @@ impl PageEntry {
         self.0 >> 56 & 1 == 1
     }
 
-    /// The physical frame, if another mapping has it too.
-    pub fn shared_frame(self) -> Option<u64> {
-        let (present, exclusive, frame) =
-            (self.0 >> 63 == 1, self.0 >> 56 & 1 == 1, self.0 & ((1 << 55) - 1));
-        (present && !exclusive && frame != 0).then_some(frame)
+    /// The physical frame.
+    pub fn frame(self) -> Option<u64> {
+        let (present, frame) = (self.0 >> 63 == 1, self.0 & ((1 << 55) - 1));
+        (present && frame != 0).then_some(frame)
     }
 }
 

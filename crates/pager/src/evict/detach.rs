@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use sk_protocol::page::{PAGE_BYTES, REGION_BYTES};
 use sk_sys::agent::Syscall;
@@ -12,6 +13,8 @@ use super::Batch;
 use crate::process::{Inside, Process};
 use crate::rescue::copy_out;
 use crate::table::{PAGE, Page, addresses_of, pages_of, runs};
+
+const PATIENCE_FOR_EVENTS: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -54,6 +57,20 @@ fn address_runs(pages: &[Page]) -> Vec<Range<u64>> {
     runs(pages.iter().copied()).iter().map(addresses_of).collect()
 }
 
+/// The kernel refuses until a thread that has reported a `fork` or an `mremap` has run again. Giving up at once would
+/// go through the whole cache in that time, and find nothing that can be evicted.
+fn protect_patiently(process: &Process, range: Range<u64>) -> io::Result<()> {
+    let deadline = Instant::now() + PATIENCE_FOR_EVENTS;
+    loop {
+        match process.uffd.protect(range.clone()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock && Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_micros(50));
+            }
+            result => return result,
+        }
+    }
+}
+
 fn protect_and_drop(
     process: &Process,
     inside: &Inside,
@@ -61,7 +78,7 @@ fn protect_and_drop(
     buffer: &mut [u8],
 ) -> io::Result<Vec<bool>> {
     let runs = address_runs(pages);
-    let protected = process.uffd.protect(runs[0].start..runs[runs.len() - 1].end);
+    let protected = protect_patiently(process, runs[0].start..runs[runs.len() - 1].end);
     let protected = protected.or_else(|_| runs.iter().try_for_each(|run| process.uffd.protect(run.clone())));
     if protected.and_then(|()| copy_out(inside, &runs, buffer)).is_err() {
         return Ok(vec![false; pages.len()]);

@@ -177,7 +177,9 @@ fn record(state: &mut JobState, batch: &Batch, fates: &[Fate]) -> (Vec<(PageVers
                 (Method::Copy, _) => entry.without(Entry::BUSY),
                 // It is no longer protected, and should not be tried again at once.
                 (_, Fate::Untouched) => {
-                    entry.without(Entry::RESIDENCY).with(Entry::CACHED).stamped(ledger.now)
+                    let doubt =
+                        if entry.has(Entry::SHARED | Entry::INHERITED) { Entry::INHERITED } else { 0 };
+                    entry.without(Entry::RESIDENCY).with(Entry::CACHED | doubt).stamped(ledger.now)
                 }
                 _ => entry.without(Entry::RESIDENCY).stamped(ledger.now),
             };

@@ -45,6 +45,7 @@ pub struct Hint {
 
 pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: bool) -> Plan {
     let (id, page) = (fault.process.id, fault.page);
+    let is_full = state.room() < 1;
     let Some(space) = state.spaces.get_mut(&id).filter(|space| !space.closing) else { return Plan::Ignore };
     let entry = space.table.entry(page);
     let is_mapped = space.table.layout.at(page).is_some();
@@ -60,6 +61,10 @@ pub fn for_fault(state: &mut JobState, fault: &Waiter, protected: bool, alone: b
     }
     if space.is_changing(&(page..page + 1)) || (!is_mapped && space.change.is_some()) || (forking && !alone) {
         return Plan::Wait;
+    }
+    // The thread that forks takes no fault until its child is born, and eviction goes on from then.
+    if forking && is_full && !space.is_in_hand(&(page..page + 1)) {
+        return Plan::WaitForRoom;
     }
     // Neither can evict yet, and what they wait for is needed before they can.
     let urgent = forking || !space.process.is_attached() || space.is_in_hand(&(page..page + 1));

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
@@ -13,18 +14,23 @@ use crate::sharing;
 use crate::state::{ForkState, SpaceState};
 use crate::table::ALL_PAGES;
 
+/// Nothing is evicted during a fork, so each lets eviction catch up first. But that may be waiting for the supervisor.
+const PATIENCE_FOR_ROOM: Duration = Duration::from_millis(20);
+
 /// While this lives and the child is unborn, the parent evicts nothing and fills one page at a time.
 pub struct Fork(Option<Space>);
 
 impl Space {
     /// Call this before the kernel runs a `fork`. A space has one fork at a time.
     pub fn begin_fork(&self) -> Fork {
+        self.0.job.wait_for_room(PATIENCE_FOR_ROOM);
         let mut forking = self.0.process.forking.write();
         let mut state = self.0.job.state.lock();
         if let Some(space) = state.spaces.get_mut(&self.id()) {
             assert_eq!(std::mem::replace(&mut space.fork, ForkState::UnderWay), ForkState::None);
         }
         self.0.wait_for_quiet(&mut state, &ALL_PAGES);
+        sharing::prepare_fork(&self.0.job, &mut state, self.id());
         *forking = true;
         Fork(Some(self.clone()))
     }
@@ -34,9 +40,6 @@ impl Space {
         self.0.process.attach(agent)?;
         let job = &self.0.job;
         let mut state = job.state.lock();
-        if let Some(space) = state.spaces.get_mut(&self.id()) {
-            space.unborn_pages = 0;
-        }
         if state.needs_room() {
             sharing::census(job, &mut state);
         }
@@ -87,7 +90,7 @@ pub fn add_child(job: &Arc<Job>, parent: &Process, uffd: Userfaultfd) -> io::Res
         return Err(io::Error::other("a process forked unseen"));
     };
     space.fork = ForkState::Born(child.id);
-    let (cached_before, stored_before) = (state.ledger.cached(), state.ledger.stored());
+    let stored_before = state.ledger.stored();
     let (table, discards) = space.table.fork(&mut state.ledger);
     // These only queue, and the lock keeps them ahead of any later write by either process.
     if state.ledger.stored() > stored_before {
@@ -95,8 +98,7 @@ pub fn add_child(job: &Arc<Job>, parent: &Process, uffd: Userfaultfd) -> io::Res
         discards.into_iter().for_each(|numbers| job.pages.discard(child.id, numbers));
     }
     let waiters = std::mem::take(&mut space.waiting);
-    let unborn_pages = state.ledger.cached() - cached_before;
-    state.spaces.insert(child.id, SpaceState { unborn_pages, ..SpaceState::new(child.clone(), table) });
+    state.spaces.insert(child.id, SpaceState::new(child.clone(), table));
     job.settle_waking(guard, waiters);
     job.listen_to(&child)
 }

@@ -16,7 +16,7 @@ use sk_protocol::page::SpaceId;
 use crate::job::Job;
 use crate::process::Process;
 use crate::state::{JobState, SpaceState};
-use crate::table::{ALL_PAGES, Page, pages_of};
+use crate::table::{ALL_PAGES, Page, addresses_of, pages_of};
 use crate::{fill, sharing};
 
 /// Dropping the last clone closes the space.
@@ -52,6 +52,13 @@ impl Space {
         let state = self.0.job.state.lock();
         let tables = state.spaces.get(&self.id()).map(|space| &space.table);
         tables.is_some_and(|table| table.regions.values().any(|region| region.stored() > 0))
+    }
+
+    /// The parts of `range` that it pages. They include what stacks have grown into, which takes no call.
+    pub fn paged_within(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let state = self.0.job.state.lock();
+        let extents = state.spaces.get(&self.id()).map(|space| space.table.layout.within(&pages_of(range)));
+        extents.iter().flatten().map(|extent| addresses_of(&extent.pages)).collect()
     }
 
     /// Stops evictions from `range`. It fetches nothing: touch the pages afterwards to bring them in.

@@ -77,6 +77,11 @@ impl Region {
         self.stored.into()
     }
 
+    /// Its cached pages that are charged one by one.
+    pub fn unshared(&self) -> u64 {
+        (self.cached - self.shared).into()
+    }
+
     pub fn has_shared_pages(&self) -> bool {
         self.shared > 0
     }

@@ -47,6 +47,12 @@ impl Block {
         let cached = self.cached | self.leaving;
         [cached | self.stored, cached, self.leaving, self.stored].map(|bits| bits.count_ones().into())
     }
+
+    /// From the first page that is leaving to the last, if the block has this index.
+    fn leaving_span(&self, index: u64) -> Range<u64> {
+        let (below, above) = (self.leaving.trailing_zeros(), self.leaving.leading_zeros());
+        index * BLOCK_PAGES + u64::from(below)..(index + 1) * BLOCK_PAGES - u64::from(above)
+    }
 }
 
 /// The bits of block `index` that lie in `pages`.
@@ -113,12 +119,14 @@ impl Blocks {
 
     /// Whether an eviction under way covers some of these pages, and so may be waiting for their locks.
     pub fn is_leaving(&self, file: SpaceId, pages: &Range<u64>) -> bool {
-        self.within(file, pages).any(|(_, block)| block.leaving != 0)
+        self.within(file, pages)
+            .map(|(key, block)| block.leaving_span(key.1))
+            .any(|span| span.start.max(pages.start) < span.end.min(pages.end))
     }
 
     /// Takes the oldest blocks, which hold at least so many pages if there are that many.
     pub fn begin_eviction(&mut self, pages: u64) -> Vec<Victim> {
-        let (goal, mut keys, mut busy) = (self.leaving_pages + pages, Vec::new(), Vec::new());
+        let (goal, mut spans, mut busy) = (self.leaving_pages + pages, Vec::new(), Vec::new());
         while self.leaving_pages < goal
             && let Some(key) = self.line.pop_front()
         {
@@ -126,19 +134,16 @@ impl Blocks {
                 (0, 0) => block.is_in_line = false,
                 (0, _) => {
                     (block.leaving, block.cached, block.is_in_line) = (block.cached, 0, false);
-                    keys.push(key);
+                    spans.push((key.0, block.leaving_span(key.1)));
                 }
                 _ => busy.push(key),
             });
         }
         self.line.extend(busy);
-        keys.sort_unstable();
-        let runs = keys.chunk_by(|left, right| (left.0, left.1 + 1) == *right);
-        runs.map(|run| Victim {
-            file: run[0].0,
-            pages: run[0].1 * BLOCK_PAGES..(run[0].1 + run.len() as u64) * BLOCK_PAGES,
-        })
-        .collect()
+        spans.sort_unstable_by_key(|(file, span)| (*file, span.start));
+        // Reads within a victim cannot be made to wait, so it must not reach beyond what is cached.
+        let runs = spans.chunk_by(|left, right| (left.0, left.1.end) == (right.0, right.1.start));
+        runs.map(|run| Victim { file: run[0].0, pages: run[0].1.start..run[run.len() - 1].1.end }).collect()
     }
 
     pub fn end_eviction(&mut self, victim: &Victim) {
@@ -184,7 +189,8 @@ mod tests {
         blocks.note_cached(FILE, &(60..130));
         blocks.store(FILE, 60, Digest::default());
         let victims = blocks.begin_eviction(5);
-        assert_eq!(victims, [Victim { file: FILE, pages: 0..128 }]);
+        assert_eq!(victims, [Victim { file: FILE, pages: 60..128 }]);
+        assert!(blocks.is_leaving(FILE, &(50..61)) && !blocks.is_leaving(FILE, &(50..60)));
         assert_eq!(blocks.cached_pages, 70);
         blocks.end_eviction(&victims[0]);
         assert_eq!((blocks.cached_pages, blocks.used_pages), (2, 3));

@@ -53,6 +53,8 @@ pub struct State {
     /// Calls that write to pages behind the page tables. Dropping a page could lose that write, so while there
     /// are any, all pages stay.
     pub pins: u32,
+    /// No eviction may begin, but reads must still wait for room.
+    is_about_to_be_pinned: bool,
     /// What counts against the reservation.
     charged_bytes: u64,
     /// For the fetchers, which also try again what has waited.
@@ -83,6 +85,7 @@ impl Volume {
             contents: Contents::new(memory.salt()),
             budget: Budget::new(memory.cache_bytes(), 0),
             pins: 0,
+            is_about_to_be_pinned: false,
             charged_bytes: 0,
             ready: VecDeque::new(),
             waiting: Vec::new(),
@@ -132,6 +135,10 @@ impl Volume {
     pub fn submit(self: &Arc<Self>, request: DataRequest<&[u8]>) {
         let mut state = self.state.lock();
         request.note_cached(&mut state);
+        if state.has_threads && request.takes_room() && self.account.is_overdrawn() {
+            state.ready.push_back(request.into_owned());
+            return self.settle(&mut state);
+        }
         match request.attempt(&mut state, &Fetched::default()) {
             Ok(answer) => self.answer(state, request, answer),
             Err(obstacle) => {
@@ -169,9 +176,11 @@ impl Volume {
                 self.evicted.wait(&mut state);
             }
         }
+        state.is_about_to_be_pinned = true;
+        self.evicted.wait_while(&mut state, |state| state.contents.blocks.leaving_pages > 0);
+        state.is_about_to_be_pinned = false;
         state.pins += 1;
         self.settle(&mut state);
-        self.evicted.wait_while(&mut state, |state| state.contents.blocks.leaving_pages > 0);
     }
 
     pub fn abandon(&self) {
@@ -237,6 +246,6 @@ impl State {
 
     fn must_evict(&self) -> bool {
         let staying = self.contents.blocks.cached_pages - self.contents.blocks.leaving_pages;
-        self.pins == 0 && staying * PAGE > self.budget.eviction_start_bytes()
+        self.pins == 0 && !self.is_about_to_be_pinned && staying * PAGE > self.budget.eviction_start_bytes()
     }
 }

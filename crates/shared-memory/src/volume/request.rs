@@ -72,6 +72,10 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
             .filter(|pages| pages.end <= FILE_BYTES_MAX / PAGE)
     }
 
+    pub(super) fn takes_room(&self) -> bool {
+        self.cached_pages().is_some()
+    }
+
     pub(super) fn note_cached(&self, state: &mut State) {
         if let Some(pages) = self.cached_pages() {
             state.contents.blocks.note_cached(space_of(self.ino), &pages);

@@ -16,6 +16,8 @@ const FETCHERS: usize = 3;
 const SEND_BATCH_PAGES: usize = 256;
 /// The budget changes with the rest of the job, also while no shared page is touched.
 const BUDGET_REVIEW: Duration = Duration::from_millis(50);
+/// Private memory gives way in the background. That can need a lock which the thread that we keep waiting holds.
+const PATIENCE_FOR_PRIVATE_MEMORY: Duration = Duration::from_millis(20);
 const PATIENCE_FOR_A_LOCK: Duration = Duration::from_millis(200);
 
 impl PageSource for Outgoing {
@@ -50,6 +52,9 @@ impl Volume {
     }
 
     fn complete(self: &Arc<Self>, request: DataRequest, reader: &mut Reader) {
+        if request.takes_room() {
+            self.account.wait_for_room(PATIENCE_FOR_PRIVATE_MEMORY);
+        }
         let mut fetched = Fetched::default();
         loop {
             let _fetching = self.fetching.read();
