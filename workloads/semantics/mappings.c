@@ -175,6 +175,29 @@ PROMISE(a_file_mapping_that_is_made_writable_later_is_paged) {
     CHECK(holds_at(a + 91 * MIB, 5 * MIB, 1, 91 * MIB));
 }
 
+PROMISE(a_file_mapping_is_paged_with_its_advice_and_its_key) {
+    char *a = mmap(NULL, 48 * MIB, PROT_READ, MAP_PRIVATE, filled_file(48 * MIB, 1), 0);
+    // Without such hardware it is -1, which asks for no key.
+    int key = pkey_alloc(0, 0);
+    CHECK(madvise(a, 48 * MIB, MADV_DONTFORK) == 0 && pkey_mprotect(a, 48 * MIB, PROT_READ, key) == 0);
+    CHECK(pkey_mprotect(a, 48 * MIB, READ_WRITE, key) == 0);
+    fill(a, 40 * MIB, 2);
+    CHECK(!on_rack() || resident_bytes(a, 48 * MIB) < 16 * MIB);
+    CHECK(holds(a, 40 * MIB, 2) && holds_at(a + 40 * MIB, 8 * MIB, 1, 40 * MIB));
+    CHECK(WTERMSIG(status_of(IN_CHILD(*(volatile char *)a))) == SIGSEGV);
+    CHECK(madvise(a, 48 * MIB, MADV_DOFORK) == 0 && status_of(IN_CHILD(CHECK(holds(a, 40 * MIB, 2)))) == 0);
+    if (key >= 0) CHECK(WTERMSIG(status_of(IN_CHILD(pkey_set(key, PKEY_DISABLE_ACCESS); *(volatile char *)a))) == SIGSEGV);
+}
+
+PROMISE(a_file_mapping_that_was_locked_is_paged_once_unlocked) {
+    char *a = mmap(NULL, 4 * MIB, PROT_READ, MAP_PRIVATE, filled_file(4 * MIB, 1), 0);
+    CHECK(mlock(a, 4 * MIB) == 0 && mprotect(a, 4 * MIB, READ_WRITE) == 0);
+    fill(a, 3 * MIB, 2);
+    CHECK(munlock(a, 4 * MIB) == 0);
+    for (double end = now() + 60; on_rack() && resident_bytes(a, 4 * MIB) > 0; churn()) CHECK(now() < end);
+    CHECK(holds(a, 3 * MIB, 2) && holds_at(a + 3 * MIB, MIB, 1, 3 * MIB));
+}
+
 static void *keep_counting(void *counter) {
     for (long count = 0;; count++) CHECK((*(volatile long *)counter)++ == count);
 }

@@ -59,6 +59,36 @@ PROMISE(load_libraries_into_a_full_cache) {
     usleep(500000);
 }
 
+static void *keep_storing(void *memory) {
+    for (;;)
+        for (long at = 0; at < 11 * MIB; at += PAGE) ((volatile char *)memory)[at]++;
+}
+
+// The same.
+PROMISE(fork_while_a_thread_stores_to_a_full_cache) {
+    fill(map(32 * MIB, 0), 32 * MIB, 1);
+    start_thread(keep_storing, map(11 * MIB, 0));
+    for (int round = 0; round < 20; round++) {
+        usleep(50000);
+        CHECK(status_of(IN_CHILD(usleep(20000))) == 0);
+    }
+}
+
+// The same.
+PROMISE(fork_without_pause_while_a_thread_grows) {
+    churn();
+    churn_for_ever();
+    for (int round = 0; round < 300; round++) CHECK(status_of(IN_CHILD()) == 0);
+}
+
+// The same.
+PROMISE(fill_shared_memory_from_many_processes_when_the_cache_is_full) {
+    fill(map(32 * MIB, 0), 32 * MIB, 1);
+    fill(map(16 * MIB, MAP_SHARED), 16 * MIB, 1);
+    for (int i = 0; i < 16; i++) IN_CHILD(fill(map(8 * MIB, MAP_SHARED), 8 * MIB, i));
+    for (int i = 0; i < 16; i++) CHECK(wait(&(int){0}) > 0);
+}
+
 PROMISE(small_file_mappings_are_paged_once_they_crowd_the_cache) {
     enum { LIBRARIES = 24 };
     int file = filled_file(MIB, 0);
@@ -137,6 +167,7 @@ PROMISE(no_call_changes_memory_unseen) {
     FAILS(syscall(SYS_userfaultfd, 1), EPERM);
     FAILS(syscall(SYS_io_uring_setup, 1, a), EPERM);
     FAILS(madvise(a, MIB, MADV_MERGEABLE), EINVAL);
+    FAILS(madvise(map(MIB, MAP_GROWSDOWN), MIB, MADV_WIPEONFORK), EINVAL);
     long own = syscall(SYS_pidfd_open, getpid(), 0);
     FAILS(syscall(SYS_process_madvise, own, (long[]){(long)a, MIB}, 1, MADV_DONTNEED, 0), EINVAL);
     pid_t child = syscall(SYS_clone, CLONE_UNTRACED | SIGCHLD, 0, 0, 0, 0);

@@ -153,3 +153,46 @@ PROMISE(shared_memory_is_paged_between_calls_that_pin_it) {
     CHECK(status_of(writers[0]) == 0 && status_of(writers[1]) == 0);
     for (long at = 0; at < LARGE; at += MIB) CHECK(holds(a + at, MIB, at / MIB));
 }
+
+static void *keep_checking_residency(void *shared) {
+    for (;;) CHECK(!on_rack() || resident_bytes(shared, LARGE) <= 20 * MIB);
+}
+
+static void ignore(int signal) { (void)signal; }
+
+PROMISE(shared_memory_is_paged_during_one_long_remote_write) {
+    enum { PARTS = 100, PART = 500001 };
+    char *source = map(LARGE, 0), *target = map(LARGE, MAP_SHARED);
+    struct iovec all = {source, LARGE}, parts[PARTS];
+    fill(source, LARGE, 1);
+    start_thread(keep_checking_residency, target);
+    signal(SIGALRM, ignore);
+    ualarm(1000, 1000);
+    CHECK(process_vm_writev(getpid(), &all, 1, &(struct iovec){target, LARGE}, 1, 0) == LARGE && holds(target, LARGE, 1));
+    for (int i = 0; i < PARTS; i++) parts[i] = (struct iovec){target + (PARTS - 1 - i) * PART, PART};
+    CHECK(process_vm_writev(getpid(), &all, 1, parts, PARTS, 0) == PARTS * PART);
+    for (int i = 0; i < PARTS; i++) CHECK(memcmp(parts[i].iov_base, source + i * PART, PART) == 0);
+
+    CHECK(mprotect(target + 3 * MIB, PAGE, PROT_NONE) == 0);
+    CHECK(process_vm_writev(getpid(), &all, 1, &(struct iovec){target, LARGE}, 1, 0) == 3 * MIB);
+    FAILS(process_vm_writev(getpid(), &all, 1, &(struct iovec){target + 3 * MIB, 9 * MIB}, 1, 0), EFAULT);
+    sigset_t blocked;
+    CHECK(sigprocmask(SIG_BLOCK, NULL, &blocked) == 0 && sigisemptyset(&blocked));
+}
+
+PROMISE(small_shared_mappings_are_paged_however_many_processes_have_them) {
+    enum { PROCESSES = 48, SMALL = 200 * PAGE };
+    volatile long *resident = (long *)map(PAGE, MAP_SHARED);
+    pid_t children[PROCESSES];
+    for (int i = 0; i < PROCESSES; i++) resident[i] = SMALL;
+    for (int i = 0; i < PROCESSES; i++)
+        children[i] = IN_CHILD({
+            char *own = map(SMALL, MAP_SHARED);
+            for (fill(own, SMALL, i); resident[PROCESSES] == 0; usleep(50000)) resident[i] = resident_bytes(own, SMALL);
+            CHECK(holds(own, SMALL, i));
+        });
+    for (long end = now() + 60, total = GIB; on_rack() && total > 16 * MIB; usleep(10000))
+        for (int i = total = 0; i < PROCESSES; i++) total += resident[i], CHECK(now() < end);
+    resident[PROCESSES] = 1;
+    for (int i = 0; i < PROCESSES; i++) CHECK(status_of(children[i]) == 0);
+}

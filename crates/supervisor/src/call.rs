@@ -158,7 +158,7 @@ impl Call {
             libc::SYS_mlock | libc::SYS_mlock2 => Self::Layout(Lock(covering()?)),
             libc::SYS_munlock => Self::Layout(Unlock(covering()?)),
             libc::SYS_munlockall => Self::Layout(Unlock(0..ADDRESS_LIMIT)),
-            libc::SYS_mprotect => Self::Layout(MakeWritable(pages(a, b)?)),
+            libc::SYS_mprotect | libc::SYS_pkey_mprotect => Self::Layout(MakeWritable(pages(a, b)?)),
             libc::SYS_shmat => {
                 Self::Layout(LayoutCall::Attach(self::Attach { id: a as i32, address: b, flags: c as i32 }))
             }

@@ -1,6 +1,6 @@
 //! What all of a job's address spaces have in common.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::fs::File;
 use std::io;
 
@@ -16,6 +16,8 @@ pub struct Job {
     pub memory: JobMemory,
     pub shared_files: SharedFiles,
     pub segments: RefCell<Segments>,
+    /// All the shared anonymous mappings that have been left to the kernel. We cannot tell when one is gone.
+    pub unpaged_shared_bytes: Cell<u64>,
     pub machine: Machine,
     pub userfaultfd_device: File,
     /// Taken from the first process when it has installed the filter.
@@ -30,8 +32,8 @@ impl Job {
             io::Error::new(error.kind(), text)
         })?;
         crate::paged::allow_growing_stacks()?;
-        let (segments, hatch) = Default::default();
-        Ok(Self { memory, shared_files, segments, machine, userfaultfd_device, hatch })
+        let (segments, unpaged_shared_bytes, hatch) = Default::default();
+        Ok(Self { memory, shared_files, segments, unpaged_shared_bytes, machine, userfaultfd_device, hatch })
     }
 
     pub fn hatch(&self) -> io::Result<&Hatch> {

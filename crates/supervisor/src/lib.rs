@@ -16,6 +16,7 @@ mod job;
 mod paged;
 mod procfs;
 mod reach;
+mod remote_write;
 mod restart;
 mod segments;
 mod stops;

@@ -106,15 +106,25 @@ pub fn may_write(pid: i32, mapping: &Mapping) -> bool {
     std::fs::symlink_metadata(mapped_file_path(pid, mapping)).is_ok_and(|link| link.mode() & 0o200 != 0)
 }
 
-/// Whether a mapping is not locked, not kept from children, and has no protection key.
-pub fn is_plain(pid: i32, mapping: &Mapping) -> bool {
+/// What a program has asked for in a mapping, besides its protection.
+pub struct Settings {
+    pub is_locked: bool,
+    pub is_omitted_on_fork: bool,
+    pub protection_key: u64,
+}
+
+pub fn settings(pid: i32, mapping: &Mapping) -> Option<Settings> {
     let smaps = read(pid, "smaps").unwrap_or_default();
     let start = format!("{:08x}-", mapping.range.start);
     let field = |label| {
         smaps.lines().skip_while(|line| !line.starts_with(&start)).find_map(|line| line.strip_prefix(label))
     };
-    field("VmFlags:").is_some_and(|flags| !flags.contains(" lo") && !flags.contains(" dc"))
-        && field("ProtectionKey:").is_none_or(|key| key.trim() == "0")
+    let flags = field("VmFlags:")?;
+    Some(Settings {
+        is_locked: flags.contains(" lo"),
+        is_omitted_on_fork: flags.contains(" dc"),
+        protection_key: field("ProtectionKey:").map_or(Ok(0), |key| key.trim().parse()).ok()?,
+    })
 }
 
 /// The type and device number of one of the task's open files. Its file system is not asked.

@@ -54,6 +54,8 @@ promises! {
         a_private_mapping_ends_where_its_file_does,
         a_file_mapping_that_is_made_writable_later_is_paged,
         a_file_mapping_that_is_made_writable_bit_by_bit_is_paged,
+        a_file_mapping_is_paged_with_its_advice_and_its_key,
+        a_file_mapping_that_was_locked_is_paged_once_unlocked,
         locked_pages_stay_local_until_unlocked,
     ],
     shared: [
@@ -64,6 +66,8 @@ promises! {
         removed_segments_give_their_memory_back,
         shared_memory_is_paged_during_direct_io,
         shared_memory_is_paged_between_calls_that_pin_it,
+        shared_memory_is_paged_during_one_long_remote_write,
+        small_shared_mappings_are_paged_however_many_processes_have_them,
     ],
     segments: [
         large_bss_and_data_are_paged,
@@ -99,6 +103,20 @@ promises! {
         ignored_signals_do_not_cut_a_write_short,
         ignored_signals_do_not_cut_other_transfers_short,
     ],
+    rarities: [
+        forks_and_mappings_get_done_under_a_fast_timer,
+        a_mapping_that_grows_down_is_paged_and_can_be_replaced,
+        shared_memory_can_be_aliased_moved_and_punched,
+        hints_change_no_byte,
+        priority_inheritance_works_while_forks_protect_its_word,
+        clone_shares_or_copies_memory_whatever_else_it_shares,
+        a_private_view_of_shared_memory_keeps_its_own_stores,
+        a_file_can_be_written_and_read_through_its_own_private_mapping,
+        a_file_mapping_is_paged_as_it_is_moved_and_grown,
+        a_process_that_hardens_itself_is_paged_all_the_same,
+        a_reservation_made_of_pieces_moves_as_one,
+        moving_two_mappings_at_once_spares_what_lies_under_the_hole_between_them,
+    ],
     rack: [
         mappings_and_forks_may_exceed_the_nodes_ram,
         populating_and_locking_everything_stay_within_the_cache,
@@ -123,13 +141,31 @@ fn locked_pages_may_exceed_the_cache_and_are_reported() {
     assert!(report["peak_unpaged_bytes"].as_u64().unwrap() >= 5 << 20, "{report}");
 }
 
-#[test]
-fn room_is_made_before_a_library_is_loaded_into_a_full_cache() {
+fn stays_within_its_cache(program: &str) {
     let rack = Rack::up("");
-    let (job, report) =
-        rack.run_with_report(OPTIONS, &[&rack.install(build("rack").1), "load_libraries_into_a_full_cache"]);
+    let (job, report) = rack.run_with_report(OPTIONS, &[&rack.install(build("rack").1), program]);
     job.succeeded();
     assert!(report["peak_cache_bytes"].as_u64().unwrap() <= 16 << 20, "{report}");
+}
+
+#[test]
+fn room_is_made_before_a_library_is_loaded_into_a_full_cache() {
+    stays_within_its_cache("load_libraries_into_a_full_cache");
+}
+
+#[test]
+fn a_parent_cannot_outgrow_the_cache_by_copying_what_it_has_just_shared() {
+    stays_within_its_cache("fork_while_a_thread_stores_to_a_full_cache");
+}
+
+#[test]
+fn one_fork_after_another_does_not_keep_eviction_from_running() {
+    stays_within_its_cache("fork_without_pause_while_a_thread_grows");
+}
+
+#[test]
+fn shared_memory_waits_for_room_however_many_processes_fill_it() {
+    stays_within_its_cache("fill_shared_memory_from_many_processes_when_the_cache_is_full");
 }
 
 #[test]

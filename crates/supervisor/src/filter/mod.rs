@@ -54,7 +54,7 @@ fn layout_rules() -> Rules {
     ];
     // Allocators and compilers make small ones all the time. The patrol finds what those add up to.
     let large = [argument(1).is_at_least(LARGE_FILE_MAPPING as u32), !argument_high(1).is(0)];
-    let mprotect = large.map(|large| (vec![protection.has_any(PROT_WRITE), large], Trap)).into();
+    let mprotect: Vec<_> = large.map(|large| (vec![protection.has_any(PROT_WRITE), large], Trap)).into();
     let mut madvise = any_of(TRACKED_ADVICE.map(|advice| argument(2).is(advice)), Trap);
     madvise.push((vec![argument(2).is(MADV_GUARD_INSTALL)], Refuse(EINVAL)));
     // Merging a page loses its write protection, so a store could slip in while it is evicted.
@@ -67,7 +67,8 @@ fn layout_rules() -> Rules {
         (SYS_mmap, mmap),
         (SYS_munmap, always(Trap)),
         (SYS_mremap, always(Trap)),
-        (SYS_mprotect, mprotect),
+        (SYS_mprotect, mprotect.clone()),
+        (SYS_pkey_mprotect, mprotect),
         (SYS_madvise, madvise),
         (SYS_process_madvise, vec![(hints.map(|hint| !argument(3).is(hint)).into(), Refuse(EINVAL))]),
         (SYS_brk, always(Trap)),

@@ -16,6 +16,7 @@ use sk_sys::ptrace::{Registers, Tracee};
 use super::Paged;
 use super::files::Backing;
 use super::layout::Traits;
+use super::shared::{count_if_shared, needs_file};
 use crate::call::{Attach, LayoutCall, Map, PAGE, Remap, overlap, pages};
 use crate::job::Job;
 use crate::procfs;
@@ -56,6 +57,7 @@ enum Kind {
 
 enum Source {
     Zero,
+    Stack,
     File(File, u64),
 }
 
@@ -105,6 +107,7 @@ impl Paged {
         }
         let named = if let LayoutCall::Map(map) = &call { map.names() } else { None };
         self.keep_heap_margin_out_of(ranges.iter().chain(&named))?;
+        ranges.iter().for_each(|range| self.follow_growth(range));
         let is_paged = ranges.iter().any(|range| self.layout.touches(range));
         let mut registers = *entry;
         let kind = match call {
@@ -127,7 +130,9 @@ impl Paged {
             }
             LayoutCall::Advise(range, MADV_DONTNEED) => Kind::Discard(self.up_to_first_lock(range)),
             LayoutCall::Advise(range, MADV_DONTNEED_LOCKED) => Kind::Discard(range),
-            LayoutCall::Advise(range, MADV_WIPEONFORK) if !self.is_plain_anonymous(&range)? => {
+            LayoutCall::Advise(range, MADV_WIPEONFORK)
+                if !self.is_plain_anonymous(&range)? || self.layout.grows_down(&range) =>
+            {
                 return Ok(refuse(EINVAL));
             }
             LayoutCall::Advise(range, advice) => Kind::Inherit(range, advice),
@@ -166,9 +171,10 @@ impl Paged {
             return Ok(refuse(ENOMEM));
         }
         let paged = match backing {
+            Backing::Anonymous if map.has(MAP_GROWSDOWN) => Some(Source::Stack),
             Backing::Anonymous => Some(Source::Zero),
             Backing::LargePrivateFile(file) => Some(Source::File(file, map.offset)),
-            Backing::SharedAnonymous if self.wants_file_for(map)? => {
+            Backing::SharedAnonymous if needs_file(job, map) => {
                 return self.map_instead(job, tracee, map, replaces, |paged| paged.map_new_file(job, map));
             }
             Backing::Sealable(file, seals) => {
@@ -189,8 +195,8 @@ impl Paged {
             let dropped = MAP_POPULATE | MAP_LOCKED;
             registers.r10 = (map.flags & !dropped | MAP_ANONYMOUS | MAP_NORESERVE) as u64;
         } else {
-            let is_own = map.has(MAP_ANONYMOUS) || !map.is_shared();
-            self.unpaged.note_change(if is_own && map.is_writable() { map.length } else { 0 });
+            count_if_shared(job, tracee, map);
+            self.unpaged.note_change(if !map.is_shared() && map.is_writable() { map.length } else { 0 });
             if held.is_none() {
                 return Ok(Plan::Ignore);
             }
@@ -234,6 +240,7 @@ impl Paged {
                 let mut change = self.guard(held.take(), &range);
                 match paged {
                     Some(Source::Zero) => self.add(&mut change, range, Traits::default())?,
+                    Some(Source::Stack) => self.add(&mut change, range, Traits::of_stack())?,
                     Some(Source::File(file, offset)) => {
                         self.add(&mut change, range, Traits::of_file(Arc::new(file), offset, start))?;
                     }
@@ -241,7 +248,8 @@ impl Paged {
                 }
             }
             (Kind::Unmap(range), Some(Ok(_))) => self.remove(&mut self.guard(held.take(), &range), range),
-            (Kind::Remap(remap), Some(Ok(to))) => {
+            // Other mappings can move several at a time, and what lay under the holes between them stays.
+            (Kind::Remap(remap), Some(Ok(to))) if self.layout.touches(&remap.from) => {
                 self.finish_remap(self.guard(held.take(), &remap.from), &remap, to)?
             }
             (Kind::Discard(range), _) if !range.is_empty() && (advised || locks_may_differ) => {

@@ -15,10 +15,10 @@ use sk_sys::ptrace::Tracee;
 
 use super::Paged;
 use super::layout::Traits;
-use super::shared::LARGE_SHARED_MAPPING;
+use super::shared::needs_file;
 use crate::call::{Map, PAGE, overlap};
 use crate::job::Job;
-use crate::procfs::{self, Mapping};
+use crate::procfs::{self, Mapping, Settings};
 use crate::reach::Reach;
 
 /// Smaller writable file mappings, which are nearly all libraries' data, stay as they are unless they crowd the cache.
@@ -42,9 +42,9 @@ pub(super) enum Backing {
 pub fn must_be_paged(job: &Job, tracee: Tracee, map: &Map) -> bool {
     match Backing::of(job, tracee, map) {
         Backing::LargePrivateFile(_) | Backing::Sealable(..) => true,
-        Backing::SharedAnonymous => map.length >= LARGE_SHARED_MAPPING,
-        // It would look like a file mapping at adoption.
-        Backing::Anonymous => !map.has(libc::MAP_ANONYMOUS),
+        Backing::SharedAnonymous => needs_file(job, map),
+        // At adoption it would look like a file mapping, or like one that does not grow.
+        Backing::Anonymous => !map.has(libc::MAP_ANONYMOUS) || map.has(libc::MAP_GROWSDOWN),
         Backing::Other => false,
     }
 }
@@ -97,24 +97,34 @@ fn sealable(job: &Job, tracee: Tracee, descriptor: i32) -> Option<Backing> {
 /// Part of a private file mapping, which the kernel still serves.
 pub struct FilePart {
     mapping: Mapping,
+    settings: Settings,
     pub range: Range<u64>,
     file: File,
 }
 
-/// Those within `range` of at least `least_bytes`, that would lose nothing by becoming anonymous.
+/// Those within `range` of at least `least_bytes`, that are not locked.
 pub fn file_parts(pid: i32, range: &Range<u64>, least_bytes: u64) -> io::Result<Vec<FilePart>> {
     let part_of = |mapping: Mapping| {
         let range = overlap(&mapping.range, range).filter(|part| part.end - part.start >= least_bytes)?;
         let file = File::open(procfs::mapped_file_path(pid, &mapping)).ok().filter(is_ordinary)?;
-        procfs::is_plain(pid, &mapping).then_some(FilePart { mapping, range, file })
+        let settings = procfs::settings(pid, &mapping).filter(|settings| !settings.is_locked)?;
+        Some(FilePart { mapping, settings, range, file })
     };
     Ok(procfs::mappings(pid)?.into_iter().filter(Mapping::is_private_file).filter_map(part_of).collect())
 }
 
 impl Paged {
     /// Makes it anonymous, and keeps its written pages. No thread of the space may be running.
-    pub fn page_file_part(&mut self, FilePart { mapping, range, file }: FilePart) -> io::Result<()> {
-        let traits = Traits::of_file(Arc::new(file), mapping.offset, mapping.range.start);
+    pub fn page_file_part(&mut self, part: FilePart) -> io::Result<()> {
+        let FilePart { mapping, settings, range, file } = part;
+        // This changes nothing, but fails if the key is one that we could not give the new mapping.
+        if self.protect(&range, mapping.protection, settings.protection_key)? != 0 {
+            return Ok(());
+        }
+        let traits = Traits {
+            omitted_on_fork: settings.is_omitted_on_fork,
+            ..Traits::of_file(Arc::new(file), mapping.offset, mapping.range.start)
+        };
         let pagemap = Pagemap::open(self.agent.pid())?;
         let mut written = Vec::new();
         for run in pagemap.populated(range.clone())? {
@@ -125,19 +135,14 @@ impl Paged {
         while start < range.end {
             let kept = rest.split_off(..rest.len().min(MOST_PAGES_IN_HAND)).expect("it has that many");
             let end = rest.first().copied().unwrap_or(range.end);
-            self.make_anonymous(start..end, kept, mapping.protection, traits.clone())?;
+            self.make_anonymous(start..end, kept, traits.clone())?;
+            self.protect(&(start..end), mapping.protection, settings.protection_key)?;
             start = end;
         }
         Ok(())
     }
 
-    fn make_anonymous(
-        &mut self,
-        range: Range<u64>,
-        kept: &[u64],
-        protection: i32,
-        traits: Traits,
-    ) -> io::Result<()> {
+    fn make_anonymous(&mut self, range: Range<u64>, kept: &[u64], traits: Traits) -> io::Result<()> {
         let pid = self.agent.pid();
         let mut pages = vec![[0; PAGE as usize]; kept.len()];
         kept.iter().zip(&mut pages).try_for_each(|(&address, page)| procfs::peek(pid, address, page))?;
@@ -146,11 +151,22 @@ impl Paged {
         if !self.map_at(&range, libc::PROT_READ | libc::PROT_WRITE, libc::MAP_FIXED)? {
             return Ok(());
         }
-        self.add(&mut change, range.clone(), traits)?;
+        if traits.omitted_on_fork {
+            self.call(
+                libc::SYS_madvise,
+                &[range.start, range.end - range.start, libc::MADV_DONTFORK as u64],
+            )?;
+        }
+        self.add(&mut change, range, traits)?;
         drop(change);
         let inside = Reach { tracee: Tracee(pid), space: Some(self.space.clone()), changing: Vec::new() };
-        kept.iter().zip(&pages).try_for_each(|(&address, page)| inside.write(address, page))?;
-        self.call(libc::SYS_mprotect, &[range.start, range.end - range.start, protection as u64]).map(drop)
+        kept.iter().zip(&pages).try_for_each(|(&address, page)| inside.write(address, page))
+    }
+
+    /// Returns the call's raw result.
+    fn protect(&self, range: &Range<u64>, protection: i32, key: u64) -> io::Result<i64> {
+        let number = if key == 0 { libc::SYS_mprotect } else { libc::SYS_pkey_mprotect };
+        self.call(number, &[range.start, range.end - range.start, protection as u64, key])
     }
 
     /// Whether `range` is all paged already.

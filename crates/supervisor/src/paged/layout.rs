@@ -15,6 +15,8 @@ pub struct Traits {
     pub wiped_on_fork: bool,
     pub omitted_on_fork: bool,
     pub locked: bool,
+    /// The pages that it grows into would not be known to be wiped on a fork.
+    pub grows_down: bool,
 }
 
 /// The file of a private mapping that we have made anonymous.
@@ -36,6 +38,10 @@ impl Eq for FileBehind {}
 impl Traits {
     pub fn of_file(file: Arc<File>, offset: u64, address: u64) -> Self {
         Self { file: Some(FileBehind { file, bias: offset.wrapping_sub(address) }), ..Self::default() }
+    }
+
+    pub fn of_stack() -> Self {
+        Self { grows_down: true, ..Self::default() }
     }
 
     pub fn origin_at(&self, address: u64) -> Origin {
@@ -79,10 +85,18 @@ impl Layout {
         self.0.gaps(range).next().is_none()
     }
 
+    pub fn gaps(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        self.0.gaps(range).collect()
+    }
+
     /// The paged parts of `range`, in order.
     pub fn within(&self, range: &Range<u64>) -> Vec<(Range<u64>, Traits)> {
         let parts = self.0.overlapping(range);
         parts.filter_map(|(part, traits)| Some((overlap(part, range)?, traits.clone()))).collect()
+    }
+
+    pub fn grows_down(&self, range: &Range<u64>) -> bool {
+        self.0.overlapping(range).any(|(_, traits)| traits.grows_down)
     }
 
     pub fn has_files(&self) -> bool {

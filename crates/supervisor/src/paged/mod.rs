@@ -23,6 +23,7 @@ pub use self::files::{LARGE_FILE_MAPPING, file_parts, must_be_paged};
 use self::heap::Heap;
 use self::layout::{Layout, Traits};
 pub use self::remains::Remains;
+pub use self::shared::count_if_shared;
 pub use self::stack::allow_growing_stacks;
 use self::unpaged::Unpaged;
 pub use self::unpaged::{SETTLING, WORTH_PAGING};

@@ -11,22 +11,32 @@ use sk_sys::agent::checked;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::Paged;
+use super::files::Backing;
 use crate::call::{Attach, Map, PAGE, replaced};
 use crate::job::Job;
 use crate::procfs;
 
-/// Smaller shared mappings, which are nearly all counters and locks, stay in the kernel.
-pub(super) const LARGE_SHARED_MAPPING: u64 = 1 << 20;
+/// A job's first small shared mappings, which are nearly all counters and locks, stay in the kernel up to this sum.
+/// A file would cost their processes an agent each.
+const MOST_UNPAGED_BYTES: u64 = 256 << 10;
 const FOLDER: &[u8] = b"/dev/shm\0";
 const NAMELESS_FILE: i32 = O_TMPFILE | O_RDWR;
 /// These would bypass the cache's bound.
 const EAGER: i32 = MAP_POPULATE | MAP_LOCKED;
 
-impl Paged {
-    pub(super) fn wants_file_for(&mut self, map: &Map) -> io::Result<bool> {
-        Ok(map.length >= LARGE_SHARED_MAPPING || !self.unpaged.admit_shared(self.agent.pid(), map.length)?)
-    }
+/// Whether a shared anonymous mapping is to become a file.
+pub(super) fn needs_file(job: &Job, map: &Map) -> bool {
+    job.unpaged_shared_bytes.get() + map.length > MOST_UNPAGED_BYTES
+}
 
+/// For a mapping that is left to the kernel.
+pub fn count_if_shared(job: &Job, tracee: Tracee, map: &Map) {
+    if map.is_shared() && matches!(Backing::of(job, tracee, map), Backing::SharedAnonymous) {
+        job.unpaged_shared_bytes.update(|bytes| bytes + map.length);
+    }
+}
+
+impl Paged {
     /// Makes a shared anonymous mapping from a new file, and returns what `mmap` should.
     ///
     /// The agent does it, so the program never sees the descriptor.

@@ -1,8 +1,9 @@
-//! The main thread's stack, the one mapping that grows without a call.
+//! The main thread's stack, and other mappings that grow without a call.
 //!
-//! We grow it to its limit at once. That costs no memory, and the pager then knows its whole range.
+//! We grow the main one to its limit at once. That costs no memory, and the pager then knows its whole range.
 
 use std::io;
+use std::ops::Range;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sk_sys::ptrace::Tracee;
@@ -54,6 +55,13 @@ impl Paged {
             self.layout.insert(bottom(allowed)..stack.start, Traits::default());
         }
         Ok(())
+    }
+
+    /// Records what a `MAP_GROWSDOWN` mapping, or a stack beyond our guess, has grown into within `range`.
+    pub(super) fn follow_growth(&mut self, range: &Range<u64>) {
+        for grown in self.layout.gaps(range).iter().flat_map(|gap| self.space.paged_within(gap)) {
+            self.layout.insert(grown, Traits::of_stack());
+        }
     }
 
     /// Follows a change to `RLIMIT_STACK`.

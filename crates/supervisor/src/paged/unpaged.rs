@@ -1,6 +1,6 @@
 //! Measures what a paged process holds that the pager cannot page.
 //!
-//! That is the written pages of small file mappings, and small shared mappings.
+//! That is the written pages of small file mappings.
 
 use std::io;
 use std::ops::Range;
@@ -14,8 +14,6 @@ use crate::procfs::{self, Mapping};
 
 /// A mapping with fewer written bytes is never paged.
 pub const WORTH_PAGING: u64 = 256 << 10;
-/// The most that one process may have in small shared mappings. Further ones get files.
-const SHARED_BUDGET: u64 = 2 << 20;
 /// Unmapping is not followed, so a program that maps and unmaps would be expected to grow without end.
 const MOST_EXPECTED: u64 = 4 << 20;
 const AFTER_A_CHANGE: Duration = Duration::from_millis(100);
@@ -29,8 +27,6 @@ const LONGEST_SCAN: u64 = 1 << 30;
 pub struct Unpaged {
     /// A forked child is charged only for what it no longer shares.
     is_forked: bool,
-    /// Never less than the truth, because unmapping does not lower it.
-    shared_bytes: u64,
     bytes: u64,
     /// What `bytes` may come to through new mappings. Room is made for that before they exist.
     expected_bytes: u64,
@@ -47,7 +43,6 @@ impl Unpaged {
         let due = if is_forked { now + AFTER_A_CHANGE } else { now };
         Self {
             is_forked,
-            shared_bytes: 0,
             bytes: 0,
             expected_bytes: 0,
             candidates: Vec::new(),
@@ -71,19 +66,9 @@ impl Unpaged {
         self.bytes.max(self.expected_bytes)
     }
 
-    /// Whether another small shared mapping may stay in the kernel.
-    pub fn admit_shared(&mut self, pid: i32, bytes: u64) -> io::Result<bool> {
-        if self.shared_bytes + bytes > SHARED_BUDGET {
-            self.shared_bytes = small_shared_bytes(&procfs::mappings(pid)?);
-        }
-        let fits = self.shared_bytes + bytes <= SHARED_BUDGET;
-        self.shared_bytes += if fits { bytes } else { 0 };
-        Ok(fits)
-    }
-
     fn measure(&mut self, pid: i32) -> io::Result<u64> {
         let (mappings, pagemap) = (procfs::mappings(pid)?, Pagemap::open(pid)?);
-        let mut bytes = if self.is_forked { 0 } else { small_shared_bytes(&mappings) };
+        let mut bytes = 0;
         let mut candidates = Vec::new();
         for (index, mapping) in mappings.iter().enumerate().filter(|(_, it)| it.is_private_file()) {
             // The loader writes relocations, then makes them read-only. They precede a library's data.
@@ -101,10 +86,6 @@ impl Unpaged {
         (self.candidates, self.is_measured_anew) = (candidates, true);
         Ok(bytes)
     }
-}
-
-fn small_shared_bytes(mappings: &[Mapping]) -> u64 {
-    mappings.iter().filter(|it| it.shared && it.name.starts_with("/dev/zero")).map(Mapping::bytes).sum()
 }
 
 impl Paged {

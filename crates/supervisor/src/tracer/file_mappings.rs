@@ -7,13 +7,31 @@ use std::time::{Duration, Instant};
 use sk_sys::ptrace::Tracee;
 
 use super::{Memory, SpaceKey, Tracer};
-use crate::paged::{Paged, file_parts};
+use crate::call::{LayoutCall, PAGE, Remap};
+use crate::paged::{LARGE_FILE_MAPPING, Paged, file_parts};
 use crate::procfs;
 
 /// A thread that waits for its `vfork` child, for one, does not stop. The patrol will try again.
 const PATIENCE_FOR_STOPS: Duration = Duration::from_millis(200);
 
 impl Tracer {
+    /// For a call that is about to make a large writable mapping out of one that was not.
+    pub(super) fn page_file_mappings_before(&mut self, tracee: Tracee, call: &LayoutCall) -> io::Result<()> {
+        let key = self.tasks[&tracee].space;
+        match call {
+            LayoutCall::MakeWritable(range) => self.page_file_mappings(key, range, LARGE_FILE_MAPPING),
+            LayoutCall::Remap(Remap { from, new_length: LARGE_FILE_MAPPING.., .. })
+                if self.spaces[&key].paged().is_some_and(|paged| !paged.covers(from)) =>
+            {
+                let mappings = procfs::mappings(tracee.0)?;
+                let is_writable =
+                    mappings.iter().any(|it| it.range.contains(&from.start) && it.is_writable());
+                if is_writable { self.page_file_mappings(key, from, PAGE) } else { Ok(()) }
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Pages the file mappings of at least `least_bytes` within `range`, if all the space's threads can be stopped.
     pub(super) fn page_file_mappings(
         &mut self,

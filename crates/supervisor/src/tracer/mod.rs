@@ -25,6 +25,7 @@ use crate::exit_words::ExitWords;
 use crate::job::Job;
 use crate::paged::{Bequest, Effect, Paged, Remains};
 use crate::reach::Reach;
+use crate::remote_write::RemoteWrite;
 use crate::restart::Restart;
 use crate::stops::Stops;
 
@@ -61,6 +62,7 @@ struct Task {
     tid_address: u64,
     restart: Restart,
     sequel: Option<Sequel>,
+    remote_write: Option<Box<RemoteWrite>>,
     /// It must reach a [`Stop::Paused`] before it runs its own code again.
     must_pause: bool,
     /// Present once it is exiting.
@@ -127,6 +129,7 @@ impl Task {
             tid_address: 0,
             restart: Restart::default(),
             sequel: None,
+            remote_write: None,
             must_pause: false,
             exit_words: None,
         }
@@ -271,7 +274,7 @@ impl Tracer {
             match sequel {
                 Sequel::Restore(entry) => tracee.set_registers(&Registers { rax, ..*entry })?,
                 Sequel::Open { may_be_direct } => self.end_open(tracee, rax as i32, may_be_direct)?,
-                Sequel::Unpin { .. } => {}
+                Sequel::Unpin { .. } => self.end_remote_write(tracee, rax as i64)?,
             }
         } else {
             let task = self.task(tracee);

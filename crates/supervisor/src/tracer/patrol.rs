@@ -81,7 +81,8 @@ impl Tracer {
     }
 
     fn usage(&mut self) -> Usage {
-        let bytes = self.light_bytes() + self.unpaged_bytes() + self.patrol.segment_bytes;
+        let shared_bytes = self.patrol.segment_bytes + self.job.unpaged_shared_bytes.get();
+        let bytes = self.light_bytes() + self.unpaged_bytes() + shared_bytes;
         Usage { local_bytes: bytes, total_bytes: bytes }
     }
 

@@ -9,7 +9,7 @@ use sk_sys::seccomp::Hatch;
 use super::{Memory, Sequel, Tracer, Turn, pins};
 use crate::call::{Call, LayoutCall, answered};
 use crate::inject::Position;
-use crate::paged::{LARGE_FILE_MAPPING, Plan};
+use crate::paged::{self, Plan};
 use crate::procfs;
 
 impl Tracer {
@@ -71,7 +71,7 @@ impl Tracer {
                 self.job.memory.pages_may_be_pinned();
                 None
             }
-            Call::WriteRemotely if self.begin_remote_write(tracee) => None,
+            Call::WriteRemotely if self.begin_remote_write(tracee, &registers)? => None,
             Call::WriteRemotely => return Ok(()),
             Call::Other => None,
         };
@@ -96,11 +96,12 @@ impl Tracer {
         }
         let growth = self.space_of(tracee).light().map_or(0, |light| light.grow(&call));
         self.expect_growth(tracee, growth);
-        if let LayoutCall::MakeWritable(range) = &call {
-            self.page_file_mappings(self.tasks[&tracee].space, range, LARGE_FILE_MAPPING)?;
-        }
+        self.page_file_mappings_before(tracee, &call)?;
         let (job, space) = self.job_and_space_of(tracee);
         let Memory::Paged(paged) = &mut space.memory else {
+            if let LayoutCall::Map(map) = &call {
+                paged::count_if_shared(job, tracee, map);
+            }
             // Its end matters only if another thread could cause an adoption meanwhile.
             if space.users.len() > 1 {
                 space.turn = Some(Turn { tracee, registers: *entry, effect: None });

@@ -18,7 +18,9 @@ impl Tracer {
         let words = [host.uptime as u64, load_1, load_5, load_15, total, free, 0, 0, 0, 0, threads, 0, 0, 1];
         let bytes = words.map(u64::to_ne_bytes);
         // Our store pins its page, which may be shared memory.
-        let _pinned = self.job.shared_files.pin();
+        let stored = address..address.saturating_add(size_of_val(&bytes) as u64);
+        let is_private = self.space_of(tracee).paged().is_some_and(|paged| paged.covers(&stored));
+        let _pinned = (!is_private).then(|| self.job.shared_files.pin());
         self.reach(tracee).write(address, bytes.as_flattened()).map_or(-i64::from(libc::EFAULT), |()| 0)
     }
 

@@ -1,0 +1,109 @@
+//! Cuts a long `process_vm_writev` into pieces. No shared page is evicted during one, so it must be short.
+
+use std::collections::VecDeque;
+use std::io;
+
+use sk_sys::ptrace::{Registers, Tracee};
+
+use crate::call::{arguments, replaced};
+use crate::reach::Reach;
+
+const PIECE_BYTES: u64 = 1 << 20;
+const PIECE_PARTS: usize = 32;
+/// The kernel's limit on any one transfer.
+const MOST_BYTES: u64 = 0x7fff_f000;
+/// The start of the scratch page is for layout calls, which other threads may be making.
+const SCRATCH_OFFSET: u64 = 1024;
+const SYSCALL_BYTES: u64 = 2;
+
+struct Part {
+    from: u64,
+    to: u64,
+    bytes: u64,
+}
+
+/// A call that is partly done. Its thread's signals are blocked meanwhile, as none would interrupt it on Linux.
+pub struct RemoteWrite {
+    entry: Registers,
+    blocked_signals: u64,
+    left: VecDeque<Part>,
+    done_bytes: u64,
+    piece_bytes: u64,
+}
+
+impl RemoteWrite {
+    /// Gives nothing if the call is short, or the kernel will reject it.
+    pub fn of(thread: &Reach, entry: &Registers) -> Option<Self> {
+        let [_, sources, source_count, targets, target_count, _] = arguments(entry);
+        let left = pair(vectors(thread, sources, source_count)?, vectors(thread, targets, target_count)?);
+        let is_long =
+            left.len() > PIECE_PARTS || left.iter().map(|part| part.bytes).sum::<u64>() > PIECE_BYTES;
+        let blocked_signals = is_long.then(|| thread.tracee.blocked_signals().ok())??;
+        Some(Self { entry: *entry, blocked_signals, left, done_bytes: 0, piece_bytes: 0 })
+    }
+
+    /// Makes the trapped call do only the next piece.
+    pub fn begin_piece(&mut self, tracee: Tracee, scratch: u64) -> io::Result<()> {
+        let (mut sources, mut targets) = (Vec::new(), Vec::new());
+        self.piece_bytes = 0;
+        while sources.len() < PIECE_PARTS
+            && self.piece_bytes < PIECE_BYTES
+            && let Some(part) = self.left.pop_front()
+        {
+            let bytes = part.bytes.min(PIECE_BYTES - self.piece_bytes);
+            sources.push([part.from, bytes]);
+            targets.push([part.to, bytes]);
+            self.piece_bytes += bytes;
+            if bytes < part.bytes {
+                let (from, to) = (part.from + bytes, part.to + bytes);
+                self.left.push_front(Part { from, to, bytes: part.bytes - bytes });
+            }
+        }
+        let (start, count) = (scratch + SCRATCH_OFFSET, sources.len() as u64);
+        let words = sources.iter().chain(&targets).flatten();
+        tracee.write(start, &words.flat_map(|word| word.to_ne_bytes()).collect::<Vec<_>>())?;
+        tracee.set_blocked_signals(u64::MAX)?;
+        let piece = [self.entry.rdi, start, count, start + 16 * count, count];
+        tracee.set_registers(&replaced(&self.entry, libc::SYS_process_vm_writev, &piece))
+    }
+
+    /// Sends the thread back into the call if there is more to do, and otherwise gives it the whole call's result.
+    pub fn end_piece(mut self, tracee: Tracee, result: i64) -> io::Result<Option<Self>> {
+        self.done_bytes += result.max(0) as u64;
+        if result == self.piece_bytes as i64 && !self.left.is_empty() {
+            let (rip, rax) = (self.entry.rip - SYSCALL_BYTES, self.entry.orig_rax);
+            return tracee.set_registers(&Registers { rip, rax, ..self.entry }).map(|()| Some(self));
+        }
+        let rax = if self.done_bytes > 0 { self.done_bytes } else { result as u64 };
+        tracee.set_registers(&Registers { rax, ..self.entry })?;
+        tracee.set_blocked_signals(self.blocked_signals).map(|()| None)
+    }
+}
+
+/// The start and length of each vector that is not empty.
+fn vectors(thread: &Reach, address: u64, count: u64) -> Option<VecDeque<[u64; 2]>> {
+    let is_valid = |&[start, bytes]: &[u64; 2]| bytes as i64 >= 0 && start.checked_add(bytes).is_some();
+    let read = |index: u64| thread.read_words(address.checked_add(16 * index)?).ok().filter(is_valid);
+    let mut all: VecDeque<_> =
+        (count <= libc::UIO_MAXIOV as u64).then(|| (0..count).map(read).collect::<Option<_>>())??;
+    all.retain(|&[_, bytes]| bytes > 0);
+    Some(all)
+}
+
+/// Matches the two lists up, until one ends.
+fn pair(mut sources: VecDeque<[u64; 2]>, mut targets: VecDeque<[u64; 2]>) -> VecDeque<Part> {
+    let (mut parts, mut allowed) = (VecDeque::new(), MOST_BYTES);
+    while let (Some(&[from, offered]), Some(&[to, wanted]), 1..) = (sources.front(), targets.front(), allowed)
+    {
+        let bytes = offered.min(wanted).min(allowed);
+        parts.push_back(Part { from, to, bytes });
+        allowed -= bytes;
+        for list in [&mut sources, &mut targets] {
+            let [start, length] = list.pop_front().expect("it has a front");
+            if bytes < length {
+                list.push_front([start + bytes, length - bytes]);
+            }
+        }
+    }
+    parts
+}
