@@ -123,13 +123,8 @@ impl FileClient {
         }
     }
 
-    /// Stops all traffic. From now on a request that needs the rack waits until the mount is dropped, so that
-    /// no program sees an error and acts on it.
-    pub fn fence(&self) {
-        self.0.session.abort();
-    }
-
-    /// Returns once [`Self::fence`] was called, or the storage monitors have ended the session.
+    /// Returns once the storage monitors have ended the session. From then on a request that needs the rack waits
+    /// until the mount is dropped, so that no program sees an error and acts on it.
     pub async fn fenced(&self) {
         self.0.session.ended().await;
     }
@@ -140,10 +135,5 @@ impl FileClient {
             self.0.commit_all(&node).await;
         }
         self.0.session.close().await;
-    }
-
-    /// The file data now held on this machine, the kernel's copy included.
-    pub fn cached_bytes(&self) -> u64 {
-        self.0.page_cache.bytes() + self.0.buffers.used_bytes()
     }
 }

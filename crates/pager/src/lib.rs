@@ -65,11 +65,6 @@ impl Pager {
     pub fn admit(&self, node: &VirtualNode, kill: Box<dyn Fn(KillReason) + Send + Sync>) -> JobMemory {
         JobMemory::open(self.0.clone(), node, kill)
     }
-
-    /// What this node holds for all its jobs.
-    pub fn cached_bytes(&self) -> u64 {
-        self.0.cache.used_bytes()
-    }
 }
 
 impl Node {

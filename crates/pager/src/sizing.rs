@@ -52,10 +52,6 @@ impl NodeCache {
         self.tenants.lock().retain(|tenant| !Arc::ptr_eq(&tenant.job, job));
     }
 
-    pub fn used_bytes(&self) -> u64 {
-        self.tenants.lock().iter().map(|tenant| tenant.job.state.lock().local_pages() * PAGE).sum()
-    }
-
     fn review(&self) {
         let mut tenants = self.tenants.lock();
         loop {

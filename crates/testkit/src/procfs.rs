@@ -70,13 +70,6 @@ pub fn resident_pages(pid: u32) -> Vec<u64> {
     resident
 }
 
-/// User and system time of all threads.
-pub fn cpu_seconds(pid: u32) -> f64 {
-    const TICKS_A_SECOND: f64 = 100.0;
-    let ticks = |fields: Vec<String>| fields[11..13].iter().map(|ticks| ticks.parse::<f64>().unwrap()).sum();
-    stat(pid).map_or(0.0, ticks) / TICKS_A_SECOND
-}
-
 /// Processes with this path among their arguments, and mounts below it.
 pub fn traces_of(dir: &Path) -> Vec<String> {
     let dir = dir.to_str().unwrap();

@@ -53,10 +53,6 @@ impl Buffers {
         self.total_bytes
     }
 
-    pub fn used_bytes(&self) -> u64 {
-        (self.total_bytes - self.room.available_permits()) as u64
-    }
-
     pub fn try_take(self: &Arc<Self>, bytes: usize) -> Option<Buffer> {
         Some(self.allocate(self.room.clone().try_acquire_many_owned(capacity_for(bytes) as u32).ok()?))
     }
