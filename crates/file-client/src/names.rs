@@ -190,8 +190,9 @@ impl Client {
         }
         let attributes = found.ok_or(FileError::NotFound)?;
         let node = Node::new(attributes, Sharing::Shared, Instant::now());
-        let contents =
-            Reader::committed(&self.session, &node).read(offset..offset + u64::from(length)).await?;
+        let contents = Reader::committed(&self.session, &node)
+            .read(offset..offset.saturating_add(length.into()))
+            .await?;
         Ok((attributes.uid, contents.concat()))
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sk_protocol::compute::{ATTACH_SERVICE, Attach, ComputeRpc, FromJob, ToJob};
-use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, FromJob, ToJob};
+use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
 use sk_protocol::manager::{self, ManagerRpc};
 use sk_protocol::memory::{self, MemoryRpc};
 use sk_protocol::storage::{ChunksRpc, NamesRpc};
@@ -119,6 +119,23 @@ fn senseless_requests_from_a_user_take_nothing_down() {
             let active = manager::JobFilter { active_only: true, ..Default::default() };
             for job in manager.jobs(active).await.unwrap() {
                 let _ = manager.cancel(job.attempt.job).await;
+            }
+        });
+    });
+}
+
+#[test]
+fn a_log_is_empty_at_any_offset_beyond_its_end() {
+    survives(|rack| {
+        let user = rack.account(61_002);
+        let id = user.cli("submit --parsable --wait -- echo words").succeeded();
+        let attempt = AttemptId { job: JobId(id.trim().parse().unwrap()), attempt: 0 };
+        let compute = NodeName::new(Role::Compute, 0);
+        let node = user.endpoint().client::<ComputeRpc>(compute, &rack.config().nodes[&compute].address);
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            for (offset, rest) in [(0, "words\n"), (1 << 63, ""), (u64::MAX - 1, ""), (u64::MAX, "")] {
+                let answer = node.call(compute::Request::ReadLog { attempt, offset }, PATIENCE).await;
+                assert_eq!(answer, Ok(Ok(compute::Response::Log(rest.into()))), "at {offset}");
             }
         });
     });
