@@ -111,7 +111,7 @@ fn measure(parts: &[Part], racks: &[Cpus], options: &Options) -> Result<()> {
 
     for &part in parts {
         let files: Vec<_> = options.jobs.iter().map(|job| options.file(part, job, "json")).collect();
-        let joined = Results { setting: describe(racks, options), ..Results::load(&files)? };
+        let joined = Results { setting: describe(part, racks, options), ..Results::load(&files)? };
         joined.save(&options.results.join(part.name).with_extension("json"))?;
     }
     Ok(())
@@ -134,15 +134,16 @@ fn measure_job(job: &str, part: Part, cpus: &Cpus, data: &Path, options: &Option
     Ok(String::from_utf8_lossy(&fs::read(path)?).contains(SUMMARY))
 }
 
-fn describe(racks: &[Cpus], options: &Options) -> String {
+fn describe(part: Part, racks: &[Cpus], options: &Options) -> String {
     let layout = match racks {
         [cpus] => format!("one rack at a time on {} CPUs", cpus.count()),
         _ => format!("{} racks side by side on {RACK_CPUS} CPUs each", racks.len()),
     };
-    let Options { build, pairs, .. } = options;
+    let build = if part.name == BASELINE.name { BASELINE.name } else { &options.build };
     format!(
-        "One host ({}), {layout}.\nThe build was `{build}`, with {pairs} pairs of runs.",
-        procfs::cpu_model()
+        "One host ({}), {layout}.\nThe build was `{build}`. Pairs of runs: {}.",
+        procfs::cpu_model(),
+        options.pairs
     )
 }
 
