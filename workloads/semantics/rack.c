@@ -85,7 +85,12 @@ PROMISE(fork_without_pause_while_a_thread_grows) {
 PROMISE(fill_shared_memory_from_many_processes_when_the_cache_is_full) {
     fill(map(32 * MIB, 0), 32 * MIB, 1);
     fill(map(16 * MIB, MAP_SHARED), 16 * MIB, 1);
-    for (int i = 0; i < 16; i++) IN_CHILD(fill(map(8 * MIB, MAP_SHARED), 8 * MIB, i));
+    for (int i = 0; i < 16; i++)
+        IN_CHILD({
+            char *own = map(8 * MIB, MAP_SHARED);
+            // The supervisor's answer could go to shared memory, which must then stay put.
+            for (long at = 0; at < 8 * MIB; at += MIB) fill(own + at, MIB, i), sysinfo(&(struct sysinfo){0});
+        });
     for (int i = 0; i < 16; i++) CHECK(wait(&(int){0}) > 0);
 }
 

@@ -184,6 +184,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_monitor_is_stopped_only_while_the_walk_lasts() {
+        let mut monitor =
+            std::process::Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap();
+        let pager = Pager { monitor: monitor.id(), cache_bytes: 0 };
+        let is_stopped =
+            || fs::read_to_string(format!("/proc/{}/stat", pager.monitor)).unwrap().contains(") T ");
+        while procfs::is_still(pager.monitor) {
+            std::thread::yield_now();
+        }
+        let during = pager.while_stopped(|| procfs::is_still(pager.monitor).into());
+        let after = is_stopped();
+        monitor.kill().and_then(|()| monitor.wait()).unwrap();
+        assert_eq!((during, after), (1, false));
+    }
+
+    #[test]
     fn pages_hidden_in_the_monitor_break_the_bound() {
         let within =
             Footprint { peak_job_bytes: 100 * MIB, peak_total_bytes: 400 * MIB, ..Default::default() };
