@@ -32,3 +32,31 @@ removed in `6050518`).
 
 Sharing saves fetches but no faults, and the faults are most of the cost. These workers also write reference counts into
 nearly every page that they read, so even the kernel could not share them for long.
+
+## Was the pool over its cache?
+
+The benchmark twice saw it up to 1% over. It adds up the processes one after another, while turns move memory from one to the
+next, so a page of the cache can be counted twice. To tell that from a real excess we alternated such walks with walks during
+which the compute monitor was stopped. Nothing is evicted then, so those can only err upwards.
+
+| Twelve runs at 75% and 50%, on 8-CPU machines | Walks | Over the cache | Highest |
+|---|---|---|---|
+| Running | 1,680 | 0 | 99.7% |
+| Running, with 20 ms between processes | 424 | 22 | 106.6% |
+| Monitor stopped | 2,104 | 0 | 98.7% |
+
+On a busy host, before the changes below, 1 of 1,196 running walks was over, by 0.4%, and no stopped one. So the excess grows with the
+time that a walk takes, and is absent when nothing moves. The benchmark now repeats a walk that is over with the monitor stopped.
+
+## Where the bound really failed
+
+We had guessed that forking jobs' high reports were shared pages counted twice. Printing the books at each peak showed that
+most were true. Our outside samples had missed them, being too slow, or blind to shared memory in the kernel's cache.
+
+| Report with 16 MiB | Cause | Now |
+|---|---|---|
+| Four threads that allocate and fork: 41 MiB, with 24 | The parent's threads copied its pages before any census could protect them | A fork whose copy would not fit protects them first. 23 MiB |
+| Fork after fork, on a busy host and with that fixed: 29 MiB | The kernel refuses an eviction until the forking thread has run again, and we then charged those pages as private. Other threads' faults did not wait for room during a fork | The eviction tries again, and they wait. 15 MiB |
+| stress-ng `mmapfork`: 99 MiB | Each `sysinfo` pinned shared memory, and let every read through while it waited for an eviction to end | Neither. 16 MiB |
+| stress-ng `shm`: 19 MiB | Shared memory took its half before private memory had given it up | It waits. 15 to 17 MiB |
+| stress-ng `resources`: 43 MiB | Partly an overcount: 16 pages for each of 413 agents | 5 pages each. Still over, at 26 to 38 MiB, for what each process keeps local |

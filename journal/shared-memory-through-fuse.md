@@ -5,7 +5,7 @@ also `read` and `write` it as a file.
 
 | Option | Verdict |
 |---|---|
-| Keep it local, and count it | Shared memory could then never exceed the cache. Kept for mappings under 1 MiB, which are locks and counters |
+| Keep it local, and count it | Shared memory could then never exceed the cache. Kept for a job's first 256 KiB of small mappings, which are locks and counters. An allowance for each process let 48 small ones hold 38 MiB uncounted |
 | tmpfs, with userfaultfd in every process, and holes punched to evict | Only reasoned about. `read` and `write` go round userfaultfd, so an evicted page would read as zeros. Every process that maps the file would have to be paged, and protected before each eviction |
 | Put it on the storage nodes, like `/tmp` | Only reasoned about. It is memory: it belongs in the job's reservation, and a miss should not cost a disk |
 | A FUSE file system whose files live on the memory nodes | Chosen. The kernel's page cache does the sharing, futexes work, and every way in asks us for a missing page |
