@@ -12,14 +12,12 @@ use crate::call::{PAGE, answered, replaced};
 use crate::procfs;
 use crate::stops::{Stops, killed};
 
-const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+pub const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
 
 /// Where the thread was stopped when it was borrowed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Position {
     Trapped,
-    /// At the end of a call.
-    Returning,
     /// At a [`Stop::Paused`]. It is given back with such a stop still to be handled.
     Paused,
 }
@@ -50,12 +48,12 @@ impl<'a> Borrowed<'a> {
     /// Maps an agent's area and puts its code there.
     pub fn install_agent_code(&mut self) -> io::Result<Area> {
         let instruction = match self.position {
-            Position::Trapped | Position::Returning => self.last_instruction(),
+            Position::Trapped => self.registers.rip - SYSCALL_INSTRUCTION.len() as u64,
             Position::Paused => syscall_instruction_in_vdso(self.tracee)?,
         };
         let mut failure = io::ErrorKind::AlreadyExists.into();
         for (attempt, area) in Area::CANDIDATES.into_iter().enumerate() {
-            if attempt > 0 || self.position != Position::Trapped {
+            if attempt > 0 || self.position == Position::Paused {
                 self.run_from(instruction, FINAL_CALL)?;
             }
             let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
@@ -80,15 +78,6 @@ impl<'a> Borrowed<'a> {
         }
     }
 
-    /// For a thread that is [`Position::Returning`].
-    pub fn close(&mut self, descriptor: i32) -> io::Result<()> {
-        let (rip, rdi) = (self.last_instruction(), descriptor as u64);
-        self.tracee.set_registers(&Registers { rip, rdi, ..answered(&self.registers, libc::SYS_close) })?;
-        // It stops on the way in, and on the way out.
-        self.run_until(Resume::ToSyscall, Stop::Syscall)?;
-        self.run_until(Resume::ToSyscall, Stop::Syscall)
-    }
-
     /// Returns whether the thread's process was stopped meanwhile, so that it must be interrupted.
     pub fn give_back(mut self) -> io::Result<bool> {
         if self.position == Position::Paused {
@@ -103,11 +92,6 @@ impl<'a> Borrowed<'a> {
         self.tracee.set_registers(&self.registers)?;
         self.tracee.set_blocked_signals(self.blocked_signals)?;
         Ok(self.missed_job_control)
-    }
-
-    /// The one that made the call in which the thread is stopped.
-    fn last_instruction(&self) -> u64 {
-        self.registers.rip - SYSCALL_INSTRUCTION.len() as u64
     }
 
     /// Runs from `address` up to the next trapped call.

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::process::Rlimit;
@@ -137,10 +137,14 @@ pub fn open_file(pid: i32, descriptor: i32) -> Option<(FileType, (u32, u32))> {
 /// Whether the descriptor is some `/proc/PID/mem`, opened for writing.
 pub fn writes_to_memory(pid: i32, descriptor: i32) -> bool {
     let path = descriptor_path(pid, descriptor);
-    // The name comes first, because the other questions can reach a file system's server.
+    // Asking what kind of file system it is on could wait for storage nodes.
+    let device = |path: &Path| {
+        let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+        Some((status.stx_dev_major, status.stx_dev_minor))
+    };
     std::fs::read_link(&path).is_ok_and(|name| name.ends_with("mem") || name.ends_with("mem (deleted)"))
+        && device(&path) == device(format!("/proc/{pid}/root/proc").as_ref())
         && std::fs::symlink_metadata(&path).is_ok_and(|link| link.mode() & 0o200 != 0)
-        && rustix::fs::statfs(&path).is_ok_and(|it| it.f_type == rustix::fs::PROC_SUPER_MAGIC)
 }
 
 /// The number of the task's descriptor for a seccomp filter's listener.

@@ -44,7 +44,7 @@ fn check_label(dir: &Path, node: NodeName) -> Result<()> {
             ensure!(
                 format == ours.to_string(),
                 "it has format {format} and this build reads format {ours}; run the release that wrote it, \
-                 or empty the folder so that the node catches up from the others"
+                 or, if the other nodes are running this one, empty the folder so that it catches up from them"
             );
             ensure!(owner == node.to_string(), "it belongs to {owner}; give each node a folder of its own");
         }

@@ -76,6 +76,7 @@ enum Sequel {
     Open {
         may_be_direct: bool,
     },
+    Close(Box<opens::Closing>),
     Unpin {
         _pinned: Pinned,
     },
@@ -274,6 +275,7 @@ impl Tracer {
             match sequel {
                 Sequel::Restore(entry) => tracee.set_registers(&Registers { rax, ..*entry })?,
                 Sequel::Open { may_be_direct } => self.end_open(tracee, rax as i32, may_be_direct)?,
+                Sequel::Close(closing) => self.follow_close(tracee, closing)?,
                 Sequel::Unpin { .. } => self.end_remote_write(tracee, rax as i64)?,
             }
         } else {

@@ -4,12 +4,19 @@
 
 use std::io;
 
-use sk_sys::ptrace::Tracee;
+use sk_sys::ptrace::{Registers, Tracee};
 
-use super::{Tracer, pins};
+use super::{Sequel, Tracer, pins};
 use crate::call::answered;
-use crate::inject::{Borrowed, Position};
+use crate::inject::SYSCALL_INSTRUCTION;
 use crate::procfs;
+
+/// What to give back to a thread whose open is being undone.
+pub(super) struct Closing {
+    refusal: Registers,
+    blocked_signals: u64,
+    has_begun: bool,
+}
 
 impl Tracer {
     pub(super) fn end_open(&mut self, tracee: Tracee, result: i32, may_be_direct: bool) -> io::Result<()> {
@@ -26,12 +33,25 @@ impl Tracer {
         Ok(())
     }
 
+    /// Sends the thread back to make a `close` instead. It may fault on the way, so we must not wait for it.
     fn undo_open(&mut self, tracee: Tracee, descriptor: i32) -> io::Result<()> {
-        tracee.set_registers(&answered(&tracee.registers()?, -i64::from(libc::EACCES)))?;
-        let mut thread = Borrowed::new(&mut self.stops, tracee, Position::Returning)?;
-        thread.close(descriptor)?;
-        let missed_job_control = thread.give_back()?;
-        self.task(tracee).must_pause |= missed_job_control;
+        let (exit, blocked_signals) = (tracee.registers()?, tracee.blocked_signals()?);
+        let (rip, rdi) = (exit.rip - SYSCALL_INSTRUCTION.len() as u64, descriptor as u64);
+        tracee.set_blocked_signals(u64::MAX)?;
+        tracee.set_registers(&Registers { rip, rdi, ..answered(&exit, libc::SYS_close) })?;
+        let refusal = answered(&exit, -i64::from(libc::EACCES));
+        self.task(tracee).sequel =
+            Some(Sequel::Close(Box::new(Closing { refusal, blocked_signals, has_begun: false })));
+        Ok(())
+    }
+
+    /// The thread stops on its way into that `close`, and on its way out.
+    pub(super) fn follow_close(&mut self, tracee: Tracee, mut closing: Box<Closing>) -> io::Result<()> {
+        if std::mem::replace(&mut closing.has_begun, true) {
+            tracee.set_registers(&closing.refusal)?;
+            return tracee.set_blocked_signals(closing.blocked_signals);
+        }
+        self.task(tracee).sequel = Some(Sequel::Close(closing));
         Ok(())
     }
 }
