@@ -99,7 +99,11 @@ impl FramePool {
     /// Makes one more chunk resident ahead of need. Returns whether there was one.
     pub fn warm(&self) -> bool {
         let Some(index) = self.lock().take_cold(self.chunk_limit) else { return false };
-        self.advise(index, libc::MADV_POPULATE_WRITE);
+        // A virtual machine can take milliseconds over this, and `madvise` would keep our other threads from mapping.
+        for offset in (0..CHUNK_BYTES).step_by(FRAME_BYTES) {
+            // SAFETY: the chunk is empty and in no list, so no frame refers to it or can be made from it.
+            unsafe { self.chunk(index).add(offset).write_volatile(0) };
+        }
         self.lock().spare.push((index, Instant::now()));
         true
     }
@@ -111,15 +115,14 @@ impl FramePool {
         let stale: Vec<_> = chunks.spare.drain(..count).collect();
         drop(chunks);
         for (index, _) in stale {
-            self.advise(index, libc::MADV_DONTNEED);
+            // SAFETY: as in `warm`.
+            unsafe { libc::madvise(self.chunk(index).cast(), CHUNK_BYTES, libc::MADV_DONTNEED) };
             self.lock().cold.push(index);
         }
     }
 
-    fn advise(&self, index: usize, advice: i32) {
-        let chunk = ptr::with_exposed_provenance_mut(self.start + index * CHUNK_BYTES);
-        // SAFETY: the chunk is empty and in no list, so no frame refers to it or can be made from it.
-        unsafe { libc::madvise(chunk, CHUNK_BYTES, advice) };
+    fn chunk(&self, index: usize) -> *mut u8 {
+        ptr::with_exposed_provenance_mut(self.start + index * CHUNK_BYTES)
     }
 
     fn lock(&self) -> MutexGuard<'_, Chunks> {
