@@ -14,6 +14,7 @@ use sk_protocol::page::{Salt, SpaceId};
 use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
 
+use crate::chores::Chores;
 use crate::fill::{Errands, FaultLogs};
 use crate::handler::Inbox;
 use crate::policy::Geometry;
@@ -42,6 +43,7 @@ pub struct Job {
     pub state: Mutex<JobState>,
     pub fault_logs: FaultLogs,
     pub errands: Errands,
+    pub chores: Chores,
     /// There may be work for a worker.
     pub work: Condvar,
     /// An operation has ended, or a buffer has come back.
@@ -69,6 +71,7 @@ impl JobMemory {
             state: Mutex::new(JobState::new(Geometry::new(0), resources.memory.0 / PAGE)),
             fault_logs: FaultLogs::default(),
             errands: Errands::default(),
+            chores: Chores::default(),
             work: Condvar::new(),
             progress: Condvar::new(),
             inbox: Mutex::new(None),
@@ -239,13 +242,18 @@ impl Job {
 
     /// Locks for a thread that serves a fault. Sleeping would cost it more than the lock is ever held for.
     pub fn lock_urgently(&self) -> MutexGuard<'_, JobState> {
-        for _ in 0..LOCK_SPINS {
-            if let Some(state) = self.state.try_lock() {
-                return state;
+        loop {
+            for _ in 0..LOCK_SPINS {
+                if let Some(state) = self.state.try_lock() {
+                    return state;
+                }
+                (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
             }
-            (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
+            if crate::exp::knob("SK_NAP", 0) == 0 {
+                return self.state.lock();
+            }
+            std::thread::sleep(std::time::Duration::from_micros(20));
         }
-        self.state.lock()
     }
 
     pub fn wait_for_room(&self, patience: Duration) {
@@ -277,7 +285,8 @@ impl Job {
         }
         waiters.iter().for_each(|waiter| state.statistics.record_stall(waiter.since.elapsed()));
         // Each worker that wakes takes a CPU from the job, so the first calls the next if there is more to do.
-        let has_work = worker::has_work(&state) && !std::mem::replace(&mut state.worker_is_called, true);
+        let has_work =
+            worker::is_needed(self, &state) && !std::mem::replace(&mut state.worker_is_called, true);
         // A job with no adopted space has no worker to notice this.
         let outgrown =
             (state.others.total_bytes / PAGE > state.reserved).then(|| worker::out_of_memory(&state));

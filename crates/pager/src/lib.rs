@@ -6,7 +6,9 @@
 
 mod account;
 mod buffers;
+mod chores;
 mod evict;
+mod exp;
 mod fill;
 mod handler;
 mod job;

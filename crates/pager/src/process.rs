@@ -79,6 +79,17 @@ impl Process {
         self.inside.get()
     }
 
+    /// Slower than [`Inside::memory`], but at an absent page it fails instead of waiting.
+    ///
+    /// On a mapping that a change has yet to register it would leave a page of zeros. So the caller must count among
+    /// the space's `readers`, for whom changes wait.
+    pub fn peek(&self, address: u64, into: &mut [u8]) -> bool {
+        let Some(inside) = self.inside() else { return false };
+        let memory =
+            inside.memory_file.get_or_init(|| File::open(format!("/proc/{}/mem", inside.agent.pid())).ok());
+        memory.as_ref().is_some_and(|memory| rustix::io::pread(memory, &mut *into, address) == Ok(into.len()))
+    }
+
     /// Makes the threads that wait for `pages` try again. It fails only when there are none left to wake.
     pub fn wake(&self, pages: &Range<Page>) {
         let _ = self.uffd.wake(addresses_of(pages));
@@ -101,11 +112,6 @@ impl Inside {
         let results = self.agent.run(calls, data);
         confine(&ours, &its);
         results
-    }
-
-    /// Slower than [`Inside::memory`], but a read of an absent page fails instead of waiting.
-    pub fn memory_file(&self) -> Option<&File> {
-        self.memory_file.get_or_init(|| File::open(format!("/proc/{}/mem", self.agent.pid())).ok()).as_ref()
     }
 
     /// Takes up to 512 runs of pages away from the program. Says which of them went.

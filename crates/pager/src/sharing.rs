@@ -148,6 +148,8 @@ fn shared_frames(process: &Process, pages: &Range<Page>, sharers: Sharers) -> io
 const SHORTEST_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// Sampling takes at most one part in this many of one CPU.
 const SAMPLE_THRIFT: u32 = 30;
+/// And it holds up every fault for one part in this many of the time.
+const RECOUNT_THRIFT: u32 = 150;
 
 /// Records how much memory the job really has, which the books cannot tell while processes may share pages.
 /// Returns when that is next worth doing.
@@ -160,12 +162,16 @@ pub fn sample_peak(state: &mut MutexGuard<JobState>) -> Instant {
         _ => MutexGuard::unlocked(state, || agents.into_iter().filter_map(proportional_pages).sum()),
     };
     // A process that has just come or gone would have upset the shares.
+    let relocked = Instant::now();
     if state.spaces.len() == spaces {
         recount(state);
         let overcharged = state.ledger.cached().saturating_sub(resident).min(state.ledger.inherited);
         state.record_peaks_without(overcharged, true);
     }
-    began + SHORTEST_SAMPLE_INTERVAL.max(began.elapsed() * SAMPLE_THRIFT)
+    began
+        + SHORTEST_SAMPLE_INTERVAL
+            .max(began.elapsed() * SAMPLE_THRIFT)
+            .max(relocked.elapsed() * RECOUNT_THRIFT)
 }
 
 /// A process's anonymous pages, each divided among those who share it.

@@ -74,8 +74,10 @@ pub struct SpaceState {
     pub staging: Staging,
     pub readahead: Readahead,
     pub scouting: Scouting,
-    /// Scouts that are reading the process. It may neither change nor close until they are back.
-    pub trips: u32,
+    /// Scouts and relatives that may [`Process::peek`]. It may neither change nor close until they are done.
+    pub readers: u32,
+    /// Each has a scout ahead of it, and needs no second.
+    pub scouted_threads: Vec<u32>,
     /// What a system call is changing.
     pub change: Option<Vec<Range<Page>>>,
     pub fork: ForkState,
@@ -265,7 +267,8 @@ impl SpaceState {
             staging: Staging::new(),
             readahead: Readahead::default(),
             scouting: Scouting::default(),
-            trips: 0,
+            readers: 0,
+            scouted_threads: Vec::new(),
             change: None,
             fork: ForkState::None,
             pins: Vec::new(),
@@ -298,6 +301,10 @@ impl SpaceState {
     /// Whether work that no fault is waiting for may start here.
     pub fn takes_background_work(&self) -> bool {
         !self.closing && self.fork != ForkState::UnderWay && self.process.is_attached()
+    }
+
+    pub fn may_be_read(&self) -> bool {
+        self.takes_background_work() && self.change.is_none()
     }
 
     pub fn begin(&mut self, pages: Range<Page>, protects: bool) -> Operation {

@@ -25,8 +25,31 @@ pub fn start(job: &Arc<Job>) -> io::Result<()> {
     })
 }
 
-pub fn has_work(state: &JobState) -> bool {
-    should_shrink(state) || (!state.hints.is_empty() && state.may_prefetch())
+/// Whether there is work that no poller will do. What one will do is offered to it.
+pub fn is_needed(job: &Job, state: &JobState) -> bool {
+    (!state.hints.is_empty() && state.may_prefetch()) || should_shrink_now(job, state)
+}
+
+fn should_shrink_now(job: &Job, state: &JobState) -> bool {
+    should_shrink(state) && !job.chores.offer()
+}
+
+/// Does in a poller what a worker otherwise would. It may have served a thread, and not yet woken it.
+pub fn do_chore(job: &Arc<Job>, is_keeping_a_thread: bool) {
+    let (began, mut state) = (Instant::now(), job.lock_urgently());
+    if !state.closed && !job.is_killed() && should_shrink(&state) && shrink(job, &mut state) {
+        after_work(job, &mut state);
+        if is_keeping_a_thread {
+            state.statistics.record_stall(began.elapsed());
+        }
+        job.settle(state);
+    }
+}
+
+fn after_work(job: &Arc<Job>, state: &mut MutexGuard<JobState>) {
+    if state.ledger.stored() > 0 {
+        turns::call_referee(job, state);
+    }
 }
 
 fn should_shrink(state: &JobState) -> bool {
@@ -44,12 +67,23 @@ pub fn out_of_memory(state: &JobState) -> KillReason {
 
 fn run(job: &Arc<Job>, filler: &mut Filler, is_sampler: bool) {
     let mut state = job.state.lock();
+    let mut quiet_cpus = Vec::new();
     while !state.closed {
+        let wanted = job.chores.quiet_cpus();
+        if let Some(all) = job.cpus.get().filter(|_| wanted != quiet_cpus) {
+            MutexGuard::unlocked(&mut state, || {
+                crate::job::confine_to(if wanted.is_empty() { all } else { &wanted })
+            });
+            quiet_cpus = wanted;
+            if state.closed {
+                return;
+            }
+        }
         state.worker_is_called = false;
         let worked = !job.is_killed()
-            && (filler.prefetch(&mut state) || (should_shrink(&state) && shrink(job, &mut state)));
-        if worked && state.ledger.stored() > 0 {
-            turns::call_referee(job, &mut state);
+            && (filler.prefetch(&mut state) || (should_shrink_now(job, &state) && shrink(job, &mut state)));
+        if worked {
+            after_work(job, &mut state);
         }
         // A call that came while we were unlocked woke nobody, and must not silence the next.
         state.worker_is_called = false;

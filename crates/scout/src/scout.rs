@@ -36,6 +36,7 @@ pub struct Scout {
     next: usize,
     /// For how many rounds the shortcut has come to no new page.
     idle_rounds: u32,
+    laps: u32,
 }
 
 impl Scout {
@@ -54,6 +55,7 @@ impl Scout {
         gait: Gait,
     ) {
         self.machine.reset(registers);
+        self.laps = 0;
         if self.code.is_full() {
             self.code.clear();
         }
@@ -73,6 +75,27 @@ impl Scout {
             step.habit.is_needed = true;
         }
         taken.filter(|_| !self.machine.shadow.is_full())
+    }
+
+    /// How many laps of its loop a shortcut has repeated.
+    pub fn laps(&self) -> u32 {
+        self.laps
+    }
+
+    /// Hurries along a shortcut up to about that lap, with no scattered loads and no reports. Says whether it got there.
+    pub fn skip_to(&mut self, program: &mut impl Program, lap: u32) -> bool {
+        self.machine.shadow.is_skipping = true;
+        let mut goes_on = true;
+        while goes_on && self.laps + self.recording.laps() <= lap {
+            goes_on = matches!(self.stage, Stage::Repeating) && self.go_round(program);
+        }
+        self.machine.shadow.is_skipping = false;
+        goes_on
+    }
+
+    /// Whether it has found its shortcut.
+    pub fn is_repeating(&self) -> bool {
+        matches!(self.stage, Stage::Repeating)
     }
 
     #[inline(always)]
@@ -125,11 +148,8 @@ impl Scout {
         let rounds = (count as usize).div_ceil(self.shortcut.len());
         for _ in 0..rounds {
             let touches = self.machine.shadow.touches;
-            for step in &mut self.shortcut {
-                let is_taken = self.machine.take(program, step).is_some();
-                if is_taken != (step.link == 1) && self.machine.knows_flags() {
-                    return None;
-                }
+            if !self.go_round(program) {
+                return None;
             }
             self.idle_rounds = if self.machine.shadow.touches == touches { self.idle_rounds + 1 } else { 0 };
             if self.idle_rounds >= MOST_IDLE_ROUNDS {
@@ -137,5 +157,14 @@ impl Scout {
             }
         }
         Some((rounds * self.shortcut.len()) as u32)
+    }
+
+    /// Says whether the loop goes on.
+    fn go_round(&mut self, program: &mut impl Program) -> bool {
+        self.laps += self.recording.laps();
+        self.shortcut.iter_mut().all(|step| {
+            let is_taken = self.machine.take(program, step).is_some();
+            is_taken == (step.link == 1) || !self.machine.knows_flags()
+        })
     }
 }

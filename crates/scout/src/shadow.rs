@@ -1,5 +1,7 @@
 //! A scout's private copy of the memory that it has used on this trip.
 
+use std::ops::RangeInclusive;
+
 use rustc_hash::FxHashMap;
 
 use crate::arithmetic::cut;
@@ -12,7 +14,8 @@ const MOST_BLOCKS: usize = 2048;
 const RECENT: usize = 512;
 /// A stream has this many blocks read at once.
 const STREAM_BLOCKS: usize = 16;
-const PAGES_AHEAD: i64 = 8;
+/// How far ahead a stream is asked for, at the start of a trip and when it has come a long way.
+const PAGES_AHEAD: RangeInclusive<i64> = 8..=24;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -38,6 +41,8 @@ pub struct Shadow {
     recent_pages: [u64; RECENT],
     /// Counts the pages that have been reported.
     pub touches: u16,
+    /// Another scout covers this stretch.
+    pub is_skipping: bool,
 }
 
 impl Shadow {
@@ -48,6 +53,7 @@ impl Shadow {
             recent_blocks: [(u64::MAX, 0); _],
             recent_pages: [0; _],
             touches: 0,
+            is_skipping: false,
         }
     }
 
@@ -65,7 +71,9 @@ impl Shadow {
     #[inline(always)]
     pub fn touch(&mut self, program: &mut impl Program, address: u64) {
         let page = address / PAGE_BYTES;
-        if std::mem::replace(&mut self.recent_pages[page as usize % RECENT], page) != page {
+        if !self.is_skipping
+            && std::mem::replace(&mut self.recent_pages[page as usize % RECENT], page) != page
+        {
             self.touches = self.touches.wrapping_add(1);
             program.touch(page);
         }
@@ -96,14 +104,15 @@ impl Shadow {
         if index.is_none_or(|index| states(&self.blocks[index]) & all(Byte::Unread) != 0) {
             self.touch(program, address);
             habit.moves_to(number);
-            if habit.is_scattered() && !habit.is_needed {
+            if habit.is_scattered() && (self.is_skipping || !habit.is_needed) {
                 return Err(habit.blame);
             }
             self.read(program, number, habit.direction().is_some());
             // A trip is blind from where its array is absent, so that has to be fetched well before.
             if let Some(direction) = habit.direction() {
                 let ahead = |pages: i64| address.wrapping_add_signed(direction * pages * PAGE_BYTES as i64);
-                (1..=PAGES_AHEAD).for_each(|pages| self.touch(program, ahead(pages)));
+                let pages = (self.blocks.len() as i64 / 16).clamp(*PAGES_AHEAD.start(), *PAGES_AHEAD.end());
+                (1..=pages).for_each(|pages| self.touch(program, ahead(pages)));
             }
             index = self.find(number);
         }

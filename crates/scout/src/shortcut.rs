@@ -79,6 +79,11 @@ impl Recording {
         Progress::Recording
     }
 
+    /// How many laps the slice stands for.
+    pub fn laps(&self) -> u32 {
+        self.laps.saturating_sub(1).max(1)
+    }
+
     /// The steps to repeat. A branch among them has 1 as its `link` if it is expected to be taken.
     pub fn slice(&self, steps: &[Step], into: &mut Vec<Step>) {
         let mut roles = self.roots(steps);

@@ -135,6 +135,41 @@ fn a_shortcut_finds_the_pages_that_a_walk_does_in_far_fewer_steps() {
     assert!(walk.reads < 100, "what only decides a branch is not read: {}", walk.reads);
 }
 
+/// Goes through `rsi` pointers at `rdi`, and loads from the address that each points to.
+const TWO_LEVEL_LOOP: &[&[u8]] = &[
+    &[0x48, 0x8b, 0x07],       // mov rax, [rdi]
+    &[0x48, 0x8b, 0x00],       // mov rax, [rax]
+    &[0x48, 0x8b, 0x00],       // mov rax, [rax]
+    &[0x48, 0x83, 0xc7, 0x08], // add rdi, 8
+    &[0x48, 0xff, 0xce],       // dec rsi
+    &[0x75, -18i8 as u8],      // jnz start
+    &[0xcc; 16],
+];
+
+#[test]
+fn a_scout_skips_laps_without_their_reads_and_then_finds_the_rest() {
+    let (pages, places) = (random_words(1 << 20, TABLE_PAGES), random_words(2000, 1 << 20));
+    let addresses: Vec<u64> = pages.iter().map(|page| TABLE + page * PAGE_BYTES).collect();
+    let pointers: Vec<u64> =
+        places.iter().map(|&place| &raw const addresses[place as usize] as u64).collect();
+    let (code, mut scout) = (TWO_LEVEL_LOOP.concat(), Scout::default());
+    let (mut process, _) =
+        trip(&mut scout, code.as_ptr() as u64, [pointers.as_ptr() as u64, 100], Gait::Walk);
+
+    let mut registers = [0; 16];
+    (registers[RDI], registers[RSI]) = (pointers.as_ptr() as u64, 2000);
+    scout.set_out(&mut process, code.as_ptr() as u64, &registers, Gait::Shortcut);
+    while !scout.is_repeating() {
+        scout.advance(&mut process, 16).unwrap();
+    }
+    (process.table_pages, process.reads) = Default::default();
+    assert!(scout.skip_to(&mut process, 1500));
+    assert!(process.table_pages.is_empty() && process.reads < 20, "{} reads", process.reads);
+    while scout.advance(&mut process, 16).is_some() {}
+    let wanted = places[1520..].iter().map(|&place| pages[place as usize]);
+    assert!(BTreeSet::from_iter(process.table_pages).is_superset(&wanted.collect()));
+}
+
 /// A panic would take the whole compute node down.
 #[test]
 fn no_code_and_no_registers_can_make_a_scout_panic() {
@@ -160,6 +195,7 @@ fn no_code_and_no_registers_can_make_a_scout_panic() {
         let (registers, instruction) = (std::array::from_fn(|_| word()), word());
         scout.set_out(&mut noise, instruction, &registers, [Gait::Walk, Gait::Shortcut][round % 2]);
         (0..8).all(|_| scout.advance(&mut noise, 128).is_some());
+        scout.skip_to(&mut noise, scout.laps() + 64);
     }
 }
 

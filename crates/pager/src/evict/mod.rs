@@ -92,7 +92,7 @@ pub fn flush(job: &Arc<Job>) {
 fn run(job: &Arc<Job>, state: &mut MutexGuard<JobState>, batch: Batch) {
     let geometry = state.geometry;
     let mut buffer = state.eviction_buffers.lend(&geometry);
-    if crate::worker::has_work(state) {
+    if crate::worker::is_needed(job, state) {
         job.work.notify_one();
     }
     MutexGuard::unlocked(state, || {

@@ -73,7 +73,8 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
             (state.sweep.threshold, state.sweep.threshold_lasts) = (0, 0);
         } else if attempt == 1 || state.sweep.threshold_lasts == 0 {
             let tables = state.spaces.values().map(|space| &space.table);
-            state.sweep.threshold = replacement::threshold(tables, state.ledger.cached(), now, grace);
+            state.sweep.threshold =
+                replacement::threshold(tables, state.ledger.cached(), now, grace, state.roster.is_turn);
             state.sweep.threshold_lasts = state.geometry.limit / 32;
         }
         let threshold = Some(state.sweep.threshold);
@@ -178,7 +179,11 @@ fn collect(
                 end =
                     space.pins.iter().map(|pin| pin.start).filter(|&start| start > page).fold(end, Page::min);
             }
-            if page >= end || victims.len() as u64 == most {
+            if page >= end
+                || victims.len() as u64 == most
+                || (victims.len() as u64 >= crate::exp::knob("SK_MOST", 512)
+                    && page - victims[0] > 2 * victims.len() as u64)
+            {
                 return Some(victims);
             }
             victims.push(page);

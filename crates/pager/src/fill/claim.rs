@@ -6,6 +6,7 @@ use sk_protocol::page::{PageVersion, SpaceId};
 use sk_sys::buffer::PageBuffer;
 
 use super::SMALL_FILL;
+use super::loan::Loan;
 use super::staging::Slot;
 use crate::evict::Outgoing;
 use crate::policy::replacement::{self, Reason};
@@ -21,6 +22,7 @@ pub struct Fill {
     pub versions: Vec<Option<PageVersion>>,
     /// Write-backs that may have one of those versions before the memory nodes do.
     pub outgoing: Vec<Arc<Outgoing>>,
+    pub loan: Option<Loan>,
     pub buffer: Option<PageBuffer>,
     /// Where to stage it, if it is a whole region.
     pub slot: Option<Slot>,
@@ -67,5 +69,5 @@ pub fn claim(
     let slot = may_be_huge.then(|| space.staging.take_slot(prefetching)).flatten();
     let operation = space.begin(span, false);
     let outgoing = state.outgoing.iter().filter(|batch| batch.may_have(&extent.numbers())).cloned().collect();
-    Fill { operation, extent, pages, versions, outgoing, buffer, slot }
+    Fill { operation, extent, pages, versions, outgoing, loan: None, buffer, slot }
 }

@@ -36,6 +36,11 @@ pub fn load<'a>(
     if fills.iter().all(Fill::is_blank) {
         return Ok(Loaded { contents: &ZEROS[..length], fetched: 0, past_end: Vec::new() });
     }
+    if let [fill @ Fill { loan: Some(loan), .. }] = fills
+        && loan.take(job, fill, buffer)
+    {
+        return Ok(Loaded { contents: &buffer[..length], fetched: 0, past_end: Vec::new() });
+    }
     let pages =
         fills.iter().flat_map(|fill| fill.pages.iter().zip(&fill.versions).map(move |page| (fill, page)));
     let wanted: Vec<PageVersion> = pages

@@ -3,6 +3,7 @@
 mod claim;
 mod install;
 mod load;
+mod loan;
 mod plan;
 mod scouting;
 mod staging;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use claim::Fill;
+use loan::Loan;
 use parking_lot::MutexGuard;
 pub use plan::Hint;
 use plan::Plan;
@@ -78,7 +80,8 @@ impl<'a> Filler<'a> {
             return;
         }
         match plan::for_fault(&mut state, &waiter, fault.protected, alone) {
-            Plan::Fill(fill) => {
+            Plan::Fill(mut fill) => {
+                fill.loan = Loan::seek(&mut state, process.id, &fill);
                 let trip = scouting::plan(&mut state, &waiter, &fill, registers);
                 let misses = state.statistics.misses;
                 self.job.settle(state);
@@ -136,7 +139,7 @@ impl<'a> Filler<'a> {
     /// Fetches the next region that a stream is heading for, if there is one and it has room.
     pub fn prefetch(&mut self, state: &mut MutexGuard<JobState>) -> bool {
         let Some((process, fill)) = plan::for_hint(state) else { return false };
-        if crate::worker::has_work(state) {
+        if crate::worker::is_needed(self.job, state) {
             self.job.work.notify_one();
         }
         MutexGuard::unlocked(state, || {
@@ -171,6 +174,7 @@ impl<'a> Filler<'a> {
         };
 
         let mut state = self.job.lock_urgently();
+        fill.loan.take().into_iter().for_each(|loan| loan.end(self.job, &mut state));
         state.statistics.misses += u64::from(fetched > 0 && waiter.is_some());
         state.statistics.fetched_pages += fetched;
         match &waiter {

@@ -25,6 +25,7 @@ use crate::fill::Filler;
 use crate::job::{Job, confine_to};
 use crate::process::Process;
 use crate::table::pages_of;
+use crate::worker;
 
 /// A gap this long between two polls means that another thread had the CPU, and it has probably just faulted.
 const PREEMPTED: Duration = Duration::from_micros(4);
@@ -63,6 +64,8 @@ struct Poller {
     served: AtomicU32,
     idle_checks: AtomicU32,
     promoted: AtomicBool,
+    /// It would not get to a letter for a long time.
+    is_away: AtomicBool,
     /// It was promoted only to send a thread elsewhere, and its others should stay.
     is_repelling: AtomicBool,
 }
@@ -73,6 +76,8 @@ pub struct Round {
     pub served: u32,
     pub rescued: u32,
     pub busy: bool,
+    /// The CPUs whose pollers rest.
+    pub resting: Vec<usize>,
 }
 
 impl Pollers {
@@ -174,6 +179,7 @@ impl Pollers {
             let idle_checks = if served > 0 { 0 } else { poller.idle_checks.load(Relaxed).saturating_add(1) };
             poller.idle_checks.store(idle_checks, Relaxed);
             round.served += served;
+            round.resting.extend(poller.may_rest().then_some(poller.cpu));
         }
         // The watcher must not get stuck serving it, so its thread faults again, for whoever is free.
         while let Some((Letter { process, fault, .. }, _)) = self.waiting(ABANDONED) {
@@ -228,7 +234,8 @@ impl Poller {
                 let _ = scheduling::set_idle(0, true);
                 continue;
             }
-            let was_preempted = spin(&mut clock, || self.mailbox.has_mail() || job.errands.any());
+            let was_preempted =
+                spin(&mut clock, || self.mailbox.has_mail() || job.errands.any() || job.chores.is_due());
             if was_preempted {
                 last_busy = clock;
             }
@@ -243,7 +250,8 @@ impl Poller {
                     })
                 })
             };
-            if was_preempted && self.step(pollers, filler, |filler| read(last_served.upgrade(), filler)) {
+            if was_preempted && self.step(job, pollers, filler, |filler| read(last_served.upgrade(), filler))
+            {
                 // If that fault was another's, ours is still to be read.
                 if !is_queued_here.take() {
                     clock -= 2 * PREEMPTED;
@@ -251,7 +259,7 @@ impl Poller {
                 }
             }
             if self.mailbox.has_mail()
-                && self.step(pollers, filler, |filler| open(self.mailbox.take(Duration::ZERO), filler))
+                && self.step(job, pollers, filler, |filler| open(self.mailbox.take(Duration::ZERO), filler))
             {
                 continue;
             }
@@ -260,7 +268,7 @@ impl Poller {
                 Some(Mail::From(id)) => {
                     let taken = Some(pollers.steps());
                     if was_preempted || std::mem::replace(&mut seen_waiting, taken) == taken {
-                        self.step(pollers, filler, |filler| {
+                        self.step(job, pollers, filler, |filler| {
                             read(
                                 process_of(job, id).inspect(|process| last_served = Arc::downgrade(process)),
                                 filler,
@@ -270,12 +278,17 @@ impl Poller {
                 }
                 None if pollers.pollers.iter().any(|poller| poller.mailbox.has_mail()) => {
                     if clock - last_busy > UNEMPLOYED {
-                        self.step(pollers, filler, |filler| pollers.adopt(filler));
+                        self.step(job, pollers, filler, |filler| pollers.adopt(filler));
                     }
                 }
                 None => {
                     seen_waiting = None;
-                    if job.errands.any() && self.step(pollers, filler, |filler| filler.run_errand()) {
+                    let help = |filler: &mut Filler| {
+                        (job.chores.is_due() && self.do_chore(job, pollers, false))
+                            || filler.run_errand()
+                            || filler.join_party()
+                    };
+                    if (job.errands.any() || job.chores.is_due()) && self.step(job, pollers, filler, help) {
                         self.served.fetch_add(FAULTS_PER_ERRAND, Relaxed);
                         clock = Instant::now();
                     }
@@ -298,16 +311,29 @@ impl Poller {
         } else if home.index == self.index {
             return None;
         }
-        (!home.may_rest() && home.mailbox.post(process, fault)).then_some(home.index)
+        (!home.may_rest() && !home.is_away.load(Relaxed) && home.mailbox.post(process, fault))
+            .then_some(home.index)
     }
 
     /// Runs `serve` where the watcher can see it, and wakes the thread that it served.
-    fn step(&self, pollers: &Pollers, filler: &mut Filler, serve: impl FnOnce(&mut Filler) -> bool) -> bool {
+    fn step(
+        &self,
+        job: &Arc<Job>,
+        pollers: &Pollers,
+        filler: &mut Filler,
+        serve: impl FnOnce(&mut Filler) -> bool,
+    ) -> bool {
         self.steps.fetch_add(1, SeqCst);
         // If polling has just ended, whoever ended it may have missed our last demotion.
         let served = pollers.are_on() && serve(filler);
         if filler.has_trip() {
-            self.scout(pollers, filler);
+            // Resting pollers can run its errands.
+            pollers.strayed.store(true, Relaxed);
+            self.at_length(pollers, || filler.scout());
+        }
+        if filler.served_thread().is_some() && job.chores.is_overdue() {
+            // If its thread were woken first, it would go and take another poller's CPU.
+            self.do_chore(job, pollers, true);
         }
         if served {
             self.served.fetch_add(1, Relaxed);
@@ -334,12 +360,20 @@ impl Poller {
         served
     }
 
-    /// A trip is long, and every thread that wakes meanwhile would choose this CPU if it looked idle.
-    fn scout(&self, pollers: &Pollers, filler: &mut Filler) {
+    fn do_chore(&self, job: &Arc<Job>, pollers: &Pollers, is_keeping_a_thread: bool) -> bool {
+        let is_ours = job.chores.take();
+        if is_ours {
+            self.at_length(pollers, || worker::do_chore(job, is_keeping_a_thread));
+        }
+        is_ours
+    }
+
+    /// Does something long. Every thread that wakes meanwhile would choose this CPU if it looked idle.
+    fn at_length(&self, pollers: &Pollers, work: impl FnOnce()) {
         self.promote();
-        // Resting pollers can run its errands.
-        pollers.strayed.store(true, Relaxed);
-        filler.scout();
+        self.is_away.store(true, Relaxed);
+        work();
+        self.is_away.store(false, Relaxed);
         self.demote(pollers);
     }
 

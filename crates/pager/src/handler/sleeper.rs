@@ -69,22 +69,28 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
         pace.last_fault = now;
         if pace.recent_faults >= BUSY_FAULTS && now >= pace.crowded_until {
             pace.recent_faults = 0;
-            if inbox.pollers.turn_on(job, inbox).is_err() || !watch(inbox) {
+            if inbox.pollers.turn_on(job, inbox).is_err() || !watch(job, inbox) {
                 let lasted = now.elapsed() > 10 * SHORTEST_PAUSE;
                 pace.pause = if lasted { SHORTEST_PAUSE } else { LONGEST_PAUSE.min(2 * pace.pause) };
                 pace.crowded_until = Instant::now() + pace.pause;
             }
             inbox.pollers.turn_off();
+            give_chores_to_pollers(job, false);
+            job.chores.set_quiet_cpus(Vec::new());
         }
     }
 }
 
 /// Returns when the faults have died down (true), or when the pollers cannot get the CPU time (false).
-fn watch(inbox: &Inbox) -> bool {
+fn watch(job: &Job, inbox: &Inbox) -> bool {
     let (mut quiet_checks, mut trouble) = (0, 0u32);
     while quiet_checks < QUIET_CHECKS {
         std::thread::sleep(WATCH_INTERVAL);
         let round = inbox.pollers.inspect();
+        give_chores_to_pollers(job, crate::exp::knob("SK_CHORE", 1) > 0 && round.resting.is_empty());
+        let are_most =
+            crate::exp::knob("SK_QUIET", 1) > 0 && 2 * round.resting.len() >= job.cpu_count as usize;
+        job.chores.set_quiet_cpus(if are_most { round.resting } else { Vec::new() });
         let is_neglected = round.served == 0 && inbox.check(false).is_some();
         quiet_checks = if round.served == 0 && !round.busy { quiet_checks + 1 } else { 0 };
         // Many faults served make up for one that was held up.
@@ -95,4 +101,10 @@ fn watch(inbox: &Inbox) -> bool {
         }
     }
     true
+}
+
+fn give_chores_to_pollers(job: &Job, to_pollers: bool) {
+    if job.chores.set_taken(to_pollers) && !to_pollers {
+        job.settle(job.lock_urgently());
+    }
 }

@@ -61,7 +61,13 @@ pub fn staleness(entry: Entry, now: Tick, grace: u64) -> Option<u64> {
 }
 
 /// Estimates the staleness that marks out the stalest part of the cache.
-pub fn threshold<'a>(tables: impl Iterator<Item = &'a PageTable>, cached: u64, now: Tick, grace: u64) -> u64 {
+pub fn threshold<'a>(
+    tables: impl Iterator<Item = &'a PageTable>,
+    cached: u64,
+    now: Tick,
+    grace: u64,
+    is_turn: bool,
+) -> u64 {
     // An odd step does not fall in with the regions' size.
     let step = (cached / SAMPLES) | 1;
     let mut skip = now.0 % step;
@@ -75,7 +81,10 @@ pub fn threshold<'a>(tables: impl Iterator<Item = &'a PageTable>, cached: u64, n
         skip -= region.cached();
     }
     samples.sort_unstable_by(|a, b| b.cmp(a));
-    samples.get(samples.len() / ELIGIBLE_SHARE).copied().unwrap_or(0)
+    samples
+        .get(samples.len() / if is_turn { ELIGIBLE_SHARE } else { crate::exp::knob("SK_ELIG", 8) as usize })
+        .copied()
+        .unwrap_or(0)
 }
 
 #[cfg(test)]

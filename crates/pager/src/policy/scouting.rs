@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use sk_scout::Gait;
 
 use super::Geometry;
 use crate::table::{Page, Tick};
@@ -19,6 +18,8 @@ const READ: f32 = 1_000.0;
 
 const SHALLOWEST: f32 = 8.0;
 const DEEPEST: u64 = 512;
+/// A party may go this many times as far.
+const PARTY_DEPTH: u64 = 4;
 const LONGEST_PAUSE: u32 = 2048;
 const RETRACED_PAGES: u32 = 16;
 const MOST_SITES: usize = 4096;
@@ -36,8 +37,17 @@ pub struct Scouting {
 }
 
 /// The instruction that a trip begins at, and how it goes.
-pub type Route = (u64, Gait);
+pub type Route = (u64, Way);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Way {
+    Walk,
+    Shortcut,
+    /// A shortcut that idle CPUs share.
+    Party,
+}
+
+#[derive(Clone, Copy)]
 struct Site {
     /// The most pages that its next trip may find.
     depth: f32,
@@ -49,12 +59,16 @@ struct Site {
     /// How many misses to let pass before the next trip, and how many it was last time.
     resting: u32,
     pause: u32,
+    /// Its last long trip went mostly on reads, which is what a party can share.
+    suits_a_party: bool,
 }
 
 /// What a trip has done so far.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
     pub found: u32,
+    /// By the others in its party, at no cost to it.
+    pub found_by_guests: u32,
     pub steps: u32,
     pub reads: u32,
     /// Cached pages that it has come to, and that a trip has only just come to or fetched.
@@ -62,6 +76,20 @@ pub struct Tally {
     /// The other cached pages.
     pub fresh: u32,
     cost_at_last_find: f32,
+}
+
+impl Site {
+    fn new() -> Self {
+        Self {
+            depth: SHALLOWEST,
+            accuracy: 0.5,
+            gain: 0.0,
+            trips: 0,
+            resting: 4,
+            pause: 4,
+            suits_a_party: false,
+        }
+    }
 }
 
 impl Tally {
@@ -75,7 +103,7 @@ impl Tally {
     }
 
     /// The thread has missed a page that the last trip overlooked, and what follows is there already.
-    fn is_retracing(&self) -> bool {
+    pub fn is_retracing(&self) -> bool {
         self.retraced >= RETRACED_PAGES && self.retraced > 8 * (self.found + self.fresh) && self.found < 4
     }
 
@@ -105,38 +133,45 @@ impl Scouting {
     }
 
     /// How a trip from this instruction should go and how many pages it may find, if there is to be one.
-    pub fn plan(&mut self, instruction: u64, geometry: &Geometry) -> Option<(Gait, u32)> {
+    pub fn plan(&mut self, instruction: u64, geometry: &Geometry) -> Option<(Way, u32)> {
         if self.sites.len() >= MOST_SITES {
             self.sites.clear();
         }
-        let mut appeal = |gait| {
-            let new = Site { depth: SHALLOWEST, accuracy: 0.5, gain: 0.0, trips: 0, resting: 4, pause: 4 };
-            let site = self.sites.entry((instruction, gait)).or_insert(new);
+        let shortcut = self
+            .sites
+            .get(&(instruction, Way::Shortcut))
+            .filter(|site| site.suits_a_party && crate::exp::knob("SK_PARTY", 1) > 0)
+            .copied();
+        if let Some(shortcut) = shortcut {
+            self.sites
+                .entry((instruction, Way::Party))
+                .or_insert(Site { gain: 2.0 * shortcut.gain, ..shortcut });
+        }
+        let ways = &[Way::Walk, Way::Shortcut, Way::Party][..2 + usize::from(shortcut.is_some())];
+        let is_curious = rand::random_ratio(1, 16);
+        let appeal = |&way| {
+            let site = self.sites.entry((instruction, way)).or_insert_with(Site::new);
             site.resting = site.resting.saturating_sub(1);
             // One that has been losing is tried when its rest is over, or it could never win again.
-            (site.resting == 0).then_some(if site.gain > 0.0 { site.gain } else { f32::INFINITY })
-        };
-        let gait = match (appeal(Gait::Shortcut), appeal(Gait::Walk)) {
-            (None, None) => return None,
-            (Some(_), Some(_)) if rand::random_ratio(1, 16) => {
-                if rand::random() {
-                    Gait::Walk
+            let appeal = || {
+                if is_curious {
+                    rand::random()
+                } else if site.gain > 0.0 {
+                    site.gain
                 } else {
-                    Gait::Shortcut
+                    f32::INFINITY
                 }
-            }
-            (shortcut, walk) => {
-                if shortcut >= walk {
-                    Gait::Shortcut
-                } else {
-                    Gait::Walk
-                }
-            }
+            };
+            (site.resting == 0).then(|| (appeal(), way))
         };
-        let site = self.sites.get_mut(&(instruction, gait))?;
-        let deepest = (geometry.limit / 128).min(DEEPEST) as f32;
+        let (_, way) = ways.iter().filter_map(appeal).max_by(|a, b| a.0.total_cmp(&b.0))?;
+        let site = self.sites.get_mut(&(instruction, way))?;
+        let deepest = (geometry.limit / crate::exp::knob("SK_DIV", 128))
+            .min(crate::exp::knob("SK_DEEP", DEEPEST))
+            * if way == Way::Party { crate::exp::knob("SK_PD", PARTY_DEPTH) } else { 1 };
+        let deepest = deepest as f32;
         site.depth = (site.depth * (0.4 + site.accuracy)).min(deepest).max(SHALLOWEST);
-        Some((gait, site.depth as u32))
+        Some((way, site.depth as u32))
     }
 
     /// Takes a trip's result, and says whether to leave out the last page that it found.
@@ -147,16 +182,21 @@ impl Scouting {
             site.gain -= (1.0 - MEMORY) * tally.cost();
             return false;
         }
-        let gain = tally.found as f32 * site.accuracy.min(1.0) * MISS - tally.cost();
+        let found = tally.found + tally.found_by_guests;
+        if found >= 64 {
+            site.suits_a_party =
+                tally.reads as f32 * READ > crate::exp::knob("SK_SUIT", 2) as f32 * tally.steps as f32 * STEP;
+        }
+        let gain = found as f32 * site.accuracy.min(1.0) * MISS - tally.cost();
         site.gain = MEMORY * site.gain + (1.0 - MEMORY) * gain;
         site.trips = site.trips.wrapping_add(1);
         (site.resting, site.pause) = match site.gain > 0.0 {
             true => (0, (site.pause / 2).max(1)),
             false => (site.pause, LONGEST_PAUSE.min(site.pause + site.pause.div_ceil(2))),
         };
-        let was_cut_short = tally.found < site.depth as u32;
+        let was_cut_short = found < site.depth as u32;
         if was_cut_short {
-            site.depth = site.depth.min(2.0 * tally.found as f32).max(0.9 * site.depth);
+            site.depth = site.depth.min(2.0 * found as f32).max(0.9 * site.depth);
         }
         let is_probing =
             !was_cut_short || site.gain <= 0.0 || site.trips.is_multiple_of(SHORT_TRIPS_PER_PROBE);

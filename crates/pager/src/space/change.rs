@@ -19,7 +19,7 @@ impl Space {
         if let Some(space) = state.spaces.get_mut(&self.id()) {
             assert!(space.change.replace(ranges.clone()).is_none(), "two changes at once");
         }
-        self.0.wait_while(&mut state, |space| space.trips > 0);
+        self.0.wait_while(&mut state, |space| space.readers > 0);
         ranges.iter().for_each(|pages| self.0.wait_for_quiet(&mut state, pages));
         Change(self.clone())
     }

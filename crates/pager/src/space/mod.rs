@@ -106,7 +106,7 @@ impl Handle {
         let mut state = self.job.state.lock();
         let Some(space) = state.spaces.get_mut(&self.process.id) else { return };
         space.closing = true;
-        self.wait_while(&mut state, |space| space.trips > 0);
+        self.wait_while(&mut state, |space| space.readers > 0);
         self.wait_for_quiet(&mut state, &ALL_PAGES);
         if state.spaces.len() > 1 && Instant::now() >= state.next_parting_sample {
             state.next_parting_sample = sharing::sample_peak(&mut state);

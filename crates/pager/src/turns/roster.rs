@@ -16,7 +16,7 @@ const MOST_GRACE: u32 = 512;
 pub struct Roster {
     /// Faults are counted only while there is a referee.
     pub(super) has_referee: bool,
-    pub(super) is_turn: bool,
+    pub is_turn: bool,
     pub(super) has_held_threads: bool,
     pub(super) prospects: Prospects,
     pub(super) members: BTreeMap<u32, Member>,

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 
+use super::party::Party;
 use crate::fill::claim::{Fill, claim};
 use crate::fill::load::Loaded;
 use crate::fill::{Filler, SMALL_FILL, install, load};
@@ -27,11 +28,33 @@ struct Errand {
 pub struct Errands {
     any: AtomicBool,
     queue: Mutex<VecDeque<Errand>>,
+    is_inviting: AtomicBool,
+    party: Mutex<Option<Arc<Party>>>,
 }
 
 impl Errands {
     pub fn any(&self) -> bool {
-        self.any.load(Relaxed)
+        self.any.load(Relaxed) || self.is_inviting.load(Relaxed)
+    }
+
+    pub(super) fn backlog(&self) -> usize {
+        self.queue.lock().len()
+    }
+
+    pub(super) fn invite(&self, party: &Arc<Party>) {
+        let mut current = self.party.lock();
+        current.get_or_insert_with(|| party.clone());
+        self.is_inviting.store(true, Relaxed);
+    }
+
+    pub(super) fn withdraw(&self, party: &Arc<Party>) {
+        let mut current = self.party.lock();
+        current.take_if(|current| Arc::ptr_eq(current, party));
+        self.is_inviting.store(current.is_some(), Relaxed);
+    }
+
+    pub(super) fn invitation(&self) -> Option<Arc<Party>> {
+        self.is_inviting.load(Relaxed).then(|| self.party.lock().clone())?
     }
 
     pub(super) fn add(&self, space: SpaceId, pages: &[Page]) {

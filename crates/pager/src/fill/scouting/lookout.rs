@@ -41,8 +41,7 @@ impl Program for Lookout<'_> {
             return false;
         }
         self.tally.reads += 1;
-        let memory = self.process.inside().and_then(|inside| inside.memory_file());
-        memory.is_some_and(|memory| rustix::io::pread(memory, &mut *into, address) == Ok(into.len()))
+        self.process.peek(address, into)
     }
 }
 

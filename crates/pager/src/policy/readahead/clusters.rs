@@ -27,7 +27,7 @@ pub struct Clusters {
 
 impl Clusters {
     pub fn pay(&self) -> bool {
-        self.wanted > WORTHWHILE
+        self.wanted * 100.0 > crate::exp::knob("SK_WORTH", 25) as f32
     }
 
     /// The program has missed one of `pages`, or is about to.

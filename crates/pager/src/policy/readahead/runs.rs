@@ -13,11 +13,14 @@ use crate::table::{Entry, Page, REGION, Tick, overlap, region_pages};
 const MOST_STREAMS: usize = 4096;
 /// A stream has up to this many regions fetched ahead of it.
 const DEEPEST: f32 = 8.0;
+/// A miss beside a frontier belongs to its stream only if chance would put one there less than once in this many times.
+const ODDS_AGAINST_CHANCE: u64 = 16;
 const LONGEST_RUN: u64 = 4 * REGION;
 
 #[derive(Default)]
 pub struct Runs {
     by_frontier: BTreeMap<Page, Stream>,
+    misses: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -28,6 +31,8 @@ struct Stream {
     /// How many regions to fetch ahead. It grows while the stream has to wait for them.
     depth: f32,
     seen: Tick,
+    /// How many misses the process had had then.
+    misses: u64,
 }
 
 impl Runs {
@@ -38,6 +43,7 @@ impl Runs {
         least: &Range<Page>,
         waits: bool,
     ) -> Option<(Range<Page>, Vec<Range<Page>>)> {
+        self.misses += 1;
         let Stream { upwards, run, depth, .. } = self.resume(miss).or_else(|| start(miss))?;
         let (page, batch) = (miss.page, miss.geometry.batch);
         let length = run.clamp(2, batch);
@@ -61,7 +67,8 @@ impl Runs {
             if self.by_frontier.len() >= MOST_STREAMS {
                 self.forget_older_half();
             }
-            self.by_frontier.insert(frontier, Stream { upwards, run, depth, seen: miss.now });
+            self.by_frontier
+                .insert(frontier, Stream { upwards, run, depth, seen: miss.now, misses: self.misses });
         }
         let index = |distance| {
             if upwards { Some(page / REGION + distance) } else { (page / REGION).checked_sub(distance) }
@@ -91,7 +98,16 @@ impl Runs {
         let (&frontier, _) =
             below.into_iter().chain(above).filter(is_near).max_by_key(|(_, stream)| stream.run)?;
         let mut stream = self.by_frontier.remove(&frontier)?;
-        // Threads that share a scan overshoot its frontier. So do random misses, which this soon rules out.
+        // Among enough random misses one is bound to come this near.
+        let pages = miss.table.regions.len() as u64 * REGION;
+        if (self.misses - stream.misses)
+            * frontier.abs_diff(page)
+            * crate::exp::knob("SK_ODDS", ODDS_AGAINST_CHANCE)
+            > pages
+        {
+            return None;
+        }
+        // Threads that share a scan overshoot its frontier.
         if frontier.abs_diff(page) > 2 {
             stream.run = if stream.depth > 0.0 { stream.run / 4 * 3 } else { stream.run / 3 };
         }
@@ -126,7 +142,7 @@ fn start(miss: &Miss) -> Option<Stream> {
         false if miss.table.entry(miss.page).has_been_cached() && !miss.fits => 2,
         false => FIRST_TOUCH_PAGES,
     };
-    Some(Stream { upwards, run, depth: 0.0, seen: miss.now })
+    Some(Stream { upwards, run, depth: 0.0, seen: miss.now, misses: 0 })
 }
 
 /// The first page beyond `window` that will fault.

@@ -76,6 +76,15 @@ fn scattered_misses_fetch_little_that_was_not_asked_for() {
 }
 
 #[test]
+fn scattered_misses_do_not_keep_a_finished_scan_going() {
+    let (mut program, mut random) = (Program::evicted(240 * REGION), StdRng::seed_from_u64(1));
+    (0..8 * REGION).for_each(|page| program.touch(page));
+    let scanned = program.fetched - program.misses;
+    (0..6000).for_each(|_| program.touch(random.random_range(0..240 * REGION)));
+    assert!(program.fetched - program.misses < scanned + 2 * REGION, "{program:?}");
+}
+
+#[test]
 fn blocks_that_are_used_in_no_order_are_fetched_a_cluster_at_a_time() {
     let (mut program, mut random) = (Program::evicted(1000 * REGION), StdRng::seed_from_u64(1));
     for _ in 0..1000 {
