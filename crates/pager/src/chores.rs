@@ -47,11 +47,14 @@ impl Chores {
 
     /// For a poller that has just served a fault.
     pub fn is_overdue(&self) -> bool {
-        self.is_due() && self.passed_over.fetch_add(1, Relaxed) >= crate::exp::knob("SK_REL", 4) as u32
+        self.is_due() && self.passed_over.fetch_add(1, Relaxed) >= PATIENCE
     }
 
     pub fn take(&self) -> bool {
-        self.passed_over.store(0, Relaxed);
-        self.is_due.swap(false, SeqCst)
+        let is_ours = self.is_due() && self.is_due.swap(false, SeqCst);
+        if is_ours {
+            self.passed_over.store(0, Relaxed);
+        }
+        is_ours
     }
 }

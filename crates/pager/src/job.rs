@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::thread::{CpuSet, sched_setaffinity};
 use sk_memory_client::{JobPages, MemoryLost};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobReport, VirtualNode};
@@ -28,6 +27,7 @@ pub const NICENESS: i32 = -10;
 /// About 300 µs, which outlasts the choice of a batch of victims.
 const LOCK_SPINS: u32 = 2000;
 const PAUSES_PER_SPIN: u32 = 4;
+const LOCK_NAP: Duration = Duration::from_micros(20);
 
 /// A handle to a job's memory. The job has no threads in the pager until it has an adopted space.
 #[derive(Clone)]
@@ -241,6 +241,8 @@ impl Job {
     }
 
     /// Locks for a thread that serves a fault. Sleeping would cost it more than the lock is ever held for.
+    ///
+    /// It never queues. The lock is handed to those who do, and a poller might then not run for milliseconds.
     pub fn lock_urgently(&self) -> MutexGuard<'_, JobState> {
         loop {
             for _ in 0..LOCK_SPINS {
@@ -249,10 +251,7 @@ impl Job {
                 }
                 (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
             }
-            if crate::exp::knob("SK_NAP", 0) == 0 {
-                return self.state.lock();
-            }
-            std::thread::sleep(std::time::Duration::from_micros(20));
+            std::thread::sleep(LOCK_NAP);
         }
     }
 
@@ -301,9 +300,7 @@ impl Job {
     }
 }
 
-/// Keeps the calling thread on `cpus`.
+/// Keeps the calling thread on `cpus`, if the kernel lets it.
 pub fn confine_to(cpus: &[usize]) {
-    let mut set = CpuSet::new();
-    cpus.iter().for_each(|&cpu| set.set(cpu));
-    let _ = sched_setaffinity(None, &set);
+    let _ = sk_sys::cpus::confine_to(cpus.iter().copied());
 }

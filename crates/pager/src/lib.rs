@@ -8,7 +8,6 @@ mod account;
 mod buffers;
 mod chores;
 mod evict;
-mod exp;
 mod fill;
 mod handler;
 mod job;

@@ -76,8 +76,6 @@ pub struct SpaceState {
     pub scouting: Scouting,
     /// Scouts and relatives that may [`Process::peek`]. It may neither change nor close until they are done.
     pub readers: u32,
-    /// Each has a scout ahead of it, and needs no second.
-    pub scouted_threads: Vec<u32>,
     /// What a system call is changing.
     pub change: Option<Vec<Range<Page>>>,
     pub fork: ForkState,
@@ -268,7 +266,6 @@ impl SpaceState {
             readahead: Readahead::default(),
             scouting: Scouting::default(),
             readers: 0,
-            scouted_threads: Vec::new(),
             change: None,
             fork: ForkState::None,
             pins: Vec::new(),

@@ -9,7 +9,7 @@ use sk_protocol::size::ByteSize;
 
 use crate::evict::{self, Aim};
 use crate::fill::{self, Filler};
-use crate::job::Job;
+use crate::job::{Job, confine_to};
 use crate::state::JobState;
 use crate::table::PAGE;
 use crate::{KillReason, sharing, turns};
@@ -69,15 +69,8 @@ fn run(job: &Arc<Job>, filler: &mut Filler, is_sampler: bool) {
     let mut state = job.state.lock();
     let mut quiet_cpus = Vec::new();
     while !state.closed {
-        let wanted = job.chores.quiet_cpus();
-        if let Some(all) = job.cpus.get().filter(|_| wanted != quiet_cpus) {
-            MutexGuard::unlocked(&mut state, || {
-                crate::job::confine_to(if wanted.is_empty() { all } else { &wanted })
-            });
-            quiet_cpus = wanted;
-            if state.closed {
-                return;
-            }
+        if keep_out_of_the_way(job, &mut state, &mut quiet_cpus) {
+            continue;
         }
         state.worker_is_called = false;
         let worked = !job.is_killed()
@@ -97,6 +90,15 @@ fn run(job: &Arc<Job>, filler: &mut Filler, is_sampler: bool) {
             job.work.wait(&mut state);
         }
     }
+}
+
+/// Moves the worker if the CPUs that are quiet have changed, and says whether it unlocked to do so.
+fn keep_out_of_the_way(job: &Job, state: &mut MutexGuard<JobState>, quiet_cpus: &mut Vec<usize>) -> bool {
+    let wanted = job.chores.quiet_cpus();
+    let Some(all) = job.cpus.get().filter(|_| wanted != *quiet_cpus) else { return false };
+    MutexGuard::unlocked(state, || confine_to(if wanted.is_empty() { all } else { &wanted }));
+    *quiet_cpus = wanted;
+    true
 }
 
 /// Takes one step towards fitting the cache and the reservation, if any can be taken now.

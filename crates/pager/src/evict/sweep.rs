@@ -179,11 +179,7 @@ fn collect(
                 end =
                     space.pins.iter().map(|pin| pin.start).filter(|&start| start > page).fold(end, Page::min);
             }
-            if page >= end
-                || victims.len() as u64 == most
-                || (victims.len() as u64 >= crate::exp::knob("SK_MOST", 512)
-                    && page - victims[0] > 2 * victims.len() as u64)
-            {
+            if page >= end || victims.len() as u64 == most {
                 return Some(victims);
             }
             victims.push(page);

@@ -23,10 +23,7 @@ pub struct Loan(Arc<Process>);
 
 impl Loan {
     pub fn seek(state: &mut JobState, borrower: SpaceId, fill: &Fill) -> Option<Self> {
-        if fill.pages.len() > MOST_PAGES
-            || fill.versions.contains(&None)
-            || crate::exp::knob("SK_LOAN", 1) == 0
-        {
+        if fill.pages.len() > MOST_PAGES || fill.versions.contains(&None) {
             return None;
         }
         let has_all = |space: &SpaceState| {

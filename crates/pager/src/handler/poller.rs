@@ -283,13 +283,7 @@ impl Poller {
                 }
                 None => {
                     seen_waiting = None;
-                    let help = |filler: &mut Filler| {
-                        (job.chores.is_due() && self.do_chore(job, pollers, false))
-                            || filler.run_errand()
-                            || filler.join_party()
-                    };
-                    if (job.errands.any() || job.chores.is_due()) && self.step(job, pollers, filler, help) {
-                        self.served.fetch_add(FAULTS_PER_ERRAND, Relaxed);
+                    if self.help(job, pollers, filler) {
                         clock = Instant::now();
                     }
                     // A thread that has had more than its share does not preempt even us, until the next tick.
@@ -297,6 +291,18 @@ impl Poller {
                 }
             }
         }
+    }
+
+    /// Does one piece of the work that any idle poller may take, if there is some.
+    fn help(&self, job: &Arc<Job>, pollers: &Pollers, filler: &mut Filler) -> bool {
+        let work = |filler: &mut Filler| {
+            self.do_chore(job, pollers, false) || filler.run_errand() || filler.join_party()
+        };
+        let helped = (job.errands.any() || job.chores.is_due()) && self.step(job, pollers, filler, work);
+        if helped {
+            self.served.fetch_add(FAULTS_PER_ERRAND, Relaxed);
+        }
+        helped
     }
 
     fn may_rest(&self) -> bool {

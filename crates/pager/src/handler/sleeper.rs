@@ -87,9 +87,8 @@ fn watch(job: &Job, inbox: &Inbox) -> bool {
     while quiet_checks < QUIET_CHECKS {
         std::thread::sleep(WATCH_INTERVAL);
         let round = inbox.pollers.inspect();
-        give_chores_to_pollers(job, crate::exp::knob("SK_CHORE", 1) > 0 && round.resting.is_empty());
-        let are_most =
-            crate::exp::knob("SK_QUIET", 1) > 0 && 2 * round.resting.len() >= job.cpu_count as usize;
+        give_chores_to_pollers(job, round.resting.is_empty());
+        let are_most = 2 * round.resting.len() >= job.cpu_count as usize;
         job.chores.set_quiet_cpus(if are_most { round.resting } else { Vec::new() });
         let is_neglected = round.served == 0 && inbox.check(false).is_some();
         quiet_checks = if round.served == 0 && !round.busy { quiet_checks + 1 } else { 0 };

@@ -11,7 +11,9 @@ use crate::table::{Entry, Page, PageTable, REGION, Tick};
 pub const YOUNGEST_VICTIM: u64 = 128;
 const SAMPLES: u64 = 256;
 /// The share of the cache that may be evicted at any time. A larger one makes denser, cheaper batches.
-const ELIGIBLE_SHARE: usize = 8;
+const ELIGIBLE_SHARE: usize = 4;
+/// Runners only just fit, so every early victim is missed.
+const ELIGIBLE_SHARE_IN_A_TURN: usize = 8;
 
 /// The heat of the part of a loop that is kept.
 const KEPT: u32 = 4;
@@ -81,10 +83,8 @@ pub fn threshold<'a>(
         skip -= region.cached();
     }
     samples.sort_unstable_by(|a, b| b.cmp(a));
-    samples
-        .get(samples.len() / if is_turn { ELIGIBLE_SHARE } else { crate::exp::knob("SK_ELIG", 8) as usize })
-        .copied()
-        .unwrap_or(0)
+    let share = if is_turn { ELIGIBLE_SHARE_IN_A_TURN } else { ELIGIBLE_SHARE };
+    samples.get(samples.len() / share).copied().unwrap_or(0)
 }
 
 #[cfg(test)]

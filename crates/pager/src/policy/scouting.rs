@@ -20,6 +20,8 @@ const SHALLOWEST: f32 = 8.0;
 const DEEPEST: u64 = 512;
 /// A party may go this many times as far.
 const PARTY_DEPTH: u64 = 4;
+/// A trip that finds this many pages shows where its time goes.
+const LONG_TRIP: u32 = 64;
 const LONGEST_PAUSE: u32 = 2048;
 const RETRACED_PAGES: u32 = 16;
 const MOST_SITES: usize = 4096;
@@ -103,7 +105,7 @@ impl Tally {
     }
 
     /// The thread has missed a page that the last trip overlooked, and what follows is there already.
-    pub fn is_retracing(&self) -> bool {
+    fn is_retracing(&self) -> bool {
         self.retraced >= RETRACED_PAGES && self.retraced > 8 * (self.found + self.fresh) && self.found < 4
     }
 
@@ -137,41 +139,30 @@ impl Scouting {
         if self.sites.len() >= MOST_SITES {
             self.sites.clear();
         }
-        let shortcut = self
-            .sites
-            .get(&(instruction, Way::Shortcut))
-            .filter(|site| site.suits_a_party && crate::exp::knob("SK_PARTY", 1) > 0)
-            .copied();
-        if let Some(shortcut) = shortcut {
-            self.sites
-                .entry((instruction, Way::Party))
-                .or_insert(Site { gain: 2.0 * shortcut.gain, ..shortcut });
+        let way = self.choose_way(instruction)?;
+        let site = self.sites.get_mut(&(instruction, way))?;
+        let scouts = if way == Way::Party { PARTY_DEPTH } else { 1 };
+        let deepest = (scouts * (geometry.limit / 128).min(DEEPEST)) as f32;
+        site.depth = (site.depth * (0.4 + site.accuracy)).min(deepest).max(SHALLOWEST);
+        Some((way, site.depth as u32))
+    }
+
+    fn choose_way(&mut self, instruction: u64) -> Option<Way> {
+        let mut ways = &[Way::Walk, Way::Shortcut][..];
+        if let Some(&alone) = self.sites.get(&(instruction, Way::Shortcut)).filter(|site| site.suits_a_party)
+        {
+            self.sites.entry((instruction, Way::Party)).or_insert(Site { gain: 2.0 * alone.gain, ..alone });
+            ways = &[Way::Walk, Way::Shortcut, Way::Party];
         }
-        let ways = &[Way::Walk, Way::Shortcut, Way::Party][..2 + usize::from(shortcut.is_some())];
         let is_curious = rand::random_ratio(1, 16);
         let appeal = |&way| {
             let site = self.sites.entry((instruction, way)).or_insert_with(Site::new);
             site.resting = site.resting.saturating_sub(1);
             // One that has been losing is tried when its rest is over, or it could never win again.
-            let appeal = || {
-                if is_curious {
-                    rand::random()
-                } else if site.gain > 0.0 {
-                    site.gain
-                } else {
-                    f32::INFINITY
-                }
-            };
-            (site.resting == 0).then(|| (appeal(), way))
+            let promise = if site.gain > 0.0 { site.gain } else { f32::INFINITY };
+            (site.resting == 0).then(|| (if is_curious { rand::random() } else { promise }, way))
         };
-        let (_, way) = ways.iter().filter_map(appeal).max_by(|a, b| a.0.total_cmp(&b.0))?;
-        let site = self.sites.get_mut(&(instruction, way))?;
-        let deepest = (geometry.limit / crate::exp::knob("SK_DIV", 128))
-            .min(crate::exp::knob("SK_DEEP", DEEPEST))
-            * if way == Way::Party { crate::exp::knob("SK_PD", PARTY_DEPTH) } else { 1 };
-        let deepest = deepest as f32;
-        site.depth = (site.depth * (0.4 + site.accuracy)).min(deepest).max(SHALLOWEST);
-        Some((way, site.depth as u32))
+        ways.iter().filter_map(appeal).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, way)| way)
     }
 
     /// Takes a trip's result, and says whether to leave out the last page that it found.
@@ -183,9 +174,8 @@ impl Scouting {
             return false;
         }
         let found = tally.found + tally.found_by_guests;
-        if found >= 64 {
-            site.suits_a_party =
-                tally.reads as f32 * READ > crate::exp::knob("SK_SUIT", 2) as f32 * tally.steps as f32 * STEP;
+        if found >= LONG_TRIP {
+            site.suits_a_party = tally.reads as f32 * READ > 2.0 * tally.steps as f32 * STEP;
         }
         let gain = found as f32 * site.accuracy.min(1.0) * MISS - tally.cost();
         site.gain = MEMORY * site.gain + (1.0 - MEMORY) * gain;

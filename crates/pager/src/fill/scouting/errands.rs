@@ -37,10 +37,7 @@ impl Errands {
         self.any.load(Relaxed) || self.is_inviting.load(Relaxed)
     }
 
-    pub(super) fn backlog(&self) -> usize {
-        self.queue.lock().len()
-    }
-
+    /// A job has room for one party at a time, as that takes all its idle CPUs.
     pub(super) fn invite(&self, party: &Arc<Party>) {
         let mut current = self.party.lock();
         current.get_or_insert_with(|| party.clone());

@@ -10,8 +10,8 @@ use super::Miss;
 use crate::table::{Page, Tick};
 
 pub const CLUSTER: u64 = 16;
-/// A neighbour costs a sixth of a miss, and pushes out a page that might have been of use.
-const WORTHWHILE: f32 = 0.25;
+/// A neighbour costs a quarter of a miss with its eviction, and pushes out a page that might have been of use.
+const WORTHWHILE: f32 = 0.38;
 const MISSES_PER_PROBE: u32 = 8;
 const MOST_PROBES: usize = 256;
 /// How much of the evidence is left after each new probe.
@@ -27,7 +27,7 @@ pub struct Clusters {
 
 impl Clusters {
     pub fn pay(&self) -> bool {
-        self.wanted * 100.0 > crate::exp::knob("SK_WORTH", 25) as f32
+        self.wanted > WORTHWHILE
     }
 
     /// The program has missed one of `pages`, or is about to.

@@ -100,11 +100,7 @@ impl Runs {
         let mut stream = self.by_frontier.remove(&frontier)?;
         // Among enough random misses one is bound to come this near.
         let pages = miss.table.regions.len() as u64 * REGION;
-        if (self.misses - stream.misses)
-            * frontier.abs_diff(page)
-            * crate::exp::knob("SK_ODDS", ODDS_AGAINST_CHANCE)
-            > pages
-        {
+        if (self.misses - stream.misses) * frontier.abs_diff(page) * ODDS_AGAINST_CHANCE > pages {
             return None;
         }
         // Threads that share a scan overshoot its frontier.
