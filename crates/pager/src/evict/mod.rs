@@ -50,6 +50,8 @@ pub fn one_batch(job: &Arc<Job>, state: &mut MutexGuard<JobState>, aim: Aim) -> 
         if !state.waiting_for_room.is_empty() {
             state.free_idle_buffers();
         }
+        // Finding that nothing can go makes room, in the books.
+        job.progress.notify_all();
         let has_room = state.room() >= state.geometry.batch as i64;
         if has_room && !state.waiting_for_room.is_empty() {
             MutexGuard::unlocked(state, || job.settle(job.state.lock()));

@@ -115,6 +115,7 @@ impl Handle {
         space.table.release(&mut state.ledger);
         state.waiting_for_room.retain(|waiter| waiter.process.id != self.process.id);
         state.immovable = 0;
+        self.job.progress.notify_all();
         self.job.settle(state);
         self.job.stop_listening_to(&self.process);
         self.job.pages.drop_space(self.process.id);

@@ -107,7 +107,7 @@ impl Paged {
         }
         let named = if let LayoutCall::Map(map) = &call { map.names() } else { None };
         self.keep_heap_margin_out_of(ranges.iter().chain(&named))?;
-        ranges.iter().for_each(|range| self.follow_growth(range));
+        ranges.iter().try_for_each(|range| self.follow_growth(range))?;
         let is_paged = ranges.iter().any(|range| self.layout.touches(range));
         let mut registers = *entry;
         let kind = match call {

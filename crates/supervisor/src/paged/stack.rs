@@ -10,7 +10,7 @@ use sk_sys::ptrace::Tracee;
 
 use super::Paged;
 use super::layout::Traits;
-use crate::call::PAGE;
+use crate::call::{PAGE, overlap};
 use crate::job::Job;
 use crate::procfs::{self, Mapping};
 
@@ -58,10 +58,20 @@ impl Paged {
     }
 
     /// Records what a `MAP_GROWSDOWN` mapping, or a stack beyond our guess, has grown into within `range`.
-    pub(super) fn follow_growth(&mut self, range: &Range<u64>) {
-        for grown in self.layout.gaps(range).iter().flat_map(|gap| self.space.paged_within(gap)) {
-            self.layout.insert(grown, Traits::of_stack());
+    pub(super) fn follow_growth(&mut self, range: &Range<u64>) -> io::Result<()> {
+        let unknown: Vec<_> =
+            self.layout.gaps(range).iter().flat_map(|gap| self.space.paged_within(gap)).collect();
+        if unknown.is_empty() {
+            return Ok(());
         }
+        // The pager also takes a fault for growth if its page was unmapped before it was served.
+        let mappings = procfs::mappings(self.agent.pid())?;
+        for mapping in mappings.iter().filter(|mapping| mapping.is_anonymous()) {
+            for grown in unknown.iter().filter_map(|part| overlap(part, &mapping.range)) {
+                self.layout.insert(grown, Traits::of_stack());
+            }
+        }
+        Ok(())
     }
 
     /// Follows a change to `RLIMIT_STACK`.

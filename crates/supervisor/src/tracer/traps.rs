@@ -39,7 +39,10 @@ impl Tracer {
             }
             Call::GetSeals(descriptor) => self.get_seals(tracee, descriptor).map(|seals| seals.bits().into()),
             Call::AddSeals { descriptor, seals } => self.add_seals(tracee, descriptor, seals),
-            Call::Layout(_) if self.space_of(tracee).turn.is_some() => {
+            // We touch the caller's memory for the last two, and a fault where a stack has grown waits for any change.
+            Call::Layout(_) | Call::SystemInformation(_) | Call::SetAffinity { .. }
+                if self.space_of(tracee).turn.is_some() =>
+            {
                 self.space_of(tracee).waiting.push_back(tracee);
                 return Ok(());
             }
