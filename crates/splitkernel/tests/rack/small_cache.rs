@@ -192,13 +192,59 @@ int main(void) {
 }
 "#;
 
+/// Runs a C program natively and with a small cache, compares the lines that it prints, and returns the report.
+fn report_of(program: &str) -> serde_json::Value {
+    let rack = Rack::up("");
+    let script = format!("cc -O2 -o program -x c - <<'END'{program}END\n./program");
+    let native = start(Command::new("sh").args(["-ec", &script]).current_dir(rack.files())).finish();
+    let (job, report) = rack.run_with_report("--mem 256M --cache 32M", &["/rack/program"]);
+    let lines = |output: &str| output.lines().map(String::from).collect::<BTreeSet<_>>();
+    assert_eq!(lines(&job.succeeded()), lines(&native.succeeded()));
+    report
+}
+
 #[test]
 fn scattered_pages_that_a_loop_is_heading_for_come_in_batches() {
-    let rack = Rack::up("");
-    let script = format!("cc -O2 -o scatter -x c - <<'END'{SCATTER}END\n./scatter");
-    let native = start(Command::new("sh").args(["-ec", &script]).current_dir(rack.files())).finish();
-    let (job, report) = rack.run_with_report("--mem 256M --cache 32M", &["/rack/scatter"]);
-    assert_eq!(job.succeeded(), native.succeeded());
+    let report = report_of(SCATTER);
     // Three updates in four find their page absent.
     assert!(report["misses"].as_u64().unwrap() < 200_000 / 4, "{report}");
+}
+
+#[test]
+fn pages_whose_addresses_come_out_of_a_table_come_in_batches_too() {
+    let report = report_of(&SCATTER.replace("table[places[i]] +=", "table[places[places[i] % UPDATES]] +="));
+    assert!(report["misses"].as_u64().unwrap() < 200_000 / 4, "{report}");
+}
+
+/// Three children follow the same chain through one table. Each keeps changing the pages that it passes, and changing
+/// most of them back.
+const RELATIVES: &str = r#"
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
+enum { WORDS = 6 << 20, STEPS = 40000 };
+int main(void) {
+    volatile unsigned long *table = malloc(WORDS * 8L);
+    for (long i = 0; i < WORDS; i++) table[i] = i * 0x9e3779b97f4a7c15;
+    int status;
+    for (int child = 0; child < 3; child++) {
+        if (fork()) continue;
+        unsigned long hash = 0, at = 1;
+        for (long step = 0; step < STEPS; step++) {
+            at = ((table[at] >> 20) + step) % WORDS & ~1ul;
+            table[at + 1] += child + 1;
+            if (step % 8) table[at + 1] -= child + 1;
+        }
+        for (long i = 0; i < WORDS; i++) hash = hash * 1099511628211 + table[i];
+        printf("%d %lx\n", child, hash);
+        exit(0);
+    }
+    while (wait(&status) > 0) if (status) return 1;
+}
+"#;
+
+#[test]
+fn relatives_that_miss_the_same_pages_never_see_each_others_stores() {
+    report_of(RELATIVES);
 }
