@@ -61,7 +61,7 @@ impl ExitWords {
         if self.pages.insert(page) {
             self.pins.extend(thread.pin(page, PAGE).ok()?);
             // The kernel's store would fail on a page that the pager has left write-protected.
-            thread.tracee.make_writable(page);
+            thread.make_writable(page);
         }
         thread.read_words(address).ok().map(|[word]| word)
     }

@@ -159,7 +159,7 @@ impl Paged {
         }
         self.add(&mut change, range, traits)?;
         drop(change);
-        let inside = Reach { tracee: Tracee(pid), space: Some(self.space.clone()), changing: Vec::new() };
+        let inside = Reach { tracee: Tracee(pid), space: Some(self.space.clone()), changing: None };
         kept.iter().zip(&pages).try_for_each(|(&address, page)| inside.write(address, page))
     }
 

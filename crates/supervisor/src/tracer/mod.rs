@@ -334,7 +334,7 @@ impl Tracer {
     fn reach(&mut self, tracee: Tracee) -> Reach {
         let space = self.space_of(tracee);
         let effect = space.turn.as_ref().and_then(|turn| turn.effect.as_ref());
-        let changing = effect.map_or_else(Vec::new, |effect| effect.held().to_vec());
+        let changing = effect.map(|effect| effect.held().to_vec());
         Reach { tracee, space: space.paged().map(|paged| paged.space().clone()), changing }
     }
 

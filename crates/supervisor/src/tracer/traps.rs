@@ -39,10 +39,8 @@ impl Tracer {
             }
             Call::GetSeals(descriptor) => self.get_seals(tracee, descriptor).map(|seals| seals.bits().into()),
             Call::AddSeals { descriptor, seals } => self.add_seals(tracee, descriptor, seals),
-            // We touch the caller's memory for the last two, and a fault where a stack has grown waits for any change.
-            Call::Layout(_) | Call::SystemInformation(_) | Call::SetAffinity { .. }
-                if self.space_of(tracee).turn.is_some() =>
-            {
+            // We write to the caller's memory for `sysinfo`, and a fault where a stack has grown waits for any change.
+            Call::Layout(_) | Call::SystemInformation(_) if self.space_of(tracee).turn.is_some() => {
                 self.space_of(tracee).waiting.push_back(tracee);
                 return Ok(());
             }
