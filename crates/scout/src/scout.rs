@@ -87,7 +87,7 @@ impl Scout {
         self.machine.shadow.is_skipping = true;
         let mut goes_on = true;
         while goes_on && self.laps + self.recording.laps() <= lap {
-            goes_on = matches!(self.stage, Stage::Repeating) && self.go_round(program);
+            goes_on = self.is_repeating() && !self.machine.shadow.is_full() && self.go_round(program);
         }
         self.machine.shadow.is_skipping = false;
         goes_on

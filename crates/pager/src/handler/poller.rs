@@ -296,7 +296,7 @@ impl Poller {
     /// Does one piece of the work that any idle poller may take, if there is some.
     fn help(&self, job: &Arc<Job>, pollers: &Pollers, filler: &mut Filler) -> bool {
         let work = |filler: &mut Filler| {
-            self.do_chore(job, pollers, false) || filler.run_errand() || filler.join_party()
+            self.do_chore(job, pollers, false) || filler.run_errand() || self.join_party(job, pollers, filler)
         };
         let helped = (job.errands.any() || job.chores.is_due()) && self.step(job, pollers, filler, work);
         if helped {
@@ -364,6 +364,14 @@ impl Poller {
         }
         self.steps.fetch_add(1, SeqCst);
         served
+    }
+
+    fn join_party(&self, job: &Job, pollers: &Pollers, filler: &mut Filler) -> bool {
+        let is_invited = job.errands.is_inviting();
+        if is_invited {
+            self.at_length(pollers, || filler.join_party());
+        }
+        is_invited
     }
 
     fn do_chore(&self, job: &Arc<Job>, pollers: &Pollers, is_keeping_a_thread: bool) -> bool {

@@ -75,19 +75,25 @@ fn run(job: &Arc<Job>, inbox: &Arc<Inbox>, pace: &Mutex<Pace>, filler: &mut Fill
                 pace.crowded_until = Instant::now() + pace.pause;
             }
             inbox.pollers.turn_off();
-            give_chores_to_pollers(job, false);
+            job.chores.set_taken(false);
             job.chores.set_quiet_cpus(Vec::new());
+            job.settle(job.lock_urgently());
         }
     }
 }
 
 /// Returns when the faults have died down (true), or when the pollers cannot get the CPU time (false).
 fn watch(job: &Job, inbox: &Inbox) -> bool {
-    let (mut quiet_checks, mut trouble) = (0, 0u32);
+    let (mut quiet_checks, mut trouble, mut owes_a_worker) = (0, 0u32, false);
     while quiet_checks < QUIET_CHECKS {
         std::thread::sleep(WATCH_INTERVAL);
         let round = inbox.pollers.inspect();
-        give_chores_to_pollers(job, round.resting.is_empty());
+        owes_a_worker |= job.chores.set_taken(round.resting.is_empty()) && !round.resting.is_empty();
+        // The lock's holder may be a poller that only we can rescue, so we must not wait for it.
+        if let Some(state) = owes_a_worker.then(|| job.state.try_lock()).flatten() {
+            job.settle(state);
+            owes_a_worker = false;
+        }
         let are_most = 2 * round.resting.len() >= job.cpu_count as usize;
         job.chores.set_quiet_cpus(if are_most { round.resting } else { Vec::new() });
         let is_neglected = round.served == 0 && inbox.check(false).is_some();
@@ -100,10 +106,4 @@ fn watch(job: &Job, inbox: &Inbox) -> bool {
         }
     }
     true
-}
-
-fn give_chores_to_pollers(job: &Job, to_pollers: bool) {
-    if job.chores.set_taken(to_pollers) && !to_pollers {
-        job.settle(job.lock_urgently());
-    }
 }

@@ -34,7 +34,11 @@ pub struct Errands {
 
 impl Errands {
     pub fn any(&self) -> bool {
-        self.any.load(Relaxed) || self.is_inviting.load(Relaxed)
+        self.any.load(Relaxed) || self.is_inviting()
+    }
+
+    pub fn is_inviting(&self) -> bool {
+        self.is_inviting.load(Relaxed)
     }
 
     /// A job has room for one party at a time, as that takes all its idle CPUs.
@@ -51,7 +55,7 @@ impl Errands {
     }
 
     pub(super) fn invitation(&self) -> Option<Arc<Party>> {
-        self.is_inviting.load(Relaxed).then(|| self.party.lock().clone())?
+        self.party.lock().clone()
     }
 
     pub(super) fn add(&self, space: SpaceId, pages: &[Page]) {

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_scout::Scout;
@@ -21,10 +22,13 @@ const LAPS_PER_LEG: u32 = 128;
 const PAGES_PER_LEG: u32 = 4;
 /// But this many may find none, as when they cross what the last party fetched.
 const BARREN_LEGS: u32 = 32;
+/// Its thread sleeps meanwhile.
+const LONGEST_PARTY: Duration = Duration::from_millis(10);
 
 pub struct Party {
     process: Arc<Process>,
     trip: Trip,
+    began: Instant,
     progress: Mutex<Progress>,
 }
 
@@ -40,7 +44,12 @@ struct Progress {
 impl Filler<'_> {
     /// Makes a trip with whoever joins it, and returns when all are back.
     pub(super) fn host_party(&mut self, process: &Arc<Process>, trip: Trip) -> Findings {
-        let party = Arc::new(Party { process: process.clone(), trip, progress: Mutex::default() });
+        let party = Arc::new(Party {
+            process: process.clone(),
+            trip,
+            began: Instant::now(),
+            progress: Mutex::default(),
+        });
         let own = with_scout(self.job, process, &trip, |scout, lookout| {
             if explore(scout, lookout, |tally| tally.may_go_on(trip.depth), Scout::is_repeating) {
                 party.take_legs(scout, lookout, false);
@@ -57,8 +66,8 @@ impl Filler<'_> {
     }
 
     /// Takes part in another's trip, if one asks for help.
-    pub fn join_party(&mut self) -> bool {
-        let Some(party) = self.job.errands.invitation().filter(|party| party.join()) else { return false };
+    pub fn join_party(&mut self) {
+        let Some(party) = self.job.errands.invitation().filter(|party| party.join()) else { return };
         let findings = with_scout(self.job, &party.process, &party.trip, |scout, lookout| {
             while !scout.is_repeating() {
                 if scout.advance(lookout, STRIDE).is_none() {
@@ -71,7 +80,6 @@ impl Filler<'_> {
         });
         self.job.errands.withdraw(&party);
         party.leave(findings);
-        true
     }
 }
 
@@ -118,6 +126,7 @@ impl Party {
         progress.legs_taken += 1;
         let end = progress.legs_taken * LAPS_PER_LEG;
         let pays = progress.legs_taken <= BARREN_LEGS + progress.found / PAGES_PER_LEG;
+        progress.is_over |= self.began.elapsed() > LONGEST_PARTY;
         (!progress.is_over && pays && progress.found < self.trip.depth).then_some(end - LAPS_PER_LEG..end)
     }
 
