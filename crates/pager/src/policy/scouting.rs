@@ -17,9 +17,9 @@ const STEP: f32 = 6.0;
 const READ: f32 = 1_000.0;
 
 const SHALLOWEST: f32 = 8.0;
-const DEEPEST: u64 = 512;
+const DEEPEST: u64 = 1024;
 /// A party may go this many times as far.
-const PARTY_DEPTH: u64 = 4;
+const PARTY_DEPTH: u64 = 2;
 /// A trip that finds this many pages shows where its time goes.
 const LONG_TRIP: u32 = 64;
 const LONGEST_PAUSE: u32 = 2048;
@@ -142,7 +142,7 @@ impl Scouting {
         let way = self.choose_way(instruction)?;
         let site = self.sites.get_mut(&(instruction, way))?;
         let scouts = if way == Way::Party { PARTY_DEPTH } else { 1 };
-        let deepest = (scouts * (geometry.limit / 128).min(DEEPEST)) as f32;
+        let deepest = (scouts * (geometry.limit / 64).min(DEEPEST)) as f32;
         site.depth = (site.depth * (0.4 + site.accuracy)).min(deepest).max(SHALLOWEST);
         Some((way, site.depth as u32))
     }
