@@ -84,12 +84,12 @@ impl Scout {
 
     /// Hurries along a shortcut up to about that lap, with no scattered loads and no reports. Says whether it got there.
     pub fn skip_to(&mut self, program: &mut impl Program, lap: u32) -> bool {
-        self.machine.shadow.is_skipping = true;
+        self.machine.shadow.set_skipping(true);
         let mut goes_on = true;
         while goes_on && self.laps + self.recording.laps() <= lap {
             goes_on = self.is_repeating() && !self.machine.shadow.is_full() && self.go_round(program);
         }
-        self.machine.shadow.is_skipping = false;
+        self.machine.shadow.set_skipping(false);
         goes_on
     }
 

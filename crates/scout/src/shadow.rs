@@ -1,7 +1,5 @@
 //! A scout's private copy of the memory that it has used on this trip.
 
-use std::ops::RangeInclusive;
-
 use rustc_hash::FxHashMap;
 
 use crate::arithmetic::cut;
@@ -14,8 +12,9 @@ const MOST_BLOCKS: usize = 2048;
 const RECENT: usize = 512;
 /// A stream has this many blocks read at once.
 const STREAM_BLOCKS: usize = 16;
-/// How far ahead a stream is asked for, at the start of a trip and when it has come a long way.
-const PAGES_AHEAD: RangeInclusive<i64> = 8..=24;
+/// How far ahead a stream is asked for. Scouts that skip share one trip, and so get through more of it.
+const PAGES_AHEAD: i64 = 8;
+const PAGES_AHEAD_OF_SKIPS: i64 = 24;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -42,7 +41,8 @@ pub struct Shadow {
     /// Counts the pages that have been reported.
     pub touches: u16,
     /// Another scout covers this stretch.
-    pub is_skipping: bool,
+    is_skipping: bool,
+    pages_ahead: i64,
 }
 
 impl Shadow {
@@ -54,6 +54,7 @@ impl Shadow {
             recent_pages: [0; _],
             touches: 0,
             is_skipping: false,
+            pages_ahead: PAGES_AHEAD,
         }
     }
 
@@ -62,6 +63,11 @@ impl Shadow {
         self.by_number.clear();
         self.recent_blocks.fill((u64::MAX, 0));
         self.recent_pages.fill(0);
+        self.pages_ahead = PAGES_AHEAD;
+    }
+
+    pub fn set_skipping(&mut self, is_skipping: bool) {
+        (self.is_skipping, self.pages_ahead) = (is_skipping, PAGES_AHEAD_OF_SKIPS);
     }
 
     pub fn is_full(&self) -> bool {
@@ -111,8 +117,7 @@ impl Shadow {
             // A trip is blind from where its array is absent, so that has to be fetched well before.
             if let Some(direction) = habit.direction() {
                 let ahead = |pages: i64| address.wrapping_add_signed(direction * pages * PAGE_BYTES as i64);
-                let pages = (self.blocks.len() as i64 / 16).clamp(*PAGES_AHEAD.start(), *PAGES_AHEAD.end());
-                (1..=pages).for_each(|pages| self.touch(program, ahead(pages)));
+                (1..=self.pages_ahead).for_each(|pages| self.touch(program, ahead(pages)));
             }
             index = self.find(number);
         }
