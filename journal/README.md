@@ -15,11 +15,14 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [the-path-of-a-miss](the-path-of-a-miss.md): which thread serves a fault, and on which CPU
 - [unit-of-transfer](unit-of-transfer.md): how much to fetch at a miss
 - [scouts](scouts.md): running a stalled thread's code ahead of it, to fetch its next misses together
+- [sharing-a-trip](sharing-a-trip.md): using the CPUs that a scout leaves idle
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
+- [who-evicts](who-evicts.md): keeping evictions out of the way of faults
 - [replacement](replacement.md): which pages leave
 - [load-control](load-control.md): letting threads that thrash take turns
 - [compression](compression.md): whether to keep evicted pages compressed on the compute node
 - [forks-and-the-cache](forks-and-the-cache.md): charging once for what forked processes share
+- [borrowing-from-relatives](borrowing-from-relatives.md): copying a missed page from a forked process that has it
 - [sizing-the-cache](sizing-the-cache.md): dividing a node's cache among its jobs
 
 ## Running unchanged programs

@@ -22,6 +22,11 @@ We tried sparing the pages that stay (`aa23f8e`, removed in `b5b305f`): splittin
 letting a store to one go on at once. At a 25% cache on a quiet host, sort took 7.8x and 7.0x without, and 6.4x and 7.0x with.
 DuckDB took 11.4x and 11.0x, against 10.7x and 11.1x. That is within the noise.
 
+Protecting a span and lifting that again cost 100 ns for each page in it, and made up 30% of an eviction. So victims now come from
+the stalest quarter of the cache and not the stalest eighth, which about halves the span. With a third (`SK_ELIG` at `2f4042f`, single runs on EPYC machines) the JVM
+went from 47.8 and 50.7 s to 45.1 and 42.3, and SQLite from about 36 to 30. DuckDB fetched a quarter more in the same time, and xz,
+which only just fits during its turns, went from 23.8 s to 30.0. So turns keep the eighth.
+
 ## Finding the changed ones
 
 | Way | Verdict |

@@ -74,7 +74,7 @@ with a load average of about 50:
 
 A virtual machine gets memory that it has never used at 0.5 GB/s, and the pager saw writes wait 2 to 12 ms for it. A node
 kept 32 MiB ready, with one thread. It now keeps a quarter of what it uses, with up to four. We did not measure this
-change by itself. Touching the whole capacity at the start would suit a real machine, but not 48 nodes on one host.
+change by itself. [How it readies them](who-evicts.md#three-causes-that-were-not-eviction) mattered later. Touching the whole capacity at the start would suit a real machine, but not 48 nodes on one host.
 
 ## A wrong guess
 

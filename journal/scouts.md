@@ -83,5 +83,5 @@ code without bound. And the ring holds every process's registers, so a job might
 ## What is left
 
 A read of the process costs over 1 µs, and PageRank needs six for each page. `process_vm_readv` could batch them, but it
-waits for absent pages. A scout inside the address space would need no system call at all. And a job with one thread leaves
-three CPUs mostly idle, which could share a shortcut between them.
+waits for absent pages. A scout inside the address space would need no system call at all. [Sharing a trip](sharing-a-trip.md) among
+idle CPUs gained less than we had hoped.

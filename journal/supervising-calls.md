@@ -62,3 +62,16 @@ The last two columns also have [larger light processes](when-paging-starts.md).
   by an ignored signal too.
 - `wait` reports stops in a fixed order of threads. Beside stress-ng's `mprotect` stressor, whose signals kept the tracer
   busy, another process waited over 2 seconds for one `mmap`. Every 64 stops or so, each thread is now asked by name.
+
+## Refusing writes to `/proc/PID/mem`
+
+Such a write holds its page with no call that we see, so an eviction could lose it.
+
+| Option | Verdict |
+|---|---|
+| Refuse the open by its name | Our first way. A link or `/proc/self/fd` got round it |
+| Mount `/proc` read-only | Only reasoned about. Programs name their threads and set `oom_score_adj` there |
+| Look at the file that the open gave, and have the thread close it again (`1df2a8b`) | Kept. Every open for writing stops once more |
+
+At first the tracer waited for that `close`. A review showed that the thread could fault on its way, behind a fork that only the
+tracer can end. Now it is followed like any other call (`1b05e6b`).

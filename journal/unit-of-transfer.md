@@ -50,6 +50,16 @@ as slow, and sort and xz nearly twice. So we kept adapting, and taught the schem
    We compared them with absent pages far away. The JVM then fetched 12.6 GB instead of 18, took a third more misses, and
    needed the same 34 s. It was not committed.
 
+### Two later corrections
+
+**Streams that chance kept alive.** A picture of the pool's fills showed long scans right across a heap that it probes at random. A
+long stream accepts a miss up to 511 pages from its frontier, and among thousands of random misses one always comes. Now it is
+dropped unless the odds against that are 16 to 1. A unit test shows the waste gone, but the pool's time did not change:
+a page fetched at random is about as useful to it as the one that it pushes out.
+
+**Clusters must be wanted 38% of the time,** not 25%, since each neighbour also has to be evicted. With 45% the JVM fetched 13 GB instead
+of 19 and took 47.2 and 43.0 s against 47.8 and 50.7. SQLite lost about 5%, so we stopped short of that (`SK_WORTH` at `2f4042f`).
+
 ## First touches
 
 A first touch in a large mapping gets a whole huge page while there is room, as with transparent huge pages. That makes
