@@ -38,3 +38,7 @@ The JVM, DuckDB, sort and xz size themselves from `sysinfo`, `/proc/meminfo`, th
 CPUs keep their real numbers, because `sched_getcpu` and rseq would give them away, and programs index arrays by them. For
 the same reason the list of possible CPUs stays the host's. Without a cpuset, nothing kept a program on its CPUs, until
 the supervisor began to answer `sched_setaffinity` (4d7504c).
+
+The kernel learns such a file's size and its bytes in separate requests, so with two readers one could get a new text at the old
+length. Direct I/O would cure that, but it pins the reader's buffer. So no text ever changes its length. `memory.current` is padded with
+empty lines: Java's parser refuses spaces, and a shell would take leading zeros for octal.

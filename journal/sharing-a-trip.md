@@ -18,7 +18,7 @@ scattered reads, which costs PageRank a twentieth of scouting them. No state is 
 | Another | 90.0 | 91.2 |
 
 We had expected 2.5 times, and got about 1.1. Reads get slower when four CPUs make them at once. A party also fetches 13% more, we think
-because its bursts need more free room. And fetching and evicting were always two fifths of the work. Five small programs did not change.
+because its bursts need more free room. And fetching and evicting were always half of the work. Five small programs did not change.
 Forced on sort, whose steps cannot be skipped, it took 43.6 s against about 35. So it is tried only where reads are most of
 a trip, and it has to beat the other ways in the instruction's record. We kept it for the worst job's sake.
 

@@ -14,7 +14,7 @@ There were about as many slow fetches as evictions. A worker that wakes to evict
 that [looks idle](the-path-of-a-miss.md), and the poller is most likely in the middle of a fault.
 
 All options are switches at `2f4042f`, and `54beab3` is the first to build without them. Unless marked, figures are seconds on
-8-CPU EPYC virtual machines whose runs vary by a tenth, each pair from one machine. **No single gain here is far outside that noise.**
+8-CPU EPYC virtual machines whose runs vary by a tenth, each pair from one machine, and the mean where a run was repeated. **No single gain here is far outside that noise.**
 
 ## Options
 
@@ -33,7 +33,7 @@ another poller's CPU. The wait counts among the job's stalls.
 ## Three causes that were not eviction
 
 - **Counting the pool's peak** held the lock for milliseconds at a time, up to five times a second. It now takes a 150th of the time.
-- **Waits for room were the memory nodes'.** One in four of DuckDB's write-backs took 60 ms. Nodes readied fresh frames with
+- **Waits for room were the memory nodes'.** Over a fifth of DuckDB's write-backs took 60 ms. Nodes readied fresh frames with
   `MADV_POPULATE_WRITE`, which takes 7 ms for 2 MiB that the virtual machine has never used, and holds the address space's lock
   meanwhile. We had first blamed a lack of CPU. Touching the pages instead (`9db0407`) took those waits from 7.4 s to 0.2 s on one host.
 - **Slow machines.** On one, xz took 120 s instead of 20, with either build. Its host stole half of its time.
