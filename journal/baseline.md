@@ -1,10 +1,50 @@
 # The baseline, and how far we came from it
 
 The `baseline` commit is 2884c0b, the first that did the main job from start to finish. It installs pages 4 KiB at a
-time, its fault handlers sleep, and its readahead is simple. Here it is beside 8eabb19, here called the final commit (a few
-fixes came after it, which this does not measure).
+time, its fault handlers sleep, and its readahead is simple. Here it is beside 8a9ec00, the final commit, and then beside two
+earlier ones.
 
-## How this was measured
+## Beside the final commit
+
+One host: a virtual machine with 32 CPUs (AMD EPYC, Linux 6.18) that ran nothing else, with 48 GiB touched beforehand. The two
+commits took turns, three times each, both driven by 8a9ec00's benchmark, on the same data and with the same cache sizes.
+Four racks ran side by side on eight CPUs each, with the jobs shared out as [below](#how-this-was-measured). For each job:
+
+    run="taskset -c 0-7 sk-bench slowdown --splitkernel BINARY --pairs 1 --time-limit 30 --no-warming --keep FOLDER --jobs JOB"
+    $run --caches 125
+    $run --caches 50,25 --native-once
+
+To save time a job ran natively only once in a turn, so the table is in seconds: the median, and the worst in brackets. Its last row
+divides both commits by the same native times, the medians over all turns. `>30` means that all three runs were stopped, and a
+mean that includes such runs is only a lower bound. **Use this to compare the two commits;** the rack's slowdown is in
+[docs/performance.md](../docs/performance.md).
+
+| Job | Native | 125%: baseline | final | 50%: baseline | final | 25%: baseline | final |
+|---|---|---|---|---|---|---|---|
+| sort | 5.1 | 8.0 (8.6) | 5.0 (5.4) | 14.0 (14.6) | 8.1 (9.1) | >30 | >30 |
+| polars | 4.1 | 4.5 (5.1) | 3.4 (3.6) | 5.9 (6.2) | 4.8 (5.1) | 11.0 (11.8) | 7.8 (7.8) |
+| matmul | 3.0 | 3.8 (5.3) | 3.1 (3.2) | 17.0 (18.6) | 5.5 (5.9) | >30 | 14.5 (14.6) |
+| xz | 4.9 | 5.3 (5.8) | 4.3 (4.5) | >30 | 9.6 (9.8) | >30 | 20.6 (20.8) |
+| duckdb | 4.1 | 5.9 (6.1) | 4.5 (4.6) | 13.5 (13.8) | 7.9 (8.0) | >30 | 20.9 (21.6) |
+| sqlite | 4.6 | 13.2 (14.4) | 5.0 (5.2) | >30 | 22.1 (22.3) | >30 | >30 |
+| pagerank | 5.3 | 6.0 (6.0) | 4.4 (4.7) | 17.9 (18.2) | 9.8 (10.5) | >30 | >30 |
+| jvm | 5.1 | 5.6 (5.8) | 5.0 (5.1) | 14.0 (14.4) | 10.1 (10.2) | >30 | >30 |
+| pool | 4.2 | 20.7 (21.7) | 5.1 (5.5) | >30 | 11.2 (11.3) | >30 | >30 |
+| **Slowdown, geometric mean** | | 1.58 (1.72) | 0.99 (1.03) | >3.87 | 2.04 (2.12) | >6.06 | >4.96 |
+
+- **125%:** the mean fell from 1.58 to 0.99. The pool and SQLite gained most.
+- **50%:** the final commit finishes all nine jobs, and the baseline six. On those six the mean fell from 2.97 to 1.70.
+- **25%:** the final commit finishes four within 30 s, and the baseline one. The other five say nothing about which is faster.
+- Wherever either finished, the final commit's slowest run beat the baseline's fastest. Every run that finished was right and
+  within its cache's bound.
+- The baseline failed 31 times to set up a rack, which is untimed and was tried again; the final commit never did. One run of the
+  baseline, the JVM at 125%, left no result and we did not keep its log, so that cell is from two runs.
+
+## Beside 8eabb19
+
+In the rest of this page, "final" means 8eabb19, which was the latest commit then.
+
+### How this was measured
 
 One host: a virtual machine with 32 CPUs (AMD EPYC, Linux 6.18) that ran nothing else. The two commits took turns, three
 times each, both driven by 8eabb19's benchmark, on the same data and with the same cache sizes:
@@ -21,7 +61,7 @@ and the machine's CPUs waited for their host's for 19 s in all during the final 
 A slow native run flatters the ratio: a slowdown below 1 is no gain. [docs/performance.md](../docs/performance.md) is the
 place for the rack's slowdown.
 
-## Slowdown
+### Slowdown
 
 Median (worst) of three, by cache as a share of the job's native peak. `>` means that a run was stopped at 25 s, so both
 figures are lower bounds. Two such bounds cannot be compared. `!` means that a run broke the cache's bound.
@@ -56,14 +96,14 @@ The same runs in seconds (medians), which leaves out the noise of the native run
 Of 54 runs each, nine of the baseline's were stopped and one of the final commit's. The baseline also failed 18 times to set
 up a rack, which is untimed and was tried again (see [measuring-slowdown](measuring-slowdown.md)); the final commit never did.
 
-## What it shows
+### What it shows
 
 - **125%:** the mean fell from 1.62 to 1.00. Pool and sqlite gained most.
 - **50%:** matmul is nearly three times as fast, and xz and pool now finish. Sqlite finishes two times in three, barely. Over the
   six jobs that both commits finish, the geometric mean of a turn was 2.62 to 2.88 for the baseline, and 1.87 to 1.94 for the
   final commit.
 
-## Where the final commit is worse
+### Where 8eabb19 was worse
 
 **One run of the pool at 50% held 742.0M where 740.6M was allowed,** which the benchmark counts as a failure. Its time is in the
 tables. Every other run that finished, of either commit, gave the right answer within the bound.
@@ -74,8 +114,8 @@ neither was slower than the baseline's slowest.
 ## Earlier, and at 25%
 
 The same comparison with dac88b9, on another such machine and with a limit of 40 s, gave 1.40 against 1.00 at 125%. At 50%, the
-six jobs gave 2.60 to 3.27 against 1.90 to 2.07, and neither commit finished xz or pool. It also tried 25%, which we have not
-repeated. There Polars took 17.0 s against 11.7, only dac88b9 finished matmul, and neither finished the other seven jobs.
+six jobs gave 2.60 to 3.27 against 1.90 to 2.07, and neither commit finished xz or pool. It also tried 25%, which we did not
+repeat with 8eabb19. There Polars took 17.0 s against 11.7, only dac88b9 finished matmul, and neither finished the other seven jobs.
 
 Those runs are in [baseline.json](../docs/results/baseline.json) and
 [beside-baseline.json](../docs/results/beside-baseline.json). They were rebuilt from a printed summary, so peaks are rounded
