@@ -57,7 +57,10 @@ pub fn run(options: Options) -> Result<()> {
         text += &format!("\nThe `baseline` commit:\n\n{}", table::slowdowns(&baseline, System::Rack));
     }
     if !swap.runs.is_empty() {
-        text += &format!("\nOn other hosts, one for each case, against their own native runs:\n{}", table::all(&swap));
+        text += &format!(
+            "\nOn other hosts, one for each case, against their own native runs:\n{}",
+            table::all(&swap)
+        );
     }
     let document = fs::read_to_string(&options.document)?;
     let (before, rest) = document.split_once(BEGIN).with_context(|| format!("the document lacks {BEGIN}"))?;
