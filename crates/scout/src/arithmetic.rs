@@ -22,7 +22,7 @@ pub enum Function {
     KeepLowBits,
     /// Adds as many bytes of `right` as the step's constant says to the checksum in `left`.
     Crc32,
-    /// Half of a round without its key, from this half of the state and the other.
+    /// One half of the state after an AES round with no key. `left` is that half before, and `right` the other.
     AesRound,
     EqualBytes,
     /// Shifts `left` up, to make room for the top bit of each byte of `right`.
@@ -97,16 +97,18 @@ impl Function {
     }
 }
 
+/// How many of a word's bits lie above its low `bytes`.
 #[inline(always)]
 fn spare_bits(bytes: u8) -> u32 {
     64u32.wrapping_sub(8 * u32::from(bytes)) & 63
 }
 
 #[inline(always)]
-pub fn cut(value: u64, bytes: u8) -> u64 {
+pub fn low_bytes(value: u64, bytes: u8) -> u64 {
     value & u64::MAX >> spare_bits(bytes)
 }
 
+/// The low `bytes` of `value`, as a signed number.
 #[inline(always)]
 pub fn signed(value: u64, bytes: u8) -> i64 {
     (value << spare_bits(bytes)) as i64 >> spare_bits(bytes)
@@ -117,6 +119,7 @@ pub fn signed(value: u64, bytes: u8) -> i64 {
 pub struct Flags(u8);
 
 impl Flags {
+    /// With a result shifted up to the top of a word, one piece of code serves every width.
     #[inline(always)]
     fn new(top_aligned: u64, carry: bool, overflow: bool) -> Self {
         let (zero, sign) = (top_aligned == 0, (top_aligned as i64) < 0);

@@ -7,6 +7,7 @@ use crate::step::Step;
 use crate::translate::{Translation, jump_to, stop};
 use crate::{PAGE_BYTES, Program};
 
+/// Bounds a scout's memory. A step's index must also fit in a [`Blame`](crate::Blame).
 const MOST_STEPS: usize = 12 * 1024;
 /// How much code is read and translated at a time.
 const STRETCH_BYTES: usize = 256;
@@ -15,6 +16,7 @@ const LONGEST_INSTRUCTION: usize = 15;
 pub struct Code {
     /// The first is a stop, where everything leads that cannot be translated.
     pub steps: Vec<Step>,
+    /// The index of each instruction's first step.
     by_address: FxHashMap<u64, u32>,
     info: InstructionInfoFactory,
 }
@@ -36,7 +38,7 @@ impl Code {
         self.steps.len().max(self.by_address.len()) + 4 * STRETCH_BYTES > MOST_STEPS
     }
 
-    /// The index of the first step of the instruction at `address`.
+    /// The index of the first step of the instruction at `address`, which is translated if it is new.
     pub fn find(&mut self, program: &mut impl Program, address: u64) -> u32 {
         match self.by_address.get(&address) {
             Some(&index) => index,
@@ -44,6 +46,7 @@ impl Code {
         }
     }
 
+    /// Translates from `address` on, up to a jump, to code that we have already, or to the end of a stretch.
     #[inline(never)]
     fn translate(&mut self, program: &mut impl Program, address: u64) -> Option<u32> {
         let mut bytes = [0; STRETCH_BYTES];
@@ -52,6 +55,7 @@ impl Code {
         if self.is_full() || !program.read(address, head) {
             return None;
         }
+        // The first instruction may reach into the next page.
         let has_tail =
             in_page < LONGEST_INSTRUCTION && program.read(address.checked_add(in_page as u64)?, tail);
         let bytes = if has_tail { &bytes[..] } else { &bytes[..in_page] };

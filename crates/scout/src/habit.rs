@@ -3,27 +3,28 @@
 use crate::Blame;
 
 pub const EVEN_ODDS: u8 = 128;
-/// An access this many blocks from the step's last one is a jump.
+/// An access more than this many blocks from the step's last one is a leap. A nearer one creeps.
 const FAR_BLOCKS: u32 = 64;
-const MOST_JUMPS: u8 = 16;
+const MOST_LEAPS: u8 = 16;
 const MOST_DRIFT: i8 = 8;
 
+/// The first four fields are about a step with a condition, and the rest about one that uses memory.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Habit {
     /// How often its condition has held when it was known, out of 255.
     odds: u8,
-    /// The odds that guesses have not yet made good.
+    /// Each guess adds the odds to this, and is "yes" when it overflows.
     owed: u8,
     last_guess: bool,
     touches_at_last_guess: u16,
     last_block: u32,
-    /// Goes up when it jumps to a block that we lack, and down when it creeps there.
-    jumps: u8,
+    /// Goes up when it leaps to a block that we lack, and down when it creeps there.
+    leaps: u8,
     /// Goes up when it creeps upwards, and down when downwards.
     drift: i8,
-    /// What it loads has been wanted for an address.
+    /// What it loads has been wanted for an address, so it is worth a read.
     pub is_needed: bool,
-    /// Its own.
+    /// Names this step, in the values whose loads it leaves out.
     pub blame: Blame,
 }
 
@@ -32,6 +33,7 @@ impl Habit {
         Self { blame, odds, ..Self::default() }
     }
 
+    /// Moves the odds a sixteenth of the way towards what happened, and returns that.
     #[inline(always)]
     pub fn learn(&mut self, holds: bool) -> bool {
         let odds = self.odds;
@@ -40,7 +42,8 @@ impl Habit {
     }
 
     /// Guesses in exact proportion to the odds, so that both sides of a merge advance together.
-    /// But a loop that has come to no new page since its last guess is left, if it ever is.
+    /// But if no new page has come since the last guess, we may be going round a loop for nothing. Then it guesses
+    /// the other way, unless the odds say that the program never does.
     pub fn guess(&mut self, touches: u16) -> bool {
         let is_idling = std::mem::replace(&mut self.touches_at_last_guess, touches) == touches;
         let is_due;
@@ -58,14 +61,14 @@ impl Habit {
         if holds { self.odds >= 240 } else { self.odds < 16 }
     }
 
-    /// It has come to a block that we lack.
+    /// Notes that it has come to a block which the shadow lacks.
     pub fn moves_to(&mut self, block: u64) {
         let distance =
             (block as u32).wrapping_sub(std::mem::replace(&mut self.last_block, block as u32)) as i32;
         if distance.unsigned_abs() > FAR_BLOCKS {
-            (self.jumps, self.drift) = (MOST_JUMPS.min(self.jumps + 1), self.drift / 2);
+            (self.leaps, self.drift) = (MOST_LEAPS.min(self.leaps + 1), self.drift / 2);
         } else {
-            self.jumps = self.jumps.saturating_sub(1);
+            self.leaps = self.leaps.saturating_sub(1);
             self.drift = (self.drift + distance.signum() as i8).clamp(-MOST_DRIFT, MOST_DRIFT);
         }
     }
@@ -75,8 +78,8 @@ impl Habit {
         (self.drift.abs() >= MOST_DRIFT / 2).then_some(self.drift.signum().into())
     }
 
-    /// Each of its loads would cost a read.
+    /// It mostly leaps, so each of its loads would cost a read.
     pub fn is_scattered(&self) -> bool {
-        self.jumps > MOST_JUMPS / 2
+        self.leaps > MOST_LEAPS / 2
     }
 }

@@ -4,11 +4,20 @@
 //! everything computed from that, and it guesses its way through branches on unknown values. Its stores go to a
 //! private copy. So it changes nothing, and however wrong it is, the worst outcome is a useless prefetch. That
 //! lets it be rough wherever being exact would be slow.
+//!
+//! The modules, in the order in which an instruction meets them:
+//!
+//! - `code` reads it from the program, once, and `translate` turns it into a few simple `step`s.
+//! - `machine` takes those steps, on `registers` and on a `shadow` of the program's memory. Each step keeps a
+//!   `habit`, by which the machine guesses its branch or leaves out its load.
+//! - `shortcut` records some laps of a loop, and keeps only the steps that lead to new pages.
+//! - `scout` drives all of these through one trip.
 
 mod arithmetic;
 mod code;
 mod habit;
 mod machine;
+mod registers;
 mod scout;
 mod shadow;
 mod shortcut;
@@ -32,11 +41,14 @@ pub trait Program {
 /// Known bits, or why they are not.
 type Value = Result<u64, Blame>;
 
-/// The index of the step whose load was skipped, to save a read.
+/// Why a value is unknown: the index of the step whose load was left out, to save a read.
+///
+/// If the value is later wanted for an address, that step's loads are no longer left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Blame(u16);
 
 impl Blame {
+    /// No read could have helped, as when the page is absent.
     const NOBODY: Self = Self(0);
 }
 

@@ -1,111 +1,67 @@
-//! Runs steps.
+//! Takes steps, one at a time.
 
-use crate::arithmetic::{Condition, Flags, cut, signed};
+use crate::arithmetic::{Condition, Flags, Function, low_bytes, signed};
 use crate::habit::Habit;
+use crate::registers::Registers;
 use crate::shadow::Shadow;
-use crate::step::{Action, Address, Operand, Place, RSP, Register, Step, ZERO};
+use crate::step::{Action, Address, NOWHERE, Operand, Place, Step};
 use crate::{Blame, Program, Value};
 
+/// The thread as the scout imagines it, some way ahead of where it really is.
+#[derive(Default)]
 pub struct Machine {
-    /// An unknown register holds its [`Blame`].
-    values: [u64; 256],
-    /// How many of each register's low bytes are known.
-    known_bytes: [u8; 256],
+    pub registers: Registers,
+    /// `None` if they come from an unknown value.
     flags: Option<Flags>,
     /// Whether the last condition held, or was guessed to.
-    pub held: bool,
+    pub condition_held: bool,
     pub shadow: Shadow,
-    /// A load that was skipped, and whose value turned out to be part of an address.
+    /// A load that was left out, and whose value turned out to be part of an address.
     regretted: Blame,
-}
-
-impl Default for Machine {
-    fn default() -> Self {
-        let (values, known_bytes, shadow) = ([0; _], [0; _], Shadow::new());
-        Self { values, known_bytes, flags: None, held: false, shadow, regretted: Blame::NOBODY }
-    }
 }
 
 impl Machine {
     pub fn reset(&mut self, registers: &[u64; 16]) {
-        self.values.fill(0);
-        self.values[..16].copy_from_slice(registers);
-        self.known_bytes.fill(0);
-        self.known_bytes[..=ZERO as usize].fill(8);
+        self.registers.reset(registers);
         self.flags = None;
         self.shadow.clear();
-    }
-
-    pub fn stack(&self) -> u64 {
-        self.values[RSP as usize]
     }
 
     pub fn knows_flags(&self) -> bool {
         self.flags.is_some()
     }
 
-    /// The index of a step whose loads should not be skipped any more, or 0.
+    /// The index of a step whose loads should not be left out any more, or 0.
     pub fn take_regret(&mut self) -> usize {
         std::mem::take(&mut self.regretted).0.into()
     }
 
-    /// Returns the address of the next instruction, unless it is the next step. There is none at 0.
+    /// Returns the address that the step jumps to, if it does. A jump to [`NOWHERE`] ends the trip.
+    ///
+    /// This is the interpreter's inner loop. It stays one `match`, so that a step costs one indirect jump.
     #[inline(always)]
     pub fn take(&mut self, program: &mut impl Program, step: &mut Step) -> Option<u64> {
         let bytes = step.left.bytes;
         let result = match step.action {
-            Action::Stop => return Some(0),
+            Action::Stop => return Some(NOWHERE),
             Action::Jump => return Some(step.constant),
             Action::Branch(condition) => {
                 return self.decide(condition, &mut step.habit).then_some(step.constant);
             }
-            Action::JumpIndirectly => {
-                let target = self.get(program, step, step.left);
-                return Some(target.inspect_err(|&blame| self.regret(blame)).unwrap_or(step.constant));
-            }
-            Action::Move => self.get(program, step, step.left),
+            Action::JumpIndirectly => return Some(self.indirect_target(program, step)),
+
             Action::Copy { to, from } => {
-                self.values[to as usize] = self.values[from as usize];
-                self.known_bytes[to as usize] = self.known_bytes[from as usize];
+                self.registers.copy(to, from);
                 return None;
             }
             Action::Load(to) => {
-                let address = self.address_in_use(&step.address);
-                let value =
-                    address.and_then(|address| self.shadow.load(program, &mut step.habit, address, 8));
-                self.set_register(to, 8, value);
+                let value = self.load(program, step, 8);
+                self.registers.set(to, 8, value);
                 return None;
             }
             Action::Store(from) => {
-                let (address, value) = (self.address_in_use(&step.address).ok()?, self.register(from, 8));
-                self.shadow.store(program, &mut step.habit, address, 8, value);
+                self.store(program, step, 8, self.registers.get(from, 8));
                 return None;
-            }
-            Action::MoveSigned => self.get(program, step, step.left).map(|value| signed(value, bytes) as u64),
-            Action::LoadAddress => self.address(&step.address),
-            Action::Add => {
-                let both = self.get_both(program, step);
-                self.flags = both.ok().map(|(left, right)| Flags::of_sum(left, right, bytes));
-                both.map(|(left, right)| left.wrapping_add(right))
-            }
-            Action::Subtract => {
-                let both = self.get_both(program, step);
-                self.flags = both.ok().map(|(left, right)| Flags::of_difference(left, right, bytes));
-                both.map(|(left, right)| left.wrapping_sub(right))
-            }
-            Action::Logic(function) => {
-                let result = self
-                    .get_both(program, step)
-                    .map(|(left, right)| function.apply(left, right, bytes, step.constant));
-                self.flags = result.ok().map(|result| Flags::of_result(result, bytes));
-                result
-            }
-            Action::Compute(function) => self
-                .get_both(program, step)
-                .map(|(left, right)| function.apply(left, right, bytes, step.constant)),
-            Action::Select(condition) => {
-                let chosen = if self.decide(condition, &mut step.habit) { step.right } else { step.left };
-                self.get(program, step, chosen)
             }
             Action::Touch => {
                 let address = self.address_in_use(&step.address).ok()?;
@@ -116,18 +72,60 @@ impl Machine {
                 self.flags = None;
                 return None;
             }
+
+            Action::Move => self.get(program, step, step.left),
+            Action::MoveSigned => self.get(program, step, step.left).map(|value| signed(value, bytes) as u64),
+            Action::LoadAddress => self.registers.resolve(&step.address),
+            Action::Add => self.with_flags(program, step, u64::wrapping_add, Flags::of_sum),
+            Action::Subtract => self.with_flags(program, step, u64::wrapping_sub, Flags::of_difference),
+            Action::Logic(function) => {
+                let result = self.compute(program, step, function);
+                self.flags = result.ok().map(|result| Flags::of_result(result, bytes));
+                result
+            }
+            Action::Compute(function) => self.compute(program, step, function),
+            Action::Select(condition) => {
+                let chosen = if self.decide(condition, &mut step.habit) { step.right } else { step.left };
+                self.get(program, step, chosen)
+            }
         };
-        self.set(program, step, result);
+        self.set_result(program, step, result);
         None
     }
 
+    /// Whether the condition holds: from the flags if they are known, and otherwise by a guess.
     #[inline(always)]
     fn decide(&mut self, condition: Condition, habit: &mut Habit) -> bool {
-        self.held = match self.flags {
+        self.condition_held = match self.flags {
             Some(flags) => habit.learn(condition.holds(flags)),
             None => habit.guess(self.shadow.touches),
         };
-        self.held
+        self.condition_held
+    }
+
+    #[inline(always)]
+    fn indirect_target(&mut self, program: &mut impl Program, step: &mut Step) -> u64 {
+        self.get(program, step, step.left).inspect_err(|&blame| self.regret(blame)).unwrap_or(step.constant)
+    }
+
+    #[inline(always)]
+    fn compute(&mut self, program: &mut impl Program, step: &mut Step, function: Function) -> Value {
+        let bytes = step.left.bytes;
+        self.get_both(program, step).map(|(left, right)| function.apply(left, right, bytes, step.constant))
+    }
+
+    #[inline(always)]
+    fn with_flags(
+        &mut self,
+        program: &mut impl Program,
+        step: &mut Step,
+        result_of: impl Fn(u64, u64) -> u64,
+        flags_of: impl Fn(u64, u64, u8) -> Flags,
+    ) -> Value {
+        let bytes = step.left.bytes;
+        let both = self.get_both(program, step);
+        self.flags = both.ok().map(|(left, right)| flags_of(left, right, bytes));
+        both.map(|(left, right)| result_of(left, right))
     }
 
     #[inline(always)]
@@ -137,40 +135,37 @@ impl Machine {
         }
     }
 
-    #[inline(always)]
-    fn register(&self, register: Register, bytes: u8) -> Value {
-        let value = self.values[register as usize];
-        match self.known_bytes[register as usize] {
-            known if known >= bytes => Ok(value),
-            0 => Err(Blame(value as u16)),
-            _ => Err(Blame::NOBODY),
-        }
-    }
-
-    #[inline(always)]
-    pub fn address(&self, address: &Address) -> Value {
-        let offset = self.register(address.index, 8)?.wrapping_mul(address.scale.into());
-        Ok(self.register(address.base, 8)?.wrapping_add(offset).wrapping_add(address.displacement))
-    }
-
+    /// An address that the program goes to. If it is unknown, we wish we had read what it comes from.
     #[inline(always)]
     fn address_in_use(&mut self, address: &Address) -> Value {
-        self.address(address).inspect_err(|&blame| self.regret(blame))
+        self.registers.resolve(address).inspect_err(|&blame| self.regret(blame))
+    }
+
+    #[inline(always)]
+    fn load(&mut self, program: &mut impl Program, step: &mut Step, bytes: u8) -> Value {
+        let address = self.address_in_use(&step.address)?;
+        self.shadow.load(program, &mut step.habit, address, bytes)
+    }
+
+    /// A store to an unknown address is dropped.
+    #[inline(always)]
+    fn store(&mut self, program: &mut impl Program, step: &mut Step, bytes: u8, value: Value) {
+        if let Ok(address) = self.address_in_use(&step.address) {
+            self.shadow.store(program, &mut step.habit, address, bytes, value);
+        }
     }
 
     #[inline(always)]
     fn get(&mut self, program: &mut impl Program, step: &mut Step, operand: Operand) -> Value {
         let value = match operand.place {
-            Place::Register(register) => self.register(register, operand.bytes),
+            Place::Register(register) => self.registers.get(register, operand.bytes),
             Place::Constant => Ok(step.constant),
-            Place::Memory => {
-                let address = self.address_in_use(&step.address)?;
-                self.shadow.load(program, &mut step.habit, address, operand.bytes)
-            }
+            Place::Memory => self.load(program, step, operand.bytes),
         };
-        value.map(|value| cut(value, operand.bytes))
+        value.map(|value| low_bytes(value, operand.bytes))
     }
 
+    /// Gets `right` even if `left` is unknown, since its page is wanted either way.
     #[inline(always)]
     fn get_both(&mut self, program: &mut impl Program, step: &mut Step) -> Result<(u64, u64), Blame> {
         let (left, right) = (self.get(program, step, step.left), self.get(program, step, step.right));
@@ -178,26 +173,12 @@ impl Machine {
     }
 
     #[inline(always)]
-    fn set(&mut self, program: &mut impl Program, step: &mut Step, value: Value) {
+    fn set_result(&mut self, program: &mut impl Program, step: &mut Step, value: Value) {
         let bytes = step.to.bytes;
         match step.to.place {
-            Place::Register(register) => self.set_register(register, bytes, value),
-            Place::Memory => {
-                if let Ok(address) = self.address_in_use(&step.address) {
-                    self.shadow.store(program, &mut step.habit, address, bytes, value);
-                }
-            }
+            Place::Register(register) => self.registers.set(register, bytes, value),
+            Place::Memory => self.store(program, step, bytes, value),
             Place::Constant => {}
         }
-    }
-
-    #[inline(always)]
-    fn set_register(&mut self, register: Register, bytes: u8, value: Value) {
-        let (old, known) = (&mut self.values[register as usize], &mut self.known_bytes[register as usize]);
-        (*old, *known) = match value {
-            Ok(value) if bytes >= 4 => (cut(value, bytes), 8),
-            Ok(value) => (*old ^ cut(*old ^ value, bytes), bytes.max(*known)),
-            Err(blame) => (blame.0.into(), 0),
-        };
     }
 }

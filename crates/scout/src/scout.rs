@@ -3,12 +3,13 @@
 use crate::Program;
 use crate::code::Code;
 use crate::machine::Machine;
-use crate::shortcut::{Event, Progress, Recording};
-use crate::step::Step;
+use crate::shortcut::{Event, Progress, Recording, slice};
+use crate::step::{NOWHERE, Step};
 
-/// A shortcut ends when it has come to no new page for this many rounds.
+/// A shortcut ends when it has come to no new page for this many rounds. A round is several laps of the loop.
 const MOST_IDLE_ROUNDS: u32 = 4;
 
+/// How a scout goes through the code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Gait {
     /// Follows every instruction.
@@ -25,6 +26,11 @@ enum Stage {
     Repeating,
 }
 
+/// Runs ahead of one thread at a time.
+///
+/// Call [`set_out`](Self::set_out), and then [`advance`](Self::advance) until it returns `None` or has cost enough.
+/// The pages come through [`Program::touch`]. Keep the scout for the same program's next trip: it has translated
+/// the code, and learnt how its branches go.
 #[derive(Default)]
 pub struct Scout {
     code: Code,
@@ -60,7 +66,7 @@ impl Scout {
             self.code.clear();
         }
         self.next = self.code.find(program, instruction) as usize;
-        self.recording.begin(self.next as u32, self.machine.stack());
+        self.recording.begin(self.next as u32, self.machine.registers.stack_pointer());
         self.stage = if gait == Gait::Walk { Stage::Walking } else { Stage::Recording };
     }
 
@@ -98,6 +104,7 @@ impl Scout {
         matches!(self.stage, Stage::Repeating)
     }
 
+    /// Takes the next step. Says whether there is one after it.
     #[inline(always)]
     fn walk(&mut self, program: &mut impl Program) -> bool {
         let step = &mut self.code.steps[self.next];
@@ -105,8 +112,9 @@ impl Scout {
             self.next += 1;
             return true;
         };
+        // A jump remembers the step that it led to, which saves looking the address up.
         if step.link == 0 || step.constant != target {
-            if target == 0 {
+            if target == NOWHERE {
                 return false;
             }
             let link = self.code.find(program, target);
@@ -117,24 +125,27 @@ impl Scout {
         self.next != 0
     }
 
+    /// Walks and takes notes, until there are enough to make a shortcut. Says whether the trip goes on.
     fn record(&mut self, program: &mut impl Program, count: u32) -> bool {
         for _ in 0..count {
             let (index, machine) = (self.next, &self.machine);
             let step = &self.code.steps[index];
             let (stack, touches, flags_were_known) =
-                (machine.stack(), machine.shadow.touches, machine.knows_flags());
-            let address = step.uses_address().then(|| machine.address(&step.address).ok()).flatten();
+                (machine.registers.stack_pointer(), machine.shadow.touches, machine.knows_flags());
+            let address =
+                step.uses_address().then(|| machine.registers.resolve(&step.address).ok()).flatten();
             if !self.walk(program) {
                 return false;
             }
-            let (came_to_new_page, held) = (self.machine.shadow.touches != touches, self.machine.held);
+            let (came_to_new_page, held) =
+                (self.machine.shadow.touches != touches, self.machine.condition_held);
             let event =
                 Event { index: index as u32, stack, address, came_to_new_page, flags_were_known, held };
-            match self.recording.add(event, self.next as u32, self.machine.stack()) {
+            match self.recording.add(event, self.next as u32, self.machine.registers.stack_pointer()) {
                 Progress::Recording => {}
                 Progress::NoLoop => return false,
                 Progress::Complete => {
-                    self.recording.slice(&self.code.steps, &mut self.shortcut);
+                    slice(&self.recording, &self.code.steps, &mut self.shortcut);
                     (self.stage, self.idle_rounds) = (Stage::Repeating, 0);
                     return !self.shortcut.is_empty();
                 }
@@ -159,7 +170,8 @@ impl Scout {
         Some((rounds * self.shortcut.len()) as u32)
     }
 
-    /// Says whether the loop goes on.
+    /// Takes each step of the shortcut once. Says whether the loop goes on, as it does unless a branch is known to go
+    /// the other way than it was recorded.
     fn go_round(&mut self, program: &mut impl Program) -> bool {
         self.laps += self.recording.laps();
         self.shortcut.iter_mut().all(|step| {

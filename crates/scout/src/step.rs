@@ -13,13 +13,19 @@ pub const RSP: Register = 4;
 pub const RBP: Register = 5;
 pub const RSI: Register = 6;
 pub const RDI: Register = 7;
+/// Always 0.
 pub const ZERO: Register = 16;
+/// Never known. To copy from it is to forget.
 pub const UNKNOWN: Register = 17;
-/// The one after it is spare too.
+/// These two hold what one step of an instruction leaves for the next.
 pub const SCRATCH: Register = 18;
+pub const SECOND_SCRATCH: Register = 19;
 /// Compilers move pointers through vector registers, so this many 8-byte lanes of each are followed.
 pub const LANES: u8 = 4;
 pub const FIRST_LANE: Register = 32;
+
+/// An address with no code, and so the target of a jump that we cannot follow.
+pub const NOWHERE: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
@@ -54,6 +60,7 @@ impl Operand {
     }
 }
 
+/// `base + index * scale + displacement`.
 #[derive(Clone, Copy, Debug)]
 pub struct Address {
     pub base: Register,
@@ -79,10 +86,13 @@ pub enum Action {
     },
     Load(Register),
     Store(Register),
+    /// `to = left`, extended with its sign.
     MoveSigned,
+    /// `to = address`.
     LoadAddress,
     /// `to = left + right`, with flags.
     Add,
+    /// `to = left - right`, with flags.
     Subtract,
     /// `to = function(left, right)`, with flags from the result alone.
     Logic(Function),
@@ -93,16 +103,17 @@ pub enum Action {
     /// Uses the memory at `address`, whose contents do not matter.
     Touch,
     ForgetFlags,
-    /// To `constant`.
+    /// Jumps to `constant` if the condition holds.
     Branch(Condition),
-    /// To `left`, or if that is unknown, to where it last went. That is kept in `constant`.
+    /// Jumps to `left`, or if that is unknown, to where it last went. That is kept in `constant`.
     JumpIndirectly,
-    /// To `constant`.
+    /// Jumps to `constant`.
     Jump,
     /// A system call or a trap, beyond which we cannot see.
     Stop,
 }
 
+/// One action and its operands. Those in memory share one address, and the constant ones one constant.
 #[derive(Clone, Copy, Debug)]
 pub struct Step {
     pub action: Action,
@@ -110,7 +121,8 @@ pub struct Step {
     pub left: Operand,
     pub right: Operand,
     pub habit: Habit,
-    /// The index of the step that it last went to, or 0.
+    /// The index of the step that it last jumped to, or 0. In a shortcut, which is one straight line, it is 1 for
+    /// a branch that is expected to be taken.
     pub link: u32,
     pub address: Address,
     pub constant: u64,

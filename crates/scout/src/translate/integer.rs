@@ -10,34 +10,62 @@ use crate::step::{Address, Operand, Place, RAX, RBP, RCX, RDI, RDX, RSI, RSP, SC
 /// Where the stack protector keeps its canary, in the thread's local storage.
 const CANARY_OFFSET: u64 = 0x28;
 
+/// An instruction's operands, and two registers of the same width as its first.
+#[derive(Clone, Copy)]
+struct Operands {
+    count: u32,
+    first: Operand,
+    second: Operand,
+    /// What the result is computed from. With three operands, the first is only written.
+    left: Operand,
+    right: Operand,
+    zero: Operand,
+    scratch: Operand,
+}
+
+/// Each function here that returns a `bool` says whether the instruction was one that it follows.
 impl Translation<'_> {
-    /// Says whether it was one that we follow.
     pub(super) fn integer(&mut self) -> bool {
-        let instruction = self.instruction;
-        let count = instruction.op_count();
-        let is_high_byte =
-            |index| matches!(instruction.op_register(index), Named::AH | Named::BH | Named::CH | Named::DH);
-        if instruction.mnemonic() == M::Movzx && is_high_byte(1) {
-            let (scratch, word) = (Operand::whole(SCRATCH), Operand { bytes: 2, ..self.operand(1) });
-            self.with_constant(Compute(Function::ShiftRight), scratch, word, 8);
-            self.copy(self.operand(0), scratch);
-            return true;
+        if (0..self.instruction.op_count()).any(|index| self.is_high_byte(index)) {
+            return self.high_byte();
         }
-        if (0..count).any(is_high_byte) {
-            return false;
-        }
-        if instruction.is_string_instruction() {
+        if self.instruction.is_string_instruction() {
             return self.string();
         }
-        let (first, second) = (self.operand(0), self.operand(1));
-        // With three operands the first is only written.
+        let operands = self.operands();
+        self.movement(operands)
+            || self.sum(operands)
+            || self.product(operands)
+            || self.bits(operands)
+            || self.conditional(operands)
+            || self.single_step(operands)
+    }
+
+    fn operands(&self) -> Operands {
+        let (count, first, second) = (self.instruction.op_count(), self.operand(0), self.operand(1));
         let (left, right) = if count == 3 { (second, self.operand(2)) } else { (first, second) };
         let right = if right.place == Place::Constant { Operand::constant(left.bytes) } else { right };
-        let [zero, scratch, rax, rdx] =
-            [ZERO, SCRATCH, RAX, RDX].map(|number| Operand::register(number, first.bytes));
-        let is_canary =
-            instruction.segment_prefix() == Named::FS && self.address.displacement == CANARY_OFFSET;
-        match instruction.mnemonic() {
+        let [zero, scratch] = [ZERO, SCRATCH].map(|number| Operand::register(number, first.bytes));
+        Operands { count, first, second, left, right, zero, scratch }
+    }
+
+    fn is_high_byte(&self, operand: u32) -> bool {
+        matches!(self.instruction.op_register(operand), Named::AH | Named::BH | Named::CH | Named::DH)
+    }
+
+    /// Our registers have no name for their second byte, so we follow only the usual way to read it.
+    fn high_byte(&mut self) -> bool {
+        if self.instruction.mnemonic() != M::Movzx || !self.is_high_byte(1) {
+            return false;
+        }
+        let (scratch, word) = (Operand::whole(SCRATCH), Operand { bytes: 2, ..self.operand(1) });
+        self.emit_with_constant(Compute(Function::ShiftRight), scratch, word, 8);
+        self.copy(self.operand(0), scratch);
+        true
+    }
+
+    fn movement(&mut self, Operands { first, second, zero, scratch, .. }: Operands) -> bool {
+        match self.instruction.mnemonic() {
             M::Nop | M::Endbr64 | M::Pause | M::Vzeroupper => {}
             M::Mov | M::Movzx | M::Movnti => self.copy(first, second),
             M::Movsx | M::Movsxd => self.emit(MoveSigned, first, second, NOTHING),
@@ -51,92 +79,119 @@ impl Translation<'_> {
                 self.copy(Operand::whole(RSP), Operand::whole(RBP));
                 self.pop(Operand::whole(RBP));
             }
+            mnemonic @ (M::Xchg | M::Xadd) => {
+                self.copy(scratch, first);
+                self.emit(if mnemonic == M::Xadd { Add } else { Action::Move }, first, second, first);
+                self.copy(second, scratch);
+            }
+            // Nobody competes with a scout, so the exchange succeeds.
+            M::Cmpxchg => {
+                self.copy(first, second);
+                self.emit(Subtract, NOTHING, zero, zero);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Additions, subtractions and comparisons.
+    fn sum(&mut self, Operands { first, second, left, right, zero, scratch, .. }: Operands) -> bool {
+        let is_canary =
+            self.instruction.segment_prefix() == Named::FS && self.address.displacement == CANARY_OFFSET;
+        match self.instruction.mnemonic() {
+            // We cannot read the canary, but we know that the check passes.
             M::Sub | M::Xor | M::Cmp if is_canary => self.emit(Subtract, NOTHING, zero, zero),
+            // This gives zero even if the register is unknown.
             M::Sub | M::Xor if first == second => self.emit(Subtract, first, zero, zero),
             M::Cmp => self.emit(Subtract, NOTHING, left, right),
-            M::Test => self.emit(Logic(Function::And), NOTHING, left, right),
             M::Neg => self.emit(Subtract, first, zero, first),
-            M::Inc => self.with_constant(Add, first, first, 1),
-            M::Dec => self.with_constant(Subtract, first, first, 1),
-            M::Not => self.with_constant(Compute(Function::Xor), first, first, u64::MAX),
+            M::Inc => self.emit_with_constant(Add, first, first, 1),
+            M::Dec => self.emit_with_constant(Subtract, first, first, 1),
+            mnemonic @ (M::Adc | M::Sbb) => {
+                let action = if mnemonic == M::Adc { Add } else { Subtract };
+                let (left, right) = if first == second { (zero, zero) } else { (left, right) };
+                let constant = self.constant;
+                self.emit_with_constant(Select(Condition::CARRY), scratch, zero, 1);
+                self.constant = constant;
+                self.emit(Add, scratch, scratch, right);
+                self.emit(action, first, left, scratch);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Multiplications and divisions that have two results.
+    fn product(&mut self, Operands { count, first, second, right, .. }: Operands) -> bool {
+        let [rax, rdx] = [RAX, RDX].map(|number| Operand::register(number, first.bytes));
+        let (in_rax, in_rdx) = match self.instruction.mnemonic() {
+            M::Mulx => {
+                self.pair([(second, Function::Multiply), (first, Function::MultiplyHigh)], rdx, right);
+                return true;
+            }
+            _ if count != 1 || first.bytes == 1 => return false,
+            M::Mul => (Function::Multiply, Function::MultiplyHigh),
+            M::Imul => (Function::Multiply, Function::MultiplyHighSigned),
+            M::Div | M::Idiv => (Function::Divide, Function::Remainder),
+            _ => return false,
+        };
+        self.pair([(rax, in_rax), (rdx, in_rdx)], rax, first);
+        true
+    }
+
+    fn bits(&mut self, Operands { first, second, left, right, zero, scratch, .. }: Operands) -> bool {
+        match self.instruction.mnemonic() {
+            M::Test => self.emit(Logic(Function::And), NOTHING, left, right),
+            M::Not => self.emit_with_constant(Compute(Function::Xor), first, first, u64::MAX),
             M::Crc32 => {
                 self.constant = second.bytes.into();
                 self.emit(Compute(Function::Crc32), first, first, second);
             }
             M::Bswap => self.emit(Compute(Function::SwapBytes), first, zero, first),
-            M::Adc | M::Sbb => {
-                let action = if instruction.mnemonic() == M::Adc { Add } else { Subtract };
-                let (left, right) = if first == second { (zero, zero) } else { (left, right) };
-                let constant = self.constant;
-                self.with_constant(Select(Condition::CARRY), scratch, zero, 1);
-                self.constant = constant;
-                self.emit(Add, scratch, scratch, right);
-                self.emit(action, first, left, scratch);
-            }
             M::Bt if first.place != Place::Memory => {
                 self.emit(Compute(Function::ShiftRight), scratch, left, right);
-                self.with_constant(Compute(Function::And), scratch, scratch, 1);
+                self.emit_with_constant(Compute(Function::And), scratch, scratch, 1);
+                // This borrows if the bit is set, which puts it in the carry flag.
                 self.emit(Subtract, NOTHING, zero, scratch);
             }
-            M::Xchg | M::Xadd => {
-                self.copy(scratch, first);
-                self.emit(
-                    if instruction.mnemonic() == M::Xadd { Add } else { Action::Move },
-                    first,
-                    second,
-                    first,
-                );
-                self.copy(second, scratch);
-            }
-            // Nobody competes with a scout.
-            M::Cmpxchg => {
-                self.copy(first, second);
-                self.emit(Subtract, NOTHING, zero, zero);
-            }
-            M::Mul | M::Imul | M::Div | M::Idiv if count == 1 => {
-                let (low, high) = match instruction.mnemonic() {
-                    _ if first.bytes == 1 => return false,
-                    M::Mul => (Function::Multiply, Function::MultiplyHigh),
-                    M::Imul => (Function::Multiply, Function::MultiplyHighSigned),
-                    _ => (Function::Divide, Function::Remainder),
-                };
-                self.pair([(rax, low), (rdx, high)], rax, first);
-            }
-            M::Mulx => self.pair([(second, Function::Multiply), (first, Function::MultiplyHigh)], rdx, right),
-            M::Bsf | M::Bsr => {
-                let function = if instruction.mnemonic() == M::Bsf {
-                    Function::TrailingZeros
-                } else {
-                    Function::HighestBit
-                };
+            mnemonic @ (M::Bsf | M::Bsr) => {
+                let function =
+                    if mnemonic == M::Bsf { Function::TrailingZeros } else { Function::HighestBit };
                 self.emit(Subtract, scratch, second, zero);
                 self.emit(Compute(function), first, zero, scratch);
             }
-            _ if instruction.condition_code() != ConditionCode::None => {
-                let select = Select(Condition::of(instruction.condition_code()));
-                if count == 1 {
-                    self.with_constant(select, first, zero, 1)
-                } else {
-                    self.emit(select, first, left, right)
-                }
-            }
-            mnemonic => match (binary(mnemonic), unary(mnemonic)) {
-                (Some(action), _) => self.emit(action, first, left, right),
-                (_, Some(action)) => self.emit(action, first, zero, second),
-                _ => return false,
-            },
+            _ => return false,
         }
         true
     }
 
-    fn with_constant(&mut self, action: Action, to: Operand, left: Operand, constant: u64) {
-        self.constant = constant;
-        self.emit(action, to, left, Operand::constant(left.bytes));
+    /// `setcc`, which has one operand, and `cmovcc`.
+    fn conditional(&mut self, Operands { count, first, left, right, zero, .. }: Operands) -> bool {
+        match self.instruction.condition_code() {
+            ConditionCode::None => return false,
+            code if count == 1 => self.emit_with_constant(Select(Condition::of(code)), first, zero, 1),
+            code => self.emit(Select(Condition::of(code)), first, left, right),
+        }
+        true
     }
 
+    /// The instructions that are just one action on their operands.
+    fn single_step(&mut self, Operands { count, first, second, left, right, zero, .. }: Operands) -> bool {
+        let mnemonic = self.instruction.mnemonic();
+        match (binary(mnemonic), unary(mnemonic)) {
+            // Its high result would go to `ah`.
+            _ if mnemonic == M::Imul && count == 1 => return false,
+            (Some(action), _) => self.emit(action, first, left, right),
+            (_, Some(action)) => self.emit(action, first, zero, second),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Fills `rdx` with the sign of `rax`.
     fn spread_sign(&mut self, bytes: u8) {
         let (to, from) = (Operand::register(RDX, bytes), Operand::register(RAX, bytes));
-        self.with_constant(Compute(Function::ShiftRightSigned), to, from, 63);
+        self.emit_with_constant(Compute(Function::ShiftRightSigned), to, from, 63);
     }
 
     /// Two results of the same operands, either of which may overwrite one.

@@ -11,7 +11,7 @@ use crate::Blame;
 use crate::arithmetic::Condition;
 use crate::habit::{EVEN_ODDS, Habit};
 use crate::step::{
-    Action, Address, FIRST_LANE, LANES, Operand, Place, RSP, Register, SCRATCH, Step, UNKNOWN, ZERO,
+    Action, Address, FIRST_LANE, LANES, NOWHERE, Operand, Place, RSP, Register, SCRATCH, Step, UNKNOWN, ZERO,
 };
 
 /// As a result it is dropped, and as an operand it is ignored.
@@ -19,10 +19,11 @@ const NOTHING: Operand = Operand::constant(8);
 /// Compilers put the handling of errors far away, so until we know better, such a branch is not taken.
 const FAR_BYTES: u64 = 4096;
 
+/// One instruction on its way to becoming steps.
 pub struct Translation<'a> {
     instruction: &'a Instruction,
     steps: &'a mut Vec<Step>,
-    /// These two go into the next steps.
+    /// Each step that is emitted gets these two as they are at that moment.
     address: Address,
     constant: u64,
 }
@@ -37,7 +38,7 @@ pub fn jump_to(target: u64) -> Step {
 }
 
 impl<'a> Translation<'a> {
-    /// Returns whether the instruction after it can be the next to run.
+    /// Adds the instruction's steps. Returns whether the instruction after it can be the next to run.
     pub fn append(
         instruction: &'a Instruction,
         info: &mut InstructionInfoFactory,
@@ -57,6 +58,7 @@ impl<'a> Translation<'a> {
         }
     }
 
+    /// A jump, call or return. Says whether it can fall through to the next instruction.
     fn transfer(&mut self, flow: FlowControl) -> bool {
         let (instruction, target) = (self.instruction, self.instruction.near_branch_target());
         let scratch = Operand::whole(SCRATCH);
@@ -110,10 +112,11 @@ impl<'a> Translation<'a> {
     }
 
     fn jump_indirectly(&mut self, to: Operand) {
-        self.constant = 0;
+        self.constant = NOWHERE;
         self.emit(Action::JumpIndirectly, NOTHING, to, NOTHING);
     }
 
+    /// For an instruction that we do not follow: its memory is touched, and whatever it writes becomes unknown.
     fn forget_results(&mut self, info: &mut InstructionInfoFactory) {
         let info = info.info(self.instruction);
         let is_written =
@@ -143,6 +146,12 @@ impl<'a> Translation<'a> {
         let habit = Habit::new(Blame(self.steps.len() as u16), EVEN_ODDS);
         let (address, constant) = (self.address, self.constant);
         self.steps.push(Step { action, to, left, right, habit, link: 0, address, constant }.quickened());
+    }
+
+    /// Emits a step whose right operand is `constant`.
+    fn emit_with_constant(&mut self, action: Action, to: Operand, left: Operand, constant: u64) {
+        self.constant = constant;
+        self.emit(action, to, left, Operand::constant(left.bytes));
     }
 
     fn copy(&mut self, to: Operand, from: Operand) {

@@ -5,14 +5,33 @@ use iced_x86::{Mnemonic as M, OpKind, Register as Named};
 use super::{Translation, lane};
 use crate::arithmetic::Function;
 use crate::step::Action::Compute;
-use crate::step::{LANES, Operand, SCRATCH, ZERO};
+use crate::step::{LANES, Operand, SCRATCH, SECOND_SCRATCH, ZERO};
 
 const ZEROS: Operand = Operand::whole(ZERO);
 const SPARE: Operand = Operand::whole(SCRATCH);
 
+#[derive(Clone, Copy)]
+struct Shape {
+    /// How many 8-byte lanes the widest operand has.
+    lanes: u8,
+    /// Which operands are the sources. With only two operands, the first is the result too.
+    left: u32,
+    right: u32,
+}
+
+/// Each function here that returns a `bool` says whether the instruction was one that it follows.
 impl Translation<'_> {
-    /// Says whether it was one that we follow.
     pub(super) fn vector(&mut self) -> bool {
+        self.shape().is_some_and(|shape| {
+            self.word_movement(shape)
+                || self.byte_movement(shape)
+                || self.aes_round(shape)
+                || self.lane_by_lane(shape)
+        })
+    }
+
+    /// `None` if it is no vector instruction, is wider than we follow, or uses a mask register.
+    fn shape(&self) -> Option<Shape> {
         let instruction = self.instruction;
         let has_immediate = instruction.op_kinds().any(|kind| kind == OpKind::Immediate8);
         let count = instruction.op_count() - u32::from(has_immediate);
@@ -20,12 +39,14 @@ impl Translation<'_> {
         let lanes = (widest / 8) as u8;
         let is_masked = instruction.op_mask() != Named::None || instruction.op0_register().is_k();
         if !(2..=LANES).contains(&lanes) || count < 2 || is_masked {
-            return false;
+            return None;
         }
-        // The sources. With only two operands, the first is the result too.
-        let (left, right) = (count - 2, count - 1);
-        let is_loaded = instruction.op0_register().is_vector_register();
-        match instruction.mnemonic() {
+        Some(Shape { lanes, left: count - 2, right: count - 1 })
+    }
+
+    fn word_movement(&mut self, Shape { lanes, left, right }: Shape) -> bool {
+        let is_to_vector = self.instruction.op0_register().is_vector_register();
+        match self.instruction.mnemonic() {
             M::Movups
             | M::Movaps
             | M::Movdqu
@@ -40,24 +61,32 @@ impl Translation<'_> {
             }
             M::Movq | M::Vmovq | M::Movd | M::Vmovd => {
                 self.copy(self.operand(0), self.operand(1));
-                if is_loaded {
+                if is_to_vector {
                     self.copy(self.lane_of(0, 1), ZEROS);
                 }
             }
             M::Punpcklqdq | M::Vpunpcklqdq | M::Movlhps | M::Movhps | M::Vmovhps
-                if is_loaded && lanes == 2 =>
+                if is_to_vector && lanes == 2 =>
             {
                 self.join(left, right);
             }
             M::Pinsrq | M::Vpinsrq if self.constant == 1 => self.join(left, right),
             M::Pextrq | M::Vpextrq => self.copy(self.operand(0), self.lane_of(1, self.constant as u8 & 1)),
+            _ => return false,
+        }
+        true
+    }
+
+    /// How a hash table spreads a tag over a vector, and gathers which bytes matched.
+    fn byte_movement(&mut self, Shape { lanes, left, right }: Shape) -> bool {
+        let instruction = self.instruction;
+        match instruction.mnemonic() {
             M::Pmovmskb | M::Vpmovmskb => {
-                let mask = Operand::register(SCRATCH, 8);
-                self.copy(mask, ZEROS);
+                self.copy(SPARE, ZEROS);
                 (0..lanes).rev().for_each(|at| {
-                    self.emit(Compute(Function::AppendSigns), mask, mask, self.lane_of(1, at))
+                    self.emit(Compute(Function::AppendSigns), SPARE, SPARE, self.lane_of(1, at))
                 });
-                self.copy(self.operand(0), mask);
+                self.copy(self.operand(0), SPARE);
             }
             M::Vpbroadcastb => {
                 self.shuffle(SPARE, [self.operand(1), ZEROS], [0; 8]);
@@ -75,35 +104,41 @@ impl Translation<'_> {
                 let (order, sources) = (self.constant as u8, [self.lane_of(1, 0), self.lane_of(1, 1)]);
                 self.shuffle_both(sources, [chosen(order, 4), chosen(order >> 4, 4)]);
             }
-            M::Aesenc | M::Vaesenc if lanes == 2 => {
-                let (low, high) = (self.lane_of(left, 0), self.lane_of(left, 1));
-                let mixed = [SPARE, Operand::whole(SCRATCH + 1)];
-                self.emit(Compute(Function::AesRound), mixed[0], low, high);
-                self.emit(Compute(Function::AesRound), mixed[1], high, low);
-                self.each_lane(2, |this, at| {
-                    this.emit(
-                        Compute(Function::Xor),
-                        this.lane_of(0, at),
-                        mixed[usize::from(at)],
-                        this.lane_of(right, at),
-                    );
-                });
-            }
-            mnemonic => {
-                let Some(function) = lane_by_lane(mnemonic) else { return false };
-                // Such a pair gives a constant, whatever the register held.
-                let is_idiom = self.operand(left) == self.operand(right)
-                    && !matches!(function, Function::And | Function::Or);
-                self.each_lane(lanes, |this, at| {
-                    let [left, right] =
-                        [left, right].map(|index| if is_idiom { ZEROS } else { this.lane_of(index, at) });
-                    this.emit(Compute(function), this.lane_of(0, at), left, right);
-                });
-            }
+            _ => return false,
         }
         true
     }
 
+    /// Go's maps hash their keys with this.
+    fn aes_round(&mut self, Shape { lanes, left: state, right: key }: Shape) -> bool {
+        if !matches!(self.instruction.mnemonic(), M::Aesenc | M::Vaesenc) || lanes != 2 {
+            return false;
+        }
+        let (low, high) = (self.lane_of(state, 0), self.lane_of(state, 1));
+        let mixed = [SPARE, Operand::whole(SECOND_SCRATCH)];
+        self.emit(Compute(Function::AesRound), mixed[0], low, high);
+        self.emit(Compute(Function::AesRound), mixed[1], high, low);
+        self.each_lane(2, |this, at| {
+            let (to, key) = (this.lane_of(0, at), this.lane_of(key, at));
+            this.emit(Compute(Function::Xor), to, mixed[usize::from(at)], key);
+        });
+        true
+    }
+
+    fn lane_by_lane(&mut self, Shape { lanes, left, right }: Shape) -> bool {
+        let Some(function) = function_of_lanes(self.instruction.mnemonic()) else { return false };
+        // Such as `pxor xmm0, xmm0`, whose result is known even if the register is not.
+        let gives_constant =
+            self.operand(left) == self.operand(right) && !matches!(function, Function::And | Function::Or);
+        self.each_lane(lanes, |this, at| {
+            let [left, right] =
+                [left, right].map(|index| if gives_constant { ZEROS } else { this.lane_of(index, at) });
+            this.emit(Compute(function), this.lane_of(0, at), left, right);
+        });
+        true
+    }
+
+    /// Moves the address on with the lanes, for an operand in memory.
     fn each_lane(&mut self, lanes: u8, translate: impl Fn(&mut Self, u8)) {
         for at in 0..lanes {
             translate(self, at);
@@ -111,7 +146,7 @@ impl Translation<'_> {
         }
     }
 
-    /// The result is the first word of each.
+    /// The result is the first word of operand `low`, and then that of `high`.
     fn join(&mut self, low: u32, high: u32) {
         self.copy(SPARE, self.operand(high));
         self.copy(self.operand(0), self.operand(low));
@@ -120,7 +155,7 @@ impl Translation<'_> {
 
     /// Each of `bytes` is a place in the two sources, laid end to end.
     fn shuffle(&mut self, to: Operand, [low, high]: [Operand; 2], bytes: [u8; 8]) {
-        // One that is not used may be unknown.
+        // A source that is not used must not make the result unknown.
         let low = if bytes.iter().any(|&byte| byte < 8) { low } else { ZEROS };
         let high = if bytes.iter().any(|&byte| byte >= 8) { high } else { ZEROS };
         self.constant = u64::from_le_bytes(bytes);
@@ -146,7 +181,7 @@ fn chosen(order: u8, size: u8) -> [u8; 8] {
     std::array::from_fn(|byte| (order >> (2 * (byte as u8 / size)) & 3) * size + byte as u8 % size)
 }
 
-fn lane_by_lane(mnemonic: M) -> Option<Function> {
+fn function_of_lanes(mnemonic: M) -> Option<Function> {
     Some(match mnemonic {
         M::Pxor | M::Vpxor | M::Xorps | M::Vxorps => Function::Xor,
         M::Pand | M::Vpand => Function::And,

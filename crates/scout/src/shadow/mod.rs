@@ -1,52 +1,40 @@
 //! A scout's private copy of the memory that it has used on this trip.
 
+mod block;
+
 use rustc_hash::FxHashMap;
 
-use crate::arithmetic::cut;
+use self::block::{BLOCK_BYTES, Block, Loaded, locate};
 use crate::habit::Habit;
 use crate::{Blame, PAGE_BYTES, Program, Value};
 
-/// Each is read with one system call. Larger ones would suit arrays, and smaller ones hash tables.
-const BLOCK_BYTES: usize = 128;
+/// A trip ends when it has used this many.
 const MOST_BLOCKS: usize = 2048;
+/// The size of the two tables of recent things. Each thing has one slot, chosen by its number.
 const RECENT: usize = 512;
-/// A stream has this many blocks read at once.
+/// A stream, which is a step that goes through an array, has this many blocks read at once.
 const STREAM_BLOCKS: usize = 16;
 /// How far ahead a stream is asked for. Scouts that skip share one trip, and so get through more of it.
 const PAGES_AHEAD: i64 = 8;
 const PAGES_AHEAD_OF_SKIPS: i64 = 24;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-#[repr(u8)]
-enum Byte {
-    Known = 0,
-    Unread = 1,
-    Unknown = 2,
-    /// Unknown, with a [`Blame`] in its place.
-    Blamed = 4,
-}
-
-struct Block {
-    data: [u8; BLOCK_BYTES + 8],
-    /// A [`Byte`] for each. The last eight are there so that a word can be handled at any offset.
-    states: [u8; BLOCK_BYTES + 8],
-}
-
 pub struct Shadow {
     blocks: Vec<Block>,
+    /// Each block's index in `blocks`.
     by_number: FxHashMap<u64, u32>,
     /// Saves most lookups in `by_number`.
     recent_blocks: [(u64, u32); RECENT],
+    /// Saves most repeated reports of a page.
     recent_pages: [u64; RECENT],
     /// Counts the pages that have been reported.
     pub touches: u16,
-    /// Another scout covers this stretch.
+    /// Another scout covers this stretch of the loop, so this one reports nothing.
     is_skipping: bool,
     pages_ahead: i64,
 }
 
-impl Shadow {
-    pub fn new() -> Self {
+impl Default for Shadow {
+    fn default() -> Self {
         Self {
             blocks: Vec::with_capacity(MOST_BLOCKS),
             by_number: FxHashMap::default(),
@@ -57,7 +45,9 @@ impl Shadow {
             pages_ahead: PAGES_AHEAD,
         }
     }
+}
 
+impl Shadow {
     pub fn clear(&mut self) {
         self.blocks.clear();
         self.by_number.clear();
@@ -66,6 +56,7 @@ impl Shadow {
         self.pages_ahead = PAGES_AHEAD;
     }
 
+    /// A scout that has skipped once looks further ahead for the rest of its trip.
     pub fn set_skipping(&mut self, is_skipping: bool) {
         (self.is_skipping, self.pages_ahead) = (is_skipping, PAGES_AHEAD_OF_SKIPS);
     }
@@ -74,6 +65,7 @@ impl Shadow {
         self.blocks.len() == MOST_BLOCKS
     }
 
+    /// Reports the page, unless it did so lately.
     #[inline(always)]
     pub fn touch(&mut self, program: &mut impl Program, address: u64) {
         let page = address / PAGE_BYTES;
@@ -88,12 +80,10 @@ impl Shadow {
     /// Loads 1 to 8 bytes. The rest of the result is arbitrary.
     #[inline(always)]
     pub fn load(&mut self, program: &mut impl Program, habit: &mut Habit, address: u64, bytes: u8) -> Value {
-        if let Some((block, offset)) = self.recent(address)
-            && cut(word(&block.states, offset), bytes) == 0
-        {
-            return Ok(word(&block.data, offset));
+        match self.recent(address).and_then(|(block, offset)| block.known(offset, bytes)) {
+            Some(bits) => Ok(bits),
+            None => self.load_slowly(program, habit, address, bytes),
         }
-        self.load_slowly(program, habit, address, bytes)
     }
 
     #[inline(never)]
@@ -104,38 +94,34 @@ impl Shadow {
         address: u64,
         bytes: u8,
     ) -> Value {
-        let (number, offset) = split(address);
-        let states = |block: &Block| cut(word(&block.states, offset), bytes);
+        let (number, offset) = locate(address);
         let mut index = self.find(number);
-        if index.is_none_or(|index| states(&self.blocks[index]) & all(Byte::Unread) != 0) {
+        if index.is_none_or(|index| self.blocks[index].has_unread(offset, bytes)) {
             self.touch(program, address);
             habit.moves_to(number);
             if habit.is_scattered() && (self.is_skipping || !habit.is_needed) {
                 return Err(habit.blame);
             }
             self.read(program, number, habit.direction().is_some());
-            // A trip is blind from where its array is absent, so that has to be fetched well before.
             if let Some(direction) = habit.direction() {
-                let ahead = |pages: i64| address.wrapping_add_signed(direction * pages * PAGE_BYTES as i64);
-                (1..=self.pages_ahead).for_each(|pages| self.touch(program, ahead(pages)));
+                self.touch_ahead(program, address, direction);
             }
             index = self.find(number);
         }
-        let block = &self.blocks[index.ok_or(Blame::NOBODY)?];
-        let (value, in_block) = (word(&block.data, offset), (BLOCK_BYTES - offset).min(8) as u8);
-        match states(block) {
-            0 => Ok(value),
-            states if states as u8 == Byte::Blamed as u8 => Err(Blame(value as u16)),
-            states if in_block < bytes && cut(states, in_block) == 0 => {
-                let rest = self.load_slowly(
-                    program,
-                    habit,
-                    address.wrapping_add(in_block.into()),
-                    bytes - in_block,
-                )?;
-                Ok(cut(value, in_block) | rest << (8 * in_block))
+        match self.blocks[index.ok_or(Blame::NOBODY)?].load(offset, bytes) {
+            Loaded::Whole(value) => value,
+            Loaded::Start { bits, bytes: done } => {
+                let rest =
+                    self.load_slowly(program, habit, address.wrapping_add(done.into()), bytes - done)?;
+                Ok(bits | rest << (8 * done))
             }
-            _ => Err(Blame::NOBODY),
+        }
+    }
+
+    /// A scout is blind from where its array is absent, so the array has to be fetched well before.
+    fn touch_ahead(&mut self, program: &mut impl Program, address: u64, direction: i64) {
+        for pages in 1..=self.pages_ahead {
+            self.touch(program, address.wrapping_add_signed(direction * pages * PAGE_BYTES as i64));
         }
     }
 
@@ -146,7 +132,7 @@ impl Shadow {
         let is_read = program.read(first * BLOCK_BYTES as u64, real[..count].as_flattened_mut());
         for (number, real) in (first..).zip(&real[..count]) {
             if let Some(index) = self.find(number).or_else(|| self.add(number)) {
-                self.blocks[index].fill_unread(real, if is_read { Byte::Known } else { Byte::Unknown });
+                self.blocks[index].fill_unread(real, is_read);
             }
         }
     }
@@ -178,12 +164,12 @@ impl Shadow {
         bytes: u8,
         value: Value,
     ) {
-        let (number, offset) = split(address);
+        let (number, offset) = locate(address);
         let in_block = (BLOCK_BYTES - offset).min(bytes.into()) as u8;
         let index = self.find(number).or_else(|| {
             self.touch(program, address);
             habit.moves_to(number);
-            // What is scattered is seldom loaded again soon.
+            // A scattered store is dropped: it is seldom loaded again soon, and would use up the blocks.
             if habit.is_scattered() { None } else { self.add(number) }
         });
         let Some(index) = index else { return };
@@ -196,7 +182,7 @@ impl Shadow {
 
     #[inline(always)]
     fn recent(&mut self, address: u64) -> Option<(&mut Block, usize)> {
-        let (number, offset) = split(address);
+        let (number, offset) = locate(address);
         let (recent, index) = self.recent_blocks[number as usize % RECENT];
         (recent == number).then(|| (&mut self.blocks[index as usize], offset))
     }
@@ -213,56 +199,8 @@ impl Shadow {
         if self.is_full() {
             return None;
         }
-        let mut states = [Byte::Unread as u8; BLOCK_BYTES + 8];
-        states[BLOCK_BYTES..].fill(Byte::Unknown as u8);
         self.by_number.insert(number, self.blocks.len() as u32);
-        self.blocks.push(Block { data: [0; _], states });
+        self.blocks.push(Block::unread());
         Some(self.blocks.len() - 1)
     }
-}
-
-impl Block {
-    #[inline(always)]
-    fn store(&mut self, offset: usize, bytes: u8, value: Value) {
-        let (bits, state) = match value {
-            Ok(bits) => (bits, Byte::Known),
-            Err(blame) if bytes > 1 => (blame.0.into(), Byte::Blamed),
-            Err(_) => (0, Byte::Unknown),
-        };
-        patch(&mut self.data, offset, bytes, bits);
-        patch(&mut self.states, offset, bytes, all(state));
-    }
-
-    fn fill_unread(&mut self, real: &[u8; BLOCK_BYTES], outcome: Byte) {
-        for offset in (0..BLOCK_BYTES).step_by(8) {
-            let states = word(&self.states, offset);
-            let unread = (states & all(Byte::Unread)) * 0xFF;
-            let real = u64::from_le_bytes(*real[offset..].first_chunk().expect("a whole number of words"));
-            let data = word(&self.data, offset) & !unread | real & unread;
-            patch(&mut self.data, offset, 8, data);
-            patch(&mut self.states, offset, 8, states & !unread | all(outcome) & unread);
-        }
-    }
-}
-
-#[inline(always)]
-fn split(address: u64) -> (u64, usize) {
-    (address / BLOCK_BYTES as u64, address as usize % BLOCK_BYTES)
-}
-
-#[inline(always)]
-fn all(state: Byte) -> u64 {
-    u64::from_le_bytes([state as u8; 8])
-}
-
-#[inline(always)]
-fn word(bytes: &[u8; BLOCK_BYTES + 8], offset: usize) -> u64 {
-    u64::from_le_bytes(*bytes[offset..].first_chunk().expect("there is a word to spare"))
-}
-
-#[inline(always)]
-fn patch(into: &mut [u8; BLOCK_BYTES + 8], offset: usize, bytes: u8, value: u64) {
-    let mask = cut(u64::MAX, bytes);
-    let patched = word(into, offset) & !mask | value & mask;
-    into[offset..offset + 8].copy_from_slice(&patched.to_le_bytes());
 }
