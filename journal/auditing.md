@@ -92,6 +92,31 @@ We had guessed that killing the leader would catch a submission between its comm
 
 None gave a wrong answer.
 
+### A link that was refused for seconds
+
+Once, after a memory node froze, repair stood still at 85 groups for 2.4 s, and two writing jobs with it. 147 more freezes did not
+repeat that. It ended about when the node woke, so we guessed that something had waited for it, or for a timeout of 3 s, or for
+TCP's backoff after an earlier cut. But the last sample before the node was heard again shows repair already moving, and since writes
+stood still too, it had to be a link for changes between two healthy nodes. The logs had another time of about that length: 16 s
+earlier, `memory-0` had been fenced for 2.7 s before it could rejoin.
+
+1. A node numbers its connections to a peer, which refuses any number up to the latest that it has seen from that incarnation.
+2. A fenced node is refused, and dials again every 50 ms. So its numbers rise by up to 20 a second.
+3. On rejoining it takes its new name, and a moment later forgets its links. One that dials in between brings a high number under the new name.
+4. The next link to that peer began again at 1, and was refused once every 50 ms until it had caught up: for about as long as the node had been fenced.
+5. All chains of one pair of nodes run the same way, so a link in the other direction may not be needed until some node fails.
+
+We widened the moment in step 3 to 150 ms, and ran the audit with 8 cut links and 16 freezes of memory nodes, on one host. Each cut kept
+a node fenced for just over a second.
+
+| | Freezes in which repair stood still for three samples or more | Repair was last seen under way, after the freeze |
+|---|---|---|
+| Each link counts for itself | 4 of 16 | 1.9 to 2.5 s in those, 1.0 to 1.4 s in the others |
+| All of a node's links share one count | None of 16 | 1.0 to 1.4 s |
+
+`a_link_that_follows_a_forgotten_one_is_welcome_at_the_first_try` fails on the old code. Refusals are logged only at the debug level, so the record
+fits this cause but cannot prove it.
+
 ## Where the audit was wrong, or is weak
 
 - It took `run`'s reason for waiting, printed before a job began, for a second line about the job's death. Now it ignores

@@ -44,6 +44,9 @@ struct Route {
     endpoint: Endpoint,
     membership: Membership,
     owner: Weak<dyn LinkOwner>,
+    /// Shared by all links, since a peer refuses every session up to the latest that it has seen, also from a
+    /// link that we have forgotten.
+    next_session: Arc<AtomicU64>,
 }
 
 #[derive(Default)]
@@ -62,7 +65,8 @@ impl Dialer {
         runtime: Handle,
         owner: Weak<dyn LinkOwner>,
     ) -> Self {
-        Self { route: Route { endpoint, membership, owner }, runtime, links: Mutex::default() }
+        let route = Route { endpoint, membership, owner, next_session: Arc::default() };
+        Self { route, runtime, links: Mutex::default() }
     }
 
     /// Returns the sender, which the caller flushes once it has released its locks.
@@ -84,7 +88,7 @@ impl Dialer {
         self.links.lock().get(&to).map_or(0, |link| link.sender.backlog_bytes())
     }
 
-    /// Ends the links to these nodes for good.
+    /// Ends the links to these nodes, and drops what is queued for them.
     pub fn forget(&self, is_gone: impl Fn(NodeId) -> bool) {
         for (_, link) in self.links.lock().extract_if(.., |&node, _| is_gone(node)) {
             link.forgotten.notify_one();
@@ -95,9 +99,8 @@ impl Dialer {
 impl Route {
     async fn maintain(self, peer: NodeId, link: Arc<Outgoing>) {
         let redial = async {
-            for session in (1..).map(Session) {
-                let Some(address) = self.address_once_serving(peer).await else { return };
-                let error = match timeout(PATIENCE, self.connect(peer, &address, session)).await {
+            while let Some(address) = self.address_once_serving(peer).await {
+                let error = match timeout(PATIENCE, self.connect(peer, &address)).await {
                     Ok(Ok((receiver, writing))) => self.converse(peer, &link, receiver, writing).await,
                     Ok(Err(error)) => error,
                     Err(_) => CallError::TimedOut,
@@ -126,14 +129,10 @@ impl Route {
         Some(serving.await.ok()?.members[&peer.name].address.clone())
     }
 
-    async fn connect(
-        &self,
-        peer: NodeId,
-        address: &str,
-        session: Session,
-    ) -> Result<(Receiver, Writing), CallError> {
+    async fn connect(&self, peer: NodeId, address: &str) -> Result<(Receiver, Writing), CallError> {
         let (receiver, mut writing) =
             crate::split(self.endpoint.connect(peer.name, address, CHANGES).await?)?;
+        let session = Session(self.next_session.fetch_add(1, Ordering::Relaxed));
         let mut hello = Outbox::default();
         hello.push(Parcel::of(&Hello { node: self.membership.id(), session }));
         hello.write_to(&mut writing.writer)?;

@@ -23,7 +23,7 @@ typed_number! {
 }
 
 typed_number! {
-    /// Counts one node's connections to another. What arrives on a superseded one is ignored.
+    /// Rises with each connection that a node makes. What arrives on a superseded one is ignored.
     Session(u64)
 }
 

@@ -2,12 +2,15 @@
 
 use std::io::{Read, Write};
 use std::sync::Arc;
-use std::sync::mpsc::RecvTimeoutError;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use sk_memory_client::{JobPages, MemoryLost, Urgency};
-use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
-use sk_protocol::memory::{DEMAND_READS, JobKey, MemoryRpc, Query, ReadEntry, ReadRequest};
+use sk_memory_link::{Dialer, LinkOwner, Parcel};
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
+use sk_protocol::memory::{
+    DEMAND_READS, Downstream, JobKey, MemoryRpc, Query, ReadEntry, ReadRequest, Upstream,
+};
 use sk_protocol::page::{PAGE_BYTES, PageNumber, SpaceId};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::stand_in::{Pages, StandIn};
@@ -229,5 +232,41 @@ fn repair_is_shared_by_all_survivors_and_keeps_to_its_rate() {
         nodes.as_array().unwrap().iter().filter(|node| node["role"] == "memory" && node["state"] == "up")
     {
         assert!(survivor["details"]["repaired_bytes"].as_u64().unwrap() > lost_bytes / 8, "{survivor}");
+    }
+}
+
+/// Notes what happens on a dialer's links.
+struct Witness(mpsc::Sender<&'static str>);
+
+impl LinkOwner for Witness {
+    fn receive(&self, _: NodeId, _: Upstream) {
+        let _ = self.0.send("answered");
+    }
+
+    fn connected(&self, _: NodeId, open: &mut dyn FnMut() -> bool) {
+        open();
+        let _ = self.0.send("connected");
+    }
+}
+
+/// A memory node that rejoins forgets its links, which may just have dialled under its new name.
+#[test]
+fn a_link_that_follows_a_forgotten_one_is_welcome_at_the_first_try() {
+    let rack = Rack::up("--memory 2");
+    let compute = stand_in(&rack, "compute-0");
+    let name = NodeName::new(Role::Memory, 0);
+    let peer = NodeId { name, incarnation: compute.membership.view().members[&name].incarnation };
+    let (witness, events) = mpsc::channel();
+    let witness: Arc<dyn LinkOwner> = Arc::new(Witness(witness));
+    let runtime = compute.runtime.handle().clone();
+    let dialer = Dialer::new(compute.endpoint, compute.membership, runtime, Arc::downgrade(&witness));
+    let next_event = || events.recv_timeout(PATIENCE).unwrap();
+
+    for _ in 0..3 {
+        dialer.queue(peer, Parcel::of(&Downstream::Ping));
+        // The link before may have had a ping of its own answered.
+        while next_event() != "connected" {}
+        assert_eq!(next_event(), "answered");
+        dialer.forget(|_| true);
     }
 }
