@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags};
 
-use crate::LOCAL_INODE_BITS;
+use crate::numbering::volume_of;
 use crate::seals::{SEALS_ATTRIBUTE, Seals};
 use crate::volume::Volume;
 
@@ -28,11 +28,12 @@ impl SharedFiles {
     /// The seals of the file at `path`, if it is one of these. No other file system is asked anything.
     pub fn seals(&self, path: &Path) -> Option<Seals> {
         let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        let is_ours = rustix::fs::makedev(found.stx_dev_major, found.stx_dev_minor)
-            == self.0.page_cache.device
-            && found.stx_ino >> LOCAL_INODE_BITS == self.0.number;
-        let seals = || self.0.with_state(|state| Some(state.tree.node(INodeNo(found.stx_ino)).ok()?.seals));
-        is_ours.then(seals)?
+        let (device, ino) =
+            (rustix::fs::makedev(found.stx_dev_major, found.stx_dev_minor), INodeNo(found.stx_ino));
+        if device != self.0.page_cache.device || volume_of(ino) != self.0.number {
+            return None;
+        }
+        self.0.with_state(|state| Some(state.tree.inode(ino).ok()?.seals))
     }
 
     /// `path` must lead to one of these files.

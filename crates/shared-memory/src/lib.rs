@@ -2,7 +2,7 @@
 //!
 //! It is a file system, because `read` and `write` on a tmpfs file would go round userfaultfd. The kernel's
 //! page cache is the cache, so mapped pages are truly shared and futexes work. Each file is a space on the
-//! memory nodes. One mount serves the whole node, with a folder for each job.
+//! memory nodes. One mount serves the whole node, with a folder, or *volume*, for each job.
 //!
 //! ```text
 //!   loads, stores   +------------+  write-back   +--------+  batches   +--------------+
@@ -14,6 +14,7 @@
 mod contents;
 mod files;
 mod kernel;
+mod numbering;
 mod page_cache;
 mod seals;
 mod tree;
@@ -32,13 +33,10 @@ use sk_pager::JobMemory;
 
 pub use crate::files::{Pinned, SharedFiles};
 use crate::kernel::Kernel;
+use crate::numbering::VOLUME_NUMBERS;
 use crate::page_cache::PageCache;
 pub use crate::seals::{AGAINST_WRITES, Seals};
 use crate::volume::Volume;
-
-/// An inode's number is its volume's, followed by this many bits that count within the volume.
-const LOCAL_INODE_BITS: u32 = 34;
-const VOLUME_NUMBERS: u64 = (1 << (u64::BITS - LOCAL_INODE_BITS)) - 1;
 
 /// Reading further ahead made no scan faster, and random access several times slower.
 const SETTINGS: MountSettings =
@@ -46,6 +44,7 @@ const SETTINGS: MountSettings =
 
 type Volumes = Arc<RwLock<HashMap<u64, Arc<Volume>>>>;
 
+/// The compute node's one mount.
 pub struct SharedMemory {
     page_cache: Arc<PageCache>,
     mount: Mount,
@@ -67,7 +66,7 @@ impl SharedMemory {
         })
     }
 
-    /// Costs no thread and no message until the job has stored a fair amount.
+    /// Makes a job's folder. It costs no thread and no message until the job has stored a fair amount.
     pub fn open(&self, memory: JobMemory, size_bytes: u64) -> JobFolder {
         let number = self.opened.fetch_add(1, Ordering::Relaxed) % VOLUME_NUMBERS + 1;
         let volume = Volume::new(number, memory, size_bytes, self.client.clone(), self.page_cache.clone());

@@ -16,7 +16,7 @@ pub fn forbid_size(seals: Seals, old: u64, new: u64) -> bool {
     (new < old && seals.contains(Seals::SHRINK)) || (new > old && seals.contains(Seals::GROW))
 }
 
-/// The size aside.
+/// Whether the seals forbid this `setattr`, its size aside.
 pub fn forbid_changes(seals: Seals, attributes: &FileAttr, changes: &SetAttr) -> bool {
     let SetAttr { mode, uid, gid, size, atime, mtime, .. } = changes;
     let precedes_write =

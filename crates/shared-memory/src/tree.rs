@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::time::SystemTime;
 
-use fuser::{Errno, FileAttr, FileType, INodeNo};
+use fuser::{Errno, FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
 use sk_fuse::fresh_attributes;
 
 use crate::seals::Seals;
@@ -13,7 +13,7 @@ const NAME_BYTES_MAX: usize = 255;
 /// Like tmpfs's `nr_inodes`, this counts hard links too.
 pub const NAMES_MAX: u64 = 1 << 18;
 
-pub struct Node {
+pub struct Inode {
     pub attributes: FileAttr,
     pub link_target: OsString,
     pub seals: Seals,
@@ -21,19 +21,19 @@ pub struct Node {
     entries: HashMap<OsString, (INodeNo, u64)>,
     /// In order of creation, so that a listing can be resumed while entries are being removed.
     listing: BTreeMap<u64, OsString>,
-    /// How often the kernel has been told of this node, and has not forgotten it.
+    /// How often the kernel has been told of this inode, and has not forgotten it.
     lookups: u64,
 }
 
 pub struct Tree {
-    nodes: HashMap<INodeNo, Node>,
+    inodes: HashMap<INodeNo, Inode>,
     names: u64,
     next_place: u64,
-    /// The nodes that have no name and no user any more. Their contents must be freed.
+    /// The inodes that have no name and no user any more. Their contents must be freed.
     pub dead: Vec<INodeNo>,
 }
 
-impl Node {
+impl Inode {
     pub fn new(ino: INodeNo, kind: FileType, perm: u16, uid: u32, gid: u32) -> Self {
         let attributes = FileAttr { nlink: 0, uid, gid, ..fresh_attributes(ino, kind, perm) };
         Self {
@@ -51,6 +51,18 @@ impl Node {
         self.attributes.perm &= if self.attributes.perm & 0o010 == 0 { !0o4000 } else { !0o6000 };
     }
 
+    /// The size aside, which may have to wait for pages.
+    pub fn apply(&mut self, changes: &SetAttr) {
+        let attributes = &mut self.attributes;
+        let time = |time| if let TimeOrNow::SpecificTime(time) = time { time } else { SystemTime::now() };
+        attributes.perm = changes.mode.map_or(attributes.perm, |mode| mode.bits());
+        attributes.uid = changes.uid.unwrap_or(attributes.uid);
+        attributes.gid = changes.gid.unwrap_or(attributes.gid);
+        attributes.atime = changes.atime.map_or(attributes.atime, time);
+        attributes.mtime = changes.mtime.map_or(attributes.mtime, time);
+        attributes.ctime = SystemTime::now();
+    }
+
     pub fn touch(&mut self) {
         self.attributes.mtime = SystemTime::now();
         self.attributes.ctime = self.attributes.mtime;
@@ -59,47 +71,47 @@ impl Node {
 
 impl Tree {
     pub fn new(root: INodeNo) -> Self {
-        let mut node = Node::new(root, FileType::Directory, 0o1777, 0, 0);
-        node.attributes.nlink = 1;
+        let mut inode = Inode::new(root, FileType::Directory, 0o1777, 0, 0);
+        inode.attributes.nlink = 1;
         // Places 1 and 2 are for `.` and `..`.
-        Self { nodes: HashMap::from([(root, node)]), names: 0, next_place: 3, dead: Vec::new() }
+        Self { inodes: HashMap::from([(root, inode)]), names: 0, next_place: 3, dead: Vec::new() }
     }
 
-    /// Nodes and names together, as a measure of the memory that the tree takes.
+    /// Inodes and names together, as a measure of the memory that the tree takes.
     pub fn size(&self) -> u64 {
-        self.names + self.nodes.len() as u64 - 1
+        self.names + self.inodes.len() as u64 - 1
     }
 
-    pub fn node(&mut self, ino: INodeNo) -> Result<&mut Node, Errno> {
-        self.nodes.get_mut(&ino).ok_or(Errno::ENOENT)
+    pub fn inode(&mut self, ino: INodeNo) -> Result<&mut Inode, Errno> {
+        self.inodes.get_mut(&ino).ok_or(Errno::ENOENT)
     }
 
     pub fn find(&self, folder: INodeNo, name: &OsStr) -> Result<INodeNo, Errno> {
         if name.len() > NAME_BYTES_MAX {
             return Err(Errno::ENAMETOOLONG);
         }
-        self.nodes.get(&folder).and_then(|folder| Some(folder.entries.get(name)?.0)).ok_or(Errno::ENOENT)
+        self.inodes.get(&folder).and_then(|folder| Some(folder.entries.get(name)?.0)).ok_or(Errno::ENOENT)
     }
 
     /// Call it for every reply that gives the kernel an entry.
     pub fn remember(&mut self, ino: INodeNo) -> Result<(), Errno> {
-        self.node(ino).map(|node| node.lookups += 1)
+        self.inode(ino).map(|inode| inode.lookups += 1)
     }
 
     pub fn forget(&mut self, ino: INodeNo, lookups: u64) {
-        if let Ok(node) = self.node(ino) {
-            node.lookups = node.lookups.saturating_sub(lookups);
+        if let Ok(inode) = self.inode(ino) {
+            inode.lookups = inode.lookups.saturating_sub(lookups);
             self.bury_if_unused(ino);
         }
     }
 
-    /// Without a name, the node lasts until the kernel has remembered and forgotten it.
-    pub fn create(&mut self, node: Node, name: Option<(INodeNo, &OsStr)>) -> Result<INodeNo, Errno> {
-        if self.nodes.len() as u64 >= NAMES_MAX {
+    /// Without a name, the inode lasts until the kernel has remembered and forgotten it.
+    pub fn create(&mut self, inode: Inode, name: Option<(INodeNo, &OsStr)>) -> Result<INodeNo, Errno> {
+        if self.inodes.len() as u64 >= NAMES_MAX {
             return Err(Errno::ENOSPC);
         }
-        let ino = node.attributes.ino;
-        self.nodes.insert(ino, node);
+        let ino = inode.attributes.ino;
+        self.inodes.insert(ino, inode);
         let named = name.map_or(Ok(()), |(folder, name)| self.link(ino, folder, name));
         named.map(|()| ino).inspect_err(|_| self.bury_if_unused(ino))
     }
@@ -115,7 +127,7 @@ impl Tree {
 
     pub fn unlink(&mut self, folder: INodeNo, name: &OsStr) -> Result<(), Errno> {
         let ino = self.find(folder, name)?;
-        if !self.node(ino)?.entries.is_empty() {
+        if !self.inode(ino)?.entries.is_empty() {
             return Err(Errno::ENOTEMPTY);
         }
         self.detach(folder, name)?;
@@ -147,42 +159,42 @@ impl Tree {
 
     /// The entries after a place, each with its own place.
     pub fn list(&self, folder: INodeNo, after: u64) -> impl Iterator<Item = (u64, &OsStr, &FileAttr)> {
-        self.nodes.get(&folder).into_iter().flat_map(move |folder| {
+        self.inodes.get(&folder).into_iter().flat_map(move |folder| {
             let dots =
                 [(1, "."), (2, "..")].map(|(place, name)| (place, OsStr::new(name), &folder.attributes));
             let entries = folder.listing.range(after.saturating_add(1)..);
             let entries = entries
-                .map(|(place, name)| (*place, &**name, &self.nodes[&folder.entries[name].0].attributes));
+                .map(|(place, name)| (*place, &**name, &self.inodes[&folder.entries[name].0].attributes));
             dots.into_iter().filter(move |(place, ..)| *place > after).chain(entries)
         })
     }
 
     fn attach(&mut self, ino: INodeNo, folder: INodeNo, name: &OsStr) -> Result<(), Errno> {
         let place = self.next_place;
-        self.node(ino)?;
-        let folder = self.node(folder)?;
+        self.inode(ino)?;
+        let folder = self.inode(folder)?;
         folder.entries.insert(name.into(), (ino, place));
         folder.listing.insert(place, name.into());
         folder.touch();
-        self.node(ino)?.attributes.nlink += 1;
+        self.inode(ino)?.attributes.nlink += 1;
         self.next_place += 1;
         self.names += 1;
         Ok(())
     }
 
     fn detach(&mut self, folder: INodeNo, name: &OsStr) -> Result<(), Errno> {
-        let folder = self.node(folder)?;
+        let folder = self.inode(folder)?;
         let (ino, place) = folder.entries.remove(name).ok_or(Errno::ENOENT)?;
         folder.listing.remove(&place);
         folder.touch();
-        self.node(ino)?.attributes.nlink -= 1;
+        self.inode(ino)?.attributes.nlink -= 1;
         self.names -= 1;
         Ok(())
     }
 
     fn bury_if_unused(&mut self, ino: INodeNo) {
-        if self.nodes.get(&ino).is_some_and(|node| node.attributes.nlink == 0 && node.lookups == 0) {
-            self.nodes.remove(&ino);
+        if self.inodes.get(&ino).is_some_and(|inode| inode.attributes.nlink == 0 && inode.lookups == 0) {
+            self.inodes.remove(&ino);
             self.dead.push(ino);
         }
     }
@@ -197,8 +209,8 @@ mod tests {
     fn tree_with(names: &[&str]) -> Tree {
         let mut tree = Tree::new(ROOT);
         for (ino, name) in (2..).zip(names) {
-            let node = Node::new(INodeNo(ino), FileType::RegularFile, 0o600, 0, 0);
-            tree.create(node, Some((ROOT, name.as_ref()))).unwrap();
+            let inode = Inode::new(INodeNo(ino), FileType::RegularFile, 0o600, 0, 0);
+            tree.create(inode, Some((ROOT, name.as_ref()))).unwrap();
         }
         tree
     }

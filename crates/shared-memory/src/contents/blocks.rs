@@ -8,8 +8,10 @@ use sk_protocol::page::{Digest, SpaceId};
 /// Pages are counted one by one, but age and leave the kernel's cache in blocks of this many.
 const BLOCK_PAGES: u64 = u64::BITS as u64;
 
+/// A file, and the index of a block in it.
 type Key = (SpaceId, u64);
 
+/// The first three fields have a bit for each page.
 #[derive(Default)]
 struct Block {
     /// Pages that are not stored are zeros.
@@ -43,6 +45,7 @@ pub struct Victim {
 }
 
 impl Block {
+    /// How many pages are used, cached, leaving and stored, as [`Blocks`] sums them.
     fn counts(&self) -> [u64; 4] {
         let cached = self.cached | self.leaving;
         [cached | self.stored, cached, self.leaving, self.stored].map(|bits| bits.count_ones().into())
@@ -64,6 +67,7 @@ fn mask(index: u64, pages: &Range<u64>) -> u64 {
     below(pages.end) & !below(pages.start)
 }
 
+/// Of the blocks that hold some of `pages`.
 fn indexes(pages: &Range<u64>) -> Range<u64> {
     pages.start / BLOCK_PAGES..pages.end.div_ceil(BLOCK_PAGES).max(pages.start / BLOCK_PAGES)
 }
@@ -95,16 +99,19 @@ impl Blocks {
         }
         // Blocks that have emptied keep their place in line, and must not pile up there.
         if self.line.len() as u64 > 2 * self.cached_pages + BLOCK_PAGES {
-            for key in std::mem::take(&mut self.line) {
-                if self.change(key, |block| {
-                    block.is_in_line = block.cached != 0;
-                    block.is_in_line
-                }) {
-                    self.line.push_back(key);
-                }
-            }
+            self.shorten_line();
         }
         removed
+    }
+
+    fn shorten_line(&mut self) {
+        for key in std::mem::take(&mut self.line) {
+            let stays = self.change(key, |block| {
+                block.is_in_line = block.cached != 0;
+                block.is_in_line
+            });
+            self.line.extend(stays.then_some(key));
+        }
     }
 
     pub fn note_cached(&mut self, file: SpaceId, pages: &Range<u64>) {
@@ -163,11 +170,9 @@ impl Blocks {
         let before = block.counts();
         let result = edit(block);
         let after = block.counts();
-        for (at, total) in
-            [&mut self.used_pages, &mut self.cached_pages, &mut self.leaving_pages, &mut self.stored_pages]
-                .into_iter()
-                .enumerate()
-        {
+        let totals =
+            [&mut self.used_pages, &mut self.cached_pages, &mut self.leaving_pages, &mut self.stored_pages];
+        for (at, total) in totals.into_iter().enumerate() {
             *total = *total + after[at] - before[at];
         }
         if after == [0; 4] && !block.is_in_line {

@@ -58,6 +58,7 @@ pub struct Contents {
     files: HashMap<SpaceId, File>,
     /// The stored pages that two memory nodes don't hold yet.
     buffer: BTreeMap<(SpaceId, u64), Arc<Page>>,
+    /// Those of them that are not on their way either.
     unsent: BTreeSet<(SpaceId, u64)>,
     pub releases: Vec<Release>,
 }
@@ -73,15 +74,11 @@ pub fn pages_of(bytes: &Range<u64>) -> Range<u64> {
 
 /// Splits a range of bytes into each page's number, and its part within that page.
 fn pieces(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
-    pages_of(&bytes)
-        .map(move |page| {
-            (
-                page,
-                bytes.start.saturating_sub(page * PAGE) as usize
-                    ..(bytes.end - page * PAGE).min(PAGE) as usize,
-            )
-        })
-        .filter(|(_, part)| !part.is_empty())
+    let part_in = move |page: u64| {
+        let (start, end) = (bytes.start.saturating_sub(page * PAGE), (bytes.end - page * PAGE).min(PAGE));
+        (page, start as usize..end as usize)
+    };
+    pages_of(&bytes).map(part_in).filter(|(_, part)| !part.is_empty())
 }
 
 impl Contents {
@@ -170,6 +167,7 @@ impl Contents {
         }
     }
 
+    /// A page's bytes, or else the version of it that must be fetched.
     fn page<'a>(&'a self, file: SpaceId, page: u64, fetched: &'a Fetched) -> Result<&'a [u8], PageVersion> {
         let Some(digest) = self.blocks.digest(file, page) else { return Ok(&ZEROS) };
         if let Some(buffered) = self.buffer.get(&(file, page)) {
@@ -199,6 +197,7 @@ impl Contents {
         if is_complete { Ok(()) } else { Err(remote) }
     }
 
+    /// Puts `piece` into `part` of a page. If that is not all of it, the page must have been required.
     fn patch(&mut self, file: SpaceId, page: u64, part: Range<usize>, piece: &[u8], fetched: &Fetched) {
         let old = self.blocks.digest(file, page);
         if old.is_none() && piece == &ZEROS[part.clone()] {

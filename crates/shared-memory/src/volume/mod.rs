@@ -4,29 +4,28 @@
 //! left for the volume's own threads.
 
 mod budget;
+mod file;
 mod request;
+mod state;
 mod threads;
 
-use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Arc;
 
-use fuser::{Errno, FileAttr, INodeNo};
+use fuser::{Errno, INodeNo};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use sk_memory_client::MemoryClient;
 use sk_pager::{Account, JobMemory, Usage};
-use sk_protocol::page::SpaceId;
 
 use self::budget::Budget;
 use self::request::{Answer, Obstacle};
 pub use self::request::{DataRequest, Kind};
-use crate::LOCAL_INODE_BITS;
+pub use self::state::State;
 use crate::contents::{Contents, Fetched, PAGE};
+use crate::numbering::{fits, inode_of, root_of};
 use crate::page_cache::PageCache;
 use crate::tree::Tree;
 
-/// What a node or a name is charged, roughly what it takes here and in the kernel.
-const NAME_BYTES: u64 = 1024;
 /// Below this a volume has no threads.
 const SMALL_BYTES: u64 = 256 << 10;
 
@@ -38,38 +37,14 @@ pub struct Volume {
     client: MemoryClient,
     account: Account,
     state: Mutex<State>,
+    /// These three wake the threads of those names.
     to_fetch: Condvar,
     to_send: Condvar,
     to_evict: Condvar,
+    /// Tells [`Volume::pin`] that a batch has been evicted.
     evicted: Condvar,
     /// Held by fetches. Memory nodes may not be told to replace a page while it is being read from them.
     fetching: RwLock<()>,
-}
-
-pub struct State {
-    pub tree: Tree,
-    pub contents: Contents,
-    budget: Budget,
-    /// Calls that write to pages behind the page tables. Dropping a page could lose that write, so while there
-    /// are any, all pages stay.
-    pub pins: u32,
-    /// No eviction may begin, but reads must still wait for room.
-    is_about_to_be_pinned: bool,
-    /// What counts against the reservation.
-    charged_bytes: u64,
-    /// For the fetchers, which also try again what has waited.
-    ready: VecDeque<DataRequest>,
-    /// These wait for room. The kernel bounds them: one a thread, and a few write-backs.
-    waiting: Vec<DataRequest>,
-    /// These need lost pages. They are answered only when their processes have been killed.
-    doomed: Vec<DataRequest>,
-    has_threads: bool,
-    is_abandoned: bool,
-}
-
-/// A file's number within its volume follows from its space's, which is never used twice.
-pub fn space_of(ino: INodeNo) -> SpaceId {
-    SpaceId((ino.0 % (1 << LOCAL_INODE_BITS)).wrapping_sub(1))
 }
 
 impl Volume {
@@ -80,19 +55,8 @@ impl Volume {
         client: MemoryClient,
         page_cache: Arc<PageCache>,
     ) -> Arc<Self> {
-        let state = State {
-            tree: Tree::new(INodeNo(number << LOCAL_INODE_BITS)),
-            contents: Contents::new(memory.salt()),
-            budget: Budget::new(memory.cache_bytes(), 0),
-            pins: 0,
-            is_about_to_be_pinned: false,
-            charged_bytes: 0,
-            ready: VecDeque::new(),
-            waiting: Vec::new(),
-            doomed: Vec::new(),
-            has_threads: false,
-            is_abandoned: false,
-        };
+        let (tree, contents) = (Tree::new(root_of(number)), Contents::new(memory.salt()));
+        let state = State::new(tree, contents, Budget::new(memory.cache_bytes(), 0));
         let (to_fetch, to_send, to_evict, evicted, fetching) = Default::default();
         let (account, state) = (memory.paged_account(), Mutex::new(state));
         Arc::new(Self {
@@ -112,16 +76,12 @@ impl Volume {
     }
 
     pub fn root(&self) -> INodeNo {
-        INodeNo(self.number << LOCAL_INODE_BITS)
+        root_of(self.number)
     }
 
     pub fn new_inode(&self) -> Result<INodeNo, Errno> {
         let space = self.memory.new_space_id();
-        if space.0 + 1 < 1 << LOCAL_INODE_BITS { Ok(self.inode_of(space)) } else { Err(Errno::ENOSPC) }
-    }
-
-    fn inode_of(&self, file: SpaceId) -> INodeNo {
-        INodeNo(self.root().0 + file.0 + 1)
+        if fits(space) { Ok(inode_of(self.number, space)) } else { Err(Errno::ENOSPC) }
     }
 
     /// For work on names and attributes, which never waits.
@@ -132,6 +92,7 @@ impl Volume {
         result
     }
 
+    /// Answers at once if it can, and otherwise leaves the request for the volume's threads.
     pub fn submit(self: &Arc<Self>, request: DataRequest<&[u8]>) {
         let mut state = self.state.lock();
         request.note_cached(&mut state);
@@ -160,16 +121,19 @@ impl Volume {
         self.settle(&mut state);
         drop(state);
         match answer {
-            Answer::Cut { size, .. } if size % PAGE != 0 && request.offset < size.next_multiple_of(PAGE) => {
+            Answer::ShortWrite { size, .. }
+                if size % PAGE != 0 && request.offset < size.next_multiple_of(PAGE) =>
+            {
                 self.reply_without_page(request.into_owned(), answer, size / PAGE);
             }
             _ => request.reply(answer),
         }
     }
 
+    /// Stops eviction, once it has caught up.
     pub fn pin(self: &Arc<Self>) {
         let mut state = self.state.lock();
-        // Or a stream of such calls would keep eviction from ever running.
+        // Without this wait, a stream of pins would keep eviction from ever running.
         let excess = (state.contents.blocks.cached_pages * PAGE).saturating_sub(state.budget.kernel_bytes);
         for _ in 0..excess.div_ceil(state.budget.batch_bytes()) {
             if state.must_evict() && !state.is_abandoned {
@@ -183,6 +147,7 @@ impl Volume {
         self.settle(&mut state);
     }
 
+    /// Fails every request from now on, and ends the threads.
     pub fn abandon(&self) {
         let mut state = self.state.lock();
         state.is_abandoned = true;
@@ -197,17 +162,9 @@ impl Volume {
 
     /// After any change: frees what is dead, charges the job, and wakes whoever has work.
     fn settle(self: &Arc<Self>, state: &mut State) {
-        for ino in take(&mut state.tree.dead) {
-            state.contents.remove_file(space_of(ino));
-        }
-        let (names, blocks) = (state.tree.size() * NAME_BYTES, &state.contents.blocks);
-        let local_bytes = names + blocks.cached_pages * PAGE + state.contents.buffered_bytes();
-        let certain = names + blocks.stored_pages * PAGE;
-        // Cached pages of holes may have been written to, or only read ahead. That doubt must kill no job.
-        let used_by_others = self.memory.used_bytes().saturating_sub(state.charged_bytes);
-        let headroom = self.size_bytes.saturating_sub(used_by_others + certain);
-        state.charged_bytes = certain + ((blocks.used_pages - blocks.stored_pages) * PAGE).min(headroom / 2);
-        self.account.set(Usage { local_bytes, total_bytes: state.charged_bytes });
+        state.free_dead_files();
+        let local_bytes = state.local_bytes();
+        self.charge(state);
         if !state.has_threads {
             if local_bytes <= SMALL_BYTES {
                 return;
@@ -216,12 +173,9 @@ impl Volume {
             self.start_threads();
         }
         let others = self.memory.cached_bytes().saturating_sub(local_bytes);
-        state.budget = Budget::new(self.memory.cache_bytes().min(self.size_bytes), others + names);
-
-        let mut waiting = take(&mut state.waiting);
-        let admitted: Vec<_> = waiting.extract_if(.., |request| request.has_room(state)).collect();
-        state.waiting = waiting;
-        state.ready.extend(admitted);
+        state.budget =
+            Budget::new(self.memory.cache_bytes().min(self.size_bytes), others + state.name_bytes());
+        state.admit_waiting();
         for (has_work, signal) in [
             (!state.ready.is_empty(), &self.to_fetch),
             (state.must_send() || !state.contents.releases.is_empty(), &self.to_send),
@@ -232,20 +186,15 @@ impl Volume {
             }
         }
     }
-}
 
-impl State {
-    pub fn attributes(&mut self, ino: INodeNo) -> Result<FileAttr, Errno> {
-        let blocks = self.contents.stored_bytes(space_of(ino)) / 512;
-        Ok(FileAttr { blocks, ..self.tree.node(ino)?.attributes })
-    }
-
-    fn must_send(&self) -> bool {
-        self.contents.buffered_bytes() > self.budget.buffer_bytes / 2
-    }
-
-    fn must_evict(&self) -> bool {
-        let staying = self.contents.blocks.cached_pages - self.contents.blocks.leaving_pages;
-        self.pins == 0 && !self.is_about_to_be_pinned && staying * PAGE > self.budget.eviction_start_bytes()
+    fn charge(&self, state: &mut State) {
+        let blocks = &state.contents.blocks;
+        let certain = state.name_bytes() + blocks.stored_pages * PAGE;
+        // Cached pages of holes may have been written to, or only read ahead. That doubt must kill no job.
+        let doubtful = (blocks.used_pages - blocks.stored_pages) * PAGE;
+        let used_by_others = self.memory.used_bytes().saturating_sub(state.charged_bytes);
+        let headroom = self.size_bytes.saturating_sub(used_by_others + certain);
+        state.charged_bytes = certain + doubtful.min(headroom / 2);
+        self.account.set(Usage { local_bytes: state.local_bytes(), total_bytes: state.charged_bytes });
     }
 }

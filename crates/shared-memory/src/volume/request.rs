@@ -5,13 +5,16 @@ use std::time::Instant;
 
 use fuser::{Errno, FileAttr, INodeNo, ReplyAttr, ReplyData, ReplyEmpty, ReplyWrite};
 
-use super::{State, space_of};
+use super::State;
+use super::file::File;
 use crate::contents::{FILE_BYTES_MAX, Fetched, Missing, PAGE, pages_of};
 use crate::kernel::FOREVER;
-use crate::seals::{self, Seals};
+use crate::numbering::space_of;
 
+/// A write's `Data` is borrowed from the kernel's message, and copied only if the request must wait.
 pub struct DataRequest<Data = Vec<u8>> {
     pub ino: INodeNo,
+    /// For a resize, the new size.
     pub offset: u64,
     /// Who asked, and when.
     pub thread: u32,
@@ -37,6 +40,7 @@ pub enum Kind<Data> {
     },
 }
 
+/// Why a request cannot be answered yet.
 pub enum Obstacle {
     NoRoom,
     Missing(Missing),
@@ -51,7 +55,7 @@ impl From<Missing> for Obstacle {
 pub enum Answer {
     Done,
     /// A write met the end of a file that may not grow, after so many bytes.
-    Cut {
+    ShortWrite {
         written: u32,
         size: u64,
     },
@@ -82,7 +86,7 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
         }
     }
 
-    /// Nothing that an eviction may be waiting for is made to wait for an eviction.
+    /// A request in a block that is being evicted always has room, since the eviction may be waiting for its pages.
     pub(super) fn has_room(&self, state: &State) -> bool {
         let (blocks, budget) = (&state.contents.blocks, &state.budget);
         let kernel_has_room = self.cached_pages().is_none_or(|pages| {
@@ -101,61 +105,20 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
         if !state.is_abandoned && fetched.versions.is_empty() && !self.has_room(state) {
             return Err(Obstacle::NoRoom);
         }
-        let (file, offset, contents) = (space_of(self.ino), self.offset, &mut state.contents);
-        let (Ok(node), false) = (state.tree.node(self.ino), state.is_abandoned) else {
+        let (Ok(inode), false) = (state.tree.inode(self.ino), state.is_abandoned) else {
             return Ok(Answer::Failed(Errno::EIO));
         };
-        let size = node.attributes.size;
-        match &self.kind {
-            Kind::Read { length, .. } => {
-                return Ok(Answer::Data(contents.read(
-                    file,
-                    offset.min(size)..(offset + length).min(size),
-                    fetched,
-                )?));
-            }
-            Kind::Write { data, is_write_back: true, .. } => {
-                let within = size.saturating_sub(offset).min(data.as_ref().len() as u64);
-                contents.write(file, offset, &data.as_ref()[..within as usize], fetched)?;
-            }
-            Kind::Write { data, .. }
-                if offset + data.as_ref().len() as u64 > size && node.seals.contains(Seals::GROW) =>
-            {
-                let within = &data.as_ref()[..size.saturating_sub(offset) as usize];
-                contents.write(file, offset, within, fetched)?;
-                return Ok(Answer::Cut { written: within.len() as u32, size });
-            }
-            Kind::Write { data, .. } => {
-                let end = offset + data.as_ref().len() as u64;
-                if end > FILE_BYTES_MAX {
-                    return Ok(Answer::Failed(Errno::EFBIG));
-                }
-                contents.write(file, offset, data.as_ref(), fetched)?;
-                node.attributes.size = size.max(end);
-                node.touch();
-            }
-            Kind::Resize(_) if seals::forbid_size(node.seals, size, offset) => {
-                return Ok(Answer::Failed(Errno::EPERM));
-            }
-            Kind::Resize(_) if offset > FILE_BYTES_MAX => return Ok(Answer::Failed(Errno::EFBIG)),
-            Kind::Resize(_) => {
-                if offset < size {
-                    contents.zero(file, offset..FILE_BYTES_MAX, fetched)?;
-                }
-                node.attributes.size = offset;
-                node.touch();
-                return Ok(state.attributes(self.ino).map_or_else(Answer::Failed, Answer::Attributes));
-            }
-            Kind::PunchHole { length, .. } => {
-                contents.zero(
-                    file,
-                    offset.min(FILE_BYTES_MAX)..(offset + length).min(FILE_BYTES_MAX),
-                    fetched,
-                )?;
-                node.touch();
-            }
-        }
-        Ok(Answer::Done)
+        let mut file = File { space: space_of(self.ino), inode, contents: &mut state.contents, fetched };
+        Ok(match &self.kind {
+            Kind::Read { length, .. } => file.read(self.offset, *length)?,
+            Kind::Write { data, is_write_back: true, .. } => file.write_back(self.offset, data.as_ref())?,
+            Kind::Write { data, .. } => file.write(self.offset, data.as_ref())?,
+            Kind::PunchHole { length, .. } => file.punch_hole(self.offset, *length)?,
+            Kind::Resize(_) => match file.resize(self.offset)? {
+                Answer::Done => state.attributes(self.ino).map_or_else(Answer::Failed, Answer::Attributes),
+                failed => failed,
+            },
+        })
     }
 
     pub(super) fn reply(self, answer: Answer) {
@@ -163,8 +126,8 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
         match (self.kind, answer) {
             (Kind::Read { reply, .. }, Answer::Data(data)) => reply.data(&data),
             (Kind::Write { reply, data, .. }, Answer::Done) => reply.written(data.as_ref().len() as u32),
-            (Kind::Write { reply, .. }, Answer::Cut { written: 0, .. }) => reply.error(Errno::EPERM),
-            (Kind::Write { reply, .. }, Answer::Cut { written, .. }) => reply.written(written),
+            (Kind::Write { reply, .. }, Answer::ShortWrite { written: 0, .. }) => reply.error(Errno::EPERM),
+            (Kind::Write { reply, .. }, Answer::ShortWrite { written, .. }) => reply.written(written),
             (Kind::Resize(reply), Answer::Attributes(attributes)) => reply.attr(&FOREVER, &attributes),
             (Kind::PunchHole { reply, .. }, Answer::Done) => reply.ok(),
             (Kind::Read { reply, .. }, _) => reply.error(error),

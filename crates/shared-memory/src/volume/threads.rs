@@ -8,16 +8,19 @@ use sk_memory_client::{MemoryLost, PageSource, Reader, Urgency, WriteBatch};
 use sk_pager::KillReason;
 use sk_protocol::page::PAGE_BYTES;
 
+use super::Volume;
 use super::request::{Answer, DataRequest, Kind, Obstacle};
-use super::{Volume, space_of};
 use crate::contents::{Fetched, Outgoing, PAGE, Release};
+use crate::numbering::{inode_of, space_of};
 
 const FETCHERS: usize = 3;
 const SEND_BATCH_PAGES: usize = 256;
 /// The budget changes with the rest of the job, also while no shared page is touched.
 const BUDGET_REVIEW: Duration = Duration::from_millis(50);
-/// Private memory gives way in the background. That can need a lock which the thread that we keep waiting holds.
+/// How long a request waits for private memory to give way. Not for ever, since evicting that can need a lock which
+/// the waiting thread holds.
 const PATIENCE_FOR_PRIVATE_MEMORY: Duration = Duration::from_millis(20);
+/// See [`Volume::reply_without_page`].
 const PATIENCE_FOR_A_LOCK: Duration = Duration::from_millis(200);
 
 impl PageSource for Outgoing {
@@ -51,6 +54,7 @@ impl Volume {
         }
     }
 
+    /// Tries the request, fetches what it lacked, and tries again until it has an answer or must wait for room.
     fn complete(self: &Arc<Self>, request: DataRequest, reader: &mut Reader) {
         if request.takes_room() {
             self.account.wait_for_room(PATIENCE_FOR_PRIVATE_MEMORY);
@@ -145,7 +149,7 @@ impl Volume {
             self.settle(&mut state);
             for victim in victims {
                 let bytes = victim.pages.start * PAGE..victim.pages.end * PAGE;
-                let evict = || self.page_cache.evict(self.inode_of(victim.file), bytes);
+                let evict = || self.page_cache.evict(inode_of(self.number, victim.file), bytes);
                 MutexGuard::unlocked(&mut state, evict);
                 state.contents.blocks.end_eviction(&victim);
                 self.settle(&mut state);
@@ -154,8 +158,11 @@ impl Volume {
         }
     }
 
-    /// After a write that falls short, the kernel forgets that the page is valid, and would read it again over any
-    /// stores through a mapping. So the page goes first. If it never was valid, the write has it locked, and cannot wait.
+    /// Evicts a page before answering a write that fell short in it.
+    ///
+    /// After such a write the kernel takes the page to be invalid, and would read it again over any stores through a
+    /// mapping. Evicting writes those back first. But if the page never was valid, the write holds its lock, and the
+    /// eviction waits for our answer. So the answer does not wait long.
     pub(super) fn reply_without_page(self: &Arc<Self>, request: DataRequest, answer: Answer, page: u64) {
         let (volume, ino, (evicting, evicted)) = (self.clone(), request.ino, mpsc::channel::<()>());
         _ = self.memory.spawn_thread("shm-evict", move || {

@@ -1,121 +1,28 @@
-//! The FUSE requests. Nobody else changes these files, so the kernel may cache all it hears for ever.
+//! A function for each FUSE request.
 
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
 
 use fuser::{
-    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo,
-    InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
-    Request, SecurityContext, SetAttr, TimeOrNow, WriteFlags, XattrFlags,
+    Errno, FallocateFlags, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, LockOwner,
+    Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
+    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr,
+    WriteFlags, XattrFlags,
 };
 
+use super::{
+    FOREVER, Kernel, NewInode, OPENED, entry, reply_attributes, reply_created, reply_empty, reply_entry,
+};
 use crate::contents::{FILE_BYTES_MAX, PAGE};
 use crate::seals::{self, AGAINST_WRITES, CAPABILITY_ATTRIBUTE, SEALS_ATTRIBUTE, Seals};
-use crate::tree::{NAMES_MAX, Node};
-use crate::volume::{DataRequest, Kind, State, Volume};
-use crate::{LOCAL_INODE_BITS, Volumes};
+use crate::tree::{Inode, NAMES_MAX};
+use crate::volume::Kind;
 
-pub const FOREVER: Duration = Duration::from_secs(u32::MAX as u64);
 const WRITE_BYTES_MAX: u32 = 256 << 10;
 /// Bounds the write-backs that wait in our memory for room.
 const WRITE_BACKS_MAX: u16 = 16;
-const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE.union(FopenFlags::FOPEN_NOFLUSH);
-
-pub struct Kernel {
-    pub volumes: Volumes,
-}
-
-impl Kernel {
-    fn volume(&self, ino: INodeNo) -> Result<Arc<Volume>, Errno> {
-        self.volumes.read().get(&(ino.0 >> LOCAL_INODE_BITS)).cloned().ok_or(Errno::ENOENT)
-    }
-
-    fn with<T>(&self, ino: INodeNo, work: impl FnOnce(&mut State) -> Result<T, Errno>) -> Result<T, Errno> {
-        self.volume(ino)?.with_state(work)
-    }
-
-    /// A request for a job that has gone is dropped, which answers it with an error.
-    fn submit(&self, request: &Request, ino: INodeNo, offset: u64, kind: Kind<&[u8]>) {
-        let request = DataRequest { ino, offset, thread: request.pid(), since: Instant::now(), kind };
-        _ = self.volume(ino).map(|volume| volume.submit(request));
-    }
-
-    fn make(
-        &self,
-        folder: INodeNo,
-        name: Option<&OsStr>,
-        owner: Owner,
-        new: NewNode,
-    ) -> Result<FileAttr, Errno> {
-        let mut node =
-            Node::new(self.volume(folder)?.new_inode()?, new.kind, new.mode.bits(), owner.uid, owner.gid);
-        node.attributes.size = new.link_target.len() as u64;
-        node.link_target = new.link_target.into();
-        self.with(folder, |state| {
-            state.tree.create(node, name.map(|name| (folder, name))).and_then(|ino| entry(state, ino))
-        })
-    }
-}
-
-struct NewNode<'a> {
-    kind: FileType,
-    mode: Mode,
-    link_target: &'a OsStr,
-}
-
-impl NewNode<'_> {
-    fn new(kind: FileType, mode: Mode) -> Self {
-        Self { kind, mode, link_target: OsStr::new("") }
-    }
-}
-
-fn entry(state: &mut State, ino: INodeNo) -> Result<FileAttr, Errno> {
-    state.tree.remember(ino)?;
-    state.attributes(ino)
-}
-
-fn reply_entry(reply: ReplyEntry, result: Result<FileAttr, Errno>) {
-    match result {
-        Ok(attributes) => reply.entry(&FOREVER, &attributes, Generation(0)),
-        Err(error) => reply.error(error),
-    }
-}
-
-fn reply_created(reply: ReplyCreate, result: Result<FileAttr, Errno>) {
-    match result {
-        Ok(attributes) => reply.created(&FOREVER, &attributes, Generation(0), FileHandle(0), OPENED),
-        Err(error) => reply.error(error),
-    }
-}
-
-fn reply_attributes(reply: ReplyAttr, result: Result<FileAttr, Errno>) {
-    match result {
-        Ok(attributes) => reply.attr(&FOREVER, &attributes),
-        Err(error) => reply.error(error),
-    }
-}
-
-fn reply_empty(reply: ReplyEmpty, result: Result<(), Errno>) {
-    match result {
-        Ok(()) => reply.ok(),
-        Err(error) => reply.error(error),
-    }
-}
-
-fn apply(changes: &SetAttr, attributes: &mut FileAttr) {
-    let time = |time| if let TimeOrNow::SpecificTime(time) = time { time } else { SystemTime::now() };
-    attributes.perm = changes.mode.map_or(attributes.perm, |mode| mode.bits());
-    attributes.uid = changes.uid.unwrap_or(attributes.uid);
-    attributes.gid = changes.gid.unwrap_or(attributes.gid);
-    attributes.atime = changes.atime.map_or(attributes.atime, time);
-    attributes.mtime = changes.mtime.map_or(attributes.mtime, time);
-    attributes.ctime = SystemTime::now();
-}
 
 // The signatures are long and say nothing, so each is kept to a line or two.
 #[rustfmt::skip]
@@ -145,7 +52,7 @@ impl Filesystem for Kernel {
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         if ino == INodeNo::ROOT {
-            return reply.attr(&FOREVER, &Node::new(ino, FileType::Directory, 0o700, 0, 0).attributes);
+            return reply.attr(&FOREVER, &Inode::new(ino, FileType::Directory, 0o700, 0, 0).attributes);
         }
         reply_attributes(reply, self.with(ino, |state| state.attributes(ino)));
     }
@@ -153,13 +60,13 @@ impl Filesystem for Kernel {
     fn setattr(&self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, clears_set_id: bool,
         reply: ReplyAttr) {
         let changed = self.with(ino, |state| {
-            let node = state.tree.node(ino)?;
-            if seals::forbid_changes(node.seals, &node.attributes, &changes) {
+            let inode = state.tree.inode(ino)?;
+            if seals::forbid_changes(inode.seals, &inode.attributes, &changes) {
                 return Err(Errno::EPERM);
             }
-            apply(&changes, &mut node.attributes);
+            inode.apply(&changes);
             if clears_set_id {
-                node.clear_set_id_bits();
+                inode.clear_set_id_bits();
             }
             state.attributes(ino)
         });
@@ -169,8 +76,9 @@ impl Filesystem for Kernel {
         }
     }
 
+    /// This and the next two are how seals work. See [`seals`].
     fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
-        let is_sealed = || self.with(ino, |state| Ok(state.tree.node(ino)?.seals.intersects(AGAINST_WRITES))) == Ok(true);
+        let is_sealed = || self.with(ino, |state| Ok(state.tree.inode(ino)?.seals.intersects(AGAINST_WRITES))) == Ok(true);
         if name == CAPABILITY_ATTRIBUTE && size == 0 && is_sealed() { reply.size(1) } else { reply.error(Errno::ENODATA) }
     }
 
@@ -181,11 +89,11 @@ impl Filesystem for Kernel {
     fn setxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, value: &[u8], _: XattrFlags, _: u32, _: bool, reply: ReplyEmpty) {
         let (true, Ok(bits)) = (name == SEALS_ATTRIBUTE, value.try_into()) else { return reply.error(Errno::EOPNOTSUPP) };
         let seals = Seals::from_bits_retain(u32::from_ne_bytes(bits));
-        reply_empty(reply, self.with(ino, |state| state.tree.node(ino).map(|node| node.seals = seals)));
+        reply_empty(reply, self.with(ino, |state| state.tree.inode(ino).map(|inode| inode.seals = seals)));
     }
 
     fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
-        match self.with(ino, |state| Ok(state.tree.node(ino)?.link_target.clone())) {
+        match self.with(ino, |state| Ok(state.tree.inode(ino)?.link_target.clone())) {
             Ok(target) => reply.data(target.as_bytes()),
             Err(error) => reply.error(error),
         }
@@ -193,28 +101,28 @@ impl Filesystem for Kernel {
 
     fn mknod(&self, _: &Request, folder: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, _: u32,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
-        reply_entry(reply, self.make(folder, Some(name), owner, NewNode::new(kind, mode)));
+        reply_entry(reply, self.make(folder, Some(name), owner, NewInode::new(kind, mode)));
     }
 
     fn mkdir(&self, _: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
-        reply_entry(reply, self.make(folder, Some(name), owner, NewNode::new(FileType::Directory, mode)));
+        reply_entry(reply, self.make(folder, Some(name), owner, NewInode::new(FileType::Directory, mode)));
     }
 
     fn symlink(&self, _: &Request, folder: INodeNo, name: &OsStr, target: &Path,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
-        let new = NewNode { kind: FileType::Symlink, mode: Mode::from_bits_truncate(0o777), link_target: target.as_ref() };
+        let new = NewInode { kind: FileType::Symlink, mode: Mode::from_bits_truncate(0o777), link_target: target.as_ref() };
         reply_entry(reply, self.make(folder, Some(name), owner, new));
     }
 
     fn create(&self, _: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
-        reply_created(reply, self.make(folder, Some(name), owner, NewNode::new(FileType::RegularFile, mode)));
+        reply_created(reply, self.make(folder, Some(name), owner, NewInode::new(FileType::RegularFile, mode)));
     }
 
     fn tmpfile(&self, _: &Request, folder: INodeNo, mode: Mode, _: Mode, _: OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
-        reply_created(reply, self.make(folder, None, owner, NewNode::new(FileType::RegularFile, mode)));
+        reply_created(reply, self.make(folder, None, owner, NewInode::new(FileType::RegularFile, mode)));
     }
 
     fn link(&self, _: &Request, ino: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -251,7 +159,7 @@ impl Filesystem for Kernel {
     fn write(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], flags: WriteFlags,
         _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
         if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
-            _ = self.with(ino, |state| state.tree.node(ino).map(Node::clear_set_id_bits));
+            _ = self.with(ino, |state| state.tree.inode(ino).map(Inode::clear_set_id_bits));
         }
         let is_write_back = flags.contains(WriteFlags::FUSE_WRITE_CACHE);
         self.submit(request, ino, offset, Kind::Write { data, is_write_back, reply });
@@ -264,7 +172,7 @@ impl Filesystem for Kernel {
         }
         // The job's reservation already guarantees the room.
         reply_empty(reply, self.with(ino, |state| {
-            let Node { attributes, seals, .. } = state.tree.node(ino)?;
+            let Inode { attributes, seals, .. } = state.tree.inode(ino)?;
             match mode {
                 _ if offset + length > attributes.size && seals.contains(Seals::GROW) => return Err(Errno::EPERM),
                 FallocateFlags::FALLOC_FL_KEEP_SIZE => {}
@@ -282,7 +190,7 @@ impl Filesystem for Kernel {
 
     fn readdir(&self, _: &Request, folder: INodeNo, _: FileHandle, after: u64, mut reply: ReplyDirectory) {
         _ = self.with(folder, |state| {
-            Ok(state.tree.list(folder, after).any(|(place, name, node)| reply.add(node.ino, place, node.kind, name)))
+            Ok(state.tree.list(folder, after).any(|(place, name, inode)| reply.add(inode.ino, place, inode.kind, name)))
         });
         reply.ok();
     }
