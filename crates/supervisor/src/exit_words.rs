@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use sk_pager::{Pin, Space};
 use sk_sys::ptrace::Tracee;
 
-use crate::call::PAGE;
+use crate::addresses::{PAGE, page_start};
 use crate::reach::Reach;
 
 /// The kernel follows no more entries than this.
@@ -57,7 +57,7 @@ impl ExitWords {
     }
 
     fn read(&mut self, thread: &Reach, address: u64) -> Option<u64> {
-        let page = Some(address - address % PAGE).filter(|&page| page != 0)?;
+        let page = Some(page_start(address)).filter(|&page| page != 0)?;
         if self.pages.insert(page) {
             self.pins.extend(thread.pin(page, PAGE).ok()?);
             // The kernel's store would fail on a page that the pager has left write-protected.

@@ -8,15 +8,15 @@ use std::io;
 use sk_sys::agent::{self, Area, FINAL_CALL, checked};
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
-use crate::call::{PAGE, answered, replaced};
+use crate::addresses::PAGE;
 use crate::procfs;
+use crate::registers::{SYSCALL_INSTRUCTION, answered, call_site, replaced};
 use crate::stops::{Stops, killed};
-
-pub const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
 
 /// Where the thread was stopped when it was borrowed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Position {
+    /// At the entry to a call that the filter trapped.
     Trapped,
     /// At a [`Stop::Paused`]. It is given back with such a stop still to be handled.
     Paused,
@@ -48,10 +48,10 @@ impl<'a> Borrowed<'a> {
     /// Maps an agent's area and puts its code there.
     pub fn install_agent_code(&mut self) -> io::Result<Area> {
         let instruction = match self.position {
-            Position::Trapped => self.registers.rip - SYSCALL_INSTRUCTION.len() as u64,
+            Position::Trapped => call_site(&self.registers),
             Position::Paused => syscall_instruction_in_vdso(self.tracee)?,
         };
-        let mut failure = io::ErrorKind::AlreadyExists.into();
+        let mut last_error = io::ErrorKind::AlreadyExists.into();
         for (attempt, area) in Area::CANDIDATES.into_iter().enumerate() {
             if attempt > 0 || self.position == Position::Paused {
                 self.run_from(instruction, FINAL_CALL)?;
@@ -63,10 +63,10 @@ impl<'a> Borrowed<'a> {
             self.run_until(Resume::ToSyscall, Stop::Syscall)?;
             match checked(self.tracee.registers()?.rax as i64) {
                 Ok(_) => return self.tracee.patch(area.entry(), agent::code()).map(|()| area),
-                Err(error) => failure = error,
+                Err(error) => last_error = error,
             }
         }
-        Err(failure)
+        Err(last_error)
     }
 
     /// Runs the agent's code, and returns the new agent's pid in the job's namespace.

@@ -20,7 +20,7 @@ pub struct Job {
     pub unpaged_shared_bytes: Cell<u64>,
     pub machine: Machine,
     pub userfaultfd_device: File,
-    /// Taken from the first process when it has installed the filter.
+    /// Passes descriptors to agents. Taken from the first process when it has installed the filter.
     pub hatch: OnceCell<Hatch>,
 }
 

@@ -6,8 +6,13 @@
 //! 2. The monitor calls [`Supervisor::start`], then lets the process go on.
 //! 3. The process calls [`enter`], drops its privileges, and executes the program.
 //!
+//! From then on the `filter` makes the kernel stop some calls, and the `tracer` handles each stop. A small process is
+//! *light*, and is left almost alone. A large one is *adopted*: it gets a userfaultfd, and an *agent*, which is a hidden
+//! task that makes calls in its address space for us. What we then know and do about that space is in `paged`.
+//!
 //! `docs/internals/supervisor.md` explains the design.
 
+mod addresses;
 mod call;
 mod exit_words;
 mod filter;
@@ -16,6 +21,7 @@ mod job;
 mod paged;
 mod procfs;
 mod reach;
+mod registers;
 mod remote_write;
 mod restart;
 mod segments;
@@ -44,7 +50,7 @@ pub struct Machine {
 /// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
 pub fn enter() -> io::Result<()> {
     let _hatch = sk_sys::seccomp::install(&filter::program())?;
-    // At this first trapped call the tracer takes its copy of the hatch.
+    // At this first trapped call the tracer takes its copy of the hatch, by which it passes files to agents.
     rustix::system::sysinfo();
     Ok(())
 }

@@ -10,9 +10,10 @@ use std::ops::Range;
 use sk_pager::{Pin, Space};
 use sk_sys::ptrace::Tracee;
 
-use crate::call::{PAGE, overlap, pages};
+use crate::addresses::{PAGE, overlap, pages_touched};
 use crate::procfs;
 
+/// A way into the memory of one stopped thread.
 pub struct Reach {
     pub tracee: Tracee,
     /// If its memory is paged.
@@ -50,7 +51,7 @@ impl Reach {
     }
 
     pub fn pin(&self, address: u64, bytes: u64) -> io::Result<Option<Pin>> {
-        let touched = pages(address - address % PAGE, address % PAGE + bytes)
+        let touched = pages_touched(address, bytes)
             .filter(|touched| self.changing.iter().flatten().all(|range| overlap(range, touched).is_none()))
             .ok_or(io::Error::from_raw_os_error(libc::EFAULT))?;
         Ok(self.space.as_ref().map(|space| space.pin(touched)))
@@ -59,7 +60,7 @@ impl Reach {
     /// A fault outside the pager's layout, as in an untouched part of a stack that has grown, waits for any change.
     fn could_wait_for_change(&self, address: u64, bytes: u64) -> bool {
         let Some((space, _)) = self.space.as_ref().zip(self.changing.as_ref()) else { return false };
-        pages(address - address % PAGE, address % PAGE + bytes).is_some_and(|touched| {
+        pages_touched(address, bytes).is_some_and(|touched| {
             space.paged_within(&touched).iter().map(|part| part.end - part.start).sum::<u64>()
                 < touched.end - touched.start
         })

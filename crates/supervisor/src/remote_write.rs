@@ -5,8 +5,8 @@ use std::io;
 
 use sk_sys::ptrace::{Registers, Tracee};
 
-use crate::call::{arguments, replaced};
 use crate::reach::Reach;
+use crate::registers::{arguments, call_site, replaced};
 
 const PIECE_BYTES: u64 = 1 << 20;
 const PIECE_PARTS: usize = 32;
@@ -14,8 +14,8 @@ const PIECE_PARTS: usize = 32;
 const MOST_BYTES: u64 = 0x7fff_f000;
 /// The start of the scratch page is for layout calls, which other threads may be making.
 const SCRATCH_OFFSET: u64 = 1024;
-const SYSCALL_BYTES: u64 = 2;
 
+/// Bytes that are contiguous both here and in the other process.
 struct Part {
     from: u64,
     to: u64,
@@ -71,7 +71,7 @@ impl RemoteWrite {
     pub fn end_piece(mut self, tracee: Tracee, result: i64) -> io::Result<Option<Self>> {
         self.done_bytes += result.max(0) as u64;
         if result == self.piece_bytes as i64 && !self.left.is_empty() {
-            let (rip, rax) = (self.entry.rip - SYSCALL_BYTES, self.entry.orig_rax);
+            let (rip, rax) = (call_site(&self.entry), self.entry.orig_rax);
             return tracee.set_registers(&Registers { rip, rax, ..self.entry }).map(|()| Some(self));
         }
         let rax = if self.done_bytes > 0 { self.done_bytes } else { result as u64 };

@@ -14,7 +14,7 @@ use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use sk_shared_memory::SharedFiles;
 use sk_sys::ptrace::Tracee;
 
-use crate::call::PAGE;
+use crate::addresses::PAGE;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 

@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use rustix::process::Pid;
 use sk_pager::{Fork, Pin, Space};
 use sk_sys::agent::{Agent, Area, Equipment, Source};
+use sk_sys::ptrace::Tracee;
 use sk_sys::userfaultfd::Userfaultfd;
 
 use super::Paged;
@@ -14,7 +15,7 @@ use super::heap::Heap;
 use super::layout::{Layout, Traits};
 use super::limits::Lifted;
 use super::unpaged::Unpaged;
-use crate::call::{PAGE, overlap};
+use crate::addresses::{PAGE, overlap};
 use crate::inject::Borrowed;
 use crate::job::Job;
 use crate::procfs;
@@ -56,23 +57,29 @@ impl Paged {
         paged.heap =
             Heap::new(procfs::heap_start(paged.agent.pid())?, paged.call(libc::SYS_brk, &[0])? as u64);
 
-        let mut mappings = procfs::mappings(paged.agent.pid())?;
-        mappings.retain(|mapping| overlap(&mapping.range, &area.range()).is_none());
-        paged.extend_stack(job, thread.tracee(), &mut mappings)?;
+        paged.take_over_mappings(job, thread.tracee(), is_fresh)?;
+        Ok(paged)
+    }
+
+    /// Pages the anonymous memory that the process has already, and a fresh program's large data segments.
+    fn take_over_mappings(&mut self, job: &Job, tracee: Tracee, is_fresh: bool) -> io::Result<()> {
+        let mut mappings = procfs::mappings(self.agent.pid())?;
+        mappings.retain(|mapping| overlap(&mapping.range, &self.area().range()).is_none());
+        self.extend_stack(job, tracee, &mut mappings)?;
         let ranges: Vec<_> =
             mappings.iter().filter(|it| it.is_anonymous()).map(|it| it.range.clone()).collect();
-        let mut change = paged.space().change(&ranges);
+        let mut change = self.space().change(&ranges);
         for range in ranges {
-            paged.add(&mut change, range, Traits::default())?;
+            self.add(&mut change, range, Traits::default())?;
         }
         drop(change);
         for data in mappings.iter().filter(|it| is_fresh && it.is_private_file() && it.is_writable()) {
             if data.bytes() >= LARGE_FILE_MAPPING {
-                let parts = file_parts(paged.agent.pid(), &data.range, LARGE_FILE_MAPPING)?;
-                parts.into_iter().try_for_each(|part| paged.page_file_part(part))?;
+                let parts = file_parts(self.agent.pid(), &data.range, LARGE_FILE_MAPPING)?;
+                parts.into_iter().try_for_each(|part| self.page_file_part(part))?;
             }
         }
-        Ok(paged)
+        Ok(())
     }
 
     /// Ends a fork that [`Paged::plan`] began. Gives nothing if the fork failed.

@@ -11,7 +11,7 @@ use sk_sys::ptrace::Tracee;
 
 use super::Paged;
 use super::layout::Traits;
-use crate::call::{PAGE, overlap};
+use crate::addresses::{PAGE, overlap};
 use crate::job::Job;
 use crate::procfs;
 
@@ -95,7 +95,7 @@ impl Paged {
     ) -> io::Result<()> {
         let margin = self.heap.ahead();
         if ranges.any(|range| overlap(range, &margin).is_some()) {
-            let mut change = self.space().change(std::slice::from_ref(&margin));
+            let mut change = self.change(&margin);
             self.call(libc::SYS_munmap, &[margin.start, margin.end - margin.start])?;
             self.remove(&mut change, margin);
             self.heap = self.heap.without_margin();
@@ -119,7 +119,7 @@ impl Paged {
 
     /// Returns the end of `range` if it could be mapped.
     fn map_heap(&mut self, range: Range<u64>, placement: i32) -> io::Result<Option<u64>> {
-        let mut change = self.space().change(std::slice::from_ref(&range));
+        let mut change = self.change(&range);
         if !self.map_at(&range, libc::PROT_READ | libc::PROT_WRITE, placement)? {
             return Ok(None);
         }

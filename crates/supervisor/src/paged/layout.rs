@@ -7,15 +7,16 @@ use std::sync::Arc;
 use rangemap::RangeMap;
 use sk_pager::{Inheritance, Origin};
 
-use crate::call::overlap;
+use crate::addresses::overlap;
 
+/// What is special about a paged range. Plain anonymous memory has the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Traits {
     pub file: Option<FileBehind>,
     pub wiped_on_fork: bool,
     pub omitted_on_fork: bool,
     pub locked: bool,
-    /// The pages that it grows into would not be known to be wiped on a fork.
+    /// Such a range cannot be wiped on a fork: the pager would not know to wipe the pages that it grows into.
     pub grows_down: bool,
 }
 

@@ -1,6 +1,7 @@
 //! An address space that the pager has adopted.
 
 mod adopt;
+mod backing;
 mod calls;
 mod files;
 mod heap;
@@ -18,8 +19,9 @@ use sk_pager::{Change, Inheritance, Pin, Space};
 use sk_sys::agent::{Agent, Area, Syscall};
 
 pub use self::adopt::Bequest;
+pub use self::backing::must_be_paged;
 pub use self::calls::{Effect, Plan};
-pub use self::files::{LARGE_FILE_MAPPING, file_parts, must_be_paged};
+pub use self::files::{LARGE_FILE_MAPPING, file_parts};
 use self::heap::Heap;
 use self::layout::{Layout, Traits};
 pub use self::remains::Remains;
@@ -29,6 +31,7 @@ use self::unpaged::Unpaged;
 pub use self::unpaged::{SETTLING, WORTH_PAGING};
 
 pub struct Paged {
+    /// The pager's side of it.
     space: Space,
     agent: Agent,
     /// The page that keeps the userfaultfd open.
@@ -51,6 +54,11 @@ impl Paged {
         &self.agent
     }
 
+    /// Whether `range` is all paged already.
+    pub fn covers(&self, range: &Range<u64>) -> bool {
+        self.layout.covers(range)
+    }
+
     /// Lets go of a space whose threads are all exiting, so that the last of them takes it down.
     ///
     /// If the agent did, the parent could hear of the exit while the program's file was still busy, and
@@ -62,6 +70,11 @@ impl Paged {
 
     fn area(&self) -> Area {
         self.agent.area()
+    }
+
+    /// Keeps the pager's fills and evictions out of `range` until the result is dropped.
+    fn change(&self, range: &Range<u64>) -> Change {
+        self.space.change(std::slice::from_ref(range))
     }
 
     /// Has the agent make one call, and returns its raw result.
@@ -86,6 +99,7 @@ impl Paged {
         Ok(())
     }
 
+    /// Records that whatever was paged in `range` is gone.
     fn remove(&mut self, change: &mut Change, range: Range<u64>) {
         if self.layout.touches(&range) {
             change.unmapped(range.clone());

@@ -9,7 +9,7 @@ use std::ops::Range;
 use sk_sys::userfaultfd::{Event, Userfaultfd};
 
 use super::Paged;
-use crate::call::PAGE;
+use crate::addresses::{PAGE, page_start};
 
 const ALL_ADDRESSES: Range<u64> = 1 << 16..(1 << 47) - PAGE;
 
@@ -36,7 +36,7 @@ impl Remains {
             return false;
         }
         while let Ok(Some(Event::Fault(fault))) = self.uffd.next_event() {
-            let page = fault.address / PAGE * PAGE..(fault.address / PAGE + 1) * PAGE;
+            let page = page_start(fault.address)..page_start(fault.address) + PAGE;
             let _ = if fault.protected { self.uffd.unprotect(page) } else { self.uffd.poison(page) };
         }
         // Faults that the pager had read and not served come again.

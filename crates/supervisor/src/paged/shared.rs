@@ -11,10 +11,12 @@ use sk_sys::agent::checked;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::Paged;
-use super::files::Backing;
-use crate::call::{Attach, Map, PAGE, replaced};
+use super::backing::Backing;
+use crate::addresses::PAGE;
+use crate::call::{Attach, Map};
 use crate::job::Job;
 use crate::procfs;
+use crate::registers::{failure, replaced};
 
 /// A job's first small shared mappings, which are nearly all counters and locks, stay in the kernel up to this sum.
 /// A file would cost their processes an agent each.
@@ -45,7 +47,7 @@ impl Paged {
             Ok(file) => {
                 self.map_file(job, &file, &Map { offset: 0, flags: map.flags & !MAP_ANONYMOUS, ..*map })
             }
-            Err(_) => Ok(-i64::from(ENOMEM)),
+            Err(_) => Ok(failure(ENOMEM)),
         }
     }
 
@@ -53,7 +55,7 @@ impl Paged {
     pub(super) fn map_sealable(&self, job: &Job, file: &File, seals: Seals, map: &Map) -> io::Result<i64> {
         match (seals.intersects(AGAINST_WRITES), map.is_writable()) {
             (false, _) => self.map_file(job, file, map),
-            (true, true) => Ok(-i64::from(EPERM)),
+            (true, true) => Ok(failure(EPERM)),
             (true, false) => self.map_file(job, &read_only(file)?, map),
         }
     }

@@ -10,7 +10,7 @@ use sk_sys::ptrace::Tracee;
 
 use super::Paged;
 use super::layout::Traits;
-use crate::call::{PAGE, overlap};
+use crate::addresses::{PAGE, overlap};
 use crate::job::Job;
 use crate::procfs::{self, Mapping};
 
@@ -82,7 +82,7 @@ impl Paged {
         for (mapping, old_start) in mappings.iter().zip(starts) {
             let grown = mapping.range.start..old_start;
             if !grown.is_empty() {
-                let mut change = self.space().change(std::slice::from_ref(&grown));
+                let mut change = self.change(&grown);
                 self.add(&mut change, grown, Traits::default())?;
             }
         }

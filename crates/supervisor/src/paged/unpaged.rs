@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use sk_sys::pagemap::Pagemap;
 
 use super::{LARGE_FILE_MAPPING, Paged};
-use crate::call::{PAGE, overlap};
+use crate::addresses::{PAGE, overlap};
 use crate::procfs::{self, Mapping};
 
 /// A mapping with fewer written bytes is never paged.
@@ -32,6 +32,7 @@ pub struct Unpaged {
     expected_bytes: u64,
     /// The mappings that would be worth paging, each with its written bytes.
     candidates: Vec<(Range<u64>, u64)>,
+    /// `candidates` has not been taken since it was measured.
     is_measured_anew: bool,
     expected_until: Instant,
     due: Instant,
@@ -52,6 +53,7 @@ impl Unpaged {
         }
     }
 
+    /// A mapping is about to be made that the pager will not page, of which so many bytes are private and writable.
     pub fn note_change(&mut self, writable_bytes: u64) {
         let now = Instant::now();
         if writable_bytes > 0 {
@@ -110,7 +112,7 @@ impl Paged {
         large.map(|(range, _)| range.clone()).collect()
     }
 
-    /// If that is due.
+    /// Does nothing until a measurement is due.
     pub fn measure_unpaged(&mut self, now: Instant) {
         let unpaged = &mut self.unpaged;
         if now >= unpaged.due {

@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 
 use sk_sys::ptrace::{Registers, Tracee};
 
-use crate::call::arguments;
 use crate::procfs;
 use crate::reach::Reach;
+use crate::registers::{arguments, call_site};
 
 /// Shorter waits are not worth a stop. If one is interrupted, its time counts from then.
 pub const SHORTEST_TIMED_EPOLL_MS: u32 = 20;
@@ -21,6 +21,7 @@ pub const SHORTEST_TIMED_EPOLL_MS: u32 = 20;
 const EINTR: u64 = -libc::EINTR as u64;
 /// Makes the kernel restart the call, unless a signal handler runs, when it gives `EINTR`.
 const ERESTARTNOHAND: u64 = -514i64 as u64;
+/// The same, except that a handler with `SA_RESTART` restarts it too.
 const ERESTARTSYS: u64 = -512i64 as u64;
 
 /// One thread's interrupted call, if it has one.
@@ -56,7 +57,7 @@ enum Kind {
 impl Followed {
     /// Whether the thread has done nothing since, except perhaps step back to its `syscall` instruction.
     fn has_yet_to_restart(&self, now: &Registers) -> bool {
-        let places = [(self.registers.rip, ERESTARTNOHAND), (self.registers.rip - 2, self.number)];
+        let places = [(self.registers.rip, ERESTARTNOHAND), (call_site(&self.registers), self.number)];
         self.phase == Phase::AboutToRestart && places.contains(&(now.rip, now.rax))
     }
 }

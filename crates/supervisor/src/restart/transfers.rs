@@ -4,9 +4,9 @@ use libc::*;
 use rustix::net::{SocketType, sockopt::socket_type};
 use sk_sys::ptrace::Registers;
 
-use crate::call::{arguments, replaced};
 use crate::procfs;
 use crate::reach::Reach;
+use crate::registers::{arguments, replaced};
 
 /// `/dev/zero`, `/dev/urandom` and their kin.
 const MEMORY_DEVICES: u32 = 1;

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use sk_sys::ptrace::Tracee;
 
 use super::{Memory, SpaceKey, Tracer};
-use crate::call::{LayoutCall, PAGE, Remap};
+use crate::addresses::PAGE;
+use crate::call::{LayoutCall, Remap};
 use crate::paged::{LARGE_FILE_MAPPING, Paged, file_parts};
 use crate::procfs;
 
@@ -40,7 +41,8 @@ impl Tracer {
         least_bytes: u64,
     ) -> io::Result<()> {
         let space = &self.spaces[&key];
-        let Some(paged) = space.paged().filter(|paged| space.turn.is_none() && !paged.covers(range)) else {
+        let Some(paged) = space.paged().filter(|paged| space.layout_call.is_none() && !paged.covers(range))
+        else {
             return Ok(());
         };
         let pid = paged.agent().pid();
@@ -86,7 +88,7 @@ impl Tracer {
             return Ok(false);
         };
         let Some(is_past_end) = paged.is_past_end_of_file(address) else { return Ok(false) };
-        if space.turn.is_none() {
+        if space.layout_call.is_none() {
             paged.clear_poison(address)?;
         }
         tracee.set_signal_code(libc::BUS_ADRERR)?;

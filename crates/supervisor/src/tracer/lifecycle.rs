@@ -1,6 +1,5 @@
 //! The birth, `execve` and death of threads, and of the address spaces that they use.
 
-use std::collections::VecDeque;
 use std::io;
 use std::time::Instant;
 
@@ -10,10 +9,12 @@ use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
 use super::{AddressSpace, Light, Memory, SpaceKey, Task, Tracer};
 use crate::exit_words::ExitWords;
 use crate::procfs;
+use crate::registers::failure;
 
 /// The code segment of 64-bit programs.
 const USER_CS: u64 = 0x33;
 
+/// A new task that stopped before its parent told us of it. It stays stopped until then.
 pub(super) struct Unclaimed {
     pub stop: Stop,
     pub since: Instant,
@@ -28,13 +29,14 @@ impl Tracer {
     pub(super) fn on_clone(&mut self, parent: Tracee) -> io::Result<()> {
         let (child, registers) = (parent.event_subject()?, parent.registers()?);
         // If the parent was killed just now, those came from its exit, which will claim the child instead.
-        if registers.rax as i64 != -i64::from(libc::ENOSYS) {
+        if registers.rax as i64 != failure(libc::ENOSYS) {
             return Ok(());
         }
         self.claim(parent, child, &registers)?;
         self.resume(parent)
     }
 
+    /// Takes on the child that the parent's `call` has made.
     fn claim(&mut self, parent: Tracee, child: Tracee, call: &Registers) -> io::Result<()> {
         let flags = match call.orig_rax as i64 {
             libc::SYS_clone => call.rdi as i32,
@@ -57,13 +59,13 @@ impl Tracer {
         Ok(())
     }
 
-    /// Ends the parent's turn.
+    /// Ends the parent's layout call, which is the fork.
     fn memory_for_child(&mut self, parent: Tracee) -> io::Result<Memory> {
         let (job, space) = self.job_and_space_of(parent);
-        let turn = space.turn.take_if(|turn| turn.tracee == parent);
+        let call = space.take_call_of(parent);
         let bequest = match &space.memory {
             Memory::Light(light) => return Ok(Memory::Light(Light { is_wanted: false, ..*light })),
-            Memory::Paged(paged) => turn.and_then(|turn| paged.bequeath(job, turn.effect?.into_fork()?)),
+            Memory::Paged(paged) => call.and_then(|call| paged.bequeath(job, call.effect?.into_fork()?)),
             Memory::Bequeathed(_) | Memory::Ending => None,
         };
         bequest.map(Memory::Bequeathed).ok_or_else(|| io::Error::other("a process was forked unseen"))
@@ -89,6 +91,7 @@ impl Tracer {
         self.resume(tracee)
     }
 
+    /// After an `execve` by a thread that was not the leader, forgets the id that it had.
     fn remove_former_selves(&mut self, tracee: Tracee, former: Option<Tracee>) -> io::Result<()> {
         if former == Some(tracee) {
             return Ok(());
@@ -104,11 +107,11 @@ impl Tracer {
         self.task(tracee).sequel = None;
         // A thread that is killed skips the stops that would have told us how its last call went.
         let registers = tracee.registers()?;
-        let result = Some(registers.rax as i64).filter(|&result| result != -i64::from(libc::ENOSYS));
+        let result = Some(registers.rax as i64).filter(|&result| result != failure(libc::ENOSYS));
         if let Some(child) = self.unreported_child(tracee, &registers) {
             self.claim(tracee, child, &registers)?;
         }
-        self.end_turn(tracee, result)?;
+        self.end_layout_call(tracee, result)?;
 
         let tid_address = self.task(tracee).tid_address;
         let space = self.space_of(tracee);
@@ -124,6 +127,7 @@ impl Tracer {
         tracee.resume(Resume::Freely, 0)
     }
 
+    /// Takes a space from the pager once all its threads are exiting.
     fn retire_if_ending(&mut self, key: SpaceKey) {
         let space = self.spaces.get_mut(&key).expect("a space outlives its users");
         if space.users.iter().all(|user| self.tasks[user].exit_words.is_some())
@@ -134,6 +138,7 @@ impl Tracer {
         }
     }
 
+    /// The child of a thread that was killed in its `clone`, if it made one.
     fn unreported_child(&self, parent: Tracee, registers: &Registers) -> Option<Tracee> {
         let is_clone =
             matches!(registers.orig_rax as i64, libc::SYS_clone | libc::SYS_fork | libc::SYS_vfork);
@@ -145,8 +150,7 @@ impl Tracer {
     pub(super) fn new_space(&mut self, memory: Memory) -> SpaceKey {
         self.next_key += 1;
         let key = SpaceKey(self.next_key);
-        self.spaces
-            .insert(key, AddressSpace { memory, users: Vec::new(), turn: None, waiting: VecDeque::new() });
+        self.spaces.insert(key, AddressSpace::new(memory));
         self.patrol.look_soon();
         key
     }
@@ -157,7 +161,7 @@ impl Tracer {
     }
 
     pub(super) fn remove_task(&mut self, tracee: Tracee) -> io::Result<()> {
-        let ended = self.end_turn(tracee, None);
+        let ended = self.end_layout_call(tracee, None);
         self.remote_writers.retain(|other| *other != tracee);
         let space = self.space_of(tracee);
         space.users.retain(|other| *other != tracee);
@@ -179,7 +183,7 @@ impl Tracer {
             kill(self.first.0, Signal::KILL);
         }
         // A thread that is waiting on the pager must not be waiting on us.
-        self.spaces.values_mut().for_each(|space| space.turn = None);
+        self.spaces.values_mut().for_each(|space| space.layout_call = None);
         let finish = |tracee: Tracee| {
             kill(tracee.0, Signal::KILL);
             let _ = tracee.resume(Resume::Freely, 0);

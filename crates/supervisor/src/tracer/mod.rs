@@ -1,13 +1,21 @@
 //! The one thread that owns a job's tracees. It takes their stops one at a time.
+//!
+//! This file has the loop, and hands each kind of stop to the module for it. Begin with `traps` and `lifecycle`.
 
 mod adoption;
+mod charges;
+mod direct_io;
 mod file_mappings;
+mod layout_calls;
 mod lifecycle;
+mod light;
 mod opens;
 mod patrol;
-mod pins;
+mod remote_writes;
 mod seals;
 mod signals;
+mod space;
+mod task;
 mod traps;
 mod virtual_node;
 
@@ -16,17 +24,17 @@ use std::io;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::Instant;
 
-use sk_shared_memory::Pinned;
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
+use self::charges::Charges;
 use self::lifecycle::Unclaimed;
+use self::light::Light;
 use self::patrol::Patrol;
-use crate::exit_words::ExitWords;
+use self::space::{AddressSpace, CallInProgress, Memory, SpaceKey};
+use self::task::{Sequel, Task};
 use crate::job::Job;
-use crate::paged::{Bequest, Effect, Paged, Remains};
+use crate::paged::Remains;
 use crate::reach::Reach;
-use crate::remote_write::RemoteWrite;
-use crate::restart::Restart;
 use crate::stops::Stops;
 
 /// After about this many stops, every thread is asked whether it has one.
@@ -44,119 +52,19 @@ pub struct Tracer {
     unclaimed: HashMap<Tracee, Unclaimed>,
     /// Threads that are stopped until another's `process_vm_writev` ends.
     remote_writers: VecDeque<Tracee>,
+    /// Spaces whose threads are gone, and that other processes may still be reading.
     remains: Vec<Remains>,
+    charges: Charges,
     patrol: Patrol,
     /// The pager has missed a change, which is fatal even if the thread that made it is dead.
     is_out_of_step: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct SpaceKey(u64);
-
-/// A thread.
-struct Task {
-    /// Its process's leader.
-    process: Tracee,
-    space: SpaceKey,
-    /// The word that the kernel clears when it exits.
-    tid_address: u64,
-    restart: Restart,
-    sequel: Option<Sequel>,
-    remote_write: Option<Box<RemoteWrite>>,
-    /// It must reach a [`Stop::Paused`] before it runs its own code again.
-    must_pause: bool,
-    /// Present once it is exiting.
-    exit_words: Option<ExitWords>,
-}
-
-/// What is left to do at the exit from a call that takes no turn.
-enum Sequel {
-    /// Put back the registers as the program set them.
-    Restore(Box<Registers>),
-    Open {
-        may_be_direct: bool,
-    },
-    Close(Box<opens::Closing>),
-    Unpin {
-        _pinned: Pinned,
-    },
-}
-
-struct AddressSpace {
-    memory: Memory,
-    users: Vec<Tracee>,
-    /// The one layout call in progress, and the threads that are stopped until it ends.
-    turn: Option<Turn>,
-    waiting: VecDeque<Tracee>,
-}
-
-enum Memory {
-    Light(Light),
-    /// A forked child of a paged process, until it has an agent.
-    Bequeathed(Bequest),
-    Paged(Paged),
-    /// All its threads are exiting.
-    Ending,
-}
-
-/// A small process, which has neither userfaultfd nor agent and so starts and ends quickly.
-#[derive(Clone, Copy, Default)]
-struct Light {
-    resident_bytes: u64,
-    /// Never less than its private writable mappings, its heap aside.
-    mapped_bytes: u64,
-    heap_start: Option<u64>,
-    heap_bytes: u64,
-    /// Until then, `resident_bytes` includes what it has mapped and may be about to touch.
-    expected_until: Option<Instant>,
-    /// It is to be adopted at its next stop.
-    is_wanted: bool,
-    /// Its program has not yet run an instruction.
-    is_fresh: bool,
-}
-
-struct Turn {
-    tracee: Tracee,
-    /// As the program set them.
-    registers: Registers,
-    effect: Option<Effect>,
-}
-
-impl Task {
-    fn new(process: Tracee, space: SpaceKey) -> Self {
-        Self {
-            process,
-            space,
-            tid_address: 0,
-            restart: Restart::default(),
-            sequel: None,
-            remote_write: None,
-            must_pause: false,
-            exit_words: None,
-        }
-    }
-
-    /// Any other stop would cancel the interruption but not its effect on the next wait, so it is remembered.
-    fn pause(&mut self, tracee: Tracee) {
-        self.must_pause = true;
-        let _ = tracee.interrupt();
-    }
-}
-
-impl AddressSpace {
-    fn paged(&self) -> Option<&Paged> {
-        if let Memory::Paged(paged) = &self.memory { Some(paged) } else { None }
-    }
-
-    fn light(&mut self) -> Option<&mut Light> {
-        if let Memory::Light(light) = &mut self.memory { Some(light) } else { None }
-    }
-}
-
 impl Tracer {
     pub fn seize(pid: i32, job: Job, paging_requests: Receiver<SyncSender<()>>) -> io::Result<Self> {
         let mut tracer = Self {
-            patrol: Patrol::new(&job, paging_requests),
+            patrol: Patrol::new(paging_requests),
+            charges: Charges::new(&job),
             job,
             first: Tracee(pid),
             stops: Stops::new()?,
@@ -220,7 +128,8 @@ impl Tracer {
     fn handle_with_followers(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
         let key = self.tasks.get(&tracee).map(|task| task.space);
         self.handle_unless_killed(tracee, stop)?;
-        while let Some(space) = key.and_then(|key| self.spaces.get_mut(&key)).filter(|it| it.turn.is_none())
+        while let Some(space) =
+            key.and_then(|key| self.spaces.get_mut(&key)).filter(|it| it.layout_call.is_none())
             && let Some(next) = space.waiting.pop_front()
         {
             if !self.stops.was_killed(next) {
@@ -262,14 +171,10 @@ impl Tracer {
         }
     }
 
+    /// A thread that we follow call by call is entering or leaving one.
     fn on_syscall(&mut self, tracee: Tracee) -> io::Result<()> {
-        if self.has_turn(tracee) {
-            let exit = tracee.registers()?;
-            let entry = self.end_turn(tracee, Some(exit.rax as i64))?.unwrap_or(exit);
-            let restored = Registers { rax: exit.rax, ..entry };
-            if restored != exit {
-                tracee.set_registers(&restored)?;
-            }
+        if self.is_in_layout_call(tracee) {
+            self.on_layout_call_exit(tracee)?;
         } else if let Some(sequel) = self.task(tracee).sequel.take() {
             let rax = tracee.registers()?.rax;
             match sequel {
@@ -295,6 +200,7 @@ impl Tracer {
         if job_control { tracee.resume(Resume::WhenContinued, 0) } else { self.resume(tracee) }
     }
 
+    /// Sets going again a call that was interrupted only because the thread is traced.
     fn hide_interruption(&mut self, tracee: Tracee, signal: Option<i32>) -> io::Result<()> {
         let thread = self.reach(tracee);
         let restart = &mut self.task(tracee).restart;
@@ -310,12 +216,12 @@ impl Tracer {
     }
 
     fn resume_with(&mut self, tracee: Tracee, signal: i32) -> io::Result<()> {
-        let has_turn = self.has_turn(tracee);
+        let is_in_layout_call = self.is_in_layout_call(tracee);
         let task = self.task(tracee);
         if task.must_pause {
             tracee.interrupt()?;
         }
-        let is_followed = has_turn || task.sequel.is_some() || task.restart.is_following();
+        let is_followed = is_in_layout_call || task.sequel.is_some() || task.restart.is_following();
         tracee.resume(if is_followed { Resume::ToSyscall } else { Resume::Freely }, signal)
     }
 
@@ -333,28 +239,8 @@ impl Tracer {
 
     fn reach(&mut self, tracee: Tracee) -> Reach {
         let space = self.space_of(tracee);
-        let effect = space.turn.as_ref().and_then(|turn| turn.effect.as_ref());
+        let effect = space.layout_call.as_ref().and_then(|call| call.effect.as_ref());
         let changing = effect.map(|effect| effect.held().to_vec());
         Reach { tracee, space: space.paged().map(|paged| paged.space().clone()), changing }
-    }
-
-    fn has_turn(&mut self, tracee: Tracee) -> bool {
-        self.space_of(tracee).turn.as_ref().is_some_and(|turn| turn.tracee == tracee)
-    }
-
-    /// Ends the thread's layout call, if it has one. Returns the registers to restore, if we changed them.
-    fn end_turn(&mut self, tracee: Tracee, result: Option<i64>) -> io::Result<Option<Registers>> {
-        let (job, space) = self.job_and_space_of(tracee);
-        let turn = space.turn.take_if(|turn| turn.tracee == tracee);
-        let (Some(Turn { registers, effect: Some(effect), .. }), Memory::Paged(paged)) =
-            (turn, &mut space.memory)
-        else {
-            return Ok(None);
-        };
-        if let Err(error) = paged.finish(job, tracee, effect, result) {
-            self.is_out_of_step = true;
-            return Err(io::Error::other(format!("a change to its memory could not be followed: {error}")));
-        }
-        Ok(Some(registers))
     }
 }

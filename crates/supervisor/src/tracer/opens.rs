@@ -6,13 +6,12 @@ use std::io;
 
 use sk_sys::ptrace::{Registers, Tracee};
 
-use super::{Sequel, Tracer, pins};
-use crate::call::answered;
-use crate::inject::SYSCALL_INSTRUCTION;
+use super::{Sequel, Tracer, direct_io};
 use crate::procfs;
+use crate::registers::{answered, call_site, failure};
 
 /// What to give back to a thread whose open is being undone.
-pub(super) struct Closing {
+pub struct Closing {
     refusal: Registers,
     blocked_signals: u64,
     has_begun: bool,
@@ -28,7 +27,7 @@ impl Tracer {
             return self.undo_open(tracee, result);
         }
         if may_be_direct {
-            pins::read_through_cache(tracee, result, None);
+            direct_io::read_through_cache(tracee, result, None);
         }
         Ok(())
     }
@@ -36,10 +35,10 @@ impl Tracer {
     /// Sends the thread back to make a `close` instead. It may fault on the way, so we must not wait for it.
     fn undo_open(&mut self, tracee: Tracee, descriptor: i32) -> io::Result<()> {
         let (exit, blocked_signals) = (tracee.registers()?, tracee.blocked_signals()?);
-        let (rip, rdi) = (exit.rip - SYSCALL_INSTRUCTION.len() as u64, descriptor as u64);
+        let (rip, rdi) = (call_site(&exit), descriptor as u64);
         tracee.set_blocked_signals(u64::MAX)?;
         tracee.set_registers(&Registers { rip, rdi, ..answered(&exit, libc::SYS_close) })?;
-        let refusal = answered(&exit, -i64::from(libc::EACCES));
+        let refusal = answered(&exit, failure(libc::EACCES));
         self.task(tracee).sequel =
             Some(Sequel::Close(Box::new(Closing { refusal, blocked_signals, has_begun: false })));
         Ok(())

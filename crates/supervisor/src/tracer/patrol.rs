@@ -6,14 +6,11 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::Signal;
-use sk_pager::{Account, Usage};
 use sk_sys::ptrace::Stop;
 
 use super::lifecycle::kill;
 use super::{Memory, Tracer};
-use crate::job::Job;
-use crate::paged::{LARGE_FILE_MAPPING, Paged, Remains, WORTH_PAGING};
-use crate::procfs;
+use crate::paged::Remains;
 
 /// How long a light process can grow its stack, or touch what it has mapped, unnoticed.
 const INTERVAL: Duration = Duration::from_millis(20);
@@ -24,17 +21,15 @@ const LONGEST_UNCLAIMED: Duration = Duration::from_secs(600);
 
 pub(super) struct Patrol {
     due: Instant,
-    /// For the memory that the pager does not page.
-    account: Account,
-    segment_bytes: u64,
+    /// Each asks that every process be paged, and is told when they are.
     paging_requests: Receiver<SyncSender<()>>,
+    /// The one that is being carried out.
     paging_request: Option<SyncSender<()>>,
 }
 
 impl Patrol {
-    pub fn new(job: &Job, paging_requests: Receiver<SyncSender<()>>) -> Self {
-        let (due, account) = (Instant::now() + INTERVAL, job.memory.account());
-        Self { due, account, segment_bytes: 0, paging_requests, paging_request: None }
+    pub fn new(paging_requests: Receiver<SyncSender<()>>) -> Self {
+        Self { due: Instant::now() + INTERVAL, paging_requests, paging_request: None }
     }
 
     pub fn due(&self) -> Instant {
@@ -65,27 +60,6 @@ impl Tracer {
         Ok(())
     }
 
-    pub(super) fn charge(&mut self) {
-        let usage = self.usage();
-        self.patrol.account.set(usage);
-    }
-
-    /// Charges for memory that a process is about to get.
-    pub(super) fn make_room(&mut self) {
-        let usage = self.usage();
-        self.patrol.account.set_when_there_is_room(usage);
-    }
-
-    fn unpaged_bytes(&self) -> u64 {
-        self.spaces.values().filter_map(|space| space.paged()).map(Paged::unpaged_bytes).sum()
-    }
-
-    fn usage(&mut self) -> Usage {
-        let shared_bytes = self.patrol.segment_bytes + self.job.unpaged_shared_bytes.get();
-        let bytes = self.light_bytes() + self.unpaged_bytes() + shared_bytes;
-        Usage { local_bytes: bytes, total_bytes: bytes }
-    }
-
     fn check_agents(&self) -> io::Result<()> {
         let agents = self.spaces.values().filter_map(|space| space.paged());
         let mut agents: Vec<_> =
@@ -94,30 +68,6 @@ impl Tracer {
             Ok(1..) => Err(io::Error::other("an sk-agent process, which pages its memory, was killed")),
             _ => Ok(()),
         }
-    }
-
-    fn measure(&mut self, now: Instant) -> io::Result<()> {
-        self.patrol.segment_bytes = self.job.segments.borrow_mut().resident_bytes(now);
-        // Each Python has 2 MiB of libraries' data, so a dozen of them would leave a small cache no room for anything else.
-        let is_crowded =
-            self.unpaged_bytes() > self.job.memory.cache_bytes() / 8 && !self.job.has_cache_to_spare();
-        let least_bytes = if is_crowded { WORTH_PAGING } else { LARGE_FILE_MAPPING };
-        let mut to_page = Vec::new();
-        for (&key, space) in &mut self.spaces {
-            match &mut space.memory {
-                Memory::Light(light) => {
-                    let sizes = space.users.last().and_then(|user| procfs::sizes(user.0).ok());
-                    light.measured(sizes.unwrap_or_default().anonymous_resident_bytes);
-                }
-                Memory::Paged(paged) => {
-                    paged.measure_unpaged(now);
-                    to_page.extend(paged.take_candidates(least_bytes).into_iter().map(|range| (key, range)));
-                }
-                Memory::Bequeathed(_) | Memory::Ending => {}
-            }
-        }
-        self.charge();
-        to_page.into_iter().try_for_each(|(key, range)| self.page_file_mappings(key, &range, least_bytes))
     }
 
     /// Interrupts light processes that are too large, alone or together, the largest first, and forked
@@ -153,6 +103,7 @@ impl Tracer {
         }
     }
 
+    /// A wait that we restarted began its timeout afresh, so we interrupt it when the first one would have ended.
     fn end_restarted_waits(&mut self, now: Instant) {
         for (tracee, task) in &mut self.tasks {
             let Some(deadline) = task.restart.deadline() else { continue };

@@ -10,6 +10,7 @@ use sk_sys::ptrace::Tracee;
 
 use super::Tracer;
 use crate::procfs;
+use crate::registers::failure;
 
 const IMMUTABLE: Seals = AGAINST_WRITES.union(Seals::SHRINK).union(Seals::GROW);
 const KNOWN: Seals = IMMUTABLE.union(Seals::SEAL).union(Seals::EXEC);
@@ -26,7 +27,7 @@ impl Tracer {
         let file = File::from(tracee.descriptor(descriptor).ok()?);
         let old = self.job.shared_files.seals(&procfs::own_path(&file))?;
         let added = self.seal(&file, old, Seals::from_bits_retain(seals));
-        Some(added.map_or_else(|error| -i64::from(error.raw_os_error().unwrap_or(libc::EIO)), |()| 0))
+        Some(added.map_or_else(|error| failure(error.raw_os_error().unwrap_or(libc::EIO)), |()| 0))
     }
 
     fn seal(&self, file: &File, old: Seals, mut added: Seals) -> io::Result<()> {

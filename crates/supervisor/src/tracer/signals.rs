@@ -9,8 +9,9 @@ use sk_sys::ptrace::Tracee;
 use super::Tracer;
 use super::lifecycle::kill;
 use crate::procfs;
+use crate::registers::failure;
 
-const NOBODY: i64 = -(libc::ESRCH as i64);
+const NOBODY: i64 = failure(libc::ESRCH);
 
 impl Tracer {
     /// Agents block every other signal. To `SIGKILL` and `SIGSTOP` they seem not to exist.

@@ -6,6 +6,7 @@ use sk_sys::ptrace::Tracee;
 
 use super::Tracer;
 use crate::procfs;
+use crate::registers::failure;
 
 impl Tracer {
     /// Answers sysinfo(2) with the virtual node's memory.
@@ -21,7 +22,7 @@ impl Tracer {
         let stored = address..address.saturating_add(size_of_val(&bytes) as u64);
         let is_private = self.space_of(tracee).paged().is_some_and(|paged| paged.covers(&stored));
         let _pinned = (!is_private).then(|| self.job.shared_files.pin());
-        self.reach(tracee).write(address, bytes.as_flattened()).map_or(-i64::from(libc::EFAULT), |()| 0)
+        self.reach(tracee).write(address, bytes.as_flattened()).map_or(failure(libc::EFAULT), |()| 0)
     }
 
     /// Answers sched_setaffinity(2), with only the job's CPUs to choose from. Gives `None` for a call that the
@@ -37,20 +38,20 @@ impl Tracer {
     ) -> Option<i64> {
         let mut bits = vec![0; mask_bytes.min(CpuSet::MAX_CPU / 8)];
         if self.reach(tracee).read(mask, &mut bits).is_err() {
-            return Some(-i64::from(if bits.is_empty() { libc::EINVAL } else { libc::EFAULT }));
+            return Some(failure(if bits.is_empty() { libc::EINVAL } else { libc::EFAULT }));
         }
         let is_named = |cpu: &usize| bits.get(cpu / 8).is_some_and(|byte| byte >> (cpu % 8) & 1 == 1);
         (0..8 * bits.len()).find(is_named)?;
         let target = if target == 0 { tracee.0 } else { tracee.resolve(target).ok()? };
         if target != tracee.0 && !procfs::may_signal(tracee.0, target) {
-            return Some(-i64::from(libc::EPERM));
+            return Some(failure(libc::EPERM));
         }
         let mut set = CpuSet::new();
         self.job.machine.cpus.iter().filter(|cpu| is_named(cpu)).for_each(|&cpu| set.set(cpu));
         let set = if set.count() == 0 { self.job.cpu_set() } else { set };
         Some(
             sched_setaffinity(Pid::from_raw(target), &set)
-                .map_or_else(|error| -i64::from(error.raw_os_error()), |()| 0),
+                .map_or_else(|error| failure(error.raw_os_error()), |()| 0),
         )
     }
 }

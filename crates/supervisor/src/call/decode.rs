@@ -1,0 +1,107 @@
+//! Reads a [`Call`] from a thread's registers. Only calls that the filter traps come here.
+
+use libc::*;
+use sk_sys::ptrace::Registers;
+
+use super::{Attach, Call, LayoutCall, Map, Remap};
+use crate::addresses::{ADDRESS_LIMIT, PAGE, pages, pages_touched};
+use crate::registers::arguments;
+
+impl Call {
+    pub fn decode(registers: &Registers) -> Self {
+        // The kernel ignores the number's upper half.
+        let (number, arguments) = (i64::from(registers.orig_rax as i32), arguments(registers));
+        layout_call(number, arguments).map_or_else(|| other_call(number, arguments), Self::Layout)
+    }
+}
+
+/// Gives `None` for any other call, and for one whose arguments the kernel will reject.
+fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> {
+    Some(match number {
+        libc::SYS_mmap => LayoutCall::Map(Map {
+            address: a,
+            length: pages(0, b)?.end,
+            protection: c as i32,
+            flags: d as i32,
+            descriptor: e as i32,
+            offset: f,
+        }),
+        libc::SYS_munmap => LayoutCall::Unmap(pages(a, b)?),
+        libc::SYS_mremap => LayoutCall::Remap(Remap {
+            // A length of zero duplicates a shared mapping.
+            from: if b.wrapping_add(PAGE - 1) < PAGE { a..a } else { pages(a, b)? },
+            new_length: pages(0, c)?.end,
+            onto: if d as i32 & MREMAP_FIXED != 0 { Some(pages(e, c)?) } else { None },
+            keeps_source: d as i32 & MREMAP_DONTUNMAP != 0,
+        }),
+        libc::SYS_brk => LayoutCall::Break(a),
+        libc::SYS_madvise => LayoutCall::Advise(pages(a, b)?, c as i32),
+        libc::SYS_mlock | libc::SYS_mlock2 => LayoutCall::Lock(pages_touched(a, b)?),
+        libc::SYS_munlock => LayoutCall::Unlock(pages_touched(a, b)?),
+        libc::SYS_munlockall => LayoutCall::Unlock(0..ADDRESS_LIMIT),
+        libc::SYS_mprotect | libc::SYS_pkey_mprotect => LayoutCall::MakeWritable(pages(a, b)?),
+        libc::SYS_shmat => LayoutCall::Attach(Attach { id: a as i32, address: b, flags: c as i32 }),
+        libc::SYS_shmdt => LayoutCall::Detach(a),
+        libc::SYS_memfd_create if is_plain_memfd(b as u32) => LayoutCall::CreateMemfd { flags: b as u32 },
+        libc::SYS_setrlimit | libc::SYS_prlimit64 => LayoutCall::SetStackLimit,
+        libc::SYS_seccomp | libc::SYS_prctl => LayoutCall::AddFilter,
+        libc::SYS_fork => LayoutCall::Fork,
+        libc::SYS_clone if a as i32 & CLONE_VM == 0 => LayoutCall::Fork,
+        _ => return None,
+    })
+}
+
+fn other_call(number: i64, [a, b, c, ..]: [u64; 6]) -> Call {
+    match number {
+        libc::SYS_mlockall => Call::LockAll { flags: a as i32 },
+        libc::SYS_shmget => Call::CreateSegment { bytes: b },
+        libc::SYS_set_tid_address => Call::SetTidAddress(a),
+        libc::SYS_sysinfo => Call::SystemInformation(a),
+        libc::SYS_kill | libc::SYS_tkill => Call::Kill { target: a as i32, signal: b as i32 },
+        libc::SYS_tgkill => Call::Kill { target: b as i32, signal: c as i32 },
+        libc::SYS_pidfd_send_signal => Call::KillByDescriptor(a as i32),
+        libc::SYS_sched_setaffinity => {
+            Call::SetAffinity { target: a as i32, mask: c, mask_bytes: b as u32 as usize }
+        }
+        libc::SYS_epoll_wait | libc::SYS_epoll_pwait | libc::SYS_epoll_pwait2 => Call::TimedWait,
+        libc::SYS_rt_sigtimedwait | libc::SYS_semtimedop | libc::SYS_io_getevents => Call::TimedWait,
+        libc::SYS_fcntl => match b as i32 {
+            F_GET_SEALS => Call::GetSeals(a as i32),
+            F_ADD_SEALS => Call::AddSeals { descriptor: a as i32, seals: c as u32 },
+            _ => Call::SetDirect { descriptor: a as i32, flags: c as i32 },
+        },
+        libc::SYS_vmsplice => Call::LendPages,
+        libc::SYS_process_vm_writev => Call::WriteRemotely,
+        libc::SYS_creat => Call::Open { may_be_direct: false },
+        libc::SYS_open => Call::Open { may_be_direct: b as i32 & O_DIRECT != 0 },
+        libc::SYS_openat => Call::Open { may_be_direct: c as i32 & O_DIRECT != 0 },
+        libc::SYS_openat2 => Call::Open { may_be_direct: true },
+        _ => Call::Other,
+    }
+}
+
+/// Whether these flags are valid, and ask for no huge pages.
+fn is_plain_memfd(flags: u32) -> bool {
+    let opposites = MFD_EXEC | MFD_NOEXEC_SEAL;
+    flags & !(MFD_CLOEXEC | MFD_ALLOW_SEALING | opposites) == 0 && flags & opposites != opposites
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arguments_that_the_kernel_rejects_change_nothing() {
+        let munmap = |address, length| layout_call(SYS_munmap, [address, length, 0, 0, 0, 0]);
+        assert_eq!(munmap(PAGE, 1), Some(LayoutCall::Unmap(PAGE..2 * PAGE)));
+        assert_eq!(munmap(PAGE + 1, 1), None);
+        assert_eq!(munmap(PAGE, 0), None);
+        assert_eq!(munmap(PAGE, u64::MAX), None);
+    }
+
+    #[test]
+    fn a_lock_covers_every_page_that_it_touches() {
+        let call = layout_call(SYS_mlock, [2 * PAGE - 1, 2, 0, 0, 0, 0]);
+        assert_eq!(call, Some(LayoutCall::Lock(PAGE..3 * PAGE)));
+    }
+}

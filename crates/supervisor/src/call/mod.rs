@@ -1,0 +1,134 @@
+//! What a trapped call asks for.
+
+mod decode;
+
+use std::ops::Range;
+
+use crate::addresses::pages;
+
+/// A call that changes an address space. A space runs these one at a time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LayoutCall {
+    Map(Map),
+    Unmap(Range<u64>),
+    Remap(Remap),
+    /// `brk`.
+    Break(u64),
+    Advise(Range<u64>, i32),
+    Lock(Range<u64>),
+    Unlock(Range<u64>),
+    /// An `mprotect` of a large range.
+    MakeWritable(Range<u64>),
+    /// `shmat`.
+    Attach(Attach),
+    /// `shmdt`.
+    Detach(u64),
+    CreateMemfd {
+        flags: u32,
+    },
+    SetStackLimit,
+    /// Adds a seccomp filter, which may forbid the calls that create an agent.
+    AddFilter,
+    Fork,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Call {
+    Layout(LayoutCall),
+    LockAll {
+        flags: i32,
+    },
+    /// `shmget`.
+    CreateSegment {
+        bytes: u64,
+    },
+    GetSeals(i32),
+    AddSeals {
+        descriptor: i32,
+        seals: u32,
+    },
+    SetTidAddress(u64),
+    /// `sysinfo`.
+    SystemInformation(u64),
+    /// Sends `SIGKILL` or `SIGSTOP`, which an agent cannot block.
+    Kill {
+        target: i32,
+        signal: i32,
+    },
+    /// The same, to the process that a descriptor names.
+    KillByDescriptor(i32),
+    SetAffinity {
+        target: i32,
+        mask: u64,
+        mask_bytes: usize,
+    },
+    /// A wait whose deadline we must note, in case we have to restart it.
+    TimedWait,
+    /// `vmsplice`.
+    LendPages,
+    /// `process_vm_writev`.
+    WriteRemotely,
+    Open {
+        may_be_direct: bool,
+    },
+    /// An `F_SETFL` with `O_DIRECT`.
+    SetDirect {
+        descriptor: i32,
+        flags: i32,
+    },
+    /// One that the kernel will reject or that changes nothing.
+    Other,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Map {
+    pub address: u64,
+    /// In whole pages.
+    pub length: u64,
+    pub protection: i32,
+    pub flags: i32,
+    pub descriptor: i32,
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attach {
+    pub id: i32,
+    pub address: u64,
+    pub flags: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remap {
+    pub from: Range<u64>,
+    pub new_length: u64,
+    /// What `MREMAP_FIXED` replaces.
+    pub onto: Option<Range<u64>>,
+    /// `MREMAP_DONTUNMAP`.
+    pub keeps_source: bool,
+}
+
+impl Map {
+    pub fn has(&self, flag: i32) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.has(libc::MAP_SHARED)
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.protection & libc::PROT_WRITE != 0
+    }
+
+    /// What `MAP_FIXED` replaces.
+    pub fn replaces(&self) -> Option<Range<u64>> {
+        pages(self.address, self.length)
+            .filter(|_| self.has(libc::MAP_FIXED) && !self.has(libc::MAP_FIXED_NOREPLACE))
+    }
+
+    /// Where the program would like it, if it says.
+    pub fn hinted(&self) -> Option<Range<u64>> {
+        pages(self.address, self.length).filter(|_| self.address != 0)
+    }
+}

@@ -1,0 +1,76 @@
+//! Runs layout calls in a paged space: plans each at its entry, and tells the pager its effect at its exit.
+//!
+//! In between, a [`Change`] keeps fills and evictions away from the memory that the call may replace.
+
+mod finish;
+mod plan;
+
+use std::fs::File;
+use std::ops::Range;
+
+use sk_pager::{Change, Fork, Pin};
+use sk_shared_memory::Seals;
+use sk_sys::ptrace::Registers;
+
+use crate::call::{Attach, Remap};
+
+pub enum Plan {
+    /// It does not concern the pager.
+    Ignore,
+    /// Skip it, and give this result.
+    Answer(i64),
+    /// Run it with these registers, then call [`finish`](super::Paged::finish).
+    Run(Box<Registers>, Effect),
+}
+
+/// What a call in progress will have done if it succeeds.
+pub struct Effect {
+    kind: Kind,
+    /// `None` if it can replace no paged memory.
+    held: Option<Held>,
+}
+
+/// The memory that a call may replace, and the pager's guard on it.
+struct Held {
+    ranges: Vec<Range<u64>>,
+    change: Change,
+}
+
+enum Kind {
+    Map {
+        length: u64,
+        /// `None` if the new mapping is left to the kernel.
+        paged: Option<Source>,
+    },
+    Unmap(Range<u64>),
+    Remap(Remap),
+    Discard(Range<u64>),
+    /// With the advice about what a forked child gets.
+    Inherit(Range<u64>, i32),
+    /// With no pin, it is an unlock.
+    Lock(Range<u64>, Option<Pin>),
+    Attach(Attach),
+    /// With the mappings that cover the segment.
+    Detach(Vec<Range<u64>>),
+    CreateMemfd(Seals),
+    SetStackLimit,
+    Fork(Fork),
+}
+
+/// What a new paged mapping holds at first.
+enum Source {
+    Zero,
+    Stack,
+    File(File, u64),
+}
+
+impl Effect {
+    /// Faults there wait until the call has been finished.
+    pub fn held(&self) -> &[Range<u64>] {
+        self.held.as_ref().map_or(&[], |held| &held.ranges)
+    }
+
+    pub fn into_fork(self) -> Option<Fork> {
+        if let Kind::Fork(fork) = self.kind { Some(fork) } else { None }
+    }
+}

@@ -1,0 +1,106 @@
+//! A task's mappings.
+
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use super::{malformed, read};
+
+/// One line of `/proc/PID/maps`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Mapping {
+    pub range: Range<u64>,
+    pub protection: i32,
+    pub shared: bool,
+    pub offset: u64,
+    pub inode: u64,
+    pub name: String,
+}
+
+impl Mapping {
+    /// Whether it is private memory with no file behind it, other than the kernel's own pages.
+    pub fn is_anonymous(&self) -> bool {
+        let name = self.name.as_str();
+        !self.shared && (matches!(name, "" | "[heap]" | "[stack]") || name.starts_with("[anon:"))
+    }
+
+    pub fn is_private_file(&self) -> bool {
+        !self.shared && self.inode != 0
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.protection & libc::PROT_WRITE != 0
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let hex = |text| u64::from_str_radix(text, 16).ok();
+        let mut fields = line.splitn(6, ' ');
+        let (start, end) = fields.next()?.split_once('-')?;
+        let permissions = fields.next()?;
+        let protection = [('r', libc::PROT_READ), ('w', libc::PROT_WRITE), ('x', libc::PROT_EXEC)]
+            .into_iter()
+            .filter_map(|(letter, bit)| permissions.contains(letter).then_some(bit));
+        Some(Self {
+            range: hex(start)?..hex(end)?,
+            protection: protection.sum(),
+            shared: permissions.ends_with('s'),
+            offset: hex(fields.next()?)?,
+            inode: fields.nth(1)?.parse().ok()?,
+            name: fields.next().unwrap_or_default().trim_start().to_owned(),
+        })
+    }
+}
+
+pub fn mappings(pid: i32) -> io::Result<Vec<Mapping>> {
+    read(pid, "maps")?.lines().map(|line| Mapping::parse(line).ok_or_else(malformed)).collect()
+}
+
+pub fn mapped_file_path(pid: i32, mapping: &Mapping) -> PathBuf {
+    format!("/proc/{pid}/map_files/{:x}-{:x}", mapping.range.start, mapping.range.end).into()
+}
+
+/// Whether `mprotect` could make a shared mapping writable.
+pub fn may_write(pid: i32, mapping: &Mapping) -> bool {
+    std::fs::symlink_metadata(mapped_file_path(pid, mapping)).is_ok_and(|link| link.mode() & 0o200 != 0)
+}
+
+/// What a program has asked for in a mapping, besides its protection.
+pub struct Settings {
+    pub is_locked: bool,
+    pub is_omitted_on_fork: bool,
+    pub protection_key: u64,
+}
+
+pub fn settings(pid: i32, mapping: &Mapping) -> Option<Settings> {
+    let smaps = read(pid, "smaps").unwrap_or_default();
+    let start = format!("{:08x}-", mapping.range.start);
+    let field = |label| {
+        smaps.lines().skip_while(|line| !line.starts_with(&start)).find_map(|line| line.strip_prefix(label))
+    };
+    let flags = field("VmFlags:")?;
+    Some(Settings {
+        is_locked: flags.contains(" lo"),
+        is_omitted_on_fork: flags.contains(" dc"),
+        protection_key: field("ProtectionKey:").map_or(Ok(0), |key| key.trim().parse()).ok()?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_programs_own_fileless_memory_is_anonymous() {
+        let is_anonymous = |line| Mapping::parse(line).unwrap().is_anonymous();
+        assert!(is_anonymous("7f00-8f00 rw-p 00000000 00:00 0 "));
+        assert!(is_anonymous("7f00-8f00 rw-p 00000000 00:00 0          [stack]"));
+        assert!(!is_anonymous("7f00-8f00 r-xp 00000000 00:00 0          [vdso]"));
+        assert!(!is_anonymous("7f00-8f00 rw-s 00000000 00:01 7          /dev/zero (deleted)"));
+        assert!(!is_anonymous("7f00-8f00 rw-p 00001000 fe:00 12         /a file/[heap]"));
+    }
+}

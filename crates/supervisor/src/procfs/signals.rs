@@ -1,0 +1,36 @@
+//! What a task does with signals, and who may send it one.
+
+use std::io;
+
+use super::{malformed, read};
+
+/// Whether delivering `signal` would do nothing at all.
+pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
+    let ignored_by_default = matches!(signal, libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH);
+    Ok(is_in_set(pid, "SigIgn:", signal)? || ignored_by_default && !catches(pid, signal)?)
+}
+
+pub fn catches(pid: i32, signal: i32) -> io::Result<bool> {
+    is_in_set(pid, "SigCgt:", signal)
+}
+
+fn is_in_set(pid: i32, set: &str, signal: i32) -> io::Result<bool> {
+    let mask = u64::from_str_radix(&status_field(pid, set)?, 16).map_err(|_| malformed())?;
+    Ok(mask >> (signal - 1) & 1 == 1)
+}
+
+/// The rule of kill(2), with root for `CAP_KILL`.
+pub fn may_signal(sender: i32, target: i32) -> bool {
+    let [sender, target] = [sender, target].map(|pid| status_field(pid, "Uid:").unwrap_or_default());
+    let [sender, target] = [&sender, &target].map(|ids| ids.split_ascii_whitespace().collect::<Vec<_>>());
+    let ([real, effective, ..], [its_real, _, its_saved, ..]) = (&sender[..], &target[..]) else {
+        return false;
+    };
+    *effective == "0" || [real, effective].iter().any(|id| [its_real, its_saved].contains(id))
+}
+
+/// What follows `label` in the task's status.
+fn status_field(pid: i32, label: &str) -> io::Result<String> {
+    let text = read(pid, "status")?;
+    text.lines().find_map(|line| Some(line.strip_prefix(label)?.trim().to_owned())).ok_or_else(malformed)
+}

@@ -1,0 +1,93 @@
+//! The beginning and end of a call that changes an address space. A space runs one at a time.
+
+use std::io;
+
+use sk_sys::ptrace::{Registers, Tracee};
+
+use super::{CallInProgress, Memory, Tracer};
+use crate::call::LayoutCall;
+use crate::inject::Position;
+use crate::paged::{self, Plan};
+
+impl Tracer {
+    /// Returns the call's result if it is to be skipped.
+    pub(super) fn begin_layout_call(
+        &mut self,
+        tracee: Tracee,
+        entry: &Registers,
+        call: LayoutCall,
+    ) -> io::Result<Option<i64>> {
+        if let LayoutCall::Attach(_) = call {
+            self.job.segments.borrow_mut().refresh(tracee)?;
+        }
+        if self.needs_adopting(tracee, &call)? {
+            self.adopt(tracee, Position::Trapped)?;
+        }
+        let growth = self.space_of(tracee).light().map_or(0, |light| light.grow(&call));
+        self.expect_growth(tracee, growth);
+        self.page_file_mappings_before(tracee, &call)?;
+        let (job, space) = self.job_and_space_of(tracee);
+        let Memory::Paged(paged) = &mut space.memory else {
+            if let LayoutCall::Map(map) = &call {
+                paged::count_if_shared(job, tracee, map);
+            }
+            // Its end matters only if another thread could cause an adoption meanwhile.
+            if space.users.len() > 1 {
+                space.layout_call = Some(CallInProgress { tracee, registers: *entry, effect: None });
+            }
+            return Ok(None);
+        };
+        let unpaged_bytes = paged.unpaged_bytes();
+        let plan = paged.plan(job, tracee, entry, call)?;
+        if paged.unpaged_bytes() > unpaged_bytes {
+            self.make_room();
+        }
+        match plan {
+            Plan::Ignore => Ok(None),
+            Plan::Answer(result) => Ok(Some(result)),
+            Plan::Run(registers, effect) => {
+                self.space_of(tracee).layout_call =
+                    Some(CallInProgress { tracee, registers: *entry, effect: Some(effect) });
+                if *registers != *entry {
+                    tracee.set_registers(&registers)?;
+                }
+                Ok(None)
+            }
+        }
+    }
+
+    /// The thread is on its way out of its layout call.
+    pub(super) fn on_layout_call_exit(&mut self, tracee: Tracee) -> io::Result<()> {
+        let exit = tracee.registers()?;
+        let entry = self.end_layout_call(tracee, Some(exit.rax as i64))?.unwrap_or(exit);
+        let restored = Registers { rax: exit.rax, ..entry };
+        if restored != exit {
+            tracee.set_registers(&restored)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_in_layout_call(&mut self, tracee: Tracee) -> bool {
+        self.space_of(tracee).layout_call.as_ref().is_some_and(|call| call.tracee == tracee)
+    }
+
+    /// Ends the thread's layout call, if it has one. Returns the registers to restore, if we changed them.
+    pub(super) fn end_layout_call(
+        &mut self,
+        tracee: Tracee,
+        result: Option<i64>,
+    ) -> io::Result<Option<Registers>> {
+        let (job, space) = self.job_and_space_of(tracee);
+        let call = space.take_call_of(tracee);
+        let (Some(CallInProgress { registers, effect: Some(effect), .. }), Memory::Paged(paged)) =
+            (call, &mut space.memory)
+        else {
+            return Ok(None);
+        };
+        if let Err(error) = paged.finish(job, tracee, effect, result) {
+            self.is_out_of_step = true;
+            return Err(io::Error::other(format!("a change to its memory could not be followed: {error}")));
+        }
+        Ok(Some(registers))
+    }
+}
