@@ -12,6 +12,13 @@ pub const HANG_SECONDS: f64 = GRACE_SECONDS + REPORT_SECONDS;
 const ELECTION_SECONDS: f64 = 3.0;
 
 pub fn check(record: &Record, timeline: &Timeline, found: &mut Findings) {
+    check_requests(record, timeline, found);
+    check_jobs(record, timeline, found);
+    check_recoveries(record, timeline, found);
+}
+
+/// Running jobs get their answers, and do not wait for an election.
+fn check_requests(record: &Record, timeline: &Timeline, found: &mut Findings) {
     for (what, began, ended) in requests(record) {
         // With two nodes of a role out, running jobs may have to wait for one to return.
         let outages = (timeline.during(began, ended)).filter(|episode| {
@@ -31,6 +38,10 @@ pub fn check(record: &Record, timeline: &Timeline, found: &mut Findings) {
             );
         }
     }
+}
+
+/// New jobs start, not counting the time for which the rack is not whole, and no job has to be given up.
+fn check_jobs(record: &Record, timeline: &Timeline, found: &mut Findings) {
     let starts = record.jobs.iter().map(|job| (&job.name, job.submitted, job.started.unwrap_or(job.ended)));
     let batch =
         record.submissions.iter().map(|submission| (&submission.name, submission.began, submission.ended));
@@ -43,6 +54,10 @@ pub fn check(record: &Record, timeline: &Timeline, found: &mut Findings) {
     for job in record.jobs.iter().filter(|job| job.exit == Exit::Hung) {
         found.add(Promise::NoHang, job.ended, format!("{} on {:?} was given up", job.name, job.nodes));
     }
+}
+
+/// After each fault the rack accepts jobs again, and becomes whole.
+fn check_recoveries(record: &Record, timeline: &Timeline, found: &mut Findings) {
     for episode in &timeline.episodes {
         if let Some(seconds) =
             admission_seconds(record, timeline, episode).filter(|&gap| gap > ELECTION_SECONDS)
