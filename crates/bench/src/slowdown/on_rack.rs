@@ -21,34 +21,14 @@ pub fn measure(
     kill_memory_node_after: Option<Duration>,
     conditions: &Conditions,
 ) -> Result<Measured> {
-    let Conditions { options, cpus, .. } = conditions;
     let reservation = (job.native.peak_bytes * 3 / 2).next_multiple_of(GIB);
-    let shape = format!(
-        "--compute 1 --memory {} --storage 3 --node-memory {} --node-cache {reservation} --compute-cpus {cpus}",
-        options.memory_nodes,
-        reservation * 2,
-    );
-    let set_up = || {
-        let rack = Rack::up(&options.rack, &shape)?;
-        rack.upload(&job.folder, &job.name).inspect_err(|_| rack.print_logs())?;
-        anyhow::Ok(rack)
-    };
-    // The `baseline` commit sometimes fails its first write. Nothing has been timed yet, so say so and go on.
-    let again = |error: anyhow::Error| {
-        eprintln!("setting up failed, so trying a new rack: {error:#}");
-        set_up()
-    };
-    let rack = if options.rack.splitkernel.is_some() {
-        set_up().or_else(again).or_else(again).or_else(again)
-    } else {
-        set_up()
-    }?;
+    let rack = rack_for(job, reservation, conditions)?;
     let nodes = rack.nodes()?;
     let (compute, victim) = (rack.node("compute-0")?, rack.node("memory-0")?);
 
     let (folder, report) = (Path::new("/rack").join(&job.name), rack.folder().join("report.json"));
     let mut command = rack.command("run");
-    command.args(["-c", &cpus.count().to_string(), "--mem", &reservation.to_string()]);
+    command.args(["-c", &conditions.cpus.count().to_string(), "--mem", &reservation.to_string()]);
     command.args(cache_bytes.map(|bytes| format!("--cache={bytes}")));
     command.arg("-D").arg(&folder).arg("--report").arg(&report).arg("--").args(COMMAND);
     command.env_clear().envs(environment());
@@ -79,4 +59,29 @@ pub fn measure(
     }
     let report = fs::read(report).ok().and_then(|json| serde_json::from_slice(&json).ok());
     Ok(Measured { seconds, verdict, cpu_seconds: cpu, footprint: Some(footprint), report })
+}
+
+/// A new rack that has the job's files, and room for its reservation.
+fn rack_for(job: &Job, reservation: u64, conditions: &Conditions) -> Result<Rack> {
+    let Conditions { options, cpus, .. } = conditions;
+    let shape = format!(
+        "--compute 1 --memory {} --storage 3 --node-memory {} --node-cache {reservation} --compute-cpus {cpus}",
+        options.memory_nodes,
+        reservation * 2,
+    );
+    let set_up = || {
+        let rack = Rack::up(&options.rack, &shape)?;
+        rack.upload(&job.folder, &job.name).inspect_err(|_| rack.print_logs())?;
+        anyhow::Ok(rack)
+    };
+    // The `baseline` commit sometimes fails its first write. Nothing has been timed yet, so say so and go on.
+    let again = |error: anyhow::Error| {
+        eprintln!("setting up failed, so trying a new rack: {error:#}");
+        set_up()
+    };
+    if options.rack.splitkernel.is_some() {
+        set_up().or_else(again).or_else(again).or_else(again)
+    } else {
+        set_up()
+    }
 }
