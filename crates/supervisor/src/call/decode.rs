@@ -72,10 +72,10 @@ fn other_call(number: i64, [a, b, c, ..]: [u64; 6]) -> Call {
         },
         libc::SYS_vmsplice => Call::LendPages,
         libc::SYS_process_vm_writev => Call::WriteRemotely,
-        libc::SYS_creat => Call::Open { may_be_direct: false },
-        libc::SYS_open => Call::Open { may_be_direct: b as i32 & O_DIRECT != 0 },
-        libc::SYS_openat => Call::Open { may_be_direct: c as i32 & O_DIRECT != 0 },
-        libc::SYS_openat2 => Call::Open { may_be_direct: true },
+        libc::SYS_creat => Call::Open { flags: 0 },
+        libc::SYS_open => Call::Open { flags: b as i32 },
+        libc::SYS_openat => Call::Open { flags: c as i32 },
+        libc::SYS_openat2 => Call::Open { flags: !0 },
         _ => Call::Other,
     }
 }

@@ -69,7 +69,8 @@ pub enum Call {
     /// `process_vm_writev`.
     WriteRemotely,
     Open {
-        may_be_direct: bool,
+        /// Every flag that it may have. Those of `openat2` are in memory, where they can change, so it may have all.
+        flags: i32,
     },
     /// An `F_SETFL` with `O_DIRECT`.
     SetDirect {

@@ -136,13 +136,13 @@ fn timed_wait_rules() -> Rules {
     ]
 }
 
-/// Calls after which the kernel may write to pages behind the page tables.
+/// Calls after which the kernel may write to pages behind the page tables, and opens that no file system sees.
 fn pinning_rules() -> Rules {
     let open = |flags| {
         let unless =
             |flag| (vec![argument(flags).has_any(O_WRONLY | O_RDWR), !argument(flags).has_any(flag)], Trap);
         // A file that must be new is not `/proc/PID/mem`.
-        vec![(vec![argument(flags).has_any(O_DIRECT)], Trap), unless(O_CREAT), unless(O_EXCL)]
+        vec![(vec![argument(flags).has_any(O_DIRECT | O_PATH)], Trap), unless(O_CREAT), unless(O_EXCL)]
     };
     vec![
         (SYS_creat, always(Trap)),

@@ -39,6 +39,11 @@ pub fn writes_to_memory(pid: i32, descriptor: i32) -> bool {
         && std::fs::symlink_metadata(&path).is_ok_and(|link| link.mode() & 0o200 != 0)
 }
 
+/// Whether the descriptor can neither read nor write, as after an open with `O_PATH`.
+pub fn is_path_only(pid: i32, descriptor: i32) -> bool {
+    std::fs::symlink_metadata(descriptor_path(pid, descriptor)).is_ok_and(|link| link.mode() & 0o600 == 0)
+}
+
 /// The number of the task's descriptor for a seccomp filter's listener.
 pub fn seccomp_listener(pid: i32) -> io::Result<i32> {
     let is_listener =

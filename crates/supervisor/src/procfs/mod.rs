@@ -58,6 +58,12 @@ pub fn is_still(pid: i32) -> bool {
     stat_field(pid, 3).map_or(true, |state| matches!(&*state, "t" | "Z" | "X"))
 }
 
+/// Whether the task has a seccomp filter besides ours and those that it inherited from the monitor.
+pub fn has_own_filter(pid: i32) -> io::Result<bool> {
+    let count = |pid| status_field(pid, "Seccomp_filters:")?.parse::<u32>().map_err(|_| malformed());
+    Ok(count(pid)? > count(std::process::id() as i32)? + 1)
+}
+
 pub struct Limits(String);
 
 impl Limits {
@@ -70,6 +76,12 @@ impl Limits {
         let mut values = line.split_ascii_whitespace().map(|value| value.parse().ok());
         Ok(Rlimit { current: values.next().flatten(), maximum: values.next().flatten() })
     }
+}
+
+/// What follows `label` in the task's status.
+fn status_field(pid: i32, label: &str) -> io::Result<String> {
+    let text = read(pid, "status")?;
+    text.lines().find_map(|line| Some(line.strip_prefix(label)?.trim().to_owned())).ok_or_else(malformed)
 }
 
 fn read(pid: i32, file: &str) -> io::Result<String> {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::{malformed, read};
+use super::{malformed, status_field};
 
 /// Whether delivering `signal` would do nothing at all.
 pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
@@ -27,10 +27,4 @@ pub fn may_signal(sender: i32, target: i32) -> bool {
         return false;
     };
     *effective == "0" || [real, effective].iter().any(|id| [its_real, its_saved].contains(id))
-}
-
-/// What follows `label` in the task's status.
-fn status_field(pid: i32, label: &str) -> io::Result<String> {
-    let text = read(pid, "status")?;
-    text.lines().find_map(|line| Some(line.strip_prefix(label)?.trim().to_owned())).ok_or_else(malformed)
 }

@@ -179,8 +179,8 @@ impl Tracer {
             let rax = tracee.registers()?.rax;
             match sequel {
                 Sequel::Restore(entry) => tracee.set_registers(&Registers { rax, ..*entry })?,
-                Sequel::Open { may_be_direct } => self.end_open(tracee, rax as i32, may_be_direct)?,
-                Sequel::Close(closing) => self.follow_close(tracee, closing)?,
+                Sequel::Open { flags } => self.end_open(tracee, rax as i32, flags)?,
+                Sequel::Detour(detour) => self.follow_detour(tracee, detour)?,
                 Sequel::Unpin { .. } => self.end_remote_write(tracee, rax as i64)?,
             }
         } else {

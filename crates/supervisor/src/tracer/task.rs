@@ -3,7 +3,7 @@
 use sk_shared_memory::Pinned;
 use sk_sys::ptrace::{Registers, Tracee};
 
-use super::opens::Closing;
+use super::opens::Detour;
 use super::space::SpaceKey;
 use crate::exit_words::ExitWords;
 use crate::remote_write::RemoteWrite;
@@ -30,9 +30,9 @@ pub enum Sequel {
     /// Put back the registers as the program set them.
     Restore(Box<Registers>),
     /// Look at the file that it has opened.
-    Open { may_be_direct: bool },
-    /// Follow the `close` by which we undo an open.
-    Close(Box<Closing>),
+    Open { flags: i32 },
+    /// Follow a call that we have sent it to make after an open.
+    Detour(Box<Detour>),
     /// Let shared pages be evicted again, after a `process_vm_writev`.
     Unpin { _pinned: Pinned },
 }

@@ -55,8 +55,8 @@ impl Tracer {
                 self.task(tracee).restart.on_timed_wait(&thread, registers, Instant::now());
                 None
             }
-            Call::Open { may_be_direct } => {
-                self.task(tracee).sequel = Some(Sequel::Open { may_be_direct });
+            Call::Open { flags } => {
+                self.task(tracee).sequel = Some(Sequel::Open { flags });
                 None
             }
             Call::SetDirect { descriptor, flags } => {

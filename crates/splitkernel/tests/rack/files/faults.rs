@@ -138,6 +138,40 @@ async fn a_fenced_node_that_has_not_heard_opens_no_folder() {
     }
 }
 
+/// The kernel sends no `open` for these, and has the names in its cache.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fenced_node_that_has_not_heard_opens_no_path() {
+    let rack = Rack::up("--compute 3");
+    let manager = client(&rack, Peer::Node(NodeName::new(Role::Manager, 0)));
+    let opens = [
+        "open('/tmp/file', O_PATH)",
+        "open('/rack', O_PATH)",
+        "libc.syscall(437, -100, b'/tmp/file', struct.pack('QQQ', O_PATH, 0, 0), ctypes.c_size_t(24)) # openat2",
+    ];
+    for (index, open) in (0..).zip(opens) {
+        let name = NodeName::new(Role::Compute, index);
+        let mut job = Puppet::on(&rack, &name.to_string());
+        job.run("import ctypes; libc = ctypes.CDLL(None); mknod('/tmp/file')");
+        let descriptor = job.ask(open);
+        assert_eq!(job.ask(&format!("fcntl({descriptor}, F_GETFL) & O_PATH != 0")), "True", "{open}");
+        manager.fence(incarnation(&rack, name).await).await;
+        job.begin(open);
+        let ended = job.0.finish_without_closing_input();
+        assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""), "{open}");
+    }
+}
+
+#[test]
+fn a_program_that_forbids_itself_statfs_can_still_open_a_path() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    // Load the call's number, and kill the process if it is `fstatfs`.
+    job.run("rules = struct.pack('HBBI' * 4, 0x20, 0, 0, 0, 0x15, 0, 1, 138, 6, 0, 0, 1 << 31, 6, 0, 0, 0x7fff0000)");
+    job.run("import ctypes; program = struct.pack('HP', 4, ctypes.cast(rules, ctypes.c_void_p).value)");
+    assert_eq!(job.ask("ctypes.CDLL(None).prctl(22, 2, program) # PR_SET_SECCOMP"), "0");
+    job.run("close(open('/tmp', O_PATH))");
+}
+
 async fn incarnation(rack: &Rack, name: NodeName) -> NodeId {
     let manager = ManagerClient::new(&endpoint(rack, Peer::Admin), &rack.config());
     NodeId { name, incarnation: manager.view().await.unwrap().members[&name].incarnation }
