@@ -5,6 +5,7 @@ mod attached;
 mod batch;
 mod compute_faults;
 mod dashboard;
+mod every_kind;
 mod fencing;
 mod files;
 mod garbage;

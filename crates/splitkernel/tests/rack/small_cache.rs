@@ -7,6 +7,8 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use sk_sys::fault_log::FaultLog;
+use sk_sys::seccomp::Instruction;
 use sk_testkit::{Rack, Running, procfs, start, wait_until};
 
 const MIB: u64 = 1 << 20;
@@ -30,7 +32,10 @@ fn highest_while_running(command: &mut Running, measure: impl Fn(u32) -> u64) ->
 
 /// `preparation` is a script that leaves a script `run` in its folder, which in turn writes `output`.
 fn gives_the_native_output(preparation: &str) {
-    let rack = Rack::up("");
+    gives_the_native_output_on(&Rack::up(""), preparation);
+}
+
+fn gives_the_native_output_on(rack: &Rack, preparation: &str) {
     let folder = tempfile::tempdir_in(rack.dir()).unwrap();
     let in_folder = |script: &str| start(Command::new("sh").args(["-ec", script]).current_dir(&folder));
     in_folder(&format!("{preparation}\ncp -r . {}/job", rack.files().display())).finish().succeeded();
@@ -54,12 +59,44 @@ fn gives_the_native_output(preparation: &str) {
     assert!(figure("fetched_bytes") > peak / 4, "it hardly paged: {report}");
 }
 
-#[test]
-fn gnu_sort_gives_the_native_output() {
+fn sorting_skewed_keys() -> String {
     let skewed =
         "import random\nfor _ in range(1_500_000): print(f'{int(random.paretovariate(0.3)) % 10**9:x}')";
     let run = "LC_ALL=C exec sort --parallel=4 --buffer-size=1G -o output input";
-    gives_the_native_output(&format!("{PYTHON} -c \"{skewed}\" > input\necho '{run}' > run"));
+    format!("{PYTHON} -c \"{skewed}\" > input\necho '{run}' > run")
+}
+
+#[test]
+fn gnu_sort_gives_the_native_output() {
+    gives_the_native_output(&sorting_skewed_keys());
+}
+
+/// As a container's seccomp profile does. It holds for the calling thread, and for the processes that this starts.
+fn forbid_perf_events() {
+    let instruction =
+        |code: u32, skip_unless, k| Instruction { code: code as u16, jt: 0, jf: skip_unless, k };
+    let program = [
+        instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        instruction(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::SYS_perf_event_open as u32),
+        instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32),
+        instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+    ];
+    sk_sys::seccomp::install(&program).unwrap();
+    assert_eq!(FaultLog::open(0).err().and_then(|error| error.raw_os_error()), Some(libc::EPERM));
+}
+
+/// Scouts get their registers from perf events, and a sort is where they would be sent most.
+#[test]
+fn a_job_pages_to_the_native_output_where_perf_events_are_forbidden() {
+    let rack = Rack::empty();
+    let start_rack = || {
+        forbid_perf_events();
+        rack.cli("up").succeeded();
+    };
+    std::thread::scope(|scope| scope.spawn(start_rack).join().unwrap());
+    let status = fs::read_to_string(format!("/proc/{}/status", rack.pid("compute-0"))).unwrap();
+    assert!(status.contains("Seccomp:\t2"), "the monitor has no filter");
+    gives_the_native_output_on(&rack, &sorting_skewed_keys());
 }
 
 #[test]

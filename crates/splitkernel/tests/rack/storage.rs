@@ -119,6 +119,12 @@ fn is_intact(rack: &Rack, node: &str) -> bool {
     fs::read(only_large_chunk(rack, node)).unwrap().starts_with(&contents(0))
 }
 
+pub fn stored_inodes(rack: &Rack) -> u64 {
+    let nodes = rack.json("nodes");
+    let counts = nodes.as_array().unwrap().iter().filter_map(|node| node["details"]["inodes"].as_u64());
+    counts.max().unwrap_or(0)
+}
+
 #[test]
 fn the_names_group_replaces_two_lost_leaders_in_turn_and_no_call_fails() {
     let rack = storage_rack(5);

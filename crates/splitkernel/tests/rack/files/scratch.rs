@@ -3,12 +3,7 @@
 use sk_testkit::{Rack, wait_until};
 
 use super::Puppet;
-
-fn stored_inodes(rack: &Rack) -> u64 {
-    let nodes = rack.json("nodes");
-    let counts = nodes.as_array().unwrap().iter().filter_map(|node| node["details"]["inodes"].as_u64());
-    counts.max().unwrap_or(0)
-}
+use crate::storage::stored_inodes;
 
 #[test]
 fn names_in_tmp_do_not_wait_for_storage_nodes() {
