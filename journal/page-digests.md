@@ -31,4 +31,5 @@ one run should not on the next, but that is no proof against someone who crafts 
 
 Memory nodes check what they receive, and at first closed the link on a mismatch, so that the writer would send again.
 A page that had gone bad in the compute node's own buffer would have been sent for ever. We saw this while reading the
-code. Since d41cde6 the second mismatch kills the job, and says where to look.
+code. Since d41cde6 a repeated mismatch kills the job, and says where to look. That was too eager once pages were
+[lent to the socket](moving-pages.md#lend-pages-dont-copy-them), so since f664647 only copied sendings count.

@@ -33,4 +33,6 @@ a large job for certain. With fixed pairs only one node of the 47 would be fatal
 nodes instead of 21 pairs, and so last that much longer. The chance of some loss is then about the same, and we chose the
 short [window](../docs/performance.md#losing-a-memory-node).
 
+We first got the order within a group wrong, so that [one node took in most writes](replicating-pages.md#a-wrong-guess).
+
 512 groups are too few for ten times this rack, where each node would have two or three.

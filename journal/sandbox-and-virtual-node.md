@@ -22,6 +22,8 @@ Three things were slower than we had thought:
 - A job in a session of its own is in another scheduler autogroup than the pager's threads, which then cannot yield to it.
   So pid 1 only gives up the terminal (db3580f).
 
+Starting pid 1 and building the sandbox later took [5.4 ms at the median](the-tail-of-a-start.md), at 5,000 jobs a minute on one host.
+
 One shortcut was wrong. Not waiting for agents at a job's end (f95e9d6) [lost stores to mapped files](the-agent.md#the-anchor).
 
 ## The virtual node

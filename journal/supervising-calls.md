@@ -75,3 +75,17 @@ Such a write holds its page with no call that we see, so an eviction could lose 
 
 At first the tracer waited for that `close`. A review showed that the thread could fault on its way, behind a fork that only the
 tracer can end. Now it is followed like any other call (`1b05e6b`).
+
+## Opens that no file system sees
+
+A fenced node must open nothing. The file client sees to that in FUSE's `open`, but the kernel sends none for `O_PATH`, and finds the
+name in its own cache. We first reasoned that this was a hole, and `a_fenced_node_that_has_not_heard_opens_no_path` then showed it.
+
+| Option | Verdict |
+|---|---|
+| Let the kernel cache no names in `/tmp` | Only reasoned about. Every path would pay, and a mount's root is never looked up |
+| The tracer asks the storage nodes | Only reasoned about. While they are away, all the job's mappings and exits would wait |
+| The thread goes on to a `statfs`, as it does to that `close` | Kept. Other opens stop no more than before |
+
+Three runs on one busy host: such an open in `/tmp` took about 1 µs and now takes 650 to 690, where an ordinary one takes 380 to 470.
+For a file of the image it is 240. A program with a seccomp filter of its own is spared the `statfs`, which might kill it.
