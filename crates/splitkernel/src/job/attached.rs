@@ -53,7 +53,16 @@ pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut
         outcome = node_will_not_tell => return Ok(outcome),
         told = over_the_link => if let Some(outcome) = told { return Ok(outcome) },
     }
+    outcome_without_link(queue, &job, verdict, signals).await
+}
 
+/// Waits for the manager's `verdict` on a job whose link has broken, and cancels the job if none comes.
+async fn outcome_without_link(
+    queue: &Queue,
+    job: &JobInfo,
+    verdict: impl Future<Output = Option<JobInfo>>,
+    signals: &mut Signals,
+) -> Result<Outcome> {
     let id = job.attempt.job;
     let give_up = async {
         tokio::time::sleep(FENCE_PATIENCE).await;
@@ -70,7 +79,7 @@ pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut
     Ok(match ended {
         Some(ended) if ended.report.is_none() && ended.state != JobState::Cancelled => outcome_of(ended),
         _ => {
-            let node = job.compute.map(|(node, _)| node.name.to_string()).unwrap_or_default();
+            let node = job.compute.as_ref().map(|(node, _)| node.name.to_string()).unwrap_or_default();
             let reason = format!("the link to {node} broke, and output may be missing; run it again");
             Outcome::killed(JobState::NodeFail, reason)
         }
