@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sk_protocol::ids::NodeId;
 use sk_protocol::manager::{NodeStatus, PINGS, Request, Token, Unreachable};
 use sk_protocol::view::RackView;
-use sk_transport::NodeContext;
+use sk_transport::{CallError, NodeContext};
 use tokio::sync::watch;
 
 use crate::client::ManagerClient;
@@ -75,7 +75,8 @@ impl Membership {
     ///
     /// The manager checks at once whether the peer has crashed. If both nodes live and the peer stays out of reach,
     /// it fences one of them.
-    pub fn unreachable(&self, peer: NodeId, how: Unreachable) {
+    pub fn unreachable(&self, peer: NodeId, error: &CallError) {
+        let how = if error.is_refused_or_reset() { Unreachable::Refused } else { Unreachable::Silent };
         self.heartbeats.unreachable(peer, how);
     }
 

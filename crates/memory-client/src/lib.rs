@@ -2,6 +2,7 @@
 //!
 //! [`log`] and [`search`] are the protocol, as plain values. The rest owns the sockets and threads.
 
+mod avoidance;
 mod client;
 mod error;
 mod job;

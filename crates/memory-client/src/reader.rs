@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags};
 use sk_protocol::ids::NodeId;
-use sk_protocol::manager::Unreachable;
 use sk_protocol::memory::{DEMAND_READS, JobKey, MAX_PAGES, MemoryRpc, PREFETCH_READS, Query};
 use sk_protocol::page::{PAGE_BYTES, PageVersion, SpaceId};
 use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
 use sk_transport::CallError;
 
+use crate::avoidance::Avoidance;
 use crate::client::Shared;
 use crate::job::Job;
 use crate::line::{Line, wait};
@@ -29,11 +29,6 @@ const MIN_PATIENCE: Duration = Duration::from_micros(600);
 const MAX_PATIENCE: Duration = Duration::from_secs(1);
 const USUAL_WAITS: u32 = 6;
 const MIN_CONNECT_PATIENCE: Duration = Duration::from_millis(100);
-/// A node that let a read down is avoided for this many times as long as it cost.
-const AVOIDANCE: u32 = 100;
-/// And for this many reads, or a job that seldom misses would meet a limping node in more than 1% of them.
-const AVOIDED_READS: u64 = 256;
-const MAX_AVOIDANCE: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -52,12 +47,6 @@ pub struct Reader {
     /// A moving average of the time to an answer's first bytes.
     usual_wait: Duration,
     spin: Duration,
-}
-
-struct Avoidance {
-    since: Instant,
-    until: Instant,
-    reads: u64,
 }
 
 /// One call's pages, and how far the search for them has come.
@@ -144,17 +133,15 @@ impl Reader {
 
     /// A node is tried again once its time is up and its late answers have come.
     fn reconsider_avoided(&mut self, view: &RackView) {
-        self.avoided.retain(|&node, Avoidance { since, until, reads }| {
-            *reads += 1;
-            let is_early = *reads < AVOIDED_READS && since.elapsed() < MAX_AVOIDANCE;
+        self.avoided.retain(|&node, avoidance| {
             let is_gone = view.is_fenced(node);
-            if !is_gone && (is_early || Instant::now() < *until) {
+            if !is_gone && avoidance.outlasts_read(Instant::now()) {
                 return true;
             }
             match self.lines.get_mut(&node).filter(|_| !is_gone).map(Line::drain) {
                 Some(Ok(())) => false,
                 Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {
-                    *until = Instant::now() + RETRY_DELAY;
+                    avoidance.extend_to(Instant::now() + RETRY_DELAY);
                     true
                 }
                 _ => {
@@ -294,13 +281,9 @@ impl Reader {
         read.missing.extend(&request.places[request.checked..]);
         read.search.silent(node);
         let cost = request.last_heard.elapsed().max(MIN_PATIENCE);
-        let since = Instant::now();
-        let until = since + (cost * AVOIDANCE).min(MAX_AVOIDANCE);
-        self.avoided.insert(node, Avoidance { since, until, reads: 0 });
-        if error.as_ref().is_some_and(CallError::is_refused_or_reset) {
-            self.client.membership.unreachable(node, Unreachable::Refused);
-        } else if cost >= MAX_PATIENCE {
-            self.client.membership.unreachable(node, Unreachable::Silent);
+        self.avoided.insert(node, Avoidance::new(Instant::now(), cost));
+        if cost >= MAX_PATIENCE || error.as_ref().is_some_and(CallError::is_refused_or_reset) {
+            self.client.membership.unreachable(node, error.as_ref().unwrap_or(&CallError::TimedOut));
         }
         if error.is_some() || cost >= MAX_PATIENCE {
             self.lines.remove(&node);

@@ -9,7 +9,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sk_membership::Membership;
 use sk_protocol::ids::NodeId;
-use sk_protocol::manager::Unreachable;
 use sk_protocol::memory::{CHANGES, Downstream, Hello, Session, Upstream};
 use sk_protocol::view::MemberState;
 use sk_transport::{CallError, Endpoint};
@@ -107,9 +106,7 @@ impl Route {
                 };
                 link.sender.close();
                 tracing::debug!(peer = %peer.name, %error, "a link for changes failed");
-                let how =
-                    if error.is_refused_or_reset() { Unreachable::Refused } else { Unreachable::Silent };
-                self.membership.unreachable(peer, how);
+                self.membership.unreachable(peer, &error);
                 sleep(REDIAL_DELAY).await;
             }
         };

@@ -21,14 +21,7 @@ impl<F: Page> Node<F> {
         if from == change.job.owner && self.is_over_reservation(&change) {
             return self.reply(from, Upstream::OverReservation { job: change.job });
         }
-        let mut runs = BTreeMap::<GroupId, Vec<Run<F>>>::new();
-        let mut rest = &frames[..];
-        for pages in change.edit.pages().chunk_by(in_one_region) {
-            let group = self.store.group_of(change.job.attempt, pages[0].number.region());
-            runs.entry(group)
-                .or_default()
-                .push((pages, rest.split_off(..pages.len()).expect("a frame a page")));
-        }
+        let runs = self.runs_by_group(&change, &frames);
         let runs_of = |group| runs.get(&group).map_or(&[][..], Vec::as_slice);
 
         let mut onward = BTreeMap::<NodeId, Vec<Step>>::new();
@@ -61,6 +54,18 @@ impl<F: Page> Node<F> {
             self.actions.push(Action::Forward { to, message, frames });
         }
         self.acknowledge(change.job, held);
+    }
+
+    fn runs_by_group<'a>(&self, change: &'a Change, frames: &'a [F]) -> BTreeMap<GroupId, Vec<Run<'a, F>>> {
+        let mut runs = BTreeMap::<GroupId, Vec<Run<F>>>::new();
+        let mut rest = frames;
+        for pages in change.edit.pages().chunk_by(in_one_region) {
+            let group = self.store.group_of(change.job.attempt, pages[0].number.region());
+            runs.entry(group)
+                .or_default()
+                .push((pages, rest.split_off(..pages.len()).expect("a frame a page")));
+        }
+        runs
     }
 
     /// The epoch check. A change from an earlier chain is dropped: its writer will learn of the new one.

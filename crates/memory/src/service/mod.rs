@@ -5,4 +5,3 @@ pub mod queries;
 pub mod reads;
 pub mod repair;
 pub mod scrub;
-mod seats;

@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sk_protocol::ids::{NodeId, NodeName};
-use sk_protocol::manager::Unreachable;
 use sk_protocol::memory::{Answer, Found, JobKey, MemoryRpc, Query};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::size::ByteSize;
@@ -84,16 +83,14 @@ impl Repair {
     }
 
     async fn ask(&self, source: NodeId, pull: &Pull) -> Option<Vec<Result<SharedFrame, Found>>> {
-        let (client, membership) = (self.client(source)?, &self.monitor.membership);
+        let client = self.client(source)?;
         sleep_until(self.pay_for(pull.pages.len() * PAGE_BYTES)).await;
         let query = Query::Pull { job: pull.job, pages: pull.pages.clone() };
         let (found, contents) = match client.call(query, PULL_TIMEOUT).await {
             Ok(Ok(Answer::Pages { found, contents })) => (found, contents),
             Ok(_) => return None,
             Err(error) => {
-                let how =
-                    if error.is_refused_or_reset() { Unreachable::Refused } else { Unreachable::Silent };
-                membership.unreachable(source, how);
+                self.monitor.membership.unreachable(source, &error);
                 return None;
             }
         };

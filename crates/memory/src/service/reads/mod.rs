@@ -4,45 +4,38 @@
 //! request one thread keeps polling for a while. It serves small requests itself, and before a large one lets
 //! another take over the polling. Under a flood more threads poll beside it, for as long as they are kept busy.
 
+mod connection;
+mod pace;
+mod seats;
+
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
-use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use sk_memory_link::{Outbox, Parcel};
-use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
-use sk_protocol::memory::{JobKey, MAX_PAGES, ReadEntry, ReadRequest};
+use sk_memory_link::Parcel;
+use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::memory::JobKey;
 use sk_protocol::page::{PAGE_BYTES, PageVersion};
-use sk_transport::{Link, Peer, SyncReader, SyncWriter};
+use sk_transport::{Link, Peer};
 use tokio::sync::mpsc;
-use zerocopy::FromBytes;
 
-use super::seats::{Seat, Seats};
+use self::connection::{Connection, MAX_REQUEST_BYTES};
+use self::pace::Pace;
+use self::seats::{Seat, Seats};
 use crate::frames::Frames;
 use crate::monitor::Monitor;
 
 const SPIN: Duration = Duration::from_millis(3);
 const MAX_THREADS: usize = 4;
-/// If giving way to other threads takes this long, they need the CPU more.
-const CROWDED: Duration = Duration::from_micros(500);
-/// No request can wake a poller that has given way. So it then sleeps instead, for this many times as long.
-const BACKOFF: u32 = 10;
-const MAX_BACKOFF: Duration = Duration::from_millis(50);
 /// A short time slice lets a woken thread run at once on a busy CPU.
 const SLICE: Duration = Duration::from_micros(100);
 /// Sending this many takes about as long as waking another thread to poll.
 const SMALL_PAGES: usize = 128;
 const SMALL_ENCRYPTED_PAGES: usize = 8;
-/// This many requests in a row that were already waiting make a flood.
-const FLOOD: u32 = 16;
-/// A reader that gave up on an answer may never read again, and the answer holds its frames. So the link is closed.
-const UNREAD_ANSWER_MS: u32 = 5000;
-const MAX_REQUEST_BYTES: usize = size_of::<ReadRequest>() + MAX_PAGES * size_of::<ReadEntry>();
 
 struct Server {
     monitor: Arc<Monitor>,
@@ -52,22 +45,6 @@ struct Server {
     seats: Seats,
     /// A connection is taken out while a thread serves it.
     idle: Mutex<BTreeMap<u64, Box<Connection>>>,
-}
-
-struct Pace {
-    /// The requests in a row that were already waiting.
-    flood: u32,
-    crowded_until: Instant,
-}
-
-struct Connection {
-    reader: SyncReader,
-    writer: SyncWriter,
-    name: NodeName,
-    /// Known from the first eight bytes.
-    owner: Option<NodeId>,
-    inbox: Vec<u8>,
-    outbox: Outbox,
 }
 
 pub fn serve(
@@ -99,29 +76,24 @@ pub fn serve(
 
 impl Server {
     fn admit(&self, token: u64, name: NodeName, link: Link) -> io::Result<()> {
-        let link = sk_memory_link::tune(link)?;
-        rustix::net::sockopt::set_tcp_user_timeout(&link, UNREAD_ANSWER_MS)?;
-        let (reader, writer) = link.split();
+        let connection = Connection::new(name, link)?;
         let mut idle = self.idle.lock();
         // It is writable at once, so it gets a turn in case TLS already holds its first request.
         let interest = EventFlags::OUT | EventFlags::ONESHOT;
-        epoll::add(&self.epoll, &reader, EventData::new_u64(token), interest)?;
-        let connection =
-            Connection { reader, writer, name, owner: None, inbox: Vec::new(), outbox: Outbox::default() };
+        epoll::add(&self.epoll, &connection.reader, EventData::new_u64(token), interest)?;
         idle.insert(token, Box::new(connection));
         Ok(())
     }
 
     fn work(&self) {
         let _ = sk_sys::scheduling::set_slice(0, SLICE);
-        let (mut seat, mut pace) = (None, Pace { flood: 0, crowded_until: Instant::now() });
+        let (mut seat, mut pace) = (None, Pace::new(self.spin));
         let mut buffer = vec![0; MAX_REQUEST_BYTES];
         loop {
             seat.get_or_insert_with(|| self.seats.take());
-            let token = self.next_event(&mut pace);
+            let token = pace.next_event(&self.epoll);
             let began = Instant::now();
-            if pace.flood >= FLOOD {
-                pace.flood = 0;
+            if pace.take_flood() {
                 self.seats.add();
             }
             let mut connection = self.idle.lock().remove(&token).expect("an event is for an idle connection");
@@ -135,34 +107,6 @@ impl Server {
             let busy = began.elapsed();
             self.monitor.read_nanoseconds.inc_by(busy.as_nanos() as u64);
             seat = seat.and_then(|seat| seat.keep_if_needed(began, busy));
-        }
-    }
-
-    fn next_event(&self, pace: &mut Pace) -> u64 {
-        let poll = |timeout: Option<&Timespec>| {
-            let mut room = [MaybeUninit::uninit()];
-            let (events, _) = epoll::wait(&self.epoll, &mut room, timeout).ok()?;
-            events.first().map(|event| event.data.u64())
-        };
-        let at_once = Some(&Timespec { tv_sec: 0, tv_nsec: 0 });
-        if let Some(token) = poll(at_once) {
-            pace.flood += 1;
-            return token;
-        }
-        pace.flood = 0;
-        let began = Instant::now();
-        let mut last = began;
-        loop {
-            let now = Instant::now();
-            if now - last > CROWDED {
-                pace.crowded_until = now + ((now - last) * BACKOFF).min(MAX_BACKOFF);
-            }
-            let keeps_spinning = now - began < self.spin && now >= pace.crowded_until;
-            last = now;
-            if let Some(token) = poll(at_once.filter(|_| keeps_spinning)) {
-                return token;
-            }
-            std::thread::yield_now();
         }
     }
 
@@ -210,30 +154,5 @@ impl Server {
         }
         self.monitor.read_bytes.inc_by((pages.len() * PAGE_BYTES) as u64);
         Ok(Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames).lent())
-    }
-}
-
-impl Connection {
-    fn next_request(&mut self) -> io::Result<Option<(JobKey, Vec<PageVersion>)>> {
-        if self.owner.is_none()
-            && let Some(&bytes) = self.inbox.first_chunk()
-        {
-            self.owner =
-                Some(NodeId { name: self.name, incarnation: Incarnation(u64::from_le_bytes(bytes)) });
-            self.inbox.drain(..bytes.len());
-        }
-        let (Some(owner), Ok((request, rest))) = (self.owner, ReadRequest::read_from_prefix(&self.inbox))
-        else {
-            return Ok(None);
-        };
-        if request.pages() > MAX_PAGES {
-            return Err(ErrorKind::InvalidData.into());
-        }
-        let Ok((entries, rest)) = <[ReadEntry]>::ref_from_prefix_with_elems(rest, request.pages()) else {
-            return Ok(None);
-        };
-        let pages = entries.iter().map(|&entry| entry.into()).collect();
-        self.inbox.drain(..self.inbox.len() - rest.len());
-        Ok(Some((JobKey { attempt: request.attempt(), owner }, pages)))
     }
 }
