@@ -14,8 +14,18 @@ also `read` and `write` it as a file.
 
 - **The kernel owns the cache.** It does not say what it holds or what is in use. We count what it asked for, and
   invalidate the oldest blocks. So replacement is first in, first out, where private memory has a real policy.
-- **A miss is a FUSE request,** on top of the fetch. `sk-bench shared` measures it.
+- **A miss is a FUSE request,** on top of the fetch. `sk-bench shared` measures it, below.
 - **It is not tmpfs.** A memfd cannot be executed while it is open for writing.
+
+At `59eda50`, with 256 MiB behind a cache of 32, and the whole rack on four CPUs of one busy Xeon host. Each cell has two medians of three runs:
+
+| | Natively | In a job |
+|---|---|---|
+| Stores in order, MB/s | 1,437 and 1,389 | 330 and 364 |
+| Loads in order, MB/s | 5,372 and 5,482 | 220 and 234 |
+| A random load, µs | 0.4 and 0.4 | 118 and 114 |
+| `write`, MB/s | 2,581 and 2,648 | 531 and 524 |
+| `read`, MB/s | 2,897 and 2,961 | 342 and 352 |
 
 ## Pins, seals and segments
 
