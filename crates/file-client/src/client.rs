@@ -15,9 +15,9 @@ use tokio::sync::Semaphore;
 use crate::budget::Budget;
 use crate::data::Buffers;
 use crate::handles::Handles;
+use crate::inode::{Inode, Sharing};
+use crate::inodes::Inodes;
 use crate::leases::LeasedNames;
-use crate::node::{Node, Sharing};
-use crate::nodes::Nodes;
 use crate::scratch::ScratchFolders;
 
 pub type Result<T> = std::result::Result<T, FileError>;
@@ -29,7 +29,7 @@ pub struct Client {
     pub session: Session,
     pub runtime: Handle,
     pub budget: Budget,
-    pub nodes: Arc<Nodes>,
+    pub inodes: Arc<Inodes>,
     pub handles: Handles,
     pub scratch: ScratchFolders,
     pub buffers: Arc<Buffers>,
@@ -44,13 +44,13 @@ pub struct Client {
 impl Client {
     pub fn new(session: Session, bound: ByteSize, leases_max: usize) -> io::Result<Self> {
         let budget = Budget::within(bound);
-        let nodes = Arc::new(Nodes::default());
+        let inodes = Arc::new(Inodes::default());
         let notifiers = Arc::new(Notifiers::default());
         let page_cache = PageCache::start(budget.page_cache, {
-            let (nodes, notifiers) = (nodes.clone(), notifiers.clone());
+            let (inodes, notifiers) = (inodes.clone(), notifiers.clone());
             move |key, range| {
-                if let Ok(node) = nodes.get(InodeId(key & !TWIN_BIT)) {
-                    notifiers.drop_pages(&node, range);
+                if let Ok(inode) = inodes.get(InodeId(key & !TWIN_BIT)) {
+                    notifiers.drop_pages(&inode, range);
                 }
             }
         })?;
@@ -58,7 +58,7 @@ impl Client {
             session,
             runtime: Handle::current(),
             budget,
-            nodes,
+            inodes,
             handles: Handles::default(),
             scratch: ScratchFolders::default(),
             buffers: Buffers::new(budget.write_buffer_bytes),
@@ -70,10 +70,10 @@ impl Client {
         })
     }
 
-    pub fn record_cached(&self, inode: InodeId, range: Range<u64>, with_twins: bool) {
-        self.page_cache.record(inode.0, range.clone());
+    pub fn record_cached(&self, id: InodeId, range: Range<u64>, with_twins: bool) {
+        self.page_cache.record(id.0, range.clone());
         if with_twins {
-            self.page_cache.record(inode.0 | TWIN_BIT, range);
+            self.page_cache.record(id.0 | TWIN_BIT, range);
         }
     }
 
@@ -85,13 +85,13 @@ impl Client {
     }
 
     /// The kernel has dropped `count` of its references to the inode.
-    pub fn forget(&self, inode: InodeId, count: u64) {
-        self.nodes.forget(inode, count, |node| {
-            self.page_cache.forget(inode.0);
-            self.page_cache.forget(inode.0 | TWIN_BIT);
-            // A file that a rename has replaced still has a link, as far as its node knows.
-            let is_gone = self.session.forget(inode);
-            let mut state = node.state.lock();
+    pub fn forget(&self, id: InodeId, count: u64) {
+        self.inodes.forget(id, count, |inode| {
+            self.page_cache.forget(id.0);
+            self.page_cache.forget(id.0 | TWIN_BIT);
+            // A file that a rename has replaced still has a link, as far as its attributes say.
+            let is_gone = self.session.forget(id);
+            let mut state = inode.state.lock();
             if is_gone || state.attributes.links == 0 {
                 state.abandon();
             }
@@ -118,21 +118,21 @@ impl Notifiers {
 
     /// Has the kernel write dirty pages and drop them all, and the attributes too. It waits for page locks,
     /// and so for our own reads and writes: never call it from a thread that serves them.
-    pub fn drop_pages(&self, node: &Node, range: Range<u64>) {
-        let before = node.state.lock().twins.clock();
+    pub fn drop_pages(&self, inode: &Inode, range: Range<u64>) {
+        let before = inode.state.lock().twins.clock();
         let length = range.end.min(Self::WHOLE_FILE.end) - range.start;
-        self.invalidate(node, range.start as i64, length as i64);
-        node.state.lock().twins.remove_older(range, before);
+        self.invalidate(inode, range.start as i64, length as i64);
+        inode.state.lock().twins.remove_older(range, before);
     }
 
     /// Never waits.
-    pub fn drop_attributes(&self, node: &Node) {
-        self.invalidate(node, -1, 0);
+    pub fn drop_attributes(&self, inode: &Inode) {
+        self.invalidate(inode, -1, 0);
     }
 
-    fn invalidate(&self, node: &Node, offset: i64, length: i64) {
-        if let Some(notifier) = self.of(node.sharing).get()
-            && let Err(error) = notifier.inval_inode(INodeNo(node.id.0), offset, length)
+    fn invalidate(&self, inode: &Inode, offset: i64, length: i64) {
+        if let Some(notifier) = self.of(inode.sharing).get()
+            && let Err(error) = notifier.inval_inode(INodeNo(inode.id.0), offset, length)
         {
             tracing::debug!(%error, "the mount is gone, and its cache with it");
         }

@@ -18,18 +18,18 @@ impl Client {
         self: &Arc<Self>,
         parent: InodeId,
         name: Name,
-        inode: NewInode,
+        new: NewInode,
         flags: OpenFlags,
     ) -> Result<Opened> {
-        let sharing = self.nodes.get(parent)?.sharing;
+        let sharing = self.inodes.get(parent)?.sharing;
         loop {
             let asked_at = Instant::now();
-            match self.session.create(parent, name.clone(), inode.clone()).await {
+            match self.session.create(parent, name.clone(), new.clone()).await {
                 Ok((changed, hold)) => {
                     let attributes = self.learn_change(changed, asked_at);
-                    let node = self.nodes.remember(attributes, sharing, asked_at);
-                    node.state.lock().learn_layout(0, Layout::empty(attributes), asked_at);
-                    return Ok((attributes, self.add_handle(node, flags.acc_mode(), hold)));
+                    let inode = self.inodes.remember(attributes, sharing, asked_at);
+                    inode.state.lock().learn_layout(0, Layout::empty(attributes), asked_at);
+                    return Ok((attributes, self.add_handle(inode, flags.acc_mode(), hold)));
                 }
                 Err(FileError::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
@@ -37,7 +37,7 @@ impl Client {
             // Another node was quicker. Leaving it to the kernel would do, but that tries only once more.
             match self.lookup(parent, &name).await {
                 Ok(found) => {
-                    let opened = self.open_existing(found, &inode, flags).await;
+                    let opened = self.open_existing(found, &new, flags).await;
                     return opened.inspect_err(|_| self.forget(found.inode, 1));
                 }
                 Err(FileError::NotFound) => {}
@@ -62,7 +62,7 @@ impl Client {
                 .await?;
         }
         let file = self.open(found.inode, flags.acc_mode()).await?;
-        let attributes = file.node.state.lock().visible_attributes();
+        let attributes = file.inode.state.lock().visible_attributes();
         Ok((attributes, file))
     }
 }

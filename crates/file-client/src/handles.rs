@@ -12,7 +12,7 @@ use sk_storage_client::Hold;
 
 use crate::client::{Client, Notifiers, Result};
 use crate::data::Layouts;
-use crate::node::{Node, Sharing};
+use crate::inode::{Inode, Sharing};
 
 /// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
 /// `open` that races a rename over the file still gets the old one, as it would on Linux.
@@ -20,7 +20,7 @@ const ORPHAN_LIFETIME_MIN: Duration = Duration::from_millis(150);
 
 pub struct OpenFile {
     pub id: u64,
-    pub node: Arc<Node>,
+    pub inode: Arc<Inode>,
     pub access: OpenAccMode,
     /// Losses after this many are this handle's to report.
     pub losses_at_open: u64,
@@ -29,7 +29,7 @@ pub struct OpenFile {
 
 impl OpenFile {
     fn is_mappable(&self) -> bool {
-        self.access == OpenAccMode::O_RDWR && self.node.is_shared()
+        self.access == OpenAccMode::O_RDWR && self.inode.is_shared()
     }
 }
 
@@ -64,13 +64,13 @@ impl<T> Handles<T> {
 
 impl Client {
     /// Always asks the storage monitors, so that it sees the last close anywhere, and fails once fenced.
-    pub async fn open(self: &Arc<Self>, inode: InodeId, access: OpenAccMode) -> Result<Arc<OpenFile>> {
-        let node = self.nodes.get(inode)?;
-        let hold = self.session.hold(inode);
+    pub async fn open(self: &Arc<Self>, id: InodeId, access: OpenAccMode) -> Result<Arc<OpenFile>> {
+        let inode = self.inodes.get(id)?;
+        let hold = self.session.hold(id);
         let asked_at = Instant::now();
-        let layout = self.session.layout(inode, 0, Layouts::EXTENTS_AT_OPEN).await?;
+        let layout = self.session.layout(id, 0, Layouts::EXTENTS_AT_OPEN).await?;
         {
-            let mut state = node.state.lock();
+            let mut state = inode.state.lock();
             let held_in_time = state.open_handles > 0 || asked_at < state.linked_at + ORPHAN_LIFETIME_MIN;
             if layout.attributes.links == 0 && !held_in_time {
                 // Our hold may have come too late. This has the kernel look the name up again.
@@ -78,18 +78,18 @@ impl Client {
             }
             state.learn_layout(0, layout, asked_at);
         }
-        let file = self.add_handle(node, access, hold);
-        self.revalidate(&file.node).await;
+        let file = self.add_handle(inode, access, hold);
+        self.revalidate(&file.inode).await;
         Ok(file)
     }
 
-    pub fn add_handle(&self, node: Arc<Node>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
-        let losses_at_open = match node.sharing {
-            Sharing::Shared => node.state.lock().losses.count,
+    pub fn add_handle(&self, inode: Arc<Inode>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
+        let losses_at_open = match inode.sharing {
+            Sharing::Shared => inode.state.lock().losses.count,
             Sharing::Scratch(_) => 0,
         };
-        let (_, file) = self.handles.insert(|id| OpenFile { id, node, access, losses_at_open, _hold: hold });
-        let mut state = file.node.state.lock();
+        let (_, file) = self.handles.insert(|id| OpenFile { id, inode, access, losses_at_open, _hold: hold });
+        let mut state = file.inode.state.lock();
         state.open_handles += 1;
         if file.is_mappable() {
             if state.mappable_handles == 0 && state.has_cached_pages {
@@ -103,34 +103,34 @@ impl Client {
     }
 
     /// Drops the kernel's pages and size if they are older than the newest version that we have heard of.
-    pub async fn revalidate(&self, node: &Arc<Node>) {
-        let _turn = node.revalidating.lock().await;
+    pub async fn revalidate(&self, inode: &Arc<Inode>) {
+        let _turn = inode.revalidating.lock().await;
         {
-            let mut state = node.state.lock();
+            let mut state = inode.state.lock();
             let version = Some(state.attributes.version);
-            if !node.is_shared() || std::mem::replace(&mut state.cached_version, version) == version {
+            if !inode.is_shared() || std::mem::replace(&mut state.cached_version, version) == version {
                 return;
             }
         }
-        self.drop_all_pages(node).await;
+        self.drop_all_pages(inode).await;
     }
 
-    pub async fn drop_all_pages(&self, node: &Arc<Node>) {
-        let (notifiers, node) = (self.notifiers.clone(), node.clone());
-        _ = self.runtime.spawn_blocking(move || notifiers.drop_pages(&node, Notifiers::WHOLE_FILE)).await;
+    pub async fn drop_all_pages(&self, inode: &Arc<Inode>) {
+        let (notifiers, inode) = (self.notifiers.clone(), inode.clone());
+        _ = self.runtime.spawn_blocking(move || notifiers.drop_pages(&inode, Notifiers::WHOLE_FILE)).await;
     }
 
     /// One descriptor's `close`.
     pub async fn close(self: &Arc<Self>, file: &OpenFile, lock_owner: u64) -> Result<()> {
         let saved = if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.sync(file).await };
-        self.unlock_where(&file.node, |held| held.is_record_lock_of(lock_owner)).await?;
+        self.unlock_where(&file.inode, |held| held.is_record_lock_of(lock_owner)).await?;
         saved
     }
 
     /// The end of a handle, after its last descriptor and mapping. Counts as under way from this call on.
     pub fn release(self: &Arc<Self>, id: u64) {
         let Some(file) = self.handles.remove(id) else { return };
-        let state = file.node.state.lock();
+        let state = file.inode.state.lock();
         // What a mapping wrote arrives after `close`.
         let must_commit = file.is_mappable() && !state.pending.is_empty();
         let must_unlock = state.lock_owners.iter().any(|held| held.handle == id);
@@ -138,21 +138,21 @@ impl Client {
         if !must_commit && !must_unlock {
             return Self::end_handle(&file);
         }
-        file.node.releases.send_modify(|count| *count += 1);
-        self.nodes.mark_unsettled(&file.node);
+        file.inode.releases.send_modify(|count| *count += 1);
+        self.inodes.mark_unsettled(&file.inode);
         let client = self.clone();
         self.runtime.spawn(async move {
-            client.commit_all(&file.node).await;
-            if let Err(error) = client.unlock_where(&file.node, |held| held.handle == id).await {
+            client.commit_all(&file.inode).await;
+            if let Err(error) = client.unlock_where(&file.inode, |held| held.handle == id).await {
                 tracing::debug!(%error, "the locks went with the file or the session");
             }
             Self::end_handle(&file);
-            file.node.releases.send_modify(|count| *count -= 1);
+            file.inode.releases.send_modify(|count| *count -= 1);
         });
     }
 
     fn end_handle(file: &OpenFile) {
-        let mut state = file.node.state.lock();
+        let mut state = file.inode.state.lock();
         state.open_handles -= 1;
         state.mappable_handles -= usize::from(file.is_mappable());
         if state.mappable_handles == 0 {
@@ -164,12 +164,12 @@ impl Client {
     }
 
     pub async fn publish(self: &Arc<Self>) -> Result<()> {
-        for node in self.nodes.unsettled() {
+        for inode in self.inodes.unsettled() {
             // `close` has waited for ordinary writes, but a mapping's release may not have reached us yet.
-            if node.state.lock().pending.has_patches() {
-                self.commit_all(&node).await;
+            if inode.state.lock().pending.has_patches() {
+                self.commit_all(&inode).await;
             }
-            node.await_releases().await;
+            inode.await_releases().await;
         }
         self.session.attributes(InodeId::ROOT).await.map(drop)
     }

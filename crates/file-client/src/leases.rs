@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use sk_protocol::storage::{Attributes, Change, FileError, InodeId, Name};
 
 use crate::client::{Client, Result};
-use crate::node::{Node, State};
+use crate::inode::{Inode, State};
 
 /// By then the questions have cost about as much as taking a lease and recalling it would.
 const QUESTIONS_TO_EARN: u32 = 16;
@@ -80,28 +80,28 @@ impl State {
 
 impl Client {
     /// Gives `None` if only the storage monitors can tell.
-    pub fn lookup_under_lease(&self, parent: &Node, name: &[u8]) -> Option<Result<Attributes>> {
+    pub fn lookup_under_lease(&self, parent: &Inode, name: &[u8]) -> Option<Result<Attributes>> {
         if parent.state.lock().use_lease().is_some_and(|held| held.absent.contains(name)) {
             return Some(Err(FileError::NotFound));
         }
         let place = (parent.id, name.into());
         let child = *self.leased_names.lock().get(&place)?;
-        let (child, now) = (self.nodes.get(child).ok()?, Instant::now());
+        let (child, now) = (self.inodes.get(child).ok()?, Instant::now());
         let (attributes, visible) = {
             let mut state = child.state.lock();
             state.use_lease().filter(|held| held.place.as_ref() == Some(&place))?;
             state.linked_at = now;
             (state.attributes, state.visible_attributes())
         };
-        self.nodes.remember_if_current(attributes, child.sharing, now).map(|_| Ok(visible))
+        self.inodes.remember_if_current(attributes, child.sharing, now).map(|_| Ok(visible))
     }
 
     /// Takes in the storage monitors' answer to a lookup that was sent at `asked_at`.
     pub fn note_lookup(
         self: &Arc<Self>,
-        parent: &Arc<Node>,
+        parent: &Arc<Inode>,
         name: &[u8],
-        found: Option<&Arc<Node>>,
+        found: Option<&Arc<Inode>>,
         asked_at: Instant,
     ) {
         let mut state = found.unwrap_or(parent).state.lock();
@@ -120,31 +120,31 @@ impl Client {
         }
     }
 
-    fn set_place(&self, inode: InodeId, held: &mut Held, place: Option<Place>) {
+    fn set_place(&self, id: InodeId, held: &mut Held, place: Option<Place>) {
         let mut names = self.leased_names.lock();
         std::mem::replace(&mut held.place, place.clone()).and_then(|old| names.remove(&old));
-        names.extend(place.map(|place| (place, inode)));
+        names.extend(place.map(|place| (place, id)));
     }
 
     /// Counts a question that a lease on this inode would have saved.
-    pub fn note_question(self: &Arc<Self>, node: &Arc<Node>) {
-        let mut state = node.state.lock();
-        if !node.is_shared() || !state.earns_lease() {
+    pub fn note_question(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let mut state = inode.state.lock();
+        if !inode.is_shared() || !state.earns_lease() {
             return;
         }
         let Ok(permit) = self.lease_permits.clone().try_acquire_owned() else { return };
         state.lease = Lease::Busy;
         drop(state);
-        // The node must stay the inode's only one for as long as the lease lasts.
-        let kept = self.nodes.keep(node);
-        let (client, node) = (self.clone(), node.clone());
+        // If it left the table while the lease lasts, a lookup would make a second `Inode` for the same id.
+        let kept = self.inodes.keep(inode);
+        let (client, inode) = (self.clone(), inode.clone());
         self.runtime.spawn(async move {
             if kept {
-                if client.hold_lease(&node).await.is_err() {
+                if client.hold_lease(&inode).await.is_err() {
                     tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
                 }
-                node.state.lock().lease = Lease::Unwanted;
-                client.forget(node.id, 1);
+                inode.state.lock().lease = Lease::Unwanted;
+                client.forget(inode.id, 1);
             }
             drop(permit);
         });
@@ -152,17 +152,17 @@ impl Client {
 
     /// Keeps a lease until it is recalled, or goes unused for a whole wait: a node that freezes with one
     /// holds up others' changes until it is fenced.
-    async fn hold_lease(&self, node: &Node) -> Result<()> {
-        self.change(Change::TakeLease(node.id)).await?;
-        node.state.lock().lease =
+    async fn hold_lease(&self, inode: &Inode) -> Result<()> {
+        self.change(Change::TakeLease(inode.id)).await?;
+        inode.state.lock().lease =
             Lease::Held(Held { since: Instant::now(), used: false, place: None, absent: HashSet::new() });
-        while self.session.await_recall(node.id).await == Ok(false) && node.state.lock().take_lease_use() {}
+        while self.session.await_recall(inode.id).await == Ok(false) && inode.state.lock().take_lease_use() {}
 
-        let mut noted = node.noted_locks.lock().await;
-        if let Lease::Held(mut held) = std::mem::replace(&mut node.state.lock().lease, Lease::Busy) {
-            self.set_place(node.id, &mut held, None);
+        let mut noted = inode.noted_locks.lock().await;
+        if let Lease::Held(mut held) = std::mem::replace(&mut inode.state.lock().lease, Lease::Busy) {
+            self.set_place(inode.id, &mut held, None);
         }
-        let stored = self.store_noted_locks(node, &mut noted).await;
-        self.session.change(Change::GiveBackLease(node.id)).await.and(stored)
+        let stored = self.store_noted_locks(inode, &mut noted).await;
+        self.session.change(Change::GiveBackLease(inode.id)).await.and(stored)
     }
 }

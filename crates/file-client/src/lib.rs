@@ -12,12 +12,12 @@ mod data;
 mod directory;
 mod handles;
 mod housekeeping;
+mod inode;
+mod inodes;
 mod kernel;
 mod leases;
 mod locks;
 mod names;
-mod node;
-mod nodes;
 mod scratch;
 
 use std::io;
@@ -131,8 +131,8 @@ impl FileClient {
 
     /// Commits what is unsaved, and ends the session, which frees its locks at once.
     pub async fn close(&self) {
-        for node in self.0.nodes.unsettled() {
-            self.0.commit_all(&node).await;
+        for inode in self.0.inodes.unsettled() {
+            self.0.commit_all(&inode).await;
         }
         self.0.session.close().await;
     }

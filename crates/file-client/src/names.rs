@@ -11,7 +11,7 @@ use sk_protocol::storage::{
 
 use crate::client::{Client, Result};
 use crate::data::Reader;
-use crate::node::{Node, Sharing, directory};
+use crate::inode::{Inode, Sharing, directory};
 
 /// How old the attributes of an open file may be. A path always gives current ones.
 pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ impl Client {
         if parent == InodeId::SCRATCH {
             return self.lookup_scratch(name).await;
         }
-        let directory = self.nodes.get(parent).ok();
+        let directory = self.inodes.get(parent).ok();
         if let Some(answer) =
             directory.as_ref().and_then(|directory| self.lookup_under_lease(directory, name))
         {
@@ -37,8 +37,8 @@ impl Client {
         Ok(found.ok_or(FileError::NotFound)?.state.lock().visible_attributes())
     }
 
-    async fn lookup_at_storage(&self, parent: InodeId, name: &[u8]) -> Result<Option<Arc<Node>>> {
-        let sharing = self.nodes.get(parent)?.sharing;
+    async fn lookup_at_storage(&self, parent: InodeId, name: &[u8]) -> Result<Option<Arc<Inode>>> {
+        let sharing = self.inodes.get(parent)?.sharing;
         loop {
             let asked_at = Instant::now();
             let attributes = match self.session.lookup(parent, name).await {
@@ -47,72 +47,72 @@ impl Client {
                 Ok(attributes) if attributes.inode == InodeId::SCRATCH => return Ok(None),
                 answer => answer?,
             };
-            if let Some(node) = self.nodes.remember_if_current(attributes, sharing, asked_at) {
-                node.learn(attributes, asked_at);
-                return Ok(Some(node));
+            if let Some(inode) = self.inodes.remember_if_current(attributes, sharing, asked_at) {
+                inode.learn(attributes, asked_at);
+                return Ok(Some(inode));
             }
         }
     }
 
     /// The attributes, if they can be given without asking, and how much longer they are good for.
-    pub fn recent_attributes(&self, inode: InodeId) -> Option<(Attributes, Duration)> {
-        if inode == InodeId::SCRATCH {
+    pub fn recent_attributes(&self, id: InodeId) -> Option<(Attributes, Duration)> {
+        if id == InodeId::SCRATCH {
             // Only root may enter the root of that mount.
-            return Some((directory(inode, 0o700), SCRATCH_LIFETIME));
+            return Some((directory(id, 0o700), SCRATCH_LIFETIME));
         }
-        let node = self.nodes.get(inode).ok()?;
+        let inode = self.inodes.get(id).ok()?;
         let (attributes, asked_at) = {
-            let mut state = node.state.lock();
+            let mut state = inode.state.lock();
             if state.use_lease().is_some() {
                 return Some((state.visible_attributes(), ATTRIBUTE_LIFETIME));
             }
             (state.visible_attributes(), state.asked_at)
         };
-        let trusted = !self.nodes.renamed_since(asked_at);
-        let lifetime = if node.is_shared() { ATTRIBUTE_LIFETIME } else { SCRATCH_LIFETIME };
+        let trusted = !self.inodes.renamed_since(asked_at);
+        let lifetime = if inode.is_shared() { ATTRIBUTE_LIFETIME } else { SCRATCH_LIFETIME };
         Some((attributes, lifetime.checked_sub(asked_at.elapsed()).filter(|_| trusted)?))
     }
 
-    pub async fn attributes(&self, inode: InodeId) -> Result<Attributes> {
+    pub async fn attributes(&self, id: InodeId) -> Result<Attributes> {
         let asked_at = Instant::now();
-        let attributes = self.session.attributes(inode).await?;
-        Ok(self.nodes.get(inode).map_or(attributes, |node| node.learn(attributes, asked_at)))
+        let attributes = self.session.attributes(id).await?;
+        Ok(self.inodes.get(id).map_or(attributes, |inode| inode.learn(attributes, asked_at)))
     }
 
     pub async fn set_attributes(
         self: &Arc<Self>,
-        inode: InodeId,
+        id: InodeId,
         changes: AttributeChanges,
     ) -> Result<Attributes> {
-        if inode == InodeId::SCRATCH {
+        if id == InodeId::SCRATCH {
             return Err(FileError::NotPermitted);
         }
-        let node = self.nodes.get(inode)?;
-        if let Some(attributes) = self.defer_times(&node, changes) {
+        let inode = self.inodes.get(id)?;
+        if let Some(attributes) = self.defer_times(&inode, changes) {
             return Ok(attributes);
         }
         if changes.size.is_some() || changes.modified.is_some() {
-            self.commit_all(&node).await;
+            self.commit_all(&inode).await;
         }
         let asked_at = Instant::now();
-        let attributes = self.session.change(Change::SetAttributes { inode, changes }).await?.attributes;
+        let attributes = self.session.change(Change::SetAttributes { inode: id, changes }).await?.attributes;
         if let Some(size) = changes.size {
-            let mut state = node.state.lock();
+            let mut state = inode.state.lock();
             state.twins.zero(size..u64::MAX);
             if size == 0 {
                 state.losses.reported = state.losses.count;
-                state.losses.last.take_if(|_| !node.is_shared());
+                state.losses.last.take_if(|_| !inode.is_shared());
             }
         }
-        Ok(node.learn(attributes, asked_at))
+        Ok(inode.learn(attributes, asked_at))
     }
 
     /// The kernel sets a scratch file's times at each close, which should not wait for the file's data.
     /// Gives the new attributes if there is nothing else to change.
-    fn defer_times(&self, node: &Arc<Node>, changes: AttributeChanges) -> Option<Attributes> {
-        let mut state = node.state.lock();
+    fn defer_times(&self, inode: &Arc<Inode>, changes: AttributeChanges) -> Option<Attributes> {
+        let mut state = inode.state.lock();
         let old = state.visible_attributes();
-        if node.is_shared() || old.kind != FileKind::Regular {
+        if inode.is_shared() || old.kind != FileKind::Regular {
             return None;
         }
         let resolve = |time, old: FileTime| match time {
@@ -123,26 +123,26 @@ impl Client {
         let modified = changes.modified.or(changes.size.map(|_| SetTime::Now));
         state.unsaved_times =
             Some((resolve(changes.accessed, old.accessed), resolve(modified, old.modified)));
-        self.nodes.mark_unsettled(node);
+        self.inodes.mark_unsettled(inode);
         let size = changes.size.filter(|&size| size != old.size || state.losses.last.is_some());
         let others = AttributeChanges { accessed: None, modified: None, size, ..changes };
         (others == AttributeChanges::default()).then(|| state.visible_attributes())
     }
 
     pub async fn make(&self, parent: InodeId, name: Name, inode: NewInode) -> Result<Attributes> {
-        let sharing = self.nodes.get(parent)?.sharing;
+        let sharing = self.inodes.get(parent)?.sharing;
         self.add_name(Change::Create { parent, name, inode }, sharing).await
     }
 
     pub async fn link(&self, inode: InodeId, parent: InodeId, name: Name) -> Result<Attributes> {
-        let sharing = self.nodes.get(parent)?.sharing;
+        let sharing = self.inodes.get(parent)?.sharing;
         self.add_name(Change::Link { inode, parent, name }, sharing).await
     }
 
     async fn add_name(&self, change: Change, sharing: Sharing) -> Result<Attributes> {
         let asked_at = Instant::now();
         let attributes = self.learn_change(self.session.change(change).await?, asked_at);
-        Ok(self.nodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
+        Ok(self.inodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
     }
 
     pub async fn unlink(&self, parent: InodeId, name: Name) -> Result<()> {
@@ -156,7 +156,7 @@ impl Client {
     pub async fn rename(&self, from: (InodeId, Name), to: (InodeId, Name), mode: RenameMode) -> Result<()> {
         let ((parent, name), (new_parent, new_name)) = (from, to);
         let outcome = self.change(Change::Rename { parent, name, new_parent, new_name, mode }).await;
-        self.nodes.note_rename();
+        self.inodes.note_rename();
         outcome
     }
 
@@ -168,8 +168,8 @@ impl Client {
 
     pub fn learn_change(&self, changed: Changed, asked_at: Instant) -> Attributes {
         for attributes in changed.directory.into_iter().chain([changed.attributes]) {
-            if let Ok(node) = self.nodes.get(attributes.inode) {
-                node.learn(attributes, asked_at);
+            if let Ok(inode) = self.inodes.get(attributes.inode) {
+                inode.learn(attributes, asked_at);
             }
         }
         changed.attributes
@@ -189,8 +189,8 @@ impl Client {
             found = Some(self.session.lookup(parent, name.as_encoded_bytes()).await?);
         }
         let attributes = found.ok_or(FileError::NotFound)?;
-        let node = Node::new(attributes, Sharing::Shared, Instant::now());
-        let contents = Reader::committed(&self.session, &node)
+        let inode = Inode::new(attributes, Sharing::Shared, Instant::now());
+        let contents = Reader::committed(&self.session, &inode)
             .read(offset..offset.saturating_add(length.into()))
             .await?;
         Ok((attributes.uid, contents.concat()))

@@ -9,7 +9,7 @@ use sk_protocol::job::User;
 use sk_protocol::storage::{Attributes, FileError, InodeId, Name, scratch_name};
 
 use crate::client::{Client, Result};
-use crate::node::Sharing;
+use crate::inode::Sharing;
 
 pub type ScratchFolders = Mutex<HashMap<Name, (InodeId, Sharing)>>;
 
@@ -24,14 +24,14 @@ impl Client {
         let (folder, sharing) = self.scratch.lock().get(name).copied().ok_or(FileError::NotFound)?;
         let asked_at = Instant::now();
         let attributes = self.session.attributes(folder).await?;
-        Ok(self.nodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
+        Ok(self.inodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
     }
 
     pub async fn remove_scratch(&self, attempt: AttemptId) -> Result<()> {
         let name = scratch_name(attempt);
         let Some((folder, sharing)) = self.scratch.lock().remove(name.as_bytes()) else { return Ok(()) };
-        for node in self.nodes.unsettled().iter().filter(|node| node.sharing == sharing) {
-            node.state.lock().abandon();
+        for inode in self.inodes.unsettled().iter().filter(|inode| inode.sharing == sharing) {
+            inode.state.lock().abandon();
         }
         // The kernel then forgets the folder's files, and frees their pages.
         if let Some(notifier) = self.notifiers.of(sharing).get().cloned() {

@@ -10,14 +10,14 @@ use super::batch::{Batch, BatchKind};
 use super::pending::Sealed;
 use crate::client::{Client, Result};
 use crate::handles::OpenFile;
-use crate::node::{Losses, Node, State};
+use crate::inode::{Inode, Losses, State};
 
 /// Keeps a commit's extents well within what the storage monitors accept.
 const BATCHES_PER_COMMIT_MAX: usize = 16;
 
 impl Client {
     /// Sends the open batch on its way. One committer runs for as long as the file has sealed batches.
-    pub fn seal(self: &Arc<Self>, node: &Arc<Node>, state: &mut State) {
+    pub fn seal(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
         let Some((batch, _)) = state.pending.open.take() else { return };
         let (batch, room) = batch.freeze();
         let upload = (batch.kind != BatchKind::Patch).then(|| {
@@ -25,44 +25,46 @@ impl Client {
             self.runtime.spawn(async move { session.store(data).await })
         });
         if state.pending.sealed.is_empty() {
-            self.runtime.spawn(self.clone().commit_sealed(node.clone()));
+            self.runtime.spawn(self.clone().commit_sealed(inode.clone()));
         }
         state.pending.sealed.push_back(Sealed { batch, upload, _room: room });
         state.pending.sealed_count += 1;
     }
 
     /// Returns when every write so far is committed or lost.
-    pub async fn commit_all(self: &Arc<Self>, node: &Arc<Node>) {
+    pub async fn commit_all(self: &Arc<Self>, inode: &Arc<Inode>) {
         let goal = {
-            let mut state = node.state.lock();
-            self.seal(node, &mut state);
+            let mut state = inode.state.lock();
+            self.seal(inode, &mut state);
             state.pending.sealed_count
         };
-        _ = node.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
+        _ = inode.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
     }
 
     /// Succeeds only if no write to the file was lost since this handle was opened.
     pub async fn sync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
-        self.commit_all(&file.node).await;
-        file.node.state.lock().losses.since(file.losses_at_open)
+        self.commit_all(&file.inode).await;
+        file.inode.state.lock().losses.since(file.losses_at_open)
     }
 
     /// As on Linux, it also reports a loss from before the handle was opened that nobody has been told of.
     pub async fn fsync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
-        self.commit_all(&file.node).await;
-        let losses = &mut file.node.state.lock().losses;
+        self.commit_all(&file.inode).await;
+        let losses = &mut file.inode.state.lock().losses;
         losses.report_since(file.losses_at_open.min(losses.reported))
     }
 
-    async fn commit_sealed(self: Arc<Self>, node: Arc<Node>) {
+    async fn commit_sealed(self: Arc<Self>, inode: Arc<Inode>) {
         loop {
-            let outcome = self.commit_oldest(&node).await;
-            let mut state = node.state.lock();
+            let outcome = self.commit_oldest(&inode).await;
+            let mut state = inode.state.lock();
             match outcome {
                 Ok(count) => drop(state.pending.sealed.drain(..count)),
-                Err(error) => lose_pending(&node, &mut state, error),
+                Err(error) => lose_pending(&inode, &mut state, error),
             }
-            node.settled_batches.send_replace(state.pending.sealed_count - state.pending.sealed.len() as u64);
+            inode
+                .settled_batches
+                .send_replace(state.pending.sealed_count - state.pending.sealed.len() as u64);
             if state.pending.sealed.is_empty() {
                 return;
             }
@@ -70,42 +72,42 @@ impl Client {
     }
 
     /// Commits the oldest batch, and with it those that are like it and already stored. Gives their number.
-    async fn commit_oldest(&self, node: &Node) -> Result<usize> {
-        let oldest = node.state.lock().pending.sealed[0].batch.clone();
+    async fn commit_oldest(&self, inode: &Inode) -> Result<usize> {
+        let oldest = inode.state.lock().pending.sealed[0].batch.clone();
         let mode = match oldest.kind {
             BatchKind::Overwrite => CommitMode::Overwrite,
             BatchKind::Append => CommitMode::Append,
-            BatchKind::Patch => return self.commit_patch(node, &oldest).await.map(|()| 1),
+            BatchKind::Patch => return self.commit_patch(inode, &oldest).await.map(|()| 1),
         };
         let (mut chunks, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((batch, upload)) = take_upload(node, chunks.len(), oldest.kind) {
+        while let Some((batch, upload)) = take_upload(inode, chunks.len(), oldest.kind) {
             let chunk = upload.await.map_err(|_| FileError::SessionEnded)??;
             extents.extend(batch.extents(chunk.id(), bytes));
             bytes += batch.len() as u64;
             chunks.push(chunk);
         }
-        self.commit(node, mode, extents, &chunks).await?;
+        self.commit(inode, mode, extents, &chunks).await?;
         Ok(chunks.len())
     }
 
     pub(super) async fn commit(
         &self,
-        node: &Node,
+        inode: &Inode,
         mode: CommitMode,
         extents: Vec<Extent>,
         chunks: &[StoredChunk],
     ) -> Result<()> {
         let asked_at = Instant::now();
-        let attributes = self.session.commit(node.id, mode, extents, chunks).await?;
-        node.state.lock().learn_own_commit(attributes, asked_at);
+        let attributes = self.session.commit(inode.id, mode, extents, chunks).await?;
+        inode.state.lock().learn_own_commit(attributes, asked_at);
         Ok(())
     }
 }
 
 type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
 
-fn take_upload(node: &Node, index: usize, kind: BatchKind) -> Option<(Batch, Upload)> {
-    let mut state = node.state.lock();
+fn take_upload(inode: &Inode, index: usize, kind: BatchKind) -> Option<(Batch, Upload)> {
+    let mut state = inode.state.lock();
     let sealed = state.pending.sealed.get_mut(index).filter(|sealed| sealed.batch.kind == kind)?;
     let upload = sealed
         .upload
@@ -114,7 +116,7 @@ fn take_upload(node: &Node, index: usize, kind: BatchKind) -> Option<(Batch, Upl
 }
 
 /// Later writes go too, so that the file never has a hole where its writer put data.
-fn lose_pending(node: &Node, state: &mut State, error: FileError) {
+fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
     state.pending.sealed.drain(..).filter_map(|sealed| sealed.upload).for_each(|upload| upload.abort());
     state.pending.discard_open();
     state.cached_version = None;
@@ -122,7 +124,7 @@ fn lose_pending(node: &Node, state: &mut State, error: FileError) {
         return;
     }
     if error != FileError::SessionEnded {
-        tracing::warn!(inode = %node.id, %error, "writes were lost; the program gets the error");
+        tracing::warn!(inode = %inode.id, %error, "writes were lost; the program gets the error");
     }
     state.losses = Losses { count: state.losses.count + 1, last: Some(error), ..state.losses };
 }

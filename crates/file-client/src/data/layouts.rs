@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use sk_protocol::storage::Layout;
 
-use crate::node::State;
+use crate::inode::State;
 
 const WINDOWS_MAX: usize = 16;
 

@@ -9,7 +9,7 @@ use sk_protocol::storage::{COMMIT_EXTENTS_MAX, CommitMode, Extent, FileError};
 use super::Reader;
 use super::batch::{Batch, Stroke};
 use crate::client::{Client, Result};
-use crate::node::Node;
+use crate::inode::Inode;
 
 /// An extent for each run of changed bytes is exact, but an array of small numbers has a run in every word.
 const RUNS_MAX: usize = 512;
@@ -17,10 +17,10 @@ const MERGE_ATTEMPTS: usize = 4;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
 
 impl Client {
-    pub(super) async fn commit_patch(&self, node: &Node, patch: &Batch) -> Result<()> {
+    pub(super) async fn commit_patch(&self, inode: &Inode, patch: &Batch) -> Result<()> {
         if changed_runs(patch).nth(RUNS_MAX).is_some() {
             for _ in 0..MERGE_ATTEMPTS {
-                match self.merge(node, patch).await {
+                match self.merge(inode, patch).await {
                     Err(FileError::ChunkGone) => {}
                     outcome => return outcome,
                 }
@@ -29,17 +29,17 @@ impl Client {
         let mut runs = changed_runs(patch).peekable();
         while runs.peek().is_some() {
             let group: Vec<_> = runs.by_ref().take(COMMIT_EXTENTS_MAX).collect();
-            self.commit_runs(node, CommitMode::Overwrite, &group).await?;
+            self.commit_runs(inode, CommitMode::Overwrite, &group).await?;
         }
         Ok(())
     }
 
     /// Patches the file's present pages, and commits them whole unless the file has changed meanwhile.
-    async fn merge(&self, node: &Node, patch: &Batch) -> Result<()> {
+    async fn merge(&self, inode: &Inode, patch: &Batch) -> Result<()> {
         let asked_at = Instant::now();
-        let attributes = self.session.attributes(node.id).await?;
-        node.learn(attributes, asked_at);
-        let reader = Reader::committed(&self.session, node);
+        let attributes = self.session.attributes(inode.id).await?;
+        inode.learn(attributes, asked_at);
+        let reader = Reader::committed(&self.session, inode);
         let merge_one = async |range: Range<u64>| {
             let mut canvas = reader.read(range.clone()).await?.concat();
             canvas.resize((range.end - range.start) as usize, 0);
@@ -48,10 +48,10 @@ impl Client {
         };
         let merged = try_join_all(covered_ranges(patch).into_iter().map(merge_one)).await?;
         let runs: Vec<_> = merged.iter().map(|(offset, canvas)| (*offset, &canvas[..])).collect();
-        self.commit_runs(node, CommitMode::IfUnchanged(attributes.version), &runs).await
+        self.commit_runs(inode, CommitMode::IfUnchanged(attributes.version), &runs).await
     }
 
-    async fn commit_runs(&self, node: &Node, mode: CommitMode, runs: &[(u64, &[u8])]) -> Result<()> {
+    async fn commit_runs(&self, inode: &Inode, mode: CommitMode, runs: &[(u64, &[u8])]) -> Result<()> {
         let data: Vec<u8> = runs.iter().flat_map(|(_, data)| *data).copied().collect();
         let chunk = self.session.store(data.into()).await?;
         let mut chunk_offset = 0;
@@ -60,7 +60,7 @@ impl Client {
             chunk_offset += length;
             Extent { offset, length, chunk: chunk.id(), chunk_offset: chunk_offset - length }
         });
-        self.commit(node, mode, extents.collect(), &[chunk]).await
+        self.commit(inode, mode, extents.collect(), &[chunk]).await
     }
 }
 

@@ -13,7 +13,7 @@ use super::Layouts;
 use super::batch::Stroke;
 use crate::client::{Client, Result};
 use crate::handles::OpenFile;
-use crate::node::Node;
+use crate::inode::Inode;
 
 const FETCHES_AT_ONCE: usize = 16;
 /// Extents this close in one chunk are fetched together.
@@ -23,7 +23,7 @@ const ATTEMPTS_MAX: u32 = 100;
 
 pub struct Reader<'a> {
     session: &'a Session,
-    node: &'a Node,
+    inode: &'a Inode,
     with_pending: bool,
 }
 
@@ -43,17 +43,17 @@ impl Client {
         into_cache: bool,
         answer: impl FnOnce(Result<Vec<Bytes>>),
     ) {
-        let node = &file.node;
-        if node.state.lock().pending.has_appends() {
-            self.commit_all(node).await;
+        let inode = &file.inode;
+        if inode.state.lock().pending.has_appends() {
+            self.commit_all(inode).await;
         }
         let _in_flight = self.reads_in_flight.acquire_many((range.end - range.start) as u32).await;
         if into_cache {
             self.wait_for_cache_room().await;
         }
         let mut contents =
-            Reader { session: &self.session, node, with_pending: true }.read(range.clone()).await;
-        let mut state = node.state.lock();
+            Reader { session: &self.session, inode, with_pending: true }.read(range.clone()).await;
+        let mut state = inode.state.lock();
         if state.losses.since(file.losses_at_open).is_err() {
             contents = contents.and(Err(FileError::Unreadable));
         }
@@ -65,7 +65,7 @@ impl Client {
                 Ok(pieces) if with_twins => state.twins.fill(range.start, &pieces.concat()),
                 _ => {}
             }
-            self.record_cached(node.id, range, with_twins);
+            self.record_cached(inode.id, range, with_twins);
         }
         drop(state);
         answer(contents);
@@ -74,14 +74,14 @@ impl Client {
     /// `SEEK_DATA` and `SEEK_HOLE`. Gives `None` if there is nothing to find.
     pub async fn seek(
         self: &Arc<Self>,
-        node: &Arc<Node>,
+        inode: &Arc<Inode>,
         mut offset: u64,
         for_data: bool,
     ) -> Result<Option<u64>> {
-        self.commit_all(node).await;
+        self.commit_all(inode).await;
         let start = offset;
         loop {
-            let layout = Reader::committed(&self.session, node).layout_at(offset).await?;
+            let layout = Reader::committed(&self.session, inode).layout_at(offset).await?;
             if start >= layout.attributes.size {
                 return Ok(None);
             }
@@ -103,8 +103,8 @@ impl Client {
 }
 
 impl<'a> Reader<'a> {
-    pub fn committed(session: &'a Session, node: &'a Node) -> Self {
-        Self { session, node, with_pending: false }
+    pub fn committed(session: &'a Session, inode: &'a Inode) -> Self {
+        Self { session, inode, with_pending: false }
     }
 
     pub async fn read(&self, mut range: Range<u64>) -> Result<Vec<Bytes>> {
@@ -118,7 +118,7 @@ impl<'a> Reader<'a> {
                 }
                 Err(FileError::ChunkGone) if attempts < ATTEMPTS_MAX => {
                     attempts += 1;
-                    self.node.state.lock().layouts.clear();
+                    self.inode.state.lock().layouts.clear();
                 }
                 Err(error) => return Err(error),
             }
@@ -130,10 +130,10 @@ impl<'a> Reader<'a> {
     async fn plan(&self, range: Range<u64>) -> Result<Option<Plan>> {
         loop {
             let mut fetched = None;
-            if !range.is_empty() && self.node.state.lock().layouts.covering(range.start).is_none() {
+            if !range.is_empty() && self.inode.state.lock().layouts.covering(range.start).is_none() {
                 fetched = Some(self.layout_at(range.start).await?);
             }
-            let state = self.node.state.lock();
+            let state = self.inode.state.lock();
             let pending_end = if self.with_pending { state.pending.end_without_appends() } else { 0 };
             let end = range.end.min(state.attributes.size.max(pending_end));
             if range.start >= end {
@@ -151,14 +151,14 @@ impl<'a> Reader<'a> {
     }
 
     async fn layout_at(&self, offset: u64) -> Result<Arc<Layout>> {
-        let _turn = self.node.fetching_layout.lock().await;
+        let _turn = self.inode.fetching_layout.lock().await;
         loop {
-            if let Some(layout) = self.node.state.lock().layouts.covering(offset) {
+            if let Some(layout) = self.inode.state.lock().layouts.covering(offset) {
                 return Ok(layout);
             }
             let asked_at = Instant::now();
-            let layout = self.session.layout(self.node.id, offset, Layouts::EXTENTS_PER_WINDOW).await?;
-            self.node.state.lock().learn_layout(offset, layout, asked_at);
+            let layout = self.session.layout(self.inode.id, offset, Layouts::EXTENTS_PER_WINDOW).await?;
+            self.inode.state.lock().learn_layout(offset, layout, asked_at);
         }
     }
 

@@ -11,7 +11,7 @@ use super::batch::{Batch, BatchKind, Stroke};
 use super::buffers::{Buffer, LARGE_BYTES};
 use crate::client::{Client, Result};
 use crate::handles::OpenFile;
-use crate::node::{Node, State};
+use crate::inode::{Inode, State};
 
 const PRESSURE_CHECK_PERIOD: Duration = Duration::from_millis(10);
 
@@ -69,18 +69,18 @@ impl Client {
         data: &[u8],
         spare: Option<Buffer>,
     ) -> Result<Option<NeedsBuffer>> {
-        let node = &file.node;
-        let mut state = node.state.lock();
+        let inode = &file.inode;
+        let mut state = inode.state.lock();
         let with_twins = state.mappable_handles > 0;
         let through_cache = write.source != Source::Direct;
         if through_cache {
             state.has_cached_pages = true;
-            self.record_cached(node.id, write.offset..write.offset + data.len() as u64, with_twins);
+            self.record_cached(inode.id, write.offset..write.offset + data.len() as u64, with_twins);
         }
         state.losses.report_since(file.losses_at_open)?;
 
         let (kind, offset) = match write.source {
-            Source::WriteBack if node.is_shared() => (BatchKind::Patch, write.offset),
+            Source::WriteBack if inode.is_shared() => (BatchKind::Patch, write.offset),
             Source::Direct | Source::WriteThrough if write.append => (BatchKind::Append, state.size()),
             _ => (BatchKind::Overwrite, write.offset),
         };
@@ -92,7 +92,7 @@ impl Client {
             return Ok(None);
         }
         let stroke = Stroke { offset, after: data, before: before.as_deref() };
-        if let Err(needs) = self.push(node, &mut state, kind, stroke, spare) {
+        if let Err(needs) = self.push(inode, &mut state, kind, stroke, spare) {
             return Ok(Some(needs));
         }
         if with_twins {
@@ -104,14 +104,14 @@ impl Client {
 
     fn push(
         self: &Arc<Self>,
-        node: &Arc<Node>,
+        inode: &Arc<Inode>,
         state: &mut State,
         kind: BatchKind,
         stroke: Stroke<&[u8]>,
         spare: Option<Buffer>,
     ) -> std::result::Result<(), NeedsBuffer> {
         if state.pending.open.as_ref().is_some_and(|(batch, _)| !batch.admits(kind, stroke.buffer_bytes())) {
-            self.seal(node, state);
+            self.seal(inode, state);
         }
         let needed = state.pending.open.as_ref().map_or(0, |(batch, _)| batch.len()) + stroke.buffer_bytes();
         if needed > state.pending.open_capacity() {
@@ -121,11 +121,11 @@ impl Client {
                 Some((batch, _)) => batch.move_to(buffer),
                 open => *open = Some((Batch::new(kind, buffer), Instant::now())),
             }
-            self.nodes.mark_unsettled(node);
+            self.inodes.mark_unsettled(inode);
         }
         state.pending.open.as_mut().expect("it has room").0.push(stroke);
         if needed == LARGE_BYTES {
-            self.seal(node, state);
+            self.seal(inode, state);
         }
         Ok(())
     }
@@ -134,10 +134,11 @@ impl Client {
     async fn wait_for_buffer(self: &Arc<Self>, bytes: usize) -> Buffer {
         let mut buffer = std::pin::pin!(self.buffers.take(bytes));
         loop {
-            let nodes = self.nodes.unsettled();
-            let open_bytes: usize = nodes.iter().map(|node| node.state.lock().pending.open_capacity()).sum();
+            let inodes = self.inodes.unsettled();
+            let open_bytes: usize =
+                inodes.iter().map(|inode| inode.state.lock().pending.open_capacity()).sum();
             if open_bytes > self.buffers.total_bytes() / 2 {
-                nodes.iter().for_each(|node| self.seal(node, &mut node.state.lock()));
+                inodes.iter().for_each(|inode| self.seal(inode, &mut inode.state.lock()));
             }
             if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {
                 return buffer;
@@ -148,8 +149,8 @@ impl Client {
     pub async fn punch(self: &Arc<Self>, file: &OpenFile, range: Range<u64>) -> Result<()> {
         self.sync(file).await?;
         let (offset, length) = (range.start, range.end - range.start);
-        self.change(Change::Punch { inode: file.node.id, offset, length }).await?;
-        file.node.state.lock().twins.zero(range);
+        self.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
+        file.inode.state.lock().twins.zero(range);
         Ok(())
     }
 }

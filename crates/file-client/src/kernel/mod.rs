@@ -3,32 +3,33 @@
 //! No handler ever waits. It answers at once or hands the request to the runtime, so a slow storage node,
 //! a blocked lock or an eviction cannot hold up the requests that would end the wait.
 
+mod contents;
 mod convert;
+mod directories;
+mod replies;
 mod requests;
 
 use std::collections::HashMap;
-use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{
-    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyEmpty,
-    ReplyEntry, Request, RequestId, Version,
+    Errno, FileAttr, FopenFlags, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyEmpty, Request,
+    RequestId, Version,
 };
-use futures::FutureExt;
 use parking_lot::Mutex;
 use sk_fuse::{Mount, MountSettings, escort};
-use sk_protocol::storage::{Attributes, FileError, InodeId, Lock, NewInode};
+use sk_protocol::storage::{Attributes, InodeId, Lock};
 use tokio::sync::Notify;
 
-use crate::client::{Client, Result};
+use crate::client::Client;
 use crate::directory::Cursor;
 use crate::handles::{Handles, OpenFile};
+use crate::inode::{Sharing, directory};
 use crate::locks::LockOutcome;
 use crate::names::{ATTRIBUTE_LIFETIME, SCRATCH_LIFETIME};
-use crate::node::{Sharing, directory};
 
 const THREADS: usize = 2;
 const REQUEST_BYTES_MAX: u32 = 1 << 20;
@@ -74,41 +75,13 @@ impl Root {
     }
 }
 
-/// A reply that can carry an error.
-trait Refuse: Send + 'static {
-    fn refuse(self, errno: Errno);
-}
-
-macro_rules! can_refuse {
-    ($($reply:ident),*) => {
-        $(impl Refuse for fuser::$reply {
-            fn refuse(self, errno: Errno) {
-                self.error(errno);
-            }
-        })*
-    };
-}
-
-can_refuse! {
-    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite
-}
-
-/// A fenced node's programs are about to be killed. Until then they wait, and never act on an error.
-fn fail(reply: impl Refuse, error: FileError) {
-    match error {
-        FileError::SessionEnded => std::mem::forget(reply),
-        error => reply.refuse(Errno::from_i32(error.errno())),
-    }
-}
-
 impl Volume {
     pub fn mount(client: &Arc<Client>, root: InodeId, at: &Path) -> io::Result<Mount> {
         let root = Root(root);
         if !root.is_scratch() {
             // The kernel never looks its root up. These attributes are too old to be shown.
             let long_ago = Instant::now() - ATTRIBUTE_LIFETIME;
-            client.nodes.remember(directory(root.0, 0), Sharing::Shared, long_ago);
+            client.inodes.remember(directory(root.0, 0), Sharing::Shared, long_ago);
         }
         let volume = Self {
             client: client.clone(),
@@ -156,67 +129,6 @@ impl Volume {
             }
             _ => FopenFlags::FOPEN_KEEP_CACHE,
         }
-    }
-
-    /// Answers with the outcome of `work`, which moves to the runtime once it has to wait.
-    fn serve<Reply: Refuse, T, Work: Future<Output = Result<T>> + Send + 'static>(
-        &self,
-        reply: Reply,
-        work: impl FnOnce(Arc<Client>) -> Work,
-        answer: impl FnOnce(Reply, T) + Send + 'static,
-    ) {
-        let work = work(self.client.clone());
-        let mut serving = Box::pin(async move {
-            match work.await {
-                Ok(value) => answer(reply, value),
-                Err(error) => fail(reply, error),
-            }
-        });
-        let _runtime = self.client.runtime.enter();
-        if serving.as_mut().now_or_never().is_none() {
-            escort::leave();
-            self.client.runtime.spawn(serving);
-        }
-    }
-
-    fn serve_empty<Work: Future<Output = Result<()>> + Send + 'static>(
-        &self,
-        reply: ReplyEmpty,
-        work: impl FnOnce(Arc<Client>) -> Work,
-    ) {
-        self.serve(reply, work, |reply, ()| reply.ok());
-    }
-
-    fn serve_entry<Work: Future<Output = Result<Attributes>> + Send + 'static>(
-        &self,
-        reply: ReplyEntry,
-        work: impl FnOnce(Arc<Client>) -> Work,
-    ) {
-        let root = self.root;
-        self.serve(reply, work, move |reply, attributes| {
-            reply.entry_with_ttls(
-                &root.attribute_lifetime(),
-                &root.name_lifetime(),
-                &root.attr(&attributes),
-                Generation(0),
-            );
-        });
-    }
-
-    fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(
-        &self,
-        reply: fuser::ReplyAttr,
-        work: impl FnOnce(Arc<Client>) -> Work,
-    ) {
-        let root = self.root;
-        self.serve(reply, work, move |reply, attributes| {
-            reply.attr(&root.attribute_lifetime(), &root.attr(&attributes))
-        });
-    }
-
-    fn serve_make(&self, parent: INodeNo, name: &OsStr, inode: NewInode, reply: ReplyEntry) {
-        let (parent, name) = (self.root.inode(parent), convert::name(name));
-        self.serve_entry(reply, async move |client| client.make(parent, name, inode).await);
     }
 
     fn file(&self, handle: fuser::FileHandle) -> Arc<OpenFile> {

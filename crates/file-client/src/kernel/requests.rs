@@ -1,28 +1,19 @@
-//! One handler for each FUSE request. Those left out, extended attributes among them, answer `ENOSYS` once,
-//! and the kernel never sends them again.
+//! One handler for each FUSE request, which only translates it and passes it on. Those left out, extended
+//! attributes among them, answer `ENOSYS` once, and the kernel never sends them again.
 
 use std::ffi::OsStr;
-use std::io::{self, IoSlice};
-use std::os::unix::ffi::OsStrExt;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use fuser::*;
 use sk_fuse::escort;
-use sk_protocol::storage::{
-    AttributeChanges, Change, FileError, FileKind, InodeId, Lock, LockFamily, NAME_BYTES_MAX, NewInode,
-};
+use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode};
 
-use super::{Volume, convert, fail};
+use super::contents::IncomingWrite;
+use super::replies::answer_statfs;
+use super::{Volume, convert};
 use crate::client::Client;
-use crate::data::{Parked, Source, Write};
-use crate::directory::Cursor;
-use crate::node::directory;
-
-const SMALL_WRITE_BYTES: u32 = 128 << 10;
-const STATFS_BLOCK_BYTES: u32 = 4096;
-/// There is no fixed number of inodes, but programs want to see some free.
-const STATFS_FREE_INODES: u64 = 1 << 32;
 
 type Contexts<'a> = [SecurityContext<'a>];
 
@@ -37,18 +28,7 @@ impl Filesystem for Volume {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        if name.len() > NAME_BYTES_MAX {
-            return reply.error(Errno::ENAMETOOLONG);
-        }
-        let (parent, name) = (self.root.inode(parent), convert::name(name));
-        let root = self.root;
-        let work = async move |client: Arc<Client>| match client.lookup(parent, &name).await {
-            // Inode 0 tells the kernel that it may remember the name's absence.
-            Err(FileError::NotFound) if root.is_scratch() && parent != root.0 => Ok(directory(InodeId(0), 0)),
-            Err(FileError::InodeGone) => Err(FileError::NotFound),
-            outcome => outcome,
-        };
-        self.serve_entry(reply, work);
+        self.serve_lookup(self.root.inode(parent), name, reply);
         escort::follow(request.pid());
     }
 
@@ -207,18 +187,9 @@ impl Filesystem for Volume {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (client, file) = (self.client.clone(), self.file(handle));
-        self.client.runtime.spawn(async move {
-            // Only reads and writes that bypass the cache say whose they are.
-            let into_cache = owner.is_none();
-            let answer = |contents: Result<Vec<bytes::Bytes>, _>| match contents {
-                Ok(pieces) => {
-                    reply.data_vectored(&pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>())
-                }
-                Err(error) => fail(reply, error),
-            };
-            client.read(&file, offset..offset + u64::from(size), into_cache, answer).await;
-        });
+        // Only reads and writes that bypass the cache say whose they are.
+        let into_cache = owner.is_none();
+        self.serve_read(self.file(handle), offset..offset + u64::from(size), into_cache, reply);
     }
 
     fn write(
@@ -233,41 +204,8 @@ impl Filesystem for Volume {
         owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let file = self.file(handle);
-        let source = match owner {
-            _ if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) => Source::WriteBack,
-            Some(_) => Source::Direct,
-            None => Source::WriteThrough,
-        };
-        let write = Write { offset, source, append: flags.0 & libc::O_APPEND != 0 };
-        // The kernel does these two itself, except for direct writes.
-        let sync = source == Source::Direct && flags.0 & libc::O_DSYNC != 0;
-        let old_mode = file.node.state.lock().attributes.mode;
-        let mode = Some(convert::without_set_id(old_mode))
-            .filter(|&mode| mode != old_mode && write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID));
-
-        let length = data.len() as u32;
-        if !sync && mode.is_none() {
-            match self.client.try_write(&file, write, data) {
-                Ok(true) => {
-                    reply.written(length);
-                    let is_small = source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
-                    return if is_small { escort::follow(request.pid()) } else { escort::leave() };
-                }
-                Ok(false) => {}
-                Err(error) => return fail(reply, error),
-            }
-        }
-        let data = Parked::new(data);
-        let work = async move |client: Arc<Client>| {
-            if mode.is_some() {
-                client.set_attributes(file.node.id, AttributeChanges { mode, ..Default::default() }).await?;
-                client.notifiers.drop_attributes(&file.node);
-            }
-            client.write(&file, write, &data).await?;
-            if sync { client.sync(&file).await } else { Ok(()) }
-        };
-        self.serve(reply, work, move |reply, ()| reply.written(length));
+        let incoming = IncomingWrite::new(offset, write_flags, flags, owner);
+        self.serve_write(request.pid(), self.file(handle), incoming, data, reply);
     }
 
     fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
@@ -276,7 +214,7 @@ impl Filesystem for Volume {
             return reply.error(Errno::ENOSYS);
         }
         let file = self.file(handle);
-        if file.access == OpenAccMode::O_RDONLY && file.node.state.lock().lock_owners.is_empty() {
+        if file.access == OpenAccMode::O_RDONLY && file.inode.state.lock().lock_owners.is_empty() {
             return reply.ok();
         }
         self.serve_empty(reply, async move |client| client.close(&file, owner.0).await);
@@ -311,17 +249,7 @@ impl Filesystem for Volume {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        let (file, end) = (self.file(handle), offset + length);
-        self.serve_empty(reply, async move |client| {
-            if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
-                client.punch(&file, offset..end).await?;
-            }
-            if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
-                client.sync(&file).await?;
-                client.change(Change::Extend { inode: file.node.id, size: end }).await?;
-            }
-            Ok(())
-        });
+        self.serve_fallocate(self.file(handle), offset..offset + length, mode, reply);
     }
 
     fn lseek(
@@ -339,7 +267,7 @@ impl Filesystem for Volume {
         }
         let file = self.file(handle);
         let work =
-            async move |client: Arc<Client>| client.seek(&file.node, offset, whence == Whence::Data).await;
+            async move |client: Arc<Client>| client.seek(&file.inode, offset, whence == Whence::Data).await;
         self.serve(reply, work, |reply, found| match found {
             Some(offset) => reply.offset(offset),
             None => reply.error(Errno::ENXIO),
@@ -347,32 +275,11 @@ impl Filesystem for Volume {
     }
 
     fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let (handle, _) = self.directories.insert(|_| Cursor::new(self.root.inode(ino)).into());
-        // A handle that is never released does no harm, since the mount ends with the session.
-        self.serve(
-            reply,
-            async |client| client.session.check_not_fenced().await,
-            move |reply, ()| reply.opened(FileHandle(handle), FopenFlags::empty()),
-        );
+        self.serve_opendir(self.root.inode(ino), reply);
     }
 
-    fn readdir(&self, _: &Request, _: INodeNo, handle: FileHandle, position: u64, mut reply: ReplyDirectory) {
-        let (client, root, cursor) = (self.client.clone(), self.root, self.directories.get(handle.0));
-        self.client.runtime.spawn(async move {
-            let mut cursor = cursor.lock().await;
-            let entries = match cursor.entries_from(&client, position).await {
-                Err(FileError::InodeGone) => return reply.error(Errno::ENOENT),
-                Err(error) => return fail(reply, error),
-                Ok(entries) => entries,
-            };
-            for (entry, next) in entries.iter().zip(position + 1..) {
-                let (number, kind) = (root.number(entry.inode), convert::file_type(entry.kind));
-                if reply.add(number, next, kind, OsStr::from_bytes(&entry.name)) {
-                    break;
-                }
-            }
-            reply.ok();
-        });
+    fn readdir(&self, _: &Request, _: INodeNo, handle: FileHandle, position: u64, reply: ReplyDirectory) {
+        self.serve_readdir(handle, position, reply);
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
@@ -381,26 +288,7 @@ impl Filesystem for Volume {
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.serve(
-            reply,
-            async |client| client.session.space().await,
-            |reply, space| {
-                let block = STATFS_BLOCK_BYTES;
-                let (total, free) =
-                    (space.total_bytes / u64::from(block), space.free_bytes / u64::from(block));
-                let inodes = space.inodes + STATFS_FREE_INODES;
-                reply.statfs(
-                    total,
-                    free,
-                    free,
-                    inodes,
-                    STATFS_FREE_INODES,
-                    block,
-                    NAME_BYTES_MAX as u32,
-                    block,
-                );
-            },
-        );
+        self.serve(reply, async |client| client.session.space().await, answer_statfs);
     }
 
     fn getlk(
@@ -416,7 +304,7 @@ impl Filesystem for Volume {
     ) {
         let (file, mode) = (self.file(handle), convert::lock_mode(lock_type));
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
-        let work = async move |client: Arc<Client>| client.session.test_lock(file.node.id, lock).await;
+        let work = async move |client: Arc<Client>| client.session.test_lock(file.inode.id, lock).await;
         self.serve(reply, work, move |reply, conflict| match conflict {
             Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
             None => reply.locked(first, last, LockType::Unlock, 0),

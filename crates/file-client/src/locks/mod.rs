@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use crate::client::{Client, Result};
 use crate::handles::OpenFile;
-use crate::node::Node;
+use crate::inode::Inode;
 
 /// Somebody on this machine who may hold a lock on the file. The storage monitors know the ranges.
 #[derive(Clone, Copy)]
@@ -51,22 +51,22 @@ impl Client {
         lock: Lock,
         interrupt: Option<&Notify>,
     ) -> Result<LockOutcome> {
-        let node = &file.node;
-        node.await_releases().await;
+        let inode = &file.inode;
+        inode.await_releases().await;
         if lock.mode == LockMode::Unlocked {
-            self.unlock(node, lock).await?;
+            self.unlock(inode, lock).await?;
             return Ok(LockOutcome::Done);
         }
         // A conversion lets others in, as an unlock does.
         if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
-            self.publish_for(node, &lock).await;
+            self.publish_for(inode, &lock).await;
         }
         if !self.lock_under_lease(file, lock).await?
             && let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await?
         {
             return Ok(LockOutcome::Interrupted);
         }
-        self.revalidate(node).await;
+        self.revalidate(inode).await;
         Ok(LockOutcome::Done)
     }
 
@@ -74,13 +74,13 @@ impl Client {
         if (lock.family, lock.mode) != (LockFamily::Record, LockMode::Shared) {
             return Ok(false);
         }
-        let mut noted = file.node.noted_locks.lock().await;
-        if file.node.state.lock().use_lease().is_none() {
-            self.note_question(&file.node);
+        let mut noted = file.inode.noted_locks.lock().await;
+        if file.inode.state.lock().use_lease().is_none() {
+            self.note_question(&file.inode);
             return Ok(false);
         }
         if noted.is_crowded() {
-            self.store_noted_locks(&file.node, &mut noted).await?;
+            self.store_noted_locks(&file.inode, &mut noted).await?;
         }
         noted.note_lock(lock);
         Self::note_owner(file, &lock, false);
@@ -93,19 +93,19 @@ impl Client {
         lock: Lock,
         interrupt: Option<&Notify>,
     ) -> Result<LockOutcome> {
-        let node = &file.node;
+        let inode = &file.inode;
         loop {
             let asked_at = Instant::now();
-            match (self.session.change(Change::SetLock { inode: node.id, lock }).await, interrupt) {
+            match (self.session.change(Change::SetLock { inode: inode.id, lock }).await, interrupt) {
                 (Ok(changed), _) => {
-                    node.learn(changed.attributes, asked_at);
+                    inode.learn(changed.attributes, asked_at);
                     Self::note_owner(file, &lock, true);
                     return Ok(LockOutcome::Done);
                 }
                 (Err(FileError::Locked), Some(interrupt)) => tokio::select! {
                     biased;
                     () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
-                    outcome = self.session.await_lock(node.id, lock) => outcome?,
+                    outcome = self.session.await_lock(inode.id, lock) => outcome?,
                 },
                 (Err(error), _) => return Err(error),
             }
@@ -113,7 +113,7 @@ impl Client {
     }
 
     fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {
-        let owners = &mut file.node.state.lock().lock_owners;
+        let owners = &mut file.inode.state.lock().lock_owners;
         let Lock { family, owner, .. } = *lock;
         let mut new = LockOwner {
             family,
@@ -131,50 +131,50 @@ impl Client {
 
     pub async fn unlock_where(
         self: &Arc<Self>,
-        node: &Arc<Node>,
+        inode: &Arc<Inode>,
         chosen: impl Fn(&LockOwner) -> bool,
     ) -> Result<()> {
-        let owners: Vec<_> = node.state.lock().lock_owners.iter().copied().filter(chosen).collect();
+        let owners: Vec<_> = inode.state.lock().lock_owners.iter().copied().filter(chosen).collect();
         for LockOwner { family, owner, .. } in owners {
             let everything =
                 Lock { family, owner, pid: 0, mode: LockMode::Unlocked, first: 0, last: u64::MAX };
-            self.unlock(node, everything).await?;
+            self.unlock(inode, everything).await?;
         }
         Ok(())
     }
 
-    async fn unlock(self: &Arc<Self>, node: &Arc<Node>, lock: Lock) -> Result<()> {
-        if !node.state.lock().lock_owners.iter().any(|held| held.owns(&lock)) {
+    async fn unlock(self: &Arc<Self>, inode: &Arc<Inode>, lock: Lock) -> Result<()> {
+        if !inode.state.lock().lock_owners.iter().any(|held| held.owns(&lock)) {
             return Ok(());
         }
-        self.publish_for(node, &lock).await;
-        let mut noted = node.noted_locks.lock().await;
+        self.publish_for(inode, &lock).await;
+        let mut noted = inode.noted_locks.lock().await;
         if noted.is_crowded() {
-            self.store_noted_locks(node, &mut noted).await?;
+            self.store_noted_locks(inode, &mut noted).await?;
         }
         noted.note_unlock(lock);
         let is_stored = {
-            let owners = &mut node.state.lock().lock_owners;
+            let owners = &mut inode.state.lock().lock_owners;
             let is_stored = owners.iter().any(|held| held.owns(&lock) && held.is_stored);
             owners.retain(|held| !(held.owns(&lock) && is_full_unlock(&lock)));
             is_stored
         };
         if is_stored {
-            self.session.change(Change::SetLock { inode: node.id, lock }).await?;
+            self.session.change(Change::SetLock { inode: inode.id, lock }).await?;
         }
         Ok(())
     }
 
-    async fn publish_for(self: &Arc<Self>, node: &Arc<Node>, lock: &Lock) {
+    async fn publish_for(self: &Arc<Self>, inode: &Arc<Inode>, lock: &Lock) {
         let may_have_dirty_mappings = {
-            let state = node.state.lock();
+            let state = inode.state.lock();
             state.mappable_handles > 0
                 && state.lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
         };
         if may_have_dirty_mappings {
             // FUSE has no other way to ask the kernel for its dirty pages.
-            self.drop_all_pages(node).await;
+            self.drop_all_pages(inode).await;
         }
-        self.commit_all(node).await;
+        self.commit_all(inode).await;
     }
 }

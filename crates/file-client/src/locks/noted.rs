@@ -8,7 +8,7 @@ use sk_protocol::storage::{Change, Lock, LockFamily};
 
 use super::is_full_unlock;
 use crate::client::{Client, Result};
-use crate::node::Node;
+use crate::inode::Inode;
 
 const NOTED_MAX: usize = 64;
 
@@ -38,13 +38,13 @@ impl NotedLocks {
 }
 
 impl Client {
-    pub async fn store_noted_locks(&self, node: &Node, noted: &mut NotedLocks) -> Result<()> {
+    pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {
         let noted = std::mem::take(&mut noted.0);
-        for held in &mut node.state.lock().lock_owners {
+        for held in &mut inode.state.lock().lock_owners {
             held.is_stored |= noted.iter().any(|lock| held.owns(lock));
         }
         for lock in noted {
-            self.session.change(Change::SetLock { inode: node.id, lock }).await?;
+            self.session.change(Change::SetLock { inode: inode.id, lock }).await?;
         }
         Ok(())
     }

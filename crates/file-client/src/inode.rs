@@ -19,7 +19,7 @@ pub enum Sharing {
     Scratch(AttemptId),
 }
 
-pub struct Node {
+pub struct Inode {
     pub id: InodeId,
     pub sharing: Sharing,
     pub state: Mutex<State>,
@@ -77,7 +77,7 @@ impl Losses {
     }
 }
 
-impl Node {
+impl Inode {
     pub fn new(attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Self {
         let state = State {
             attributes,

@@ -8,13 +8,13 @@ use parking_lot::Mutex;
 use sk_protocol::storage::{Attributes, FileError, InodeId};
 
 use crate::client::Result;
-use crate::node::{Node, Sharing};
+use crate::inode::{Inode, Sharing};
 
-/// Locks are taken in this order: the table, a node's state, the unsettled nodes.
+/// Locks are taken in this order: the table, an inode's state, the unsettled inodes.
 #[derive(Default)]
-pub struct Nodes {
+pub struct Inodes {
     table: Mutex<Table>,
-    unsettled: Mutex<HashMap<InodeId, Arc<Node>>>,
+    unsettled: Mutex<HashMap<InodeId, Arc<Inode>>>,
 }
 
 #[derive(Default)]
@@ -26,17 +26,17 @@ struct Table {
 }
 
 struct Entry {
-    node: Arc<Node>,
+    inode: Arc<Inode>,
     kernel_references: u64,
 }
 
-impl Nodes {
-    pub fn get(&self, inode: InodeId) -> Result<Arc<Node>> {
-        self.table.lock().entries.get(&inode).map(|entry| entry.node.clone()).ok_or(FileError::InodeGone)
+impl Inodes {
+    pub fn get(&self, id: InodeId) -> Result<Arc<Inode>> {
+        self.table.lock().entries.get(&id).map(|entry| entry.inode.clone()).ok_or(FileError::InodeGone)
     }
 
     /// Counts a reference that is about to go to the kernel.
-    pub fn remember(&self, attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Arc<Node> {
+    pub fn remember(&self, attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Arc<Inode> {
         self.table.lock().remember(attributes, sharing, asked_at)
     }
 
@@ -46,28 +46,28 @@ impl Nodes {
         attributes: Attributes,
         sharing: Sharing,
         asked_at: Instant,
-    ) -> Option<Arc<Node>> {
+    ) -> Option<Arc<Inode>> {
         let mut table = self.table.lock();
         let current =
             table.entries.contains_key(&attributes.inode) || table.written_file_left_at < Some(asked_at);
         current.then(|| table.remember(attributes, sharing, asked_at))
     }
 
-    /// Takes a reference like the kernel's, which `forget` gives back. Fails if the node has left the table.
-    pub fn keep(&self, node: &Arc<Node>) -> bool {
+    /// Takes a reference like the kernel's, which `forget` gives back. Fails if the inode has left the table.
+    pub fn keep(&self, inode: &Arc<Inode>) -> bool {
         let mut table = self.table.lock();
-        let entry = table.entries.get_mut(&node.id).filter(|entry| Arc::ptr_eq(&entry.node, node));
+        let entry = table.entries.get_mut(&inode.id).filter(|entry| Arc::ptr_eq(&entry.inode, inode));
         entry.map(|entry| entry.kernel_references += 1).is_some()
     }
 
     /// Calls `at_last` if the kernel has no reference left.
-    pub fn forget(&self, inode: InodeId, count: u64, at_last: impl FnOnce(&Node)) {
+    pub fn forget(&self, id: InodeId, count: u64, at_last: impl FnOnce(&Inode)) {
         let mut table = self.table.lock();
-        let Some(entry) = table.entries.get_mut(&inode) else { return };
+        let Some(entry) = table.entries.get_mut(&id) else { return };
         entry.kernel_references = entry.kernel_references.saturating_sub(count);
         if entry.kernel_references == 0 {
-            at_last(&entry.node);
-            table.remove_if_unused(inode);
+            at_last(&entry.inode);
+            table.remove_if_unused(id);
         }
     }
 
@@ -80,56 +80,56 @@ impl Nodes {
         self.table.lock().renamed_at >= Some(time)
     }
 
-    /// Call it after giving the node something to save or to release.
-    pub fn mark_unsettled(&self, node: &Arc<Node>) {
-        self.unsettled.lock().entry(node.id).or_insert_with(|| node.clone());
+    /// Call it after giving the inode something to save or to release.
+    pub fn mark_unsettled(&self, inode: &Arc<Inode>) {
+        self.unsettled.lock().entry(inode.id).or_insert_with(|| inode.clone());
     }
 
-    pub fn unsettled(&self) -> Vec<Arc<Node>> {
+    pub fn unsettled(&self) -> Vec<Arc<Inode>> {
         self.unsettled.lock().values().cloned().collect()
     }
 
-    pub fn unmark_if_settled(&self, node: &Node) {
+    pub fn unmark_if_settled(&self, inode: &Inode) {
         let mut table = self.table.lock();
-        let state = node.state.lock();
-        if state.is_settled() && *node.releases.borrow() == 0 {
-            self.unsettled.lock().remove(&node.id);
+        let state = inode.state.lock();
+        if state.is_settled() && *inode.releases.borrow() == 0 {
+            self.unsettled.lock().remove(&inode.id);
             drop(state);
-            table.remove_if_unused(node.id);
+            table.remove_if_unused(inode.id);
         }
     }
 
-    /// Some of the nodes beyond `limit`, for the kernel to drop if it can.
-    pub fn surplus(&self, limit: usize) -> Vec<Arc<Node>> {
+    /// Some of the inodes beyond `limit`, for the kernel to drop if it can.
+    pub fn surplus(&self, limit: usize) -> Vec<Arc<Inode>> {
         let table = self.table.lock();
         let surplus = table.entries.len().saturating_sub(limit);
-        table.entries.values().take(surplus).map(|entry| entry.node.clone()).collect()
+        table.entries.values().take(surplus).map(|entry| entry.inode.clone()).collect()
     }
 }
 
 impl Table {
-    fn remember(&mut self, attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Arc<Node> {
+    fn remember(&mut self, attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Arc<Inode> {
         let entry = self.entries.entry(attributes.inode).or_insert_with(|| Entry {
-            node: Arc::new(Node::new(attributes, sharing, asked_at)),
+            inode: Arc::new(Inode::new(attributes, sharing, asked_at)),
             kernel_references: 0,
         });
         entry.kernel_references += 1;
-        entry.node.clone()
+        entry.inode.clone()
     }
 
-    fn remove_if_unused(&mut self, inode: InodeId) {
-        let Some(entry) = self.entries.get(&inode).filter(|entry| entry.kernel_references == 0) else {
+    fn remove_if_unused(&mut self, id: InodeId) {
+        let Some(entry) = self.entries.get(&id).filter(|entry| entry.kernel_references == 0) else {
             return;
         };
-        let state = entry.node.state.lock();
+        let state = entry.inode.state.lock();
         // A scratch file's writer may never learn of a loss, so its readers have to.
-        if !state.is_settled() || (state.losses.last.is_some() && !entry.node.is_shared()) {
+        if !state.is_settled() || (state.losses.last.is_some() && !entry.inode.is_shared()) {
             return;
         }
         if state.written_at.is_some() && state.attributes.links > 0 {
             self.written_file_left_at = Some(Instant::now());
         }
         drop(state);
-        self.entries.remove(&inode);
+        self.entries.remove(&id);
     }
 }

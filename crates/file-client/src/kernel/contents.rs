@@ -1,0 +1,114 @@
+//! Requests that read and change the contents of files.
+
+use std::io::IoSlice;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, WriteFlags};
+use sk_fuse::escort;
+use sk_protocol::storage::{AttributeChanges, Change};
+
+use super::replies::fail;
+use super::{Volume, convert};
+use crate::client::{Client, Result};
+use crate::data::{Parked, Source, Write};
+use crate::handles::OpenFile;
+
+const SMALL_WRITE_BYTES: u32 = 128 << 10;
+
+/// A write, with the two duties that the kernel leaves to us if it is direct.
+pub struct IncomingWrite {
+    write: Write,
+    sync: bool,
+    clears_set_id: bool,
+}
+
+impl IncomingWrite {
+    pub fn new(offset: u64, write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>) -> Self {
+        let source = match owner {
+            _ if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) => Source::WriteBack,
+            Some(_) => Source::Direct,
+            None => Source::WriteThrough,
+        };
+        Self {
+            write: Write { offset, source, append: flags.0 & libc::O_APPEND != 0 },
+            sync: source == Source::Direct && flags.0 & libc::O_DSYNC != 0,
+            clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
+        }
+    }
+}
+
+impl Volume {
+    pub(super) fn serve_read(
+        &self,
+        file: Arc<OpenFile>,
+        range: Range<u64>,
+        into_cache: bool,
+        reply: ReplyData,
+    ) {
+        let answer = |contents: Result<Vec<Bytes>>| match contents {
+            Ok(pieces) => {
+                reply.data_vectored(&pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>())
+            }
+            Err(error) => fail(reply, error),
+        };
+        let client = self.client.clone();
+        self.client.runtime.spawn(async move { client.read(&file, range, into_cache, answer).await });
+    }
+
+    pub(super) fn serve_write(
+        &self,
+        thread: u32,
+        file: Arc<OpenFile>,
+        incoming: IncomingWrite,
+        data: &[u8],
+        reply: ReplyWrite,
+    ) {
+        let IncomingWrite { write, sync, clears_set_id } = incoming;
+        let old_mode = file.inode.state.lock().attributes.mode;
+        let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
+
+        let length = data.len() as u32;
+        if !sync && mode.is_none() {
+            match self.client.try_write(&file, write, data) {
+                Ok(true) => {
+                    reply.written(length);
+                    let is_small = write.source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
+                    return if is_small { escort::follow(thread) } else { escort::leave() };
+                }
+                Ok(false) => {}
+                Err(error) => return fail(reply, error),
+            }
+        }
+        let data = Parked::new(data);
+        let work = async move |client: Arc<Client>| {
+            if mode.is_some() {
+                client.set_attributes(file.inode.id, AttributeChanges { mode, ..Default::default() }).await?;
+                client.notifiers.drop_attributes(&file.inode);
+            }
+            client.write(&file, write, &data).await?;
+            if sync { client.sync(&file).await } else { Ok(()) }
+        };
+        self.serve(reply, work, move |reply, ()| reply.written(length));
+    }
+
+    pub(super) fn serve_fallocate(
+        &self,
+        file: Arc<OpenFile>,
+        range: Range<u64>,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.serve_empty(reply, async move |client| {
+            if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+                client.punch(&file, range.clone()).await?;
+            }
+            if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+                client.sync(&file).await?;
+                client.change(Change::Extend { inode: file.inode.id, size: range.end }).await?;
+            }
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,108 @@
+//! Running a request's work, and telling the kernel how it went.
+
+use std::sync::Arc;
+
+use fuser::{Errno, Generation, ReplyAttr, ReplyEmpty, ReplyEntry, ReplyStatfs};
+use futures::FutureExt;
+use sk_fuse::escort;
+use sk_protocol::storage::{Attributes, FileError, NAME_BYTES_MAX, Space};
+
+use super::Volume;
+use crate::client::{Client, Result};
+
+const STATFS_BLOCK_BYTES: u32 = 4096;
+/// There is no fixed number of inodes, but programs want to see some free.
+const STATFS_FREE_INODES: u64 = 1 << 32;
+
+/// A reply that can carry an error.
+pub trait Refuse: Send + 'static {
+    fn refuse(self, errno: Errno);
+}
+
+macro_rules! can_refuse {
+    ($($reply:ident),*) => {
+        $(impl Refuse for fuser::$reply {
+            fn refuse(self, errno: Errno) {
+                self.error(errno);
+            }
+        })*
+    };
+}
+
+can_refuse! {
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite
+}
+
+/// A fenced node's programs are about to be killed. Until then they wait, and never act on an error.
+pub fn fail(reply: impl Refuse, error: FileError) {
+    match error {
+        FileError::SessionEnded => std::mem::forget(reply),
+        error => reply.refuse(Errno::from_i32(error.errno())),
+    }
+}
+
+pub fn answer_statfs(reply: ReplyStatfs, space: Space) {
+    let block = STATFS_BLOCK_BYTES;
+    let [total, free] = [space.total_bytes, space.free_bytes].map(|bytes| bytes / u64::from(block));
+    let inodes = space.inodes + STATFS_FREE_INODES;
+    reply.statfs(total, free, free, inodes, STATFS_FREE_INODES, block, NAME_BYTES_MAX as u32, block);
+}
+
+impl Volume {
+    /// Answers with the outcome of `work`, which moves to the runtime once it has to wait.
+    pub(super) fn serve<Reply: Refuse, T, Work: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        reply: Reply,
+        work: impl FnOnce(Arc<Client>) -> Work,
+        answer: impl FnOnce(Reply, T) + Send + 'static,
+    ) {
+        let work = work(self.client.clone());
+        let mut serving = Box::pin(async move {
+            match work.await {
+                Ok(value) => answer(reply, value),
+                Err(error) => fail(reply, error),
+            }
+        });
+        let _runtime = self.client.runtime.enter();
+        if serving.as_mut().now_or_never().is_none() {
+            escort::leave();
+            self.client.runtime.spawn(serving);
+        }
+    }
+
+    pub(super) fn serve_empty<Work: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        reply: ReplyEmpty,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
+        self.serve(reply, work, |reply, ()| reply.ok());
+    }
+
+    pub(super) fn serve_entry<Work: Future<Output = Result<Attributes>> + Send + 'static>(
+        &self,
+        reply: ReplyEntry,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
+        let root = self.root;
+        self.serve(reply, work, move |reply, attributes| {
+            reply.entry_with_ttls(
+                &root.attribute_lifetime(),
+                &root.name_lifetime(),
+                &root.attr(&attributes),
+                Generation(0),
+            );
+        });
+    }
+
+    pub(super) fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(
+        &self,
+        reply: ReplyAttr,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
+        let root = self.root;
+        self.serve(reply, work, move |reply, attributes| {
+            reply.attr(&root.attribute_lifetime(), &root.attr(&attributes))
+        });
+    }
+}
