@@ -10,6 +10,9 @@ use crate::StorageClient;
 
 /// A silent leader may be frozen or merely slow, so we keep listening to it while we ask others.
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(300);
+/// The pause between turns grows with the length of the search.
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_millis(250);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer than an election: if others still name a leader that we cannot reach, the link is cut.
 const RELAY_AFTER: Duration = Duration::from_secs(2);
@@ -36,61 +39,94 @@ impl Route {
     }
 }
 
-impl StorageClient {
-    /// Waits for as long as the group has no leader. The request may be delivered more than once.
-    pub async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {
-        let started = Instant::now();
-        let mut patience = match request {
+/// Whom one request goes to next, and when.
+struct Search {
+    started: Instant,
+    /// How long the first node asked may be silent.
+    patience: Duration,
+    listening_to: Vec<Disk>,
+    turn: usize,
+    /// One hint a turn, or two nodes that name each other would keep us spinning.
+    may_follow_hint: bool,
+    next_relay: Instant,
+}
+
+impl Search {
+    fn new(request: &NamesRequest) -> Self {
+        let patience = match request {
             NamesRequest::AwaitLock { .. } | NamesRequest::Recall(_) | NamesRequest::AwaitRecall(..) => {
                 LONG_POLL + ASK_OTHERS_AFTER
             }
             _ => ASK_OTHERS_AFTER,
         };
+        let started = Instant::now();
+        let next_relay = started + RELAY_AFTER;
+        Self { started, patience, listening_to: Vec::new(), turn: 0, may_follow_hint: true, next_relay }
+    }
+
+    /// False if that node has the request already.
+    fn listen_to(&mut self, disk: Disk) -> bool {
+        let is_new = !self.listening_to.contains(&disk);
+        self.listening_to.extend(is_new.then_some(disk));
+        is_new
+    }
+
+    fn stop_listening_to(&mut self, disk: Disk) {
+        self.listening_to.retain(|&other| other != disk);
+    }
+
+    fn until_next_turn(&self) -> Duration {
+        let pause = (self.started.elapsed() / 20).clamp(PAUSE_MIN, PAUSE_MAX);
+        if self.listening_to.is_empty() { pause } else { self.patience.max(pause) }
+    }
+
+    /// Chooses one of the nodes that we are not waiting for.
+    fn next_turn(&mut self, mut disks: Vec<Disk>) -> Option<Route> {
+        self.patience = Duration::ZERO;
+        self.may_follow_hint = true;
+        self.turn += 1;
+        disks.retain(|disk| !self.listening_to.contains(disk));
+        let disk = *disks.get(self.turn % disks.len().max(1))?;
+        if Instant::now() < self.next_relay {
+            return Some(Route::direct(disk));
+        }
+        self.next_relay = Instant::now() + RELAY_AFTER / 4;
+        Some(Route::relayed(disk))
+    }
+}
+
+impl StorageClient {
+    /// Waits for as long as the group has no leader. The request may be delivered more than once.
+    pub async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {
+        let mut search = Search::new(&request);
         let mut attempts = FuturesUnordered::new();
-        let mut listening_to = Vec::new();
         let mut next = Some(*self.0.route.lock());
-        let mut may_follow_hint = true;
-        let mut next_relay = started + RELAY_AFTER;
-        let mut turn = 0;
         loop {
-            if let Some(route) = next.take().filter(|route| !listening_to.contains(&route.disk)) {
-                listening_to.push(route.disk);
+            if let Some(route) = next.take()
+                && search.listen_to(route.disk)
+            {
                 let call = NamesCall { request: request.clone(), relay: route.relays() };
                 attempts.push(async move { (route, self.ask_once(route.disk, call).await) });
             }
-            let pause = (started.elapsed() / 20).clamp(Duration::from_millis(20), Duration::from_millis(250));
-            let wait = if attempts.is_empty() { pause } else { patience.max(pause) };
-            tokio::select! {
-                Some((route, response)) = attempts.next() => {
-                    listening_to.retain(|&disk| disk != route.disk);
-                    match response {
-                        Some(NamesResponse::Answer(answer)) => {
-                            *self.0.route.lock() = route;
-                            return answer;
-                        }
-                        // One hint a turn, or two nodes that name each other would keep us spinning.
-                        Some(NamesResponse::NotLeader(Some((leader, address)))) if may_follow_hint => {
-                            self.learn_address(leader, &address);
-                            may_follow_hint = false;
-                            next = Some(Route::direct(leader));
-                        }
-                        _ => {}
-                    }
+            let (route, response) = tokio::select! {
+                Some(attempt) = attempts.next() => attempt,
+                () = tokio::time::sleep(search.until_next_turn()) => {
+                    next = search.next_turn(self.disks());
+                    continue;
                 }
-                () = tokio::time::sleep(wait) => {
-                    patience = Duration::ZERO;
-                    may_follow_hint = true;
-                    let mut idle = self.disks();
-                    idle.retain(|disk| !listening_to.contains(disk));
-                    turn += 1;
-                    next = idle.get(turn % idle.len().max(1)).map(|&disk| {
-                        if Instant::now() < next_relay {
-                            return Route::direct(disk);
-                        }
-                        next_relay = Instant::now() + RELAY_AFTER / 4;
-                        Route::relayed(disk)
-                    });
+            };
+            search.stop_listening_to(route.disk);
+            match response {
+                Some(NamesResponse::Answer(answer)) => {
+                    *self.0.route.lock() = route;
+                    return answer;
                 }
+                Some(NamesResponse::NotLeader(Some((leader, address)))) if search.may_follow_hint => {
+                    search.may_follow_hint = false;
+                    self.learn_address(leader, &address);
+                    next = Some(Route::direct(leader));
+                }
+                _ => {}
             }
         }
     }

@@ -9,12 +9,12 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sk_protocol::storage::{Blocks, ChunkError, ChunkId, ChunkReply, ChunkRequest, Disk, Receipt};
+use sk_protocol::storage::{Blocks, ChunkError, ChunkId, ChunkReply, ChunkRequest, Disk, DiskMap, Receipt};
 
 use crate::StorageClient;
 use crate::client::Node;
 
-pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// Bounds the memory that a slow or frozen node can tie up here. Beyond it, repair makes the third copy.
 const STRAGGLING_BYTES_MAX: usize = 32 << 20;
@@ -72,13 +72,8 @@ impl StorageClient {
         own_copy: Option<(Disk, Attempt)>,
     ) -> Vec<ChunkError> {
         let map = self.map();
-        let mut ranked = map.ranked(copies.chunk);
-        // A node that the map counts out may be back, so it is the last resort.
-        ranked.extend(map.disks.keys().filter(|&&disk| map.is_down(disk)));
-        let served: Vec<_> = copies.receipts().iter().map(|receipt| receipt.disk).collect();
-        ranked.retain(|disk| !served.contains(disk) && own_copy.as_ref().is_none_or(|(own, _)| own != disk));
-        let (mut healthy, mut doubtful): (VecDeque<_>, VecDeque<_>) =
-            ranked.into_iter().partition(|&disk| self.keeps_up(disk) && !map.is_down(disk));
+        let (mut healthy, mut doubtful) =
+            self.candidates(&map, copies, own_copy.as_ref().map(|(disk, _)| *disk));
 
         let record = |(disk, attempt): (Disk, Attempt)| {
             let copies = copies.clone();
@@ -113,6 +108,21 @@ impl StorageClient {
             self.leave_to_finish(attempts.count(), waiting_for, copies.length);
         }
         refusals
+    }
+
+    /// The nodes that still lack the chunk, best first: the healthy ones, and the doubtful ones.
+    fn candidates(
+        &self,
+        map: &DiskMap,
+        copies: &Copies,
+        own: Option<Disk>,
+    ) -> (VecDeque<Disk>, VecDeque<Disk>) {
+        let mut ranked = map.ranked(copies.chunk);
+        // A node that the map counts out may be back, so it is the last resort.
+        ranked.extend(map.disks.keys().filter(|&&disk| map.is_down(disk)));
+        let served: Vec<_> = copies.receipts().iter().map(|receipt| receipt.disk).chain(own).collect();
+        ranked.retain(|disk| !served.contains(disk));
+        ranked.into_iter().partition(|&disk| self.keeps_up(disk) && !map.is_down(disk))
     }
 
     /// Lets slow nodes' copies go on in the background, and counts them against those nodes meanwhile.
