@@ -198,3 +198,25 @@ fn a_killed_client_dies_completely_even_while_it_waits_for_its_own_mount() {
     });
     storage.iter().for_each(|node| rack.resume(node));
 }
+
+#[test]
+fn a_mount_that_went_silent_mounts_itself_again_and_its_old_descriptors_fail() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.grace_seconds = 5);
+    let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    let mount = rack.pid("mount");
+    user.run(&format!("path = Path({:?}); path.write_text('saved')", rack.files().join("file")));
+    user.run("old = open(path, O_WRONLY); flock(old, LOCK_EX); write(old, b'stale')");
+
+    rack.freeze("mount");
+    // The lock comes free only when the rack has given the mount up.
+    job.run("f = open('file', O_WRONLY); flock(f, LOCK_EX); write(f, b'newer'); close(f)");
+    rack.resume("mount");
+
+    wait_until("it is mounted again", || user.ask("path.is_file()") == "True");
+    assert_eq!(rack.pid("mount"), mount);
+    assert_eq!(user.ask("write(old, b'stale')"), "ENOTCONN");
+    assert_eq!(user.ask("path.read_text()"), "'newer'");
+    user.run("new = open(path, O_WRONLY); flock(new, LOCK_EX | LOCK_NB); write(new, b'newest'); close(new)");
+    assert_eq!(job.ask("Path('file').read_text()"), "'newest'");
+}

@@ -8,7 +8,11 @@ mod scratch;
 mod sharing;
 mod suites;
 
+use std::process::Command;
+
 use sk_testkit::{Rack, Running};
+
+const PUPPET: [&str; 4] = ["python3", "-u", "-c", include_str!("puppet.py")];
 
 /// A Python job that does as it is told, so that a test can interleave the steps of two nodes.
 struct Puppet(Running);
@@ -16,10 +20,14 @@ struct Puppet(Running);
 impl Puppet {
     #[track_caller]
     fn on(rack: &Rack, node: &str) -> Self {
-        let program = ["python3", "-u", "-c", include_str!("puppet.py")];
-        let mut puppet = Self(rack.spawn(&format!("-w {node} -D /rack"), &program));
+        let mut puppet = Self(rack.spawn(&format!("-w {node} -D /rack"), &PUPPET));
         puppet.run("pass");
         puppet
+    }
+
+    /// Outside any job, so it reaches the rack's files through this host's mount.
+    fn on_login_machine() -> Self {
+        Self(sk_testkit::start(Command::new(PUPPET[0]).args(&PUPPET[1..])))
     }
 
     /// A rack with two compute nodes, and a puppet on each.
