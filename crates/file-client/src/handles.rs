@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use fuser::OpenAccMode;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use sk_fuse::ReadPattern;
 use sk_protocol::storage::{FileError, InodeId};
 use sk_storage_client::Hold;
 
@@ -24,6 +25,7 @@ pub struct OpenFile {
     pub access: OpenAccMode,
     /// Losses after this many are this handle's to report.
     pub losses_at_open: u64,
+    pub read_pattern: Mutex<ReadPattern>,
     _hold: Hold,
 }
 
@@ -88,7 +90,14 @@ impl Client {
             Sharing::Shared => inode.state.lock().losses.count,
             Sharing::Scratch(_) => 0,
         };
-        let (_, file) = self.handles.insert(|id| OpenFile { id, inode, access, losses_at_open, _hold: hold });
+        let (_, file) = self.handles.insert(|id| OpenFile {
+            id,
+            inode,
+            access,
+            losses_at_open,
+            read_pattern: Mutex::default(),
+            _hold: hold,
+        });
         let mut state = file.inode.state.lock();
         state.open_handles += 1;
         if file.is_mappable() {

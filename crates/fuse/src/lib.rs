@@ -3,6 +3,7 @@
 
 mod attributes;
 pub mod escort;
+mod forerunner;
 mod ledger;
 mod mount;
 mod page_cache;
@@ -10,6 +11,7 @@ mod table;
 mod watchdog;
 
 pub use attributes::fresh_attributes;
+pub use forerunner::{Forerunner, ReadPattern};
 pub use mount::{Mount, MountSettings, detach_dead_mounts};
 pub use page_cache::{PageCache, PageCacheLimits};
 pub use table::mounts_in;

@@ -9,6 +9,7 @@ pub mod buffer;
 pub mod cpus;
 pub mod descriptors;
 pub mod fault_log;
+pub mod file_handle;
 pub mod frames;
 pub mod heap;
 pub mod launch;

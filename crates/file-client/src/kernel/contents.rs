@@ -47,6 +47,9 @@ impl Volume {
         into_cache: bool,
         reply: ReplyData,
     ) {
+        if into_cache {
+            self.run_ahead(&file, range.clone());
+        }
         let answer = |contents: Result<Vec<Bytes>>| match contents {
             Ok(pieces) => {
                 reply.data_vectored(&pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>())
@@ -55,6 +58,17 @@ impl Volume {
         };
         let client = self.client.clone();
         self.client.runtime.spawn(async move { client.read(&file, range, into_cache, answer).await });
+    }
+
+    fn run_ahead(&self, file: &OpenFile, request: Range<u64>) {
+        // A handle that has lost writes must fail, but the forerunner's newer one would not.
+        if let Some(forerunner) = &self.forerunner
+            && file.inode.state.lock().losses.since(file.losses_at_open).is_ok()
+            && let Some(ahead) =
+                file.read_pattern.lock().advance(request, self.client.budget.read_ahead_bytes)
+        {
+            forerunner.fetch(file.inode.id.0, ahead);
+        }
     }
 
     pub(super) fn serve_write(

@@ -20,7 +20,7 @@ use fuser::{
     RequestId, Version,
 };
 use parking_lot::Mutex;
-use sk_fuse::{Mount, MountSettings, escort};
+use sk_fuse::{Forerunner, Mount, MountSettings, escort};
 use sk_protocol::storage::{Attributes, InodeId, Lock};
 use tokio::sync::Notify;
 
@@ -41,6 +41,7 @@ pub struct Volume {
     client: Arc<Client>,
     root: Root,
     direct_writes: bool,
+    forerunner: Option<Forerunner>,
     directories: Handles<tokio::sync::Mutex<Cursor>>,
     lock_waiters: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
 }
@@ -83,10 +84,13 @@ impl Volume {
             let long_ago = Instant::now() - ATTRIBUTE_LIFETIME;
             client.inodes.remember(directory(root.0, 0), Sharing::Shared, long_ago);
         }
+        // Only a compute node's shared mount has one. A login machine's would be busy when its user unmounts it.
+        let forerunner = (root.0 == InodeId::ROOT).then(|| Forerunner::start(at.into())).transpose()?;
         let volume = Self {
             client: client.clone(),
             root,
             direct_writes: false,
+            forerunner,
             directories: Handles::default(),
             lock_waiters: Arc::default(),
         };

@@ -6,6 +6,7 @@ mod leases;
 mod locks;
 mod scratch;
 mod sharing;
+mod streams;
 mod suites;
 
 use std::process::Command;
