@@ -112,6 +112,11 @@ async fn start_and_wait(
 
 /// Why jobs cannot run yet. An old rack may have repairs to do, which jobs need not wait for.
 fn obstacle(config: &RackConfig, status: &RackStatus, is_new: bool) -> Option<String> {
+    // The managers first hear of a node that was added after their start when it joins.
+    let is_listed = |name| status.nodes.iter().any(|node| node.name == name);
+    if let Some(added) = config.nodes.keys().find(|&&name| name.role != Role::Manager && !is_listed(name)) {
+        return Some(format!("{added} has not joined"));
+    }
     let mut nodes = status.nodes.iter().filter(|node| config.nodes.contains_key(&node.name));
     if let Some(late) = nodes.find(|node| matches!(node.state, NodeState::Down | NodeState::Joining)) {
         let note = late.note.as_ref().map(|note| format!(" ({note})")).unwrap_or_default();
