@@ -104,8 +104,14 @@ impl Roster {
     }
 
     /// Keeps a fault that was told to come later. Returns any that it displaces, which is most likely stale.
+    ///
+    /// A repeat displaces nothing. Waking for the first would have the thread fault again, and so on without end.
     pub fn hold(&mut self, fault: Waiter) -> Option<Waiter> {
-        self.members.get_mut(&fault.thread).expect("it was counted").held_fault.replace(fault)
+        let held = &mut self.members.get_mut(&fault.thread).expect("it was counted").held_fault;
+        match held {
+            Some(held) if (held.process.id, held.page) == (fault.process.id, fault.page) => None,
+            _ => held.replace(fault),
+        }
     }
 
     /// Whether this owner's regions should leave the cache first: it is held, or has not faulted for long.
