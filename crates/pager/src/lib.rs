@@ -3,6 +3,11 @@
 //! Each job has one lock over plain data ([`state`]), and every operation has the same three steps: *plan*
 //! under the lock and mark the pages busy, *do* the slow part without it, then *finish* under it. A fault that
 //! meets a busy page is never waited for. It is noted, and its thread is later woken to fault again.
+//!
+//! - `job` and `space` are what the supervisor calls, and `process` is how we reach into an address space.
+//! - `handler` has the threads that take faults, and `worker` those that work in the background.
+//! - `fill` brings pages in and `evict` takes them out, as `policy` advises. `table` records where each one is.
+//! - `turns` holds threads back when they do not all fit, and `sharing` counts the pages of forked processes once.
 
 mod account;
 mod buffers;

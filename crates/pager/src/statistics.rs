@@ -49,6 +49,19 @@ impl Statistics {
     }
 
     /// A thread waited this long, from when the pager read its fault until it was woken.
+    /// `thread` is the one that waited for these pages, if any did.
+    pub fn record_fetch(&mut self, pages: u64, thread: Option<u32>, took: Duration) {
+        self.fetched_pages += pages;
+        match thread {
+            _ if pages == 0 => {}
+            Some(thread) => {
+                self.misses += 1;
+                self.record_delay(thread, took);
+            }
+            None => self.record_background_work(took),
+        }
+    }
+
     pub fn record_stall(&mut self, stall: Duration) {
         self.stalled += stall;
         let latencies =

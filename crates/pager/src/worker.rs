@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::MutexGuard;
+use sk_memory_client::Urgency;
 use sk_protocol::size::ByteSize;
 
 use crate::evict::{self, Aim};
@@ -13,7 +14,6 @@ use crate::job::{Job, confine_to};
 use crate::state::JobState;
 use crate::table::PAGE;
 use crate::{KillReason, sharing, turns};
-use sk_memory_client::Urgency;
 
 pub fn start(job: &Arc<Job>) -> io::Result<()> {
     (0..job.cpu_count.clamp(1, 8)).try_for_each(|index| {

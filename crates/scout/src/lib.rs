@@ -11,12 +11,13 @@
 //! - `machine` takes those steps, on `registers` and on a `shadow` of the program's memory. Each step keeps a
 //!   `habit`, by which the machine guesses its branch or leaves out its load.
 //! - `shortcut` records some laps of a loop, and keeps only the steps that lead to new pages.
-//! - `scout` drives all of these through one trip.
+//! - `scout` drives all of these through one trip, and a `pathfinder` carries a long loop on from there.
 
 mod arithmetic;
 mod code;
 mod habit;
 mod machine;
+mod pathfinder;
 mod registers;
 mod scout;
 mod shadow;
@@ -24,6 +25,7 @@ mod shortcut;
 mod step;
 mod translate;
 
+pub use pathfinder::Pathfinder;
 pub use scout::{Gait, Scout};
 
 /// The size of the pages that [`Program::touch`] counts in.
@@ -36,6 +38,11 @@ pub trait Program {
 
     /// Copies from within one page, and says whether it could. It must not wait for an absent page.
     fn read(&mut self, address: u64, into: &mut [u8]) -> bool;
+
+    /// The same for part of an array that the scout is going through. It sees nothing more without that, so this may wait.
+    fn read_array(&mut self, address: u64, into: &mut [u8]) -> bool {
+        self.read(address, into)
+    }
 }
 
 /// Known bits, or why they are not.

@@ -8,7 +8,7 @@ use crate::step::{Action, Address, NOWHERE, Operand, Place, Step};
 use crate::{Blame, Program, Value};
 
 /// The thread as the scout imagines it, some way ahead of where it really is.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Machine {
     pub registers: Registers,
     /// `None` if they come from an unknown value.

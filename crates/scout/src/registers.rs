@@ -7,6 +7,7 @@ use crate::{Blame, Value};
 /// One for every [`Register`] number, so that no index needs checking.
 const COUNT: usize = 256;
 
+#[derive(Clone)]
 pub struct Registers {
     /// An unknown register holds its [`Blame`].
     values: [u64; COUNT],

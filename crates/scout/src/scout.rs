@@ -1,13 +1,10 @@
 //! One trip: which step comes next.
 
-use crate::Program;
 use crate::code::Code;
 use crate::machine::Machine;
-use crate::shortcut::{Event, Progress, Recording, slice};
-use crate::step::{NOWHERE, Step};
-
-/// A shortcut ends when it has come to no new page for this many rounds. A round is several laps of the loop.
-const MOST_IDLE_ROUNDS: u32 = 4;
+use crate::shortcut::{Event, Progress, Recording, Shortcut};
+use crate::step::NOWHERE;
+use crate::{Pathfinder, Program};
 
 /// How a scout goes through the code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,12 +34,9 @@ pub struct Scout {
     machine: Machine,
     stage: Stage,
     recording: Recording,
-    shortcut: Vec<Step>,
+    shortcut: Shortcut,
     /// The index of the next step in the code.
     next: usize,
-    /// For how many rounds the shortcut has come to no new page.
-    idle_rounds: u32,
-    laps: u32,
 }
 
 impl Scout {
@@ -61,7 +55,6 @@ impl Scout {
         gait: Gait,
     ) {
         self.machine.reset(registers);
-        self.laps = 0;
         if self.code.is_full() {
             self.code.clear();
         }
@@ -75,33 +68,25 @@ impl Scout {
         let taken = match self.stage {
             Stage::Walking => (0..count).all(|_| self.walk(program)).then_some(count),
             Stage::Recording => self.record(program, count).then_some(count),
-            Stage::Repeating => self.repeat(program, count),
+            Stage::Repeating => {
+                let rounds = self.shortcut.rounds_in(count);
+                self.shortcut.repeat(&mut self.machine, program, rounds)
+            }
         };
         if let Some(step) = self.code.steps.get_mut(self.machine.take_regret()) {
             step.habit.is_needed = true;
         }
-        taken.filter(|_| !self.machine.shadow.is_full())
-    }
-
-    /// How many laps of its loop a shortcut has repeated.
-    pub fn laps(&self) -> u32 {
-        self.laps
-    }
-
-    /// Hurries along a shortcut up to about that lap, with no scattered loads and no reports. Says whether it got there.
-    pub fn skip_to(&mut self, program: &mut impl Program, lap: u32) -> bool {
-        self.machine.shadow.set_skipping(true);
-        let mut goes_on = true;
-        while goes_on && self.laps + self.recording.laps() <= lap {
-            goes_on = self.is_repeating() && !self.machine.shadow.is_full() && self.go_round(program);
+        let taken = taken.filter(|_| !self.machine.shadow.is_full());
+        if taken.is_none() {
+            (self.stage, self.next) = (Stage::Walking, 0);
         }
-        self.machine.shadow.set_skipping(false);
-        goes_on
+        taken
     }
 
-    /// Whether it has found its shortcut.
-    pub fn is_repeating(&self) -> bool {
-        matches!(self.stage, Stage::Repeating)
+    /// One who can go on from here, if the scout is in the middle of a shortcut.
+    pub fn pathfinder(&self) -> Option<Pathfinder> {
+        let is_repeating = matches!(self.stage, Stage::Repeating);
+        is_repeating.then(|| Pathfinder::new(self.machine.clone(), self.shortcut.clone()))
     }
 
     /// Takes the next step. Says whether there is one after it.
@@ -145,38 +130,11 @@ impl Scout {
                 Progress::Recording => {}
                 Progress::NoLoop => return false,
                 Progress::Complete => {
-                    slice(&self.recording, &self.code.steps, &mut self.shortcut);
-                    (self.stage, self.idle_rounds) = (Stage::Repeating, 0);
-                    return !self.shortcut.is_empty();
+                    self.stage = Stage::Repeating;
+                    return self.shortcut.renew(&self.recording, &self.code.steps);
                 }
             }
         }
         true
-    }
-
-    /// Goes round the shortcut a whole number of times.
-    fn repeat(&mut self, program: &mut impl Program, count: u32) -> Option<u32> {
-        let rounds = (count as usize).div_ceil(self.shortcut.len());
-        for _ in 0..rounds {
-            let touches = self.machine.shadow.touches;
-            if !self.go_round(program) {
-                return None;
-            }
-            self.idle_rounds = if self.machine.shadow.touches == touches { self.idle_rounds + 1 } else { 0 };
-            if self.idle_rounds >= MOST_IDLE_ROUNDS {
-                return None;
-            }
-        }
-        Some((rounds * self.shortcut.len()) as u32)
-    }
-
-    /// Takes each step of the shortcut once. Says whether the loop goes on, as it does unless a branch is known to go
-    /// the other way than it was recorded.
-    fn go_round(&mut self, program: &mut impl Program) -> bool {
-        self.laps += self.recording.laps();
-        self.shortcut.iter_mut().all(|step| {
-            let is_taken = self.machine.take(program, step).is_some();
-            is_taken == (step.link == 1) || !self.machine.knows_flags()
-        })
     }
 }

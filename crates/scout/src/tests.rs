@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Gait, PAGE_BYTES, Program, Scout};
+use crate::{Gait, PAGE_BYTES, Pathfinder, Program, Scout};
 
 /// Nothing is mapped here, so to a scout it is all absent.
 const TABLE: u64 = 0x1000_0000_0000;
@@ -146,28 +146,39 @@ const TWO_LEVEL_LOOP: &[&[u8]] = &[
     &[0xcc; 16],
 ];
 
-#[test]
-fn a_scout_skips_laps_without_their_reads_and_then_finds_the_rest() {
-    let (pages, places) = (random_words(1 << 20, TABLE_PAGES), random_words(2000, 1 << 20));
+/// Far more than a scout's own memory could hold.
+const LONG_LOOP: usize = 40_000;
+
+/// Gives `check` a pathfinder near the start of a long loop, and the pages that the loop wants, in order.
+fn with_pathfinder(check: impl FnOnce(Pathfinder, ThisProcess, Vec<u64>)) {
+    let (pages, places) = (random_words(1 << 20, TABLE_PAGES), random_words(LONG_LOOP, 1 << 20));
     let addresses: Vec<u64> = pages.iter().map(|page| TABLE + page * PAGE_BYTES).collect();
     let pointers: Vec<u64> =
         places.iter().map(|&place| &raw const addresses[place as usize] as u64).collect();
     let (code, mut scout) = (TWO_LEVEL_LOOP.concat(), Scout::default());
     let (mut process, _) =
         trip(&mut scout, code.as_ptr() as u64, [pointers.as_ptr() as u64, 100], Gait::Walk);
+    assert!(scout.pathfinder().is_none());
 
     let mut registers = [0; 16];
-    (registers[RDI], registers[RSI]) = (pointers.as_ptr() as u64, 2000);
+    (registers[RDI], registers[RSI]) = (pointers.as_ptr() as u64, LONG_LOOP as u64);
     scout.set_out(&mut process, code.as_ptr() as u64, &registers, Gait::Shortcut);
-    while !scout.is_repeating() {
+    while scout.pathfinder().is_none() {
         scout.advance(&mut process, 16).unwrap();
     }
     (process.table_pages, process.reads) = Default::default();
-    assert!(scout.skip_to(&mut process, 1500));
-    assert!(process.table_pages.is_empty() && process.reads < 20, "{} reads", process.reads);
-    while scout.advance(&mut process, 16).is_some() {}
-    let wanted = places[1520..].iter().map(|&place| pages[place as usize]);
-    assert!(BTreeSet::from_iter(process.table_pages).is_superset(&wanted.collect()));
+    let wanted = places[100..].iter().map(|&place| pages[place as usize]);
+    check(scout.pathfinder().unwrap(), process, wanted.collect());
+}
+
+#[test]
+fn two_pathfinders_that_share_a_long_loop_find_all_its_pages_and_stop_at_its_end() {
+    with_pathfinder(|pathfinder, mut process, wanted| {
+        let mut both = [pathfinder.clone(), pathfinder];
+        let _ = (0..).find(|&leg| both[leg as usize % 2].take_leg(&mut process, leg).is_none());
+        assert!(process.reads < LONG_LOOP as u32 * 9 / 8, "{} reads", process.reads);
+        assert!(BTreeSet::from_iter(process.table_pages).is_superset(&wanted.into_iter().collect()));
+    });
 }
 
 /// A panic would take the whole compute node down.
@@ -195,7 +206,7 @@ fn no_code_and_no_registers_can_make_a_scout_panic() {
         let (registers, instruction) = (std::array::from_fn(|_| word()), word());
         scout.set_out(&mut noise, instruction, &registers, [Gait::Walk, Gait::Shortcut][round % 2]);
         (0..8).all(|_| scout.advance(&mut noise, 128).is_some());
-        scout.skip_to(&mut noise, scout.laps() + 64);
+        scout.pathfinder().and_then(|mut pathfinder| pathfinder.take_leg(&mut noise, 1));
     }
 }
 

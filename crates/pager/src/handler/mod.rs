@@ -3,8 +3,7 @@
 //! Occasional faults wake a *sleeper*. That crosses CPUs twice, which costs several times what the fetch does,
 //! so while faults are frequent the sleepers hand over to a *poller* on each of the job's CPUs.
 
-mod mailbox;
-mod poller;
+mod pollers;
 mod sleeper;
 
 use std::io;
@@ -16,7 +15,7 @@ use rustix::event::{EventfdFlags, Timespec, epoll, eventfd};
 use sk_protocol::page::SpaceId;
 use sk_sys::userfaultfd::{Event, Fault};
 
-use self::poller::Pollers;
+use self::pollers::Pollers;
 use crate::fill::Filler;
 use crate::job::Job;
 use crate::process::Process;

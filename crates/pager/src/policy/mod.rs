@@ -2,9 +2,11 @@
 
 pub mod appetite;
 mod geometry;
+pub mod itinerary;
 pub mod load;
 pub mod readahead;
 pub mod replacement;
 pub mod scouting;
+pub mod tally;
 
 pub use geometry::{Geometry, Headroom};

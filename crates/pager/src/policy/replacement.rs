@@ -9,6 +9,8 @@ use crate::table::{Entry, Page, PageTable, REGION, Tick};
 
 /// Pages younger than this stay, so that an instruction that needs several can always get them all.
 pub const YOUNGEST_VICTIM: u64 = 128;
+/// The staleness of a page whose next use has been foreseen. It goes only if nothing else can.
+const AWAITED: u64 = 0;
 const SAMPLES: u64 = 256;
 /// The share of the cache that may be evicted at any time. A larger one makes denser, cheaper batches.
 const ELIGIBLE_SHARE: usize = 4;
@@ -36,6 +38,9 @@ pub enum Reason {
 
 /// The entry of a page that comes back into the cache.
 pub fn refilled(entry: Entry, page: Page, now: Tick, geometry: &Geometry, reason: Reason) -> Entry {
+    if entry.is_awaited(now) {
+        return entry;
+    }
     let (heat, absence) = (entry.heat(), entry.age(now));
     let earned = (4 * geometry.limit / absence.max(1)).max(1).ilog2().min(MOST_HEAT);
     let averaged = if earned > heat { (heat + earned).div_ceil(2) } else { (heat + earned) / 2 };
@@ -59,17 +64,29 @@ fn is_kept(page: Page, absence: u64, geometry: &Geometry) -> bool {
 /// How ready a page is to leave, or `None` if it may not.
 pub fn staleness(entry: Entry, now: Tick, grace: u64) -> Option<u64> {
     let age = entry.age(now);
-    (entry.is_settled() && age >= YOUNGEST_VICTIM).then(|| age.saturating_sub(grace) >> entry.heat())
+    match entry.is_settled() {
+        true if entry.is_awaited(now) => Some(AWAITED),
+        true if age >= YOUNGEST_VICTIM => Some(AWAITED + 1 + (age.saturating_sub(grace) >> entry.heat())),
+        _ => None,
+    }
 }
 
-/// Estimates the staleness that marks out the stalest part of the cache.
-pub fn threshold<'a>(
+/// What a sample of the cache shows.
+#[derive(Clone, Copy, Default)]
+pub struct Survey {
+    /// The staleness that marks out the stalest part.
+    pub threshold: u64,
+    /// The share that is kept for uses that are known to be coming.
+    pub awaited: f32,
+}
+
+pub fn survey<'a>(
     tables: impl Iterator<Item = &'a PageTable>,
     cached: u64,
     now: Tick,
     grace: u64,
     is_turn: bool,
-) -> u64 {
+) -> Survey {
     // An odd step does not fall in with the regions' size.
     let step = (cached / SAMPLES) | 1;
     let mut skip = now.0 % step;
@@ -84,7 +101,11 @@ pub fn threshold<'a>(
     }
     samples.sort_unstable_by(|a, b| b.cmp(a));
     let share = if is_turn { ELIGIBLE_SHARE_IN_A_TURN } else { ELIGIBLE_SHARE };
-    samples.get(samples.len() / share).copied().unwrap_or(0)
+    let others = samples.partition_point(|&staleness| staleness > AWAITED);
+    Survey {
+        threshold: samples.get((samples.len() / share).min(others / 2)).copied().unwrap_or(0),
+        awaited: (samples.len() - others) as f32 / samples.len().max(1) as f32,
+    }
 }
 
 #[cfg(test)]
@@ -107,6 +128,15 @@ mod tests {
     fn a_page_that_keeps_coming_back_at_once_outlasts_a_scan() {
         let (hot, scanned) = (after(&[100, 100], 0, Reason::Miss), after(&[8 * LIMIT], 0, Reason::Pattern));
         assert!(staleness(hot, Tick(4 * LIMIT), 0) < staleness(scanned, Tick(LIMIT / 2), 0));
+    }
+
+    #[test]
+    fn a_page_whose_use_is_foreseen_goes_last_but_can_go() {
+        let (now, hot) = (Tick(LIMIT), after(&[100, 100], 0, Reason::Miss));
+        let awaited = Entry::default().with(Entry::CACHED).stamped(Tick(2 * LIMIT));
+        assert!(staleness(awaited, now, 0) < staleness(hot.stamped(Tick(LIMIT - 256)), now, 0));
+        assert!(staleness(awaited, now, 0).is_some());
+        assert!(staleness(awaited, Tick(3 * LIMIT), 0) > staleness(hot, Tick(3 * LIMIT), 0));
     }
 
     #[test]

@@ -6,24 +6,17 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
+use sk_scout::Gait;
 
 use super::Geometry;
+use super::tally::{MISS, Tally};
 use crate::table::{Page, Tick};
-
-/// Rough costs in nanoseconds. Only their ratios matter.
-const MISS: f32 = 30_000.0;
-const PAGE_IN_A_BATCH: f32 = 7_000.0;
-const STEP: f32 = 6.0;
-const READ: f32 = 1_000.0;
 
 const SHALLOWEST: f32 = 8.0;
 const DEEPEST: u64 = 1024;
-/// A party may go this many times as far.
-const PARTY_DEPTH: u64 = 2;
-/// A trip that finds this many pages shows where its time goes.
+/// A trip must have been cut off at this many pages, to be carried on as an expedition.
 const LONG_TRIP: u32 = 64;
 const LONGEST_PAUSE: u32 = 2048;
-const RETRACED_PAGES: u32 = 16;
 const MOST_SITES: usize = 4096;
 const MOST_PROBES: usize = 64;
 /// A trip that ends by itself does not get its probe for nothing, so only one in this many leaves one.
@@ -39,15 +32,7 @@ pub struct Scouting {
 }
 
 /// The instruction that a trip begins at, and how it goes.
-pub type Route = (u64, Way);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Way {
-    Walk,
-    Shortcut,
-    /// A shortcut that idle CPUs share.
-    Party,
-}
+pub type Route = (u64, Gait);
 
 #[derive(Clone, Copy)]
 struct Site {
@@ -61,23 +46,9 @@ struct Site {
     /// How many misses to let pass before the next trip, and how many it was last time.
     resting: u32,
     pause: u32,
-    /// Its last long trip went mostly on reads, which is what a party can share.
-    suits_a_party: bool,
-}
-
-/// What a trip has done so far.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Tally {
-    pub found: u32,
-    /// By the others in its party, at no cost to it.
-    pub found_by_guests: u32,
-    pub steps: u32,
-    pub reads: u32,
-    /// Cached pages that it has come to, and that a trip has only just come to or fetched.
-    pub retraced: u32,
-    /// The other cached pages.
-    pub fresh: u32,
-    cost_at_last_find: f32,
+    /// The same two for long trips before the next expedition.
+    waiting: u32,
+    wait: u32,
 }
 
 impl Site {
@@ -89,33 +60,15 @@ impl Site {
             trips: 0,
             resting: 4,
             pause: 4,
-            suits_a_party: false,
+            waiting: 0,
+            wait: 0,
         }
     }
 }
 
-impl Tally {
-    fn cost(&self) -> f32 {
-        self.steps as f32 * STEP + self.reads as f32 * READ + self.found as f32 * PAGE_IN_A_BATCH
-    }
-
-    pub fn add_find(&mut self) {
-        self.found += 1;
-        self.cost_at_last_find = self.cost();
-    }
-
-    /// The thread has missed a page that the last trip overlooked, and what follows is there already.
-    fn is_retracing(&self) -> bool {
-        self.retraced >= RETRACED_PAGES && self.retraced > 8 * (self.found + self.fresh) && self.found < 4
-    }
-
-    /// A trip may risk a little, and then lives on what it finds.
-    pub fn may_go_on(&self, depth: u32) -> bool {
-        let risk = (1.0 + depth as f32 / 64.0) * MISS;
-        !self.is_retracing()
-            && self.found < depth
-            && self.cost() < risk + self.cost_at_last_find.min(self.found as f32 * MISS)
-    }
+/// The most pages that are fetched for a thread at one time.
+pub fn deepest(geometry: &Geometry) -> u64 {
+    (geometry.limit / 64).min(DEEPEST)
 }
 
 impl Scouting {
@@ -135,34 +88,30 @@ impl Scouting {
     }
 
     /// How a trip from this instruction should go and how many pages it may find, if there is to be one.
-    pub fn plan(&mut self, instruction: u64, geometry: &Geometry) -> Option<(Way, u32)> {
+    pub fn plan(&mut self, instruction: u64, geometry: &Geometry) -> Option<(Gait, u32)> {
         if self.sites.len() >= MOST_SITES {
             self.sites.clear();
         }
-        let way = self.choose_way(instruction)?;
-        let site = self.sites.get_mut(&(instruction, way))?;
-        let scouts = if way == Way::Party { PARTY_DEPTH } else { 1 };
-        let deepest = (scouts * (geometry.limit / 64).min(DEEPEST)) as f32;
-        site.depth = (site.depth * (0.4 + site.accuracy)).min(deepest).max(SHALLOWEST);
-        Some((way, site.depth as u32))
+        let gait = self.choose_gait(instruction)?;
+        let site = self.sites.get_mut(&(instruction, gait))?;
+        site.depth = (site.depth * (0.4 + site.accuracy)).min(deepest(geometry) as f32).max(SHALLOWEST);
+        Some((gait, site.depth as u32))
     }
 
-    fn choose_way(&mut self, instruction: u64) -> Option<Way> {
-        let mut ways = &[Way::Walk, Way::Shortcut][..];
-        if let Some(&alone) = self.sites.get(&(instruction, Way::Shortcut)).filter(|site| site.suits_a_party)
-        {
-            self.sites.entry((instruction, Way::Party)).or_insert(Site { gain: 2.0 * alone.gain, ..alone });
-            ways = &[Way::Walk, Way::Shortcut, Way::Party];
-        }
+    fn choose_gait(&mut self, instruction: u64) -> Option<Gait> {
         let is_curious = rand::random_ratio(1, 16);
-        let appeal = |&way| {
-            let site = self.sites.entry((instruction, way)).or_insert_with(Site::new);
+        let appeal = |gait| {
+            let site = self.sites.entry((instruction, gait)).or_insert_with(Site::new);
             site.resting = site.resting.saturating_sub(1);
             // One that has been losing is tried when its rest is over, or it could never win again.
             let promise = if site.gain > 0.0 { site.gain } else { f32::INFINITY };
-            (site.resting == 0).then(|| (if is_curious { rand::random() } else { promise }, way))
+            (site.resting == 0).then(|| (if is_curious { rand::random() } else { promise }, gait))
         };
-        ways.iter().filter_map(appeal).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, way)| way)
+        [Gait::Walk, Gait::Shortcut]
+            .into_iter()
+            .filter_map(appeal)
+            .max_by(|a, b| a.0.total_cmp(&b.0))
+            .map(|(_, gait)| gait)
     }
 
     /// Takes a trip's result, and says whether to leave out the last page that it found.
@@ -173,10 +122,7 @@ impl Scouting {
             site.gain -= (1.0 - MEMORY) * tally.cost();
             return false;
         }
-        let found = tally.found + tally.found_by_guests;
-        if found >= LONG_TRIP {
-            site.suits_a_party = tally.reads as f32 * READ > 2.0 * tally.steps as f32 * STEP;
-        }
+        let found = tally.found;
         let gain = found as f32 * site.accuracy.min(1.0) * MISS - tally.cost();
         site.gain = MEMORY * site.gain + (1.0 - MEMORY) * gain;
         site.trips = site.trips.wrapping_add(1);
@@ -195,5 +141,20 @@ impl Scouting {
         self.probes.drain(..(self.probes.len() + 1).saturating_sub(MOST_PROBES));
         self.probes.push_back((probe, instruction, now));
         true
+    }
+
+    /// Whether a trip that was cut off in the middle of a loop, with this many pages, should go on as an expedition.
+    pub fn favours_expedition(&mut self, route: Route, found: u32) -> bool {
+        let is_promising = |site: &&mut Site| found >= LONG_TRIP && site.accuracy > 0.75;
+        let Some(site) = self.sites.get_mut(&route).filter(is_promising) else { return false };
+        site.waiting = site.waiting.saturating_sub(1);
+        site.waiting == 0
+    }
+
+    pub fn expedition_ended(&mut self, route: Route, has_paid: bool) {
+        if let Some(site) = self.sites.get_mut(&route) {
+            site.wait = if has_paid { 0 } else { LONGEST_PAUSE.min(2 * site.wait + 2) };
+            site.waiting = site.wait;
+        }
     }
 }

@@ -12,6 +12,8 @@ const STAMP_SHIFT: u32 = 10;
 const STAMP_MASK: u64 = (1 << (32 - STAMP_SHIFT)) - 1;
 /// Stamps wrap after 256 GiB of fills, which can mislead the policy for a moment and nothing else.
 const PAGES_PER_STAMP: u64 = 16;
+/// A stamp that is at most this many ahead of the clock lies in the future.
+const FUTURE_STAMPS: u64 = 1 << 17;
 
 impl Entry {
     /// The page has a place in the cache: the kernel has it, or it is on its way in.
@@ -60,7 +62,7 @@ impl Entry {
         Self(self.0 & !(Self::HOTTEST << HEAT_SHIFT) | heat.min(Self::HOTTEST) << HEAT_SHIFT)
     }
 
-    /// Records that the page enters or leaves the cache now.
+    /// Records when the page enters or leaves the cache, or when it is known to be used.
     pub fn stamped(self, now: Tick) -> Self {
         Self(
             self.0 & ((1 << STAMP_SHIFT) - 1)
@@ -68,9 +70,17 @@ impl Entry {
         )
     }
 
-    /// How many pages have been filled since this one entered the cache or left it.
+    /// How many pages have been filled since this one was stamped.
     pub fn age(self, now: Tick) -> u64 {
-        ((now.0 / PAGES_PER_STAMP).wrapping_sub(u64::from(self.0 >> STAMP_SHIFT)) & STAMP_MASK)
-            * PAGES_PER_STAMP
+        if self.is_awaited(now) { 0 } else { self.stamps_before(now) * PAGES_PER_STAMP }
+    }
+
+    /// It has been stamped with the time of a use that is still to come.
+    pub fn is_awaited(self, now: Tick) -> bool {
+        self.stamps_before(now) > STAMP_MASK - FUTURE_STAMPS
+    }
+
+    fn stamps_before(self, now: Tick) -> u64 {
+        (now.0 / PAGES_PER_STAMP).wrapping_sub(u64::from(self.0 >> STAMP_SHIFT)) & STAMP_MASK
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sk_protocol::page::{Digest, REGION_PAGES};
 
-use super::{Entry, Ledger, Page, REGION};
+use super::{Entry, Ledger, Page, REGION, Tick};
 
 pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
@@ -108,7 +108,7 @@ impl Region {
             .then(|| self.frames.as_ref().expect("a page is shared")[slot(page)])
     }
 
-    /// The one place where an entry changes, so that every count follows.
+    /// The one place where an entry's flags change, so that every count follows.
     pub fn set(&mut self, page: Page, new: Entry, ledger: &mut Ledger) {
         if let Some(frame) = self.frame(page).filter(|_| !new.has(Entry::SHARED)) {
             ledger.leave_frame(frame, new.has(Entry::STORED) && !new.has(Entry::CACHED));
@@ -124,6 +124,11 @@ impl Region {
         if self.shared == 0 {
             self.frames = None;
         }
+    }
+
+    /// Records a use of the page, now or to come. No count depends on that.
+    pub fn stamp(&mut self, page: Page, used: Tick) {
+        self.entries[slot(page)] = self.entry(page).stamped(used);
     }
 
     /// Records which version the memory nodes have. `None` means that they have none.

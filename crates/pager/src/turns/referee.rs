@@ -51,6 +51,7 @@ impl<'a> Referee<'a> {
             members.retain(|_, member| member.faults.all > 0);
             if members.is_empty() {
                 state.roster.has_referee = false;
+                state.expeditions.end_all();
                 return;
             }
             let heavy = members.iter().filter(|(_, member)| member.faults.cost() >= HEAVY);

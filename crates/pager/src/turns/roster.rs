@@ -14,8 +14,8 @@ const MOST_GRACE: u32 = 512;
 
 #[derive(Default)]
 pub struct Roster {
-    /// Faults are counted only while there is a referee.
-    pub(super) has_referee: bool,
+    /// Faults are counted only while there is a referee, which also ends expeditions when they stop.
+    pub has_referee: bool,
     pub is_turn: bool,
     pub(super) has_held_threads: bool,
     pub(super) prospects: Prospects,

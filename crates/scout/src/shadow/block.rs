@@ -21,6 +21,7 @@ enum State {
     Blamed = 4,
 }
 
+#[derive(Clone)]
 pub struct Block {
     data: Padded,
     /// A [`State`] for each byte. The padding's are `Unknown`.

@@ -10,14 +10,16 @@ use crate::{Blame, PAGE_BYTES, Program, Value};
 
 /// A trip ends when it has used this many.
 const MOST_BLOCKS: usize = 2048;
+/// A shortcut forgets blocks before there are fewer than this many left for its next round.
+const SPARE_BLOCKS: usize = 512;
 /// The size of the two tables of recent things. Each thing has one slot, chosen by its number.
 const RECENT: usize = 512;
 /// A stream, which is a step that goes through an array, has this many blocks read at once.
 const STREAM_BLOCKS: usize = 16;
-/// How far ahead a stream is asked for. Scouts that skip share one trip, and so get through more of it.
+/// How far ahead a stream is asked for.
 const PAGES_AHEAD: i64 = 8;
-const PAGES_AHEAD_OF_SKIPS: i64 = 24;
 
+#[derive(Clone)]
 pub struct Shadow {
     blocks: Vec<Block>,
     /// Each block's index in `blocks`.
@@ -29,8 +31,9 @@ pub struct Shadow {
     /// Counts the pages that have been reported.
     pub touches: u16,
     /// Another scout covers this stretch of the loop, so this one reports nothing.
-    is_skipping: bool,
-    pages_ahead: i64,
+    pub is_skipping: bool,
+    /// How many blocks there were after the first round of a shortcut. The loop's variables are among those.
+    lasting_blocks: Option<usize>,
 }
 
 impl Default for Shadow {
@@ -42,7 +45,7 @@ impl Default for Shadow {
             recent_pages: [0; _],
             touches: 0,
             is_skipping: false,
-            pages_ahead: PAGES_AHEAD,
+            lasting_blocks: None,
         }
     }
 }
@@ -53,12 +56,17 @@ impl Shadow {
         self.by_number.clear();
         self.recent_blocks.fill((u64::MAX, 0));
         self.recent_pages.fill(0);
-        self.pages_ahead = PAGES_AHEAD;
+        self.lasting_blocks = None;
     }
 
-    /// A scout that has skipped once looks further ahead for the rest of its trip.
-    pub fn set_skipping(&mut self, is_skipping: bool) {
-        (self.is_skipping, self.pages_ahead) = (is_skipping, PAGES_AHEAD_OF_SKIPS);
+    /// Makes room for the next round of a shortcut. What was stored to the blocks that go is forgotten.
+    pub fn end_round(&mut self) {
+        let lasting = *self.lasting_blocks.get_or_insert(self.blocks.len());
+        if self.blocks.len() > MOST_BLOCKS - SPARE_BLOCKS && lasting < MOST_BLOCKS - 2 * SPARE_BLOCKS {
+            self.blocks.truncate(lasting);
+            self.by_number.retain(|_, index| (*index as usize) < lasting);
+            self.recent_blocks.fill((u64::MAX, 0));
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -120,7 +128,7 @@ impl Shadow {
 
     /// A scout is blind from where its array is absent, so the array has to be fetched well before.
     fn touch_ahead(&mut self, program: &mut impl Program, address: u64, direction: i64) {
-        for pages in 1..=self.pages_ahead {
+        for pages in 1..=PAGES_AHEAD {
             self.touch(program, address.wrapping_add_signed(direction * pages * PAGE_BYTES as i64));
         }
     }
@@ -129,7 +137,8 @@ impl Shadow {
     fn read(&mut self, program: &mut impl Program, number: u64, is_stream: bool) {
         let count = if is_stream { STREAM_BLOCKS } else { 1 };
         let (first, mut real) = (number - number % count as u64, [[0; BLOCK_BYTES]; STREAM_BLOCKS]);
-        let is_read = program.read(first * BLOCK_BYTES as u64, real[..count].as_flattened_mut());
+        let (address, into) = (first * BLOCK_BYTES as u64, real[..count].as_flattened_mut());
+        let is_read = if is_stream { program.read_array(address, into) } else { program.read(address, into) };
         for (number, real) in (first..).zip(&real[..count]) {
             if let Some(index) = self.find(number).or_else(|| self.add(number)) {
                 self.blocks[index].fill_unread(real, is_read);

@@ -53,16 +53,16 @@ impl Recording {
         if self.laps == 1 {
             // In the first lap every page is new, so it cannot show which steps keep finding new ones.
             self.events.clear();
-        } else if self.laps > MOST_LAPS || self.events.len() >= ENOUGH_STEPS {
+        } else if self.laps > MOST_LAPS || (self.events.len() >= ENOUGH_STEPS && self.is_even()) {
             return Progress::Complete;
         }
         self.lap_starts.push(self.events.len());
         Progress::Recording
     }
 
-    /// How many laps are in `events`, and so in one round of the shortcut.
-    pub fn laps(&self) -> u32 {
-        self.laps.saturating_sub(1).max(1)
+    /// A merge takes from its two sides in turn. With an odd number of laps, one side would get ever further ahead.
+    fn is_even(&self) -> bool {
+        self.lap_starts.len().is_multiple_of(2) || self.lap_starts.len() == 1
     }
 
     /// The step that began the trip, by missing a page.

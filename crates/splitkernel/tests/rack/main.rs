@@ -17,6 +17,7 @@ mod memory_faults;
 mod memory_service;
 mod operators;
 mod outside_programs;
+mod scouts;
 mod security;
 mod semantics;
 mod shared_memory;

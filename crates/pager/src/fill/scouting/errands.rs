@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 
-use super::party::Party;
 use crate::fill::claim::{Fill, claim};
+use crate::fill::finish::hold_back;
 use crate::fill::load::Loaded;
 use crate::fill::{Filler, SMALL_FILL, install, load};
 use crate::policy::replacement::Reason;
@@ -28,34 +28,30 @@ struct Errand {
 pub struct Errands {
     any: AtomicBool,
     queue: Mutex<VecDeque<Errand>>,
-    is_inviting: AtomicBool,
-    party: Mutex<Option<Arc<Party>>>,
+    /// Whether an expedition has work too.
+    for_expeditions: AtomicBool,
 }
 
 impl Errands {
     pub fn any(&self) -> bool {
-        self.any.load(Relaxed) || self.is_inviting()
+        self.any.load(Relaxed) || self.any_for_expeditions()
     }
 
-    pub fn is_inviting(&self) -> bool {
-        self.is_inviting.load(Relaxed)
+    pub fn any_for_expeditions(&self) -> bool {
+        self.for_expeditions.load(Relaxed)
     }
 
-    /// A job has room for one party at a time, as that takes all its idle CPUs.
-    pub(super) fn invite(&self, party: &Arc<Party>) {
-        let mut current = self.party.lock();
-        current.get_or_insert_with(|| party.clone());
-        self.is_inviting.store(true, Relaxed);
+    /// Idle pollers spin on this, so it is written only to change it.
+    pub fn set_for_expeditions(&self, any: bool) {
+        if self.any_for_expeditions() != any {
+            self.for_expeditions.store(any, Relaxed);
+        }
     }
 
-    pub(super) fn withdraw(&self, party: &Arc<Party>) {
-        let mut current = self.party.lock();
-        current.take_if(|current| Arc::ptr_eq(current, party));
-        self.is_inviting.store(current.is_some(), Relaxed);
-    }
-
-    pub(super) fn invitation(&self) -> Option<Arc<Party>> {
-        self.party.lock().clone()
+    /// Keeps off the job's lock for a moment, or until an expedition has work.
+    pub(super) fn await_change(&self) {
+        std::thread::yield_now();
+        (0..256).take_while(|_| !self.any_for_expeditions()).for_each(|_| std::hint::spin_loop());
     }
 
     pub(super) fn add(&self, space: SpaceId, pages: &[Page]) {
@@ -65,7 +61,7 @@ impl Errands {
     }
 
     fn take(&self) -> Option<Errand> {
-        let mut queue = self.queue.lock();
+        let mut queue = self.any.load(Relaxed).then(|| self.queue.lock())?;
         self.any.store(queue.len() > 1, Relaxed);
         queue.pop_front()
     }
@@ -74,12 +70,21 @@ impl Errands {
 impl Filler<'_> {
     /// Runs the oldest errand, if there is one.
     pub fn run_errand(&mut self) -> bool {
-        let Some(errand) = self.job.errands.take() else { return false };
-        let mut state = self.job.lock_urgently();
-        let claimed = claim_all(&mut state, errand);
+        let Some(Errand { space, pages }) = self.job.errands.take() else { return false };
+        self.fetch_scattered(self.job.lock_urgently(), space, pages);
+        true
+    }
+
+    /// Fills those of a few pages that are still absent and have room.
+    pub(super) fn fetch_scattered(
+        &mut self,
+        mut state: MutexGuard<JobState>,
+        space: SpaceId,
+        pages: Vec<Page>,
+    ) {
+        let claimed = claim_all(&mut state, space, pages);
         self.job.settle(state);
         claimed.inspect(|(process, fills)| self.fill_all(process, fills));
-        true
     }
 
     fn fill_all(&mut self, process: &Process, fills: &[Fill]) {
@@ -105,7 +110,7 @@ impl Filler<'_> {
         }
         space.table.update(&missing, ledger, |entry| entry.without(Entry::RESIDENCY));
         if !missing.is_empty() {
-            crate::fill::hold_back(job, space, &mut waiters);
+            hold_back(job, space, &mut waiters);
         }
         job.progress.notify_all();
         job.settle_waking(state, waiters);
@@ -113,10 +118,7 @@ impl Filler<'_> {
 }
 
 /// Claims those pages that are still absent and have room, each by itself.
-fn claim_all(
-    state: &mut JobState,
-    Errand { space: id, mut pages }: Errand,
-) -> Option<(Arc<Process>, Vec<Fill>)> {
+fn claim_all(state: &mut JobState, id: SpaceId, mut pages: Vec<Page>) -> Option<(Arc<Process>, Vec<Fill>)> {
     let room = state.room();
     if room < state.geometry.batch as i64 {
         state.ran_out_of_room();

@@ -6,10 +6,11 @@ use rustc_hash::FxHashSet;
 use sk_scout::Program;
 
 use crate::job::Job;
-use crate::policy::scouting::Tally;
+use crate::policy::readahead::Readahead;
+use crate::policy::tally::Tally;
 use crate::process::Process;
 use crate::state::JobState;
-use crate::table::{Entry, PAGE, Page, REGION, addresses_of};
+use crate::table::{Entry, PAGE, Page, REGION, Tick, addresses_of};
 
 /// No program has a page beyond this.
 const LAST_PAGE: Page = (1 << 35) - 1;
@@ -62,14 +63,13 @@ impl<'a> Lookout<'a> {
                 let is_retraced = entry.age(ledger.now) < lately;
                 *(if is_retraced { &mut self.tally.retraced } else { &mut self.tally.fresh }) += 1;
                 // We seldom get to know that a cached page is in use.
-                region.set(page, entry.stamped(ledger.now), ledger);
+                if !entry.is_awaited(ledger.now) {
+                    region.stamp(page, ledger.now);
+                }
             } else if entry.has(Entry::BUSY) {
                 self.busy.push(page);
-            } else if (entry.has(Entry::STORED) || entry.has_been_cached())
-                && !entry.has(Entry::CACHED)
+            } else if is_worth_fetching(entry, page, &space.readahead, since)
                 && self.seen.insert(page)
-                // A stream has to miss at its frontier to go on.
-                && !space.readahead.expects_batch_at(page, since)
                 && !space.scouting.is_probe(page)
             {
                 self.found.push(page);
@@ -94,4 +94,11 @@ impl<'a> Lookout<'a> {
         inside.pagemap.entries(addresses_of(&(page..page + 1))).is_ok_and(|entries| entries[0].is_held())
             && self.present.insert(page)
     }
+}
+
+/// Whether it has been evicted, and is not the frontier of a stream that has moved `since`: that has to be missed.
+pub fn is_worth_fetching(entry: Entry, page: Page, readahead: &Readahead, since: Tick) -> bool {
+    (entry.has(Entry::STORED) || entry.has_been_cached())
+        && !entry.has(Entry::CACHED)
+        && !readahead.expects_batch_at(page, since)
 }

@@ -12,12 +12,21 @@ use crate::table::Page;
 
 /// Each takes up to 1.5 MiB of the monitor's own allowance.
 const MOST_SCOUTS: usize = 16;
+/// And each of these up to 1 MiB.
+const MOST_PATHFINDERS: usize = 12;
 /// A program may rewrite its code, so a scout starts afresh after this many trips.
 const TRIPS_PER_LIFE: u32 = 4096;
 /// Its mappings and threads change sooner.
 const TRIPS_PER_SURVEY: u32 = 128;
 
-pub struct Scouts(Mutex<Vec<Option<Box<Posted>>>>);
+pub struct Scouts {
+    idle: Mutex<Vec<Option<Box<Posted>>>>,
+    permits: Permit,
+}
+
+/// Leave to keep one pathfinder.
+#[derive(Clone, Default)]
+pub struct Permit(Arc<()>);
 
 /// A scout, and the process that it knows.
 #[derive(Default)]
@@ -43,12 +52,16 @@ impl Posted {
 impl Scouts {
     /// None is made until it is needed.
     pub fn new() -> Self {
-        Self(Mutex::new((0..MOST_SCOUTS).map(|_| None).collect()))
+        Self { idle: Mutex::new((0..MOST_SCOUTS).map(|_| None).collect()), permits: Permit::default() }
+    }
+
+    pub fn permit(&self) -> Option<Permit> {
+        Some(self.permits.clone()).filter(|permit| Arc::strong_count(&permit.0) <= 1 + MOST_PATHFINDERS)
     }
 
     pub fn lend(&self, process: &Arc<Process>) -> Option<Box<Posted>> {
         let process = Arc::downgrade(process);
-        let mut idle = self.0.lock();
+        let mut idle = self.idle.lock();
         let has =
             |wanted: &dyn Fn(&Posted) -> bool| idle.iter().rposition(|it| it.as_deref().is_some_and(wanted));
         let best = has(&|posted| posted.process.ptr_eq(&process))
@@ -69,6 +82,6 @@ impl Scouts {
     }
 
     pub fn take_back(&self, posted: Box<Posted>) {
-        self.0.lock().push(Some(posted));
+        self.idle.lock().push(Some(posted));
     }
 }

@@ -1,22 +1,22 @@
 //! Everything about one job that its lock protects.
 
+mod space;
+
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
 use sk_protocol::page::SpaceId;
+pub use space::{ForkState, Operation, SpaceState, Waiter};
 
 use crate::account::Usage;
 use crate::buffers::BufferPool;
 use crate::evict::{Outgoing, Sweep};
-use crate::fill::{Hint, Staging};
-use crate::policy::readahead::Readahead;
-use crate::policy::scouting::Scouting;
+use crate::fill::Hint;
+use crate::fill::expedition::Expeditions;
 use crate::policy::{Geometry, Headroom};
-use crate::process::Process;
 use crate::statistics::Statistics;
-use crate::table::{Ledger, PAGE, Page, PageTable, REGION, Tick, overlap};
+use crate::table::{Ledger, PAGE, REGION, Tick};
 use crate::turns::Roster;
 
 /// An agent's pages for its code, its results and scratch. Its requests take more, as they grow with the batch.
@@ -47,6 +47,7 @@ pub struct JobState {
     pub outgoing: Vec<Arc<Outgoing>>,
     pub sweep: Sweep,
     pub roster: Roster,
+    pub expeditions: Expeditions,
     /// Regions worth prefetching, oldest first.
     pub hints: VecDeque<Hint>,
     /// Pages whose eviction has begun.
@@ -67,62 +68,6 @@ pub struct JobState {
     pub statistics: Statistics,
 }
 
-pub struct SpaceState {
-    pub process: Arc<Process>,
-    pub table: PageTable,
-    pub operations: Vec<Operation>,
-    pub staging: Staging,
-    pub readahead: Readahead,
-    pub scouting: Scouting,
-    /// Scouts and relatives that may [`Process::peek`]. It may neither change nor close until they are done.
-    pub readers: u32,
-    /// What a system call is changing.
-    pub change: Option<Vec<Range<Page>>>,
-    pub fork: ForkState,
-    pub pins: Vec<Range<Page>>,
-    /// The length of all different `pins`.
-    pub pinned_pages: u64,
-    /// Faults that met an operation, a change or a fork.
-    pub waiting: Vec<Waiter>,
-    pub layout_published: bool,
-    pub closing: bool,
-    /// A page that the table calls cached, and how many times in a row it has faulted all the same.
-    pub doubted: (Page, u32),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Operation {
-    pub pages: Range<Page>,
-    /// It sets or clears write protection, so no other such operation may overlap it.
-    pub protects: bool,
-}
-
-impl Operation {
-    pub fn is_whole_fill(&self) -> bool {
-        !self.protects && self.pages.end - self.pages.start > REGION / 2
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ForkState {
-    None,
-    UnderWay,
-    Born(SpaceId),
-}
-
-/// A thread that has to be woken so that it faults again.
-#[derive(Clone)]
-pub struct Waiter {
-    pub process: Arc<Process>,
-    pub page: Page,
-    pub thread: u32,
-    /// The instruction that faulted and the exact address, if we know them.
-    pub site: Option<(u64, u64)>,
-    pub since: Instant,
-    /// A scout sets out once its page is in, so its stall does not end there.
-    pub stays_asleep: bool,
-}
-
 impl JobState {
     pub fn new(geometry: Geometry, reserved: u64) -> Self {
         Self {
@@ -139,6 +84,7 @@ impl JobState {
             outgoing: Vec::new(),
             sweep: Sweep::default(),
             roster: Roster::default(),
+            expeditions: Expeditions::default(),
             hints: VecDeque::new(),
             leaving: 0,
             immovable: 0,
@@ -253,66 +199,5 @@ impl JobState {
         peaks.peak_cached_pages = peaks.peak_cached_pages.max(local);
         peaks.peak_total_pages = peaks.peak_total_pages.max(total);
         peaks.peak_unpaged_pages = peaks.peak_unpaged_pages.max(unpaged);
-    }
-}
-
-impl SpaceState {
-    pub fn new(process: Arc<Process>, table: PageTable) -> Self {
-        Self {
-            process,
-            table,
-            operations: Vec::new(),
-            staging: Staging::new(),
-            readahead: Readahead::default(),
-            scouting: Scouting::default(),
-            readers: 0,
-            change: None,
-            fork: ForkState::None,
-            pins: Vec::new(),
-            pinned_pages: 0,
-            waiting: Vec::new(),
-            layout_published: false,
-            closing: false,
-            doubted: (0, 0),
-        }
-    }
-
-    pub fn is_changing(&self, pages: &Range<Page>) -> bool {
-        self.change.iter().flatten().any(|changing| !overlap(changing, pages).is_empty())
-    }
-
-    pub fn operations_on(&self, pages: &Range<Page>) -> impl Iterator<Item = &Operation> {
-        self.operations.iter().filter(|operation| !overlap(&operation.pages, pages).is_empty())
-    }
-
-    /// Whether the supervisor has pinned a word there for an access of its own or of the kernel's. Such a page
-    /// must not wait for room, nor be write-protected.
-    pub fn is_in_hand(&self, pages: &Range<Page>) -> bool {
-        self.pins.iter().any(|pin| pin.end - pin.start <= 2 && !overlap(pin, pages).is_empty())
-    }
-
-    pub fn may_protect(&self, pages: &Range<Page>) -> bool {
-        !self.is_changing(pages) && !self.operations_on(pages).any(|operation| operation.protects)
-    }
-
-    /// Whether work that no fault is waiting for may start here.
-    pub fn takes_background_work(&self) -> bool {
-        !self.closing && self.fork != ForkState::UnderWay && self.process.is_attached()
-    }
-
-    pub fn may_be_read(&self) -> bool {
-        self.takes_background_work() && self.change.is_none()
-    }
-
-    pub fn begin(&mut self, pages: Range<Page>, protects: bool) -> Operation {
-        self.operations.push(Operation { pages: pages.clone(), protects });
-        Operation { pages, protects }
-    }
-
-    /// Returns the faults that may have been waiting for it.
-    pub fn end(&mut self, operation: &Operation) -> Vec<Waiter> {
-        let index = self.operations.iter().position(|other| other == operation).expect("it began");
-        self.operations.swap_remove(index);
-        self.waiting.extract_if(.., |waiter| operation.pages.contains(&waiter.page)).collect()
     }
 }

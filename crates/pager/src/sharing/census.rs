@@ -1,44 +1,28 @@
-//! Counts once what forked processes share.
+//! Charges the cache once for a frame that forked processes share.
 //!
 //! The kernel does not say when a process copies a shared page, so a fork first charges parent and child in
 //! full. That is free, and enough while there is room. When there is not, a *census* finds the pages that
 //! really are shared, charges each frame once, and write-protects them, so that we hear before one is copied.
 //! A fork whose copy would not fit does that beforehand, or its parent could fill the cache twice over meanwhile.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use sk_protocol::page::SpaceId;
+use sk_sys::pagemap::PageEntry;
 
 use crate::job::Job;
 use crate::process::Process;
 use crate::state::JobState;
-use crate::table::{Entry, PAGE, Page, REGION, Region, addresses_of, region_pages, runs};
-use sk_sys::pagemap::PageEntry;
+use crate::table::{Entry, Page, addresses_of, region_pages, runs};
 
 /// Settles inherited pages until there is room. Says whether it settled any.
 pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
     if std::mem::replace(&mut state.sweep.census_under_way, true) {
         return false;
     }
-    let mut parts = Vec::new();
-    for (&id, space) in &state.spaces {
-        for (&index, region) in space.table.regions.iter().filter(|(_, region)| region.cached() > 0) {
-            if region.entries().iter().any(|entry| entry.has(Entry::INHERITED)) {
-                parts.extend(
-                    space
-                        .table
-                        .layout
-                        .within(&region_pages(index))
-                        .into_iter()
-                        .map(|extent| (id, extent.pages)),
-                );
-            }
-        }
-    }
+    let mut parts = doubtful_parts(state);
     // All sharers of a region come together, as a frame is saved only when two of them are protected.
     let hand = state.sweep.census_hand;
     parts.sort_by_key(|(_, pages)| (pages.start < hand, pages.start));
@@ -54,6 +38,20 @@ pub fn census(job: &Job, state: &mut MutexGuard<JobState>) -> bool {
     state.sweep.census_under_way = false;
     job.work.notify_all();
     settled > 0
+}
+
+/// The parts of regions, each within one extent, that have inherited pages.
+fn doubtful_parts(state: &JobState) -> Vec<(SpaceId, Range<Page>)> {
+    let mut parts = Vec::new();
+    for (&id, space) in &state.spaces {
+        for (&index, region) in space.table.regions.iter().filter(|(_, region)| region.cached() > 0) {
+            if region.entries().iter().any(|entry| entry.has(Entry::INHERITED)) {
+                let extents = space.table.layout.within(&region_pages(index));
+                parts.extend(extents.into_iter().map(|extent| (id, extent.pages)));
+            }
+        }
+    }
+    parts
 }
 
 /// Charges a space's pages as shared already, until a copy of the rest would fit in the cache. The space is quiet.
@@ -143,71 +141,4 @@ fn shared_frames(process: &Process, pages: &Range<Page>, sharers: Sharers) -> io
             .and_then(|frame| frame.try_into().ok())
     };
     Ok(pages.clone().zip(entries).map(frame).collect())
-}
-
-const SHORTEST_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-/// Sampling takes at most one part in this many of one CPU.
-const SAMPLE_THRIFT: u32 = 30;
-/// And it holds up every fault for one part in this many of the time.
-const RECOUNT_THRIFT: u32 = 150;
-
-/// Records how much memory the job really has, which the books cannot tell while processes may share pages.
-/// Returns when that is next worth doing.
-pub fn sample_peak(state: &mut MutexGuard<JobState>) -> Instant {
-    let began = Instant::now();
-    let agents = state.spaces.values().filter_map(|space| Some(space.process.inside()?.agent.pid()));
-    let (agents, spaces): (Vec<i32>, _) = (agents.collect(), state.spaces.len());
-    let resident = match state.ledger.inherited {
-        0 => u64::MAX,
-        _ => MutexGuard::unlocked(state, || agents.into_iter().filter_map(proportional_pages).sum()),
-    };
-    // A process that has just come or gone would have upset the shares.
-    let relocked = Instant::now();
-    if state.spaces.len() == spaces {
-        recount(state);
-        let overcharged = state.ledger.cached().saturating_sub(resident).min(state.ledger.inherited);
-        state.record_peaks_without(overcharged, true);
-    }
-    began
-        + SHORTEST_SAMPLE_INTERVAL
-            .max(began.elapsed() * SAMPLE_THRIFT)
-            .max(relocked.elapsed() * RECOUNT_THRIFT)
-}
-
-/// A process's anonymous pages, each divided among those who share it.
-fn proportional_pages(pid: i32) -> Option<u64> {
-    let rollup = std::fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
-    let kib = rollup.lines().find_map(|line| line.strip_prefix("Pss_Anon:")?.strip_suffix("kB"))?;
-    Some(kib.trim().parse::<u64>().ok()? * 1024 / PAGE)
-}
-
-/// Finds how many stored pages are distinct, as the memory nodes hold them.
-pub fn recount(state: &mut JobState) {
-    let mut by_address: BTreeMap<u64, Vec<&Region>> = BTreeMap::new();
-    for (&index, region) in state.spaces.values().flat_map(|space| &space.table.regions) {
-        let relatives = by_address.entry(index).or_default();
-        let is_covered =
-            relatives.iter().any(|other| other.stored() == REGION && other.has_digests_of(region));
-        if region.stored() > 0 && !is_covered {
-            relatives.push(region);
-        }
-    }
-    let distinct = by_address.values().map(|relatives| distinct_versions(relatives)).sum();
-    state.ledger.recounted(distinct);
-    state.recounted = state.total_pages();
-}
-
-fn distinct_versions(relatives: &[&Region]) -> u64 {
-    if let [only] = relatives {
-        return only.stored();
-    }
-    let mut versions = Vec::with_capacity(relatives.len());
-    let distinct_at = |page| {
-        versions.clear();
-        versions.extend(relatives.iter().filter_map(|region| Some(region.digest(page)?.0)));
-        versions.sort_unstable();
-        versions.dedup();
-        versions.len() as u64
-    };
-    (0..REGION).map(distinct_at).sum()
 }
