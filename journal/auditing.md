@@ -117,6 +117,25 @@ a node fenced for just over a second.
 `a_link_that_follows_a_forgotten_one_is_welcome_at_the_first_try` fails on the old code. Refusals are logged only at the debug level, so the record
 fits this cause but cannot prove it.
 
+## A load that got slower
+
+With a whole rack and its load on four CPUs, `8a9ec00` seemed to do 5 to 25% fewer rounds than `1df2a8b`. Four pairs of audits with
+equal seeds, on one host, gave 1, 4, 5 and 9% fewer rounds a second. But the median read-only round took 49 to 66% longer.
+
+We then ran the load with no faults, on eight builds. The loss came between `9db0407` and `54beab3`, which cleared the scrubber and the
+extra stop on `open`. We guessed at [the nap for the job's lock and the pollers' evictions](who-evicts.md), but undoing both did not help.
+Nor, in three runs each, did undoing the parties and deeper trips, or the larger share of victims. Undoing the changes to read-ahead did:
+
+| `8a9ec00`, five runs of 13 s on one busy host | Rounds a second | Median read-only round, ms |
+|---|---|---|
+| As it is | 25.0 to 27.3 | 53 to 65 |
+| Neighbours are fetched if 38% of them are used, as before `e1af864`, not 25% | 25.6 to 28.2 | 36 to 45 |
+| Streams are resumed as before | 24.5 to 26.3 | 57 to 73 |
+| Both | 27.0 to 29.2 | 40 to 47 |
+
+These jobs cache a quarter of their memory, so the likely reason is that chance alone comes near the lower bar, and that a page fetched
+in vain costs more where memory nodes share the job's CPUs. That is only reasoned about. We did not measure what the old bar would cost other jobs.
+
 ## Where the audit was wrong, or is weak
 
 - It took `run`'s reason for waiting, printed before a job began, for a second line about the job's death. Now it ignores
