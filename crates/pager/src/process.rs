@@ -40,7 +40,8 @@ pub struct Inside {
     pub agent: Agent,
     pub memory: ProcessMemory,
     pub pagemap: Pagemap,
-    memory_file: OnceLock<Option<File>>,
+    /// Readers on different CPUs would contend for one descriptor's count.
+    memory_files: [OnceLock<Option<File>>; 4],
     /// Held while the end of the agent's staging area receives evicted pages.
     pub move_target: Mutex<()>,
     agent_turn: Mutex<()>,
@@ -62,7 +63,7 @@ impl Process {
             agent,
             memory,
             pagemap,
-            memory_file: OnceLock::new(),
+            memory_files: Default::default(),
             move_target: Mutex::new(()),
             agent_turn: Mutex::new(()),
             staging_prepared: OnceLock::new(),
@@ -85,8 +86,8 @@ impl Process {
     /// the space's `readers`, for whom changes wait.
     pub fn peek(&self, address: u64, into: &mut [u8]) -> bool {
         let Some(inside) = self.inside() else { return false };
-        let memory =
-            inside.memory_file.get_or_init(|| File::open(format!("/proc/{}/mem", inside.agent.pid())).ok());
+        let file = &inside.memory_files[sched_getcpu() % inside.memory_files.len()];
+        let memory = file.get_or_init(|| File::open(format!("/proc/{}/mem", inside.agent.pid())).ok());
         memory.as_ref().is_some_and(|memory| rustix::io::pread(memory, &mut *into, address) == Ok(into.len()))
     }
 

@@ -14,11 +14,11 @@ struct Handle {
     words: [u32; 3],
 }
 
-/// For reading. The kernel must know the inode, with generation 0, in the mount that `mount` is open in.
+/// For reading, and without waiting for a lease. The kernel must know the inode, with generation 0, in the mount that `mount` is open in.
 pub fn open_fuse_inode(mount: BorrowedFd, inode: u64) -> io::Result<OwnedFd> {
     let words = [(inode >> 32) as u32, inode as u32, 0];
     let handle = Handle { bytes: size_of_val(&words) as u32, kind: FUSE_HANDLE, words };
-    let flags = libc::O_RDONLY | libc::O_CLOEXEC;
+    let flags = libc::O_RDONLY | libc::O_CLOEXEC | libc::O_NONBLOCK;
     // SAFETY: the handle has the layout of `struct file_handle` and the length that it states. The descriptor is new.
     unsafe {
         match libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &raw const handle, flags) {

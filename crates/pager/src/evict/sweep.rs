@@ -66,9 +66,23 @@ pub(super) fn next_batch(state: &mut JobState, aim: Aim) -> Option<Batch> {
         space.operations.is_empty() && space.change.is_none() && space.takes_background_work()
     };
     if batch.is_none() && state.spaces.values().all(is_still) {
+        if count_young(state) > 2 * (YOUNGEST_VICTIM + state.geometry.batch) {
+            // Scouts stamp pages without moving the clock. Those must not pass for pinned, or the cache would grow.
+            state.ledger.now.0 += 2 * YOUNGEST_VICTIM;
+            return next_batch(state, aim);
+        }
         state.immovable = state.ledger.cached().saturating_sub(YOUNGEST_VICTIM);
     }
     batch
+}
+
+/// The pages that may not leave only because they have just been stamped.
+fn count_young(state: &JobState) -> u64 {
+    let is_young =
+        |entry: &&Entry| entry.is_settled() && replacement::staleness(**entry, state.ledger.now, 0).is_none();
+    let regions = state.spaces.values().flat_map(|space| space.table.regions.values());
+    regions.filter(|region| region.cached() > 0).flat_map(|region| region.entries()).filter(is_young).count()
+        as u64
 }
 
 /// Tries the last survey's threshold, then a new one's, and then none at all.

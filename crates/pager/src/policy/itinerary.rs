@@ -16,7 +16,7 @@ const NEAR: usize = 256;
 /// It is given up if one miss in this many is off it, or [`MOST_STRAYS`] in a row are.
 const PAGES_PER_STRAY: u64 = 16;
 const MOST_STRAYS: u64 = 64;
-/// Stamps reach far enough ahead for all of a node's expeditions to be this long.
+/// This many pages take 3 MiB to list.
 const LONGEST: u64 = 1 << 17;
 /// The more of the cache is kept for later, the fewer the misses, but the more scattered the victims.
 const MOST_AWAITED: f32 = 0.8;

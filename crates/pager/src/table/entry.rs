@@ -31,6 +31,8 @@ impl Entry {
     /// Everything that is true only while the page is cached.
     pub const RESIDENCY: u32 = Self::CACHED | Self::BUSY | Self::GUESSED | Self::INHERITED | Self::SHARED;
     pub const HOTTEST: u32 = 7;
+    /// How far ahead of the clock a page may be stamped.
+    pub const FARTHEST_USE: u64 = (FUTURE_STAMPS - 2) * PAGES_PER_STAMP;
 
     pub fn has(self, any_of: u32) -> bool {
         self.0 & any_of != 0
@@ -77,7 +79,7 @@ impl Entry {
 
     /// It has been stamped with the time of a use that is still to come.
     pub fn is_awaited(self, now: Tick) -> bool {
-        self.stamps_before(now) > STAMP_MASK - FUTURE_STAMPS
+        self.has_been_cached() && self.stamps_before(now) > STAMP_MASK - FUTURE_STAMPS
     }
 
     fn stamps_before(self, now: Tick) -> u64 {

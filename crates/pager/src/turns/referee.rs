@@ -10,6 +10,7 @@ use super::queue::Queue;
 use super::roster::Standing;
 use super::thread::Threads;
 use super::{holdings, turn};
+use crate::fill::expedition;
 use crate::job::Job;
 use crate::policy::load::Effort;
 use crate::state::JobState;
@@ -47,6 +48,7 @@ impl<'a> Referee<'a> {
         loop {
             std::thread::sleep(WINDOW);
             let mut state = self.job.state.lock();
+            expedition::end_those_that_are_over(&mut state);
             let members = &mut state.roster.members;
             members.retain(|_, member| member.faults.all > 0);
             if members.is_empty() {

@@ -13,10 +13,10 @@ use crate::fill::{Filler, SMALL_FILL, land_parked};
 use crate::state::JobState;
 use crate::table::{Entry, PAGE, Page, REGION, Tick};
 
-/// How long a pathfinder waits for a page of the array that it follows, before it goes on blindly.
+/// For how long a leg may wait for pages that it has to read, before it goes on blindly.
 const PATIENCE: Duration = Duration::from_millis(3);
 
-/// Their reads contend for the address space's lock, and the other CPUs have pages to fetch and to evict.
+/// Their reads contend for the address space's lock, so more would gain little.
 const MOST_MEMBERS: u32 = 4;
 
 /// A pathfinder that the node has allowed for.
@@ -31,11 +31,13 @@ impl Member {
     }
 }
 
-/// A view of the process that fetches the arrays that it cannot do without.
+/// A view of the process that fetches the pages that it cannot do without.
 struct Supplied<'a, 'f> {
     lookout: Lookout<'a>,
     filler: &'a mut Filler<'f>,
     expedition: ExpeditionId,
+    /// Set at the leg's first wait.
+    deadline: Option<Instant>,
 }
 
 impl Filler<'_> {
@@ -53,8 +55,12 @@ impl Filler<'_> {
         job.settle(state);
 
         let mut present = FxHashSet::default();
-        let mut view =
-            Supplied { lookout: Lookout::new(job, &process, &mut present), filler: self, expedition: id };
+        let mut view = Supplied {
+            lookout: Lookout::new(job, &process, &mut present),
+            filler: self,
+            expedition: id,
+            deadline: None,
+        };
         let steps = member.pathfinder.take_leg(&mut view, leg);
         let Lookout { mut touched, mut tally, .. } = view.lookout;
         tally.steps = steps.unwrap_or(0);
@@ -66,7 +72,7 @@ impl Filler<'_> {
         tally.found = note_uses(&mut state, id, &touched);
         if let Some(expedition) = state.expeditions.get(id) {
             expedition.itinerary.leg_ended(&tally, steps.is_some());
-            if tally.is_mostly_reads() && expedition.members < job.cpu_count.div_ceil(2).min(MOST_MEMBERS) {
+            if tally.is_mostly_reads() && expedition.members < job.cpu_count.min(MOST_MEMBERS) {
                 let recruit = |permit| Member::new((*member.pathfinder).clone(), permit);
                 let recruit = job.node.scouts.permit().map(recruit);
                 expedition.members += u32::from(recruit.is_some());
@@ -86,7 +92,8 @@ fn note_uses(state: &mut JobState, id: ExpeditionId, touched: &[Page]) -> u32 {
     let threads = state.expeditions.all.len() as u64;
     let Some(expedition) = state.expeditions.get(id) else { return 0 };
     let Some(space) = state.spaces.get_mut(&expedition.space) else { return 0 };
-    let used = Tick(now.0 + threads * expedition.itinerary.len() + state.geometry.grace());
+    let lead = threads * expedition.itinerary.len() + state.geometry.grace();
+    let used = Tick(now.0 + lead.min(Entry::FARTHEST_USE));
     let mut found = 0;
     for pages in touched.chunk_by(|a, b| a / REGION == b / REGION) {
         let Some(region) = space.table.regions.get_mut(&(pages[0] / REGION)) else { continue };
@@ -119,10 +126,9 @@ impl Program for Supplied<'_, '_> {
 
 impl Supplied<'_, '_> {
     fn read_fetching(&mut self, address: u64, into: &mut [u8], cluster: u64) -> bool {
-        let mut deadline = None;
         while !self.lookout.read(address, into) {
             let now = Instant::now();
-            if now > *deadline.get_or_insert(now + PATIENCE) || !self.supply(address / PAGE, cluster) {
+            if now > *self.deadline.get_or_insert(now + PATIENCE) || !self.supply(address / PAGE, cluster) {
                 return false;
             }
         }
@@ -133,9 +139,11 @@ impl Supplied<'_, '_> {
     fn supply(&mut self, page: Page, cluster: u64) -> bool {
         let (job, process) = (self.lookout.job, self.lookout.process);
         let mut state = job.lock_urgently();
+        let has_room = state.room() >= cluster as i64;
         let space = state.space(process.id).0;
         let entry = space.table.entry(page);
-        if !space.may_be_read() || !entry.has(Entry::STORED) {
+        let may_come = entry.has(Entry::CACHED) || has_room;
+        if job.is_killed() || !may_come || !space.may_be_read() || !entry.has(Entry::STORED) {
             return false;
         }
         if !entry.has(Entry::CACHED) {

@@ -16,7 +16,7 @@ use crate::state::{JobState, Waiter};
 use crate::table::{Page, Tick};
 
 /// Pages of room that fetches leave for the arrays that pathfinders read.
-const ROOM_FOR_LEGS: i64 = SMALL_FILL as i64;
+const ROOM_FOR_LEGS: i64 = 2 * SMALL_FILL as i64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ExpeditionId(u64);
@@ -91,7 +91,7 @@ pub fn bearing(state: &mut JobState, fault: &Waiter) -> Bearing {
     Bearing::Foreseen(expedition.id)
 }
 
-fn end_those_that_are_over(state: &mut JobState) {
+pub fn end_those_that_are_over(state: &mut JobState) {
     let horizon = state.stream_horizon();
     let is_over = |Expedition { itinerary, last_followed, .. }: &mut Expedition| {
         itinerary.is_used_up() || itinerary.is_wrong() || last_followed.0 < horizon.0
