@@ -129,12 +129,12 @@ Nor, in three runs each, did undoing the parties and deeper trips, or the larger
 | `8a9ec00`, five runs of 13 s on one busy host | Rounds a second | Median read-only round, ms |
 |---|---|---|
 | As it is | 25.0 to 27.3 | 53 to 65 |
-| Neighbours are fetched if 38% of them are used, as before `e1af864`, not 25% | 25.6 to 28.2 | 36 to 45 |
+| Neighbours are fetched if 25% of them are used, as before `e1af864`, not 38% | 25.6 to 28.2 | 36 to 45 |
 | Streams are resumed as before | 24.5 to 26.3 | 57 to 73 |
 | Both | 27.0 to 29.2 | 40 to 47 |
 
-These jobs cache a quarter of their memory, so the likely reason is that chance alone comes near the lower bar, and that a page fetched
-in vain costs more where memory nodes share the job's CPUs. That is only reasoned about. We did not measure what the old bar would cost other jobs.
+So these rounds gain from neighbours that the higher bar leaves out. We keep that bar, because [the JVM fetches far less with it](unit-of-transfer.md),
+and a whole rack on four CPUs is not what it is for.
 
 ## Where the audit was wrong, or is weak
 

@@ -107,9 +107,7 @@ pub fn run(options: Options) -> Result<()> {
         // Aligned, like the pager's. Some processors copy to a slightly shifted buffer at half the speed.
         let (mut reader, mut buffer) = (compute.client.reader(urgency), PageBuffer::new(pages * PAGE_BYTES));
         measure(name, size, rounds, || {
-            Ok(versions
-                .chunks_exact(pages)
-                .try_for_each(|wanted| reader.read(&job, SPACE, wanted, &mut buffer))?)
+            Ok(versions.chunks_exact(pages).try_for_each(|wanted| reader.read(&job, wanted, &mut buffer))?)
         })?;
     }
     let random: Vec<_> =
@@ -141,7 +139,7 @@ fn single_reads(reader: &mut Reader, job: &JobPages, pages: &[PageVersion]) -> R
     let (mut buffer, mut times) = ([0; PAGE_BYTES], Vec::new());
     for &page in pages {
         let began = Instant::now();
-        reader.read(job, SPACE, &[page], &mut buffer)?;
+        reader.read(job, &[page], &mut buffer)?;
         times.push(began.elapsed().as_secs_f64() * 1e6);
     }
     print_latencies("demand 4 KiB at random", &times);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags};
 use sk_protocol::ids::NodeId;
 use sk_protocol::memory::{DEMAND_READS, JobKey, MAX_PAGES, MemoryRpc, PREFETCH_READS, Query};
-use sk_protocol::page::{PAGE_BYTES, PageVersion, SpaceId};
+use sk_protocol::page::{PAGE_BYTES, PageVersion};
 use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
 use sk_transport::CallError;
@@ -83,11 +83,10 @@ impl Reader {
 
     /// Fills `into` with exactly these versions, in this order, or says why the job cannot go on.
     ///
-    /// Nodes find a version by its digest, so the space need not have reached them yet.
+    /// Nodes find a version by its digest, so it needs no space.
     pub fn read(
         &mut self,
         job: &JobPages,
-        _: SpaceId,
         wanted: &[PageVersion],
         into: &mut [u8],
     ) -> Result<(), MemoryLost> {

@@ -83,9 +83,9 @@ impl Pages {
     }
 
     /// Panics if a read succeeds with other contents.
-    pub fn read_back(&self, reader: &mut Reader, job: &JobPages, space: SpaceId) -> Result<(), MemoryLost> {
+    pub fn read_back(&self, reader: &mut Reader, job: &JobPages) -> Result<(), MemoryLost> {
         let mut contents = vec![0; self.contents.len()];
-        reader.read(job, space, &self.versions, &mut contents)?;
+        reader.read(job, &self.versions, &mut contents)?;
         assert!(contents == self.contents, "a read gave wrong contents");
         Ok(())
     }

@@ -26,8 +26,7 @@ impl Filler<'_> {
         let (job, began) = (self.job, Instant::now());
         let mut buffer = fill.buffer.take();
         let into = buffer.as_deref_mut().unwrap_or(&mut self.small);
-        let (fetched, delivery) = match load(job, self.reader, process.id, std::slice::from_ref(&fill), into)
-        {
+        let (fetched, delivery) = match load(job, self.reader, std::slice::from_ref(&fill), into) {
             Ok(loaded) => (loaded.fetched, deliver(process, &fill, loaded, waiter.as_ref())),
             Err(reason) => {
                 job.kill(reason);

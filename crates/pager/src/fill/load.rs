@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
 use sk_memory_client::Reader;
-use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_BYTES, SpaceId};
+use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_BYTES};
 use sk_sys::buffer::PageBuffer;
 
 use super::claim::Fill;
@@ -27,7 +27,6 @@ pub struct Loaded<'a> {
 pub fn load<'a>(
     job: &Job,
     reader: &mut Reader,
-    space: SpaceId,
     fills: &[Fill],
     buffer: &'a mut [u8],
 ) -> Result<Loaded<'a>, KillReason> {
@@ -48,7 +47,7 @@ pub fn load<'a>(
         .filter_map(|(fill, (_, version))| version.filter(|version| fill.unsent(version).is_none()))
         .collect();
     if !wanted.is_empty() {
-        reader.read(&job.pages, space, &wanted, &mut buffer[..wanted.len() * PAGE_BYTES])?;
+        reader.read(&job.pages, &wanted, &mut buffer[..wanted.len() * PAGE_BYTES])?;
     }
     // The fetched pages are packed at the front. Spread them out from the back, and fill the gaps.
     let (mut packed, mut past_end) = (wanted.len(), Vec::new());

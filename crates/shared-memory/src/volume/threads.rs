@@ -11,7 +11,7 @@ use sk_protocol::page::PAGE_BYTES;
 use super::Volume;
 use super::request::{Answer, DataRequest, Kind, Obstacle};
 use crate::contents::{Fetched, Outgoing, PAGE, Release};
-use crate::numbering::{inode_of, space_of};
+use crate::numbering::inode_of;
 
 const FETCHERS: usize = 3;
 const SEND_BATCH_PAGES: usize = 256;
@@ -83,9 +83,7 @@ impl Volume {
             drop(state);
             fetched = Fetched { bytes: vec![0; versions.len() * PAGE_BYTES], versions };
             let pages = self.memory.pages();
-            if let Err(lost) =
-                reader.read(pages, space_of(request.ino), &fetched.versions, &mut fetched.bytes)
-            {
+            if let Err(lost) = reader.read(pages, &fetched.versions, &mut fetched.bytes) {
                 // An error would reach the program before the kill does, so the request gets no answer yet.
                 self.memory.kill(lost.into());
                 let mut state = self.state.lock();

@@ -44,12 +44,12 @@ fn frames_are_shared_by_a_fork_and_freed_by_their_last_user() {
     wait_until_holding(&rack, &job, 3000);
     new.write(&job, PARENT);
     wait_until_holding(&rack, &job, 4000);
-    old.read_back(&mut reader, &job, CHILD).unwrap();
-    new.read_back(&mut reader, &job, PARENT).unwrap();
+    old.read_back(&mut reader, &job).unwrap();
+    new.read_back(&mut reader, &job).unwrap();
     job.drop_space(CHILD);
     job.discard(PARENT, PageNumber(100)..PageNumber(2900));
     wait_until_holding(&rack, &job, 200);
-    assert!(old.read_back(&mut reader, &job, PARENT).is_err(), "a discarded page came back");
+    assert!(old.read_back(&mut reader, &job).is_err(), "a discarded page came back");
     job.close();
     wait_until_holding(&rack, &job, 0);
 }
@@ -62,7 +62,7 @@ fn a_compute_node_reaches_only_its_own_jobs_and_only_until_it_is_fenced() {
     pages.write(&job, PARENT).recv().unwrap().unwrap();
 
     let namesake = intruder.open_job(1, PLENTY);
-    assert!(pages.read_back(&mut intruder.client.reader(Urgency::Demand), &namesake, PARENT).is_err());
+    assert!(pages.read_back(&mut intruder.client.reader(Urgency::Demand), &namesake).is_err());
     Pages::new([7], 2).write(&namesake, PARENT).recv().unwrap().unwrap();
     namesake.close();
     wait_until_holding(&rack, &namesake, 1);
@@ -128,12 +128,12 @@ fn without_the_manager_reads_outlive_a_memory_node_and_writes_wait_for_a_second_
     old.write(&job, PARENT).recv().unwrap().unwrap();
 
     rack.kill("memory-1");
-    old.read_back(&mut reader, &job, PARENT).unwrap();
+    old.read_back(&mut reader, &job).unwrap();
     let written = new.write(&job, PARENT);
     assert_eq!(written.recv_timeout(Duration::from_secs(1)), Err(RecvTimeoutError::Timeout));
     managers.into_iter().for_each(|node| rack.resume(node));
     written.recv_timeout(PATIENCE).unwrap().unwrap();
-    new.read_back(&mut reader, &job, PARENT).unwrap();
+    new.read_back(&mut reader, &job).unwrap();
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn a_full_node_refuses_only_the_job_that_is_over_its_reservation() {
     let refusal = (0..64).try_for_each(write).unwrap_err();
     assert!(matches!(refusal, MemoryLost::OverReservation { .. }), "{refusal}");
     wait_until_holding(&rack, &modest, 1024);
-    kept.read_back(&mut compute.client.reader(Urgency::Prefetch), &modest, PARENT).unwrap();
+    kept.read_back(&mut compute.client.reader(Urgency::Prefetch), &modest).unwrap();
 }
 
 #[test]
@@ -184,7 +184,7 @@ fn a_page_that_goes_bad_before_it_is_stored_ends_only_its_own_job() {
     good.write(&other, PARENT);
     assert!(matches!(refused.recv_timeout(PATIENCE).unwrap(), Err(MemoryLost::Damaged { .. })));
     wait_until_holding(&rack, &other, 100);
-    good.read_back(&mut compute.client.reader(Urgency::Demand), &other, PARENT).unwrap();
+    good.read_back(&mut compute.client.reader(Urgency::Demand), &other).unwrap();
 }
 
 #[test]
@@ -206,8 +206,8 @@ fn thousands_of_pages_in_flight_to_a_node_that_dies_end_up_with_two_copies() {
 
     rack.kill("memory-1");
     let mut reader = compute.client.reader(Urgency::Demand);
-    new.read_back(&mut reader, &job, PARENT).unwrap();
-    Pages::new(spread().take(1000), 1).read_back(&mut reader, &job, CHILD).unwrap();
+    new.read_back(&mut reader, &job).unwrap();
+    Pages::new(spread().take(1000), 1).read_back(&mut reader, &job).unwrap();
 }
 
 #[test]

@@ -89,8 +89,7 @@ impl Filler<'_> {
 
     fn fill_all(&mut self, process: &Process, fills: &[Fill]) {
         let job = self.job;
-        let loaded = load::load(job, self.reader, process.id, fills, &mut self.small)
-            .map_err(|reason| job.kill(reason));
+        let loaded = load::load(job, self.reader, fills, &mut self.small).map_err(|reason| job.kill(reason));
         let fetched = loaded.as_ref().map_or(0, |loaded| loaded.fetched);
         let missing: Vec<Page> = match loaded {
             Ok(Loaded { contents, .. }) => {
