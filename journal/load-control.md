@@ -45,6 +45,8 @@ So the gain is large, and so is the harm. The pager has to tell which job it has
    that forked processes share frees nothing until the last has lost them, so that could be slow enough to look like failure.
 5. **Turns for a lone thread** bring its memory back in bulk after others have gone, as when the pool's parent ends. They
    seemed to cost SQLite 5% and PageRank 13%, whose one thread does not fit. Now its whole process must fit.
+6. **A held thread could fault without end.** Its second report of a fault displaced the first, and we woke it for that one, so it faulted
+   again. Counting stalls by their cause showed 538,000 of these in one run of xz, and 1.4 million in the pool (`9ac0e66`).
 
 ## Options that lost
 

@@ -5,6 +5,7 @@ thread runs. A profile of PageRank at 25% showed its four CPUs spinning for over
 mostly in six reads of the process, and in sort 6.5 µs, mostly in steps.
 
 We built two ways to fill that time. Both are switches at `2f4042f`, and `54beab3` is the first to build without the loser.
+[Expeditions](looking-far-ahead.md) later took the place of the winner too.
 
 ## A party
 
@@ -50,10 +51,3 @@ It lost. In one profile the time that the thread saved in trips reappeared as wa
 
 A 32nd gave these another 8%, and sort and PageRank nothing. We left it, since each thread may have that much on its way and we had not
 measured many threads. Errands of 64 pages instead of 32 changed nothing.
-
-## Only reasoned about
-
-- **Batching reads** with `process_vm_readv` might make them four times cheaper, but it waits at an absent page, and a change of the
-  layout waits for it.
-- **Evicting what the scout has not seen.** Looking a whole cache's worth ahead would let us approach an ideal policy, and
-  halve sort's fetches on paper. A scout would have to stay right for 60,000 laps.
