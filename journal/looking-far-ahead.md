@@ -20,7 +20,7 @@ Figures are from a Xeon host, two racks side by side. Other work made its times 
 | With two pathfinders, not four | 46.8 beside 41.8; 48.6 beside 53.9 | 24,300 | Four were faster in most runs, though their reads contend |
 | With stretches of a 24th of the cache, not a 64th | 53.9 | 27,100 | |
 
-Those variants were constants, and are not in the history. 4,500 MiB of each figure is the iterations, which stream.
+Those variants were constants, and are not in the history. About 5,000 MiB of each figure is streamed, mostly by the iterations.
 
 | Others at 25%, seconds and MiB | Trips | Expeditions |
 |---|---|---|
