@@ -160,6 +160,29 @@ fn a_client_that_is_cut_off_from_any_one_node_goes_round_it() {
 }
 
 #[test]
+fn status_admits_that_copies_are_missing_while_repair_waits_on_a_cut_link() {
+    let rack = storage_rack(4);
+    rack.wait_until_replicated();
+    // The names group would notice if it were one of its own.
+    let members = with_detail(&rack, "names_member");
+    let spare = (0..4).map(|index| format!("storage-{index}")).find(|node| !members.contains(node)).unwrap();
+    let link = CuttableLink::new(&rack, &names_leader(&rack), &spare);
+    rack.wait_until_replicated();
+
+    // Large chunks are passed on from node to node, so some must cross that link.
+    link.cut();
+    let mut files = 0;
+    wait_until("the status says so", || {
+        save(&rack, files..files + 8);
+        files += 8;
+        rack.json("status").to_string().contains("short of copies")
+    });
+    link.heal();
+    rack.wait_until_replicated();
+    verify(&rack, 0..files);
+}
+
+#[test]
 fn nodes_that_return_with_an_empty_or_an_old_disk_catch_up() {
     let rack = storage_rack(3);
     let (files, bytes) = under_load(&rack, || {
