@@ -27,7 +27,7 @@ machine was slower still.
    that a node may copy, 80 GB a group takes about a minute. The cure is a count of groups that grows with the rack.
    `GroupId::of` takes the count, but nothing splits a group under a running job.
 2. **Admission stops during every repair.** While any group lacks a copy, no job starts anywhere. That is a second or
-   two for small jobs and 13 s for the 200 GB one, but with ten times the failures and the repairs of item 1 it becomes
+   two for small jobs and 13 to 22 s for the 200 GB one, but with ten times the failures and the repairs of item 1 it becomes
    a real share of the day. New jobs could be let in as long as the memory that is left still protects them.
 3. **Connections.** Each of a compute node's fault threads has its own link to each memory node. Under churn our 64 by
    48 nodes held 26,000 of them, about 550 at each memory node. At 640 by 480 that is 5,500 a node and 2.6 million in
@@ -39,7 +39,7 @@ machine was slower still.
    the members, the groups and the receivers, each change costs the leader a hundred times the bytes. They would have
    to be sent as differences.
 6. **A 2 TB job's records,** at 16 bytes a page, are 8 GB, or half of a 16 GB cache. A fork copies a quarter of them:
-   0.3 s at 200 GB, so 3 s.
+   0.3 s at 200 GB, so 3 s. Since then a full cache of 14G has come to add [some 3 s](../docs/performance.md#200-gb) to a fork.
 7. **The manager comes last.** It used 0.36 cores for 735 starts a second, and 0.07 to hear 128 idle nodes. But each
    scheduling pass looks at every compute node for every job that it considers, so its cost a second grows a hundredfold.
 
