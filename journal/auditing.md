@@ -117,6 +117,24 @@ a node fenced for just over a second.
 `a_link_that_follows_a_forgotten_one_is_welcome_at_the_first_try` fails on the old code. Refusals are logged only at the debug level, so the record
 fits this cause but cannot prove it.
 
+## A status that was late
+
+In the audit of `262f057`, `status` showed all copies present for 13 s after a link between storage nodes was cut, and then 764 chunks short.
+It repeated the verdict of repair's last pass, and the next pass was waiting on that link. Reporting every short chunk would not do,
+since a new chunk is committed with two copies and nearly always has its third a moment later (only reasoned about). So `44e4476` withdraws the verdict when
+a pass has taken over a second and some chunk is short.
+
+| Cuts of 7 s, one host | Reported within 1.4 s | Later | Never |
+|---|---|---|---|
+| `262f057` | 40 | 4 | 16 |
+| `44e4476` | 67 | 0 | 3 |
+
+The record cannot show whether anything was missing in those that were never reported.
+
+**That treats the symptom.** Once, the status went back to whole for 0.8 s. From reading the code, a slow pass judges only the chunks that it began with,
+and overwrites the doubt. A verdict from the age of the oldest short chunk would not depend on passes at all; we have not built that. The fix's test
+sets no deadline, and so passes without it too, in 8 s instead of 3.
+
 ## A load that got slower
 
 With a whole rack and its load on four CPUs, `8a9ec00` seemed to do 5 to 25% fewer rounds than `1df2a8b`. Four pairs of audits with

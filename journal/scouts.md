@@ -83,5 +83,5 @@ code without bound. And the ring holds every process's registers, so a job might
 ## What is left
 
 A read of the process costs over 1 µs, and PageRank needs six for each page. `process_vm_readv` could batch them, but it
-waits for absent pages. A scout inside the address space would need no system call at all. [Sharing a trip](sharing-a-trip.md) among
+waits for absent pages and [saves only a third](looking-far-ahead.md#measured-and-not-built). A scout inside the address space would need no system call at all. [Sharing a trip](sharing-a-trip.md) among
 idle CPUs gained less than we had hoped.
