@@ -244,3 +244,15 @@ PROMISE(the_break_moves_as_far_as_asked_and_allowed) {
     FAILS(brk(start + 201 * MIB), ENOMEM);
     CHECK(brk(start + 100 * MIB) == 0);
 }
+
+// Eviction drops a page whose digest is unchanged. Moving this bit between these words kept the XXH3 of one page in 64.
+PROMISE(no_small_change_passes_for_no_change) {
+    enum { WORDS = PAGE / 8, OTHER = 96 };
+    const uint64_t bit = 1UL << 32, mask = 0x0a0a0410;
+    for (int flags = 0; flags <= MAP_SHARED; flags += MAP_SHARED) {
+        volatile uint64_t *words = (uint64_t *)map(64 * MIB, flags), *end = words + 64 * MIB / 8, *page;
+        for (page = words; page < end; page += WORDS) page[0] = bit, page[OTHER] = mask;
+        for (page = words; page < end; page += WORDS) page[0] = 0, page[OTHER] = mask | bit;
+        for (page = words; page < end; page += WORDS) CHECK(page[0] == 0 && page[OTHER] == (mask | bit));
+    }
+}

@@ -10,7 +10,7 @@ use sk_memory_link::{Dialer, LinkOwner, PageSource, Parcel, Sender};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, NodeId};
 use sk_protocol::memory::{Downstream, Upstream};
-use sk_protocol::page::Salt;
+use sk_protocol::page::DigestKey;
 use sk_protocol::size::ByteSize;
 use sk_transport::Endpoint;
 use tokio::runtime::Handle;
@@ -85,9 +85,9 @@ impl MemoryClient {
     }
 
     /// Sends nothing until the job first evicts something.
-    pub fn open_job(&self, attempt: AttemptId, salt: Salt, reservation_bytes: u64) -> JobPages {
-        self.0.log.lock().open(attempt, salt, reservation_bytes);
-        JobPages::new(self.0.clone(), attempt, salt, reservation_bytes)
+    pub fn open_job(&self, attempt: AttemptId, digest_key: DigestKey, reservation_bytes: u64) -> JobPages {
+        self.0.log.lock().open(attempt, digest_key, reservation_bytes);
+        JobPages::new(self.0.clone(), attempt, digest_key, reservation_bytes)
     }
 
     /// A reader has sockets of its own, so keep one per thread.

@@ -7,7 +7,7 @@ use parking_lot::{Condvar, Mutex};
 use sk_memory_link::PageSource;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::memory::{Edit, MAX_PAGES};
-use sk_protocol::page::{Mapping, PageNumber, PageVersion, Salt, SpaceId};
+use sk_protocol::page::{DigestKey, Mapping, PageNumber, PageVersion, SpaceId};
 
 use crate::MemoryLost;
 use crate::client::Shared;
@@ -35,7 +35,7 @@ pub struct JobPages(pub(crate) Arc<Job>);
 pub(crate) struct Job {
     client: Arc<Shared>,
     pub attempt: AttemptId,
-    pub salt: Salt,
+    pub digest_key: DigestKey,
     pub reservation_bytes: u64,
     pub failure: OnceLock<MemoryLost>,
     pages_in_flight: Mutex<usize>,
@@ -70,11 +70,16 @@ impl Drop for Job {
 }
 
 impl JobPages {
-    pub(crate) fn new(client: Arc<Shared>, attempt: AttemptId, salt: Salt, reservation_bytes: u64) -> Self {
+    pub(crate) fn new(
+        client: Arc<Shared>,
+        attempt: AttemptId,
+        digest_key: DigestKey,
+        reservation_bytes: u64,
+    ) -> Self {
         let job = Arc::new(Job {
             client,
             attempt,
-            salt,
+            digest_key,
             reservation_bytes,
             failure: OnceLock::new(),
             pages_in_flight: Mutex::new(0),

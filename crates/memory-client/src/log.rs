@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
 use sk_protocol::memory::{Change, Edit, JobKey, MAX_PAGES, Sequence, Step, Upstream};
-use sk_protocol::page::{Salt, SpaceId};
+use sk_protocol::page::{DigestKey, SpaceId};
 use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
 
@@ -37,7 +37,7 @@ pub struct Entry<D> {
 }
 
 struct JobLog<D> {
-    salt: Salt,
+    digest_key: DigestKey,
     reservation_bytes: u64,
     is_closed: bool,
     spaces: BTreeMap<SpaceId, Footprint>,
@@ -63,13 +63,14 @@ pub struct Mark(Vec<(GroupId, Sequence)>);
 impl<D> ChangeLog<D> {
     pub fn new(me: NodeId, view: Arc<RackView>) -> Self {
         let mut log = Self { me, view, jobs: BTreeMap::new(), outgoing: Vec::new() };
-        log.open(HOUSEKEEPING, Salt(0), 0);
+        log.open(HOUSEKEEPING, DigestKey([0; 16]), 0);
         log
     }
 
-    pub fn open(&mut self, attempt: AttemptId, salt: Salt, reservation_bytes: u64) {
+    pub fn open(&mut self, attempt: AttemptId, digest_key: DigestKey, reservation_bytes: u64) {
         let (spaces, groups) = (BTreeMap::new(), BTreeMap::new());
-        let job = JobLog { salt, reservation_bytes, is_closed: false, spaces, groups, unacknowledged: 0 };
+        let job =
+            JobLog { digest_key, reservation_bytes, is_closed: false, spaces, groups, unacknowledged: 0 };
         assert!(self.jobs.insert(attempt, job).is_none(), "an attempt runs only once");
     }
 
@@ -226,9 +227,10 @@ impl<D> ChangeLog<D> {
             },
             other => other.clone(),
         };
-        let JobLog { salt, reservation_bytes, .. } = self.jobs[&attempt];
+        let JobLog { digest_key, reservation_bytes, .. } = self.jobs[&attempt];
         let job = JobKey { attempt, owner: self.me };
-        let change = Change { epoch: map.epoch, job, salt, reservation_bytes, steps, edit, is_repeat: false };
+        let change =
+            Change { epoch: map.epoch, job, digest_key, reservation_bytes, steps, edit, is_repeat: false };
         Outgoing { to, change, entry: entry.clone(), pages }
     }
 }

@@ -252,7 +252,7 @@ impl Reader {
         let line = &self.lines[&request.node];
         for &place in &request.places[request.checked..line.pages_received()] {
             let page = read.wanted[place];
-            if !page.matches(read.job.salt, &read.into[place * PAGE_BYTES..][..PAGE_BYTES]) {
+            if !page.matches(read.job.digest_key, &read.into[place * PAGE_BYTES..][..PAGE_BYTES]) {
                 read.search.denied(place, request.node, line.map_epoch());
                 read.missing.push(place);
                 request.wrong.push(page);

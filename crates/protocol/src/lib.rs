@@ -17,4 +17,5 @@ pub mod view;
 ///
 /// 1. The first.
 /// 2. The names in a job's `/tmp` reach the names group in batches.
-pub const VERSION: u32 = 2;
+/// 3. Page digests are GMAC, under a key of 128 bits.
+pub const VERSION: u32 = 3;

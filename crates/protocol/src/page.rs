@@ -1,7 +1,10 @@
 //! How pages are named and checked.
 
+use std::cell::RefCell;
+use std::fmt;
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_128;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::typed_number;
@@ -24,9 +27,14 @@ typed_number! {
     PageNumber(u64)
 }
 
-typed_number! {
-    /// A job's random key for digests, so that no input makes two pages collide on every run.
-    Salt(u64)
+/// A job's random key for digests. Their bound holds only while the job can learn neither this nor any digest.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DigestKey(pub [u8; 16]);
+
+impl fmt::Debug for DigestKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("DigestKey(..)")
+    }
 }
 
 impl PageNumber {
@@ -40,9 +48,11 @@ impl PageNumber {
     }
 }
 
-/// Names one version of one page of one job: 96 bits of a keyed hash of its number and contents.
+/// Names one version of one page of one job: 96 bits of the GMAC of its contents, with its number as the nonce.
 ///
-/// The writer keeps it, so it both checks a fetched page and tells whether a cached page has changed.
+/// The writer keeps it, so it both checks a fetched page and tells whether a cached page has changed. That needs a
+/// proof: GHASH over 257 blocks, cut to 96 bits, gives any two contents the same digest under at most one key in 2^87
+/// (McGrew and Viega, "The Security and Performance of the Galois/Counter Mode of Operation", lemma 2).
 #[derive(
     Clone,
     Copy,
@@ -62,11 +72,25 @@ impl PageNumber {
 pub struct Digest(pub [u8; 12]);
 
 impl Digest {
-    pub fn of(salt: Salt, number: PageNumber, contents: &[u8]) -> Self {
+    pub fn of(key: DigestKey, number: PageNumber, contents: &[u8]) -> Self {
+        thread_local! {
+            /// Expanding a key costs half as much as a digest, and a thread's next page is mostly the same job's.
+            static LAST_KEY: RefCell<Option<(DigestKey, LessSafeKey)>> = const { RefCell::new(None) };
+        }
         assert_eq!(contents.len(), PAGE_BYTES);
-        let seed = salt.0 ^ number.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let hash = XxHash3_128::oneshot_with_seed(seed, contents).to_le_bytes();
-        Self(std::array::from_fn(|i| hash[i]))
+        let mut nonce = [0; 12];
+        nonce[..8].copy_from_slice(&number.0.to_le_bytes());
+        let tag = LAST_KEY.with_borrow_mut(|last| {
+            last.take_if(|(last, _)| *last != key);
+            let expand = || LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key.0).expect("it has 128 bits"));
+            let (_, expanded) = last.get_or_insert_with(|| (key, expand()));
+            expanded.seal_in_place_separate_tag(
+                Nonce::assume_unique_for_key(nonce),
+                Aad::from(contents),
+                &mut [],
+            )
+        });
+        Self(*tag.expect("a page is not too long").as_ref().first_chunk().expect("a tag has 128 bits"))
     }
 }
 
@@ -77,8 +101,8 @@ pub struct PageVersion {
 }
 
 impl PageVersion {
-    pub fn matches(&self, salt: Salt, contents: &[u8]) -> bool {
-        Digest::of(salt, self.number, contents) == self.digest
+    pub fn matches(&self, digest_key: DigestKey, contents: &[u8]) -> bool {
+        Digest::of(digest_key, self.number, contents) == self.digest
     }
 }
 

@@ -12,7 +12,7 @@ use sk_protocol::view::{Member, MemberState};
 
 use crate::compute::Write;
 use crate::memory::MemoryMachine;
-use crate::model::{Frame, Job, REGIONS, SALT};
+use crate::model::{DIGEST_KEY, Frame, Job, REGIONS};
 use crate::world::{Checked, World};
 
 type VersionKey = (JobKey, [u8; 12]);
@@ -141,7 +141,7 @@ impl World {
                     return Err(format!("{name} has not reclaimed {job:?} in group {id}"));
                 }
                 for (&key, job) in jobs.iter().filter(|_| is_holder && !self.lost_all_holders(id)) {
-                    self.check_shard(key, job, id, shards.get(&key).unwrap_or(&Shard::new(SALT)))
+                    self.check_shard(key, job, id, shards.get(&key).unwrap_or(&Shard::new(DIGEST_KEY)))
                         .map_err(|violation| format!("{name}, group {id}, {key:?}: {violation}"))?;
                 }
             }

@@ -15,7 +15,7 @@ use sk_protocol::page::SpaceId;
 use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
 
-use crate::model::{Job, Page, SALT};
+use crate::model::{DIGEST_KEY, Job, Page};
 use crate::world::{Checked, World};
 
 const MAX_JOBS: usize = 2;
@@ -104,7 +104,7 @@ impl World {
         if machine.jobs.len() < MAX_JOBS {
             let attempt = AttemptId { job: JobId(self.rng.random()), attempt: 0 };
             machine.jobs.insert(attempt, Job::default());
-            return machine.log.open(attempt, SALT, u64::MAX);
+            return machine.log.open(attempt, DIGEST_KEY, u64::MAX);
         }
         let (&attempt, job) = machine.jobs.iter_mut().choose(&mut self.rng).expect("there are jobs");
         let (edit, pages) = if self.rng.random_ratio(1, 40) {
@@ -147,7 +147,7 @@ impl World {
             read.search.silent(node);
         } else {
             let store = &self.memory[&node.name].store;
-            match store.read(job, &[version]).remove(0).filter(|frame| version.matches(SALT, frame)) {
+            match store.read(job, &[version]).remove(0).filter(|frame| version.matches(DIGEST_KEY, frame)) {
                 Some(frame) if frame == read.page.contents => {
                     self.count("reads with the right contents");
                     return Ok(());

@@ -9,9 +9,11 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use sk_protocol::memory::Edit;
-use sk_protocol::page::{Digest, Mapping, PAGE_BYTES, PageNumber, PageVersion, REGION_PAGES, Salt, SpaceId};
+use sk_protocol::page::{
+    Digest, DigestKey, Mapping, PAGE_BYTES, PageNumber, PageVersion, REGION_PAGES, SpaceId,
+};
 
-pub const SALT: Salt = Salt(1);
+pub const DIGEST_KEY: DigestKey = DigestKey([1; 16]);
 /// Few, so that changes keep running into each other.
 pub const REGIONS: u64 = 4;
 const SLOTS: [u64; 3] = [0, 1, REGION_PAGES as u64 - 1];
@@ -82,7 +84,7 @@ impl Job {
             let mark = if rng.random_ratio(1, 4) { 0 } else { self.pages_made };
             let mut contents = vec![0; PAGE_BYTES];
             contents[..8].copy_from_slice(&mark.to_le_bytes());
-            let version = PageVersion { number, digest: Digest::of(SALT, number, &contents) };
+            let version = PageVersion { number, digest: Digest::of(DIGEST_KEY, number, &contents) };
             Page { version, contents: contents.into(), is_evicted: is_evicted.clone() }
         };
         let pages: Vec<Page> = numbers.into_iter().map(make).collect();

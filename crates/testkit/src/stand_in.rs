@@ -7,11 +7,11 @@ use sk_membership::Membership;
 use sk_memory_client::{JobPages, MemoryClient, MemoryLost, PageSource, Reader, WriteBatch};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, JobId};
-use sk_protocol::page::{Digest, PAGE_BYTES, PageNumber, PageVersion, Salt, SpaceId};
+use sk_protocol::page::{Digest, DigestKey, PAGE_BYTES, PageNumber, PageVersion, SpaceId};
 use sk_transport::{Endpoint, Listener, Metrics, NodeContext, Peer};
 use tokio::runtime::Runtime;
 
-pub const SALT: Salt = Salt(0x5eed);
+pub const DIGEST_KEY: DigestKey = DigestKey([0x5e; 16]);
 
 /// It never reports that it is ready, so the manager gives it no jobs.
 pub struct StandIn {
@@ -42,7 +42,7 @@ impl StandIn {
     }
 
     pub fn open_job(&self, job: u64, reservation_bytes: u64) -> JobPages {
-        self.client.open_job(AttemptId { job: JobId(job), attempt: 0 }, SALT, reservation_bytes)
+        self.client.open_job(AttemptId { job: JobId(job), attempt: 0 }, DIGEST_KEY, reservation_bytes)
     }
 }
 
@@ -68,7 +68,7 @@ impl Pages {
     }
 
     pub fn of(numbers: impl IntoIterator<Item = u64>, contents: Vec<u8>) -> Arc<Self> {
-        let version = |(number, page)| PageVersion { number, digest: Digest::of(SALT, number, page) };
+        let version = |(number, page)| PageVersion { number, digest: Digest::of(DIGEST_KEY, number, page) };
         let versions =
             numbers.into_iter().map(PageNumber).zip(contents.chunks(PAGE_BYTES)).map(version).collect();
         Arc::new(Self { versions, contents })

@@ -7,9 +7,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use sk_protocol::size::GIB;
-use twox_hash::XxHash3_128;
 
 use super::footprint::TreeWatch;
 use super::results::{NativeTime, Verdict};
@@ -136,7 +136,7 @@ impl Job {
 fn take_output(folder: &Path) -> Result<String> {
     let output = fs::read(folder.join(OUTPUT))?;
     fs::remove_file(folder.join(OUTPUT))?;
-    Ok(format!("{:032x}", XxHash3_128::oneshot(&output)))
+    Ok(digest(&SHA256, &output).as_ref().iter().map(|byte| format!("{byte:02x}")).collect())
 }
 
 /// The same for every run. Some processors need OpenBLAS told which kernels to use.

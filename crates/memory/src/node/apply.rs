@@ -100,7 +100,7 @@ impl<F: Page> Node<F> {
         if skips_some && !step.is_oldest {
             return false;
         }
-        let shard = shards.entry(change.job).or_insert_with(|| Shard::new(change.salt));
+        let shard = shards.entry(change.job).or_insert_with(|| Shard::new(change.digest_key));
         if step.sequence > shard.applied {
             shard.applied = step.sequence;
             shard.has_gaps |= skips_some;

@@ -2,7 +2,7 @@
 
 use sk_protocol::ids::{Epoch, NodeId};
 use sk_protocol::memory::{Found, JobKey, MAX_PAGES};
-use sk_protocol::page::{PageVersion, Salt};
+use sk_protocol::page::{DigestKey, PageVersion};
 use sk_protocol::placement::{Filled, GroupId};
 
 use super::Node;
@@ -14,7 +14,7 @@ pub struct Pull {
     pub pages: Vec<PageVersion>,
     group: GroupId,
     view_epoch: Epoch,
-    salt: Salt,
+    digest_key: DigestKey,
     /// Those not yet asked, the next one last.
     sources: Vec<NodeId>,
     /// It is ahead of us, so a page that it no longer has is about to be replaced here too.
@@ -37,8 +37,8 @@ impl<F: Page> Node<F> {
 
     pub fn plan_pull(&self, job: JobKey, region: u64) -> Option<Pull> {
         let group = self.store.group_of(job.attempt, region);
-        let (salt, mut pages) =
-            self.store.shards(group).get(&job).map(|shard| (shard.salt, shard.wanted(region)))?;
+        let (digest_key, mut pages) =
+            self.store.shards(group).get(&job).map(|shard| (shard.digest_key, shard.wanted(region)))?;
         pages.truncate(MAX_PAGES);
         let mut sources: Vec<_> =
             self.view.placement.group(group).keepers().filter(|&node| node != self.me).collect();
@@ -48,7 +48,7 @@ impl<F: Page> Node<F> {
             pages,
             group,
             view_epoch: self.view.epoch,
-            salt,
+            digest_key,
             sources,
             previous: self.previous_in(group),
             everyone_answered: true,
@@ -95,7 +95,7 @@ impl Pull {
         let mut intact = Vec::new();
         for (page, entry) in std::mem::take(&mut self.pages).into_iter().zip(answer) {
             match entry {
-                Ok(frame) if page.matches(self.salt, &frame) => intact.push((page, frame)),
+                Ok(frame) if page.matches(self.digest_key, &frame) => intact.push((page, frame)),
                 Ok(_) => {}
                 Err(Found::Absent) if is_previous => {}
                 Err(_) => self.pages.push(page),

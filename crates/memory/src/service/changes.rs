@@ -64,7 +64,7 @@ async fn listen(monitor: &Monitor, from: Hello, receiver: &mut Receiver) -> io::
         if let Downstream::Change(change) = &message {
             frames = receive_pages(monitor, change, receiver).await?;
             let mut pages = change.edit.pages().iter().zip(&frames);
-            if let Some((&page, _)) = pages.find(|(page, frame)| !page.matches(change.salt, frame)) {
+            if let Some((&page, _)) = pages.find(|(page, frame)| !page.matches(change.digest_key, frame)) {
                 if from.node != change.job.owner {
                     // The node before us makes a new link, and has the writer send everything again.
                     let job = change.job.attempt.job;

@@ -66,10 +66,12 @@ impl<F: Page> Store<F> {
     /// Gives a page only if it is intact. A corrupt one is thrown away, and is wanted from then on.
     pub fn read_checked(&self, job: JobKey, page: PageVersion) -> Result<F, Found> {
         let group = self.group_of(job.attempt, page.number.region());
-        let entry =
-            self.shards(group).get(&job).and_then(|shard| Some((shard.salt, shard.contents(page)?.clone())));
+        let entry = self
+            .shards(group)
+            .get(&job)
+            .and_then(|shard| Some((shard.digest_key, shard.contents(page)?.clone())));
         match entry.ok_or(Found::Absent)? {
-            (salt, Contents::Held(frame)) if page.matches(salt, &frame) => return Ok(frame),
+            (digest_key, Contents::Held(frame)) if page.matches(digest_key, &frame) => return Ok(frame),
             (_, Contents::Held(_)) => {
                 tracing::warn!(job = %job.attempt.job, page = %page.number, "found a corrupt page");
                 if let Some(shard) = self.shards_mut(group).get_mut(&job) {

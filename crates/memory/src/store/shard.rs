@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use sk_protocol::memory::{Sequence, ShardImage, Usage};
-use sk_protocol::page::{Mapping, PageNumber, PageVersion, REGION_PAGES, Salt, SpaceId};
+use sk_protocol::page::{DigestKey, Mapping, PageNumber, PageVersion, REGION_PAGES, SpaceId};
 
 use super::region::{Contents, Region};
 
 pub struct Shard<F> {
-    pub salt: Salt,
+    pub digest_key: DigestKey,
     pub applied: Sequence,
     /// Some changes were lost with both their nodes, so the tables may name pages that are no longer current.
     /// Reads name the version that they want, and do not mind.
@@ -20,9 +20,9 @@ pub struct Shard<F> {
 }
 
 impl<F: Clone> Shard<F> {
-    pub fn new(salt: Salt) -> Self {
+    pub fn new(digest_key: DigestKey) -> Self {
         Self {
-            salt,
+            digest_key,
             applied: Sequence(0),
             has_gaps: false,
             layouts: BTreeMap::new(),
@@ -138,7 +138,7 @@ impl<F: Clone> Shard<F> {
 
     pub fn image(&self) -> ShardImage {
         ShardImage {
-            salt: self.salt,
+            digest_key: self.digest_key,
             applied: self.applied,
             has_gaps: self.has_gaps,
             layouts: self.layouts.clone().into_iter().collect(),
@@ -147,11 +147,11 @@ impl<F: Clone> Shard<F> {
     }
 
     pub fn from_image(image: ShardImage, old: Option<Self>) -> Self {
-        let ShardImage { salt, applied, has_gaps, layouts, regions } = image;
+        let ShardImage { digest_key, applied, has_gaps, layouts, regions } = image;
         let mut old = old.map(|shard| shard.regions).unwrap_or_default();
         let restore = |(number, tables)| (number, Region::from_image(tables, old.remove(&number)));
         Self {
-            salt,
+            digest_key,
             applied,
             has_gaps,
             layouts: layouts.into_iter().collect(),

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use sk_protocol::memory::Usage;
-use sk_protocol::page::{Digest, PAGE_BYTES, PageNumber, Salt, SpaceId};
+use sk_protocol::page::{Digest, DigestKey, PAGE_BYTES, PageNumber, SpaceId};
 
 use super::*;
 
@@ -12,7 +12,7 @@ type TestShard = Shard<Arc<Vec<u8>>>;
 
 fn write(shard: &mut TestShard, spaces: &[SpaceId], number: u64, byte: u8) -> PageVersion {
     let (number, contents) = (PageNumber(number), vec![byte; PAGE_BYTES]);
-    let page = PageVersion { number, digest: Digest::of(shard.salt, number, &contents) };
+    let page = PageVersion { number, digest: Digest::of(shard.digest_key, number, &contents) };
     shard.map(spaces, &[page]);
     shard.set_contents(page, Contents::Held(contents.into()));
     page
@@ -20,7 +20,7 @@ fn write(shard: &mut TestShard, spaces: &[SpaceId], number: u64, byte: u8) -> Pa
 
 #[test]
 fn a_fork_shares_frames_until_one_side_writes() {
-    let mut shard = TestShard::new(Salt(1));
+    let mut shard = TestShard::new(DigestKey([1; 16]));
     let old = write(&mut shard, &[PARENT], 7, 1);
     write(&mut shard, &[PARENT], 8, 1);
     shard.fork(PARENT, CHILD);
@@ -34,7 +34,7 @@ fn a_fork_shares_frames_until_one_side_writes() {
 
 #[test]
 fn siblings_that_write_the_same_page_share_its_frame() {
-    let mut shard = TestShard::new(Salt(1));
+    let mut shard = TestShard::new(DigestKey([1; 16]));
     write(&mut shard, &[PARENT], 7, 1);
     let page = write(&mut shard, &[CHILD], 7, 1);
     assert_eq!(shard.frame_count(), 1);
@@ -46,7 +46,7 @@ fn siblings_that_write_the_same_page_share_its_frame() {
 
 #[test]
 fn a_discard_frees_exactly_its_range() {
-    let mut shard = TestShard::new(Salt(1));
+    let mut shard = TestShard::new(DigestKey([1; 16]));
     let pages = [510, 511, 512, 1024, 1025].map(|number| write(&mut shard, &[PARENT], number, 1));
     shard.discard(PARENT, &(PageNumber(511)..PageNumber(1025)));
     assert_eq!(pages.map(|page| shard.frame(page).is_some()), [true, false, false, false, true]);
@@ -54,7 +54,7 @@ fn a_discard_frees_exactly_its_range() {
 
 #[test]
 fn new_tables_keep_the_frames_that_they_still_name() {
-    let (mut source, mut stale) = (TestShard::new(Salt(1)), TestShard::new(Salt(1)));
+    let (mut source, mut stale) = (TestShard::new(DigestKey([1; 16])), TestShard::new(DigestKey([1; 16])));
     let kept = write(&mut source, &[PARENT], 1, 1);
     let newer = write(&mut source, &[PARENT], 2, 2);
     let [_, older, discarded] = [1, 2, 3].map(|number| write(&mut stale, &[PARENT], number, 1));

@@ -30,7 +30,7 @@ fn judge(job: &Job, batch: &Batch, taken: &[bool], buffer: &[u8]) -> Vec<Fate> {
         } else if matches!(batch.extent.origin, Origin::Zero) && contents == [0; PAGE_BYTES] {
             Fate::Blank
         } else {
-            Fate::Version(Digest::of(job.salt, batch.extent.number(page), contents))
+            Fate::Version(Digest::of(job.digest_key, batch.extent.number(page), contents))
         }
     };
     batch.pages.iter().zip(taken).zip(buffer.chunks(PAGE_BYTES)).map(fate).collect()

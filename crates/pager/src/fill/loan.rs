@@ -46,7 +46,8 @@ impl Loan {
     pub fn take(&self, job: &Job, fill: &Fill, buffer: &mut [u8]) -> bool {
         let mut pages = fill.pages.iter().zip(&fill.versions).zip(buffer.chunks_mut(PAGE_BYTES));
         pages.all(|((&page, version), into)| {
-            self.0.peek(page * PAGE, into) && version.is_some_and(|version| version.matches(job.salt, into))
+            self.0.peek(page * PAGE, into)
+                && version.is_some_and(|version| version.matches(job.digest_key, into))
         })
     }
 

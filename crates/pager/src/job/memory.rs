@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use sk_memory_client::{JobPages, MemoryLost};
 use sk_protocol::job::{JobReport, VirtualNode};
-use sk_protocol::page::{Salt, SpaceId};
+use sk_protocol::page::{DigestKey, SpaceId};
 use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
 
@@ -96,8 +96,8 @@ impl JobMemory {
         &self.0.pages
     }
 
-    pub fn salt(&self) -> Salt {
-        self.0.salt
+    pub fn digest_key(&self) -> DigestKey {
+        self.0.digest_key
     }
 
     pub fn new_space_id(&self) -> SpaceId {

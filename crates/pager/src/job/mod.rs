@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use sk_memory_client::JobPages;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::VirtualNode;
-use sk_protocol::page::{Salt, SpaceId};
+use sk_protocol::page::{DigestKey, SpaceId};
 
 use crate::chores::Chores;
 use crate::fill::{Errands, FaultLogs, expedition};
@@ -34,7 +34,7 @@ pub struct Job {
     pub(crate) node: Arc<Node>,
     pub attempt: AttemptId,
     pub pages: JobPages,
-    pub salt: Salt,
+    pub digest_key: DigestKey,
     pub cpu_count: u32,
     pub cpus: OnceLock<Vec<usize>>,
     pub state: Mutex<JobState>,
@@ -53,12 +53,12 @@ pub struct Job {
 
 impl Job {
     fn new(node: Arc<Node>, granted: &VirtualNode, kill: Box<dyn Fn(KillReason) + Send + Sync>) -> Self {
-        let (salt, resources) = (Salt(rand::random()), &granted.resources);
+        let (digest_key, resources) = (DigestKey(rand::random()), &granted.resources);
         Self {
-            pages: node.client.open_job(granted.attempt, salt, resources.memory.0),
+            pages: node.client.open_job(granted.attempt, digest_key, resources.memory.0),
             node,
             attempt: granted.attempt,
-            salt,
+            digest_key,
             cpu_count: resources.cpus,
             cpus: OnceLock::new(),
             state: Mutex::new(JobState::new(Geometry::new(0), resources.memory.0 / PAGE)),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::JobKey;
 use crate::ids::{AttemptId, Epoch, NodeId};
-use crate::page::{Digest, Mapping, PageNumber, PageVersion, Salt, SpaceId};
+use crate::page::{Digest, DigestKey, Mapping, PageNumber, PageVersion, SpaceId};
 use crate::placement::GroupId;
 use crate::rpc::Service;
 use crate::typed_number;
@@ -69,7 +69,7 @@ impl Downstream {
 pub struct Change {
     pub epoch: Epoch,
     pub job: JobKey,
-    pub salt: Salt,
+    pub digest_key: DigestKey,
     pub reservation_bytes: u64,
     /// The groups that the edit is for. It leaves all others alone.
     pub steps: Vec<Step>,
@@ -149,7 +149,7 @@ pub enum Upstream {
 /// One job's part of one group, without the contents of its pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardImage {
-    pub salt: Salt,
+    pub digest_key: DigestKey,
     pub applied: Sequence,
     pub has_gaps: bool,
     pub layouts: Vec<(SpaceId, Arc<[Mapping]>)>,

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use sk_protocol::page::{Digest, PAGE_BYTES, PageNumber, PageVersion, Salt, SpaceId};
+use sk_protocol::page::{Digest, DigestKey, PAGE_BYTES, PageNumber, PageVersion, SpaceId};
 
 pub use self::blocks::Blocks;
 
@@ -53,7 +53,7 @@ struct File {
 }
 
 pub struct Contents {
-    salt: Salt,
+    digest_key: DigestKey,
     pub blocks: Blocks,
     files: HashMap<SpaceId, File>,
     /// The stored pages that two memory nodes don't hold yet.
@@ -82,9 +82,9 @@ fn pieces(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
 }
 
 impl Contents {
-    pub fn new(salt: Salt) -> Self {
+    pub fn new(digest_key: DigestKey) -> Self {
         let (blocks, files, buffer, unsent, releases) = Default::default();
-        Self { salt, blocks, files, buffer, unsent, releases }
+        Self { digest_key, blocks, files, buffer, unsent, releases }
     }
 
     pub fn buffered_bytes(&self) -> u64 {
@@ -212,7 +212,7 @@ impl Contents {
         if part.len() < PAGE_BYTES {
             Arc::make_mut(&mut bytes)[part].copy_from_slice(piece);
         }
-        let digest = Digest::of(self.salt, number_of(file, page), &*bytes);
+        let digest = Digest::of(self.digest_key, number_of(file, page), &*bytes);
         if old != Some(digest) {
             self.files.entry(file).or_default().stored_pages += u64::from(old.is_none());
             self.blocks.store(file, page, digest);

@@ -20,7 +20,7 @@ impl World {
         operation(&mut self.contents, &Fetched::default()).unwrap_or_else(|versions| {
             let bytes: Vec<u8> = versions.iter().flat_map(|version| *self.remote[&version.number]).collect();
             for (version, page) in versions.iter().zip(bytes.chunks(PAGE_BYTES)) {
-                assert_eq!(Digest::of(Salt(1), version.number, page), version.digest);
+                assert_eq!(Digest::of(DigestKey([1; 16]), version.number, page), version.digest);
             }
             operation(&mut self.contents, &Fetched { versions, bytes }).expect("one fetch is enough")
         })
@@ -44,7 +44,7 @@ fn every_read_gives_the_latest_bytes_wherever_they_are() {
     for seed in 0..50 {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut world = World {
-            contents: Contents::new(Salt(1)),
+            contents: Contents::new(DigestKey([1; 16])),
             remote: BTreeMap::new(),
             unacknowledged: VecDeque::new(),
         };

@@ -55,7 +55,7 @@ impl Volume {
         client: MemoryClient,
         page_cache: Arc<PageCache>,
     ) -> Arc<Self> {
-        let (tree, contents) = (Tree::new(root_of(number)), Contents::new(memory.salt()));
+        let (tree, contents) = (Tree::new(root_of(number)), Contents::new(memory.digest_key()));
         let state = State::new(tree, contents, Budget::new(memory.cache_bytes(), 0));
         let (to_fetch, to_send, to_evict, evicted, fetching) = Default::default();
         let (account, state) = (memory.paged_account(), Mutex::new(state));

@@ -44,6 +44,7 @@ macro_rules! promises {
 promises! {
     mappings: [
         heap_mappings_and_stacks_are_all_paged,
+        no_small_change_passes_for_no_change,
         the_main_stack_grows_to_its_limit_and_no_further,
         the_break_moves_as_far_as_asked_and_allowed,
         replaced_and_unmapped_pages_never_come_back,
