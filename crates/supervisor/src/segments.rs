@@ -1,7 +1,7 @@
 //! A job's System V segments.
 //!
 //! The kernel keeps their names, permissions and counts of attachments, and their first pages. The rest of each
-//! is a file in the job's `/dev/shm`, which `paged/shared.rs` maps over every attachment.
+//! is a file in the job's `/dev/shm`, which `paged/calls/segments.rs` maps over every attachment.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -15,6 +15,7 @@ use sk_shared_memory::SharedFiles;
 use sk_sys::ptrace::Tracee;
 
 use crate::addresses::PAGE;
+use crate::procfs::Mapping;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 
@@ -23,8 +24,8 @@ pub struct Segments {
     /// Absent until the job first uses one.
     listed: Option<Instant>,
     by_id: HashMap<i32, Segment>,
-    /// Each with its inode.
-    files: HashMap<i32, (File, u64)>,
+    /// Each with its device and inode.
+    files: HashMap<i32, (File, [u64; 2])>,
 }
 
 struct Segment {
@@ -64,14 +65,19 @@ impl Segments {
     pub fn file(&mut self, id: i32, files: &SharedFiles) -> io::Result<&File> {
         if !self.files.contains_key(&id) {
             let file = files.create(self.bytes(id))?;
-            let inode = file.metadata()?.ino();
-            self.files.insert(id, (file, inode));
+            let metadata = file.metadata()?;
+            self.files.insert(id, (file, [metadata.dev(), metadata.ino()]));
         }
         Ok(&self.files[&id].0)
     }
 
-    pub fn has_file(&self, inode: u64) -> bool {
-        self.files.values().any(|(_, other)| *other == inode)
+    pub fn has_files(&self) -> bool {
+        !self.files.is_empty()
+    }
+
+    /// Whether it is a mapping of a segment's file.
+    pub fn is_cover(&self, mapping: &Mapping) -> bool {
+        self.files.values().any(|(_, file)| *file == [mapping.device, mapping.inode])
     }
 
     /// What the kernel itself holds. This also frees the files of segments that are gone.

@@ -118,6 +118,16 @@ promises! {
         a_reservation_made_of_pieces_moves_as_one,
         moving_two_mappings_at_once_spares_what_lies_under_the_hole_between_them,
     ],
+    mishaps: [
+        a_file_that_is_mapped_again_in_place_never_shows_zeros,
+        a_segment_that_is_attached_again_in_place_never_shows_zeros,
+        every_view_of_a_segment_shows_its_data,
+        a_discard_that_stops_halfway_revives_nothing,
+        a_discard_that_stops_halfway_destroys_nothing_beyond,
+        advice_about_forks_that_stops_halfway_holds_up_to_there,
+        a_lock_that_stops_halfway_holds_up_to_there,
+        a_locked_mapping_can_grow_and_stays_locked,
+    ],
     rack: [
         mappings_and_forks_may_exceed_the_nodes_ram,
         populating_and_locking_everything_stay_within_the_cache,

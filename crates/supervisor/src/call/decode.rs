@@ -4,7 +4,7 @@ use libc::*;
 use sk_sys::ptrace::Registers;
 
 use super::{Attach, Call, LayoutCall, Map, Remap};
-use crate::addresses::{ADDRESS_LIMIT, PAGE, pages, pages_touched};
+use crate::addresses::{ADDRESS_LIMIT, PAGE, page_start, pages, pages_touched};
 use crate::registers::arguments;
 
 impl Call {
@@ -27,11 +27,12 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
             offset: f,
         }),
         libc::SYS_munmap => LayoutCall::Unmap(pages(a, b)?),
-        libc::SYS_mremap => LayoutCall::Remap(Remap {
+        libc::SYS_mremap if is_valid_remap(a, d) => LayoutCall::Remap(Remap {
             // A length of zero duplicates a shared mapping.
             from: if b.wrapping_add(PAGE - 1) < PAGE { a..a } else { pages(a, b)? },
             new_length: pages(0, c)?.end,
             onto: if d as i32 & MREMAP_FIXED != 0 { Some(pages(e, c)?) } else { None },
+            may_move: d as i32 & MREMAP_MAYMOVE != 0,
             keeps_source: d as i32 & MREMAP_DONTUNMAP != 0,
         }),
         libc::SYS_brk => LayoutCall::Break(a),
@@ -42,6 +43,7 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
         libc::SYS_mprotect | libc::SYS_pkey_mprotect => LayoutCall::MakeWritable(pages(a, b)?),
         libc::SYS_shmat => LayoutCall::Attach(Attach { id: a as i32, address: b, flags: c as i32 }),
         libc::SYS_shmdt => LayoutCall::Detach(a),
+        libc::SYS_remap_file_pages => LayoutCall::Rearrange(pages(page_start(a), b)?),
         libc::SYS_memfd_create if is_plain_memfd(b as u32) => LayoutCall::CreateMemfd { flags: b as u32 },
         libc::SYS_setrlimit | libc::SYS_prlimit64 => LayoutCall::SetStackLimit,
         libc::SYS_seccomp | libc::SYS_prctl => LayoutCall::AddFilter,
@@ -78,6 +80,11 @@ fn other_call(number: i64, [a, b, c, ..]: [u64; 6]) -> Call {
         libc::SYS_openat2 => Call::Open { flags: !0 },
         _ => Call::Other,
     }
+}
+
+fn is_valid_remap(address: u64, flags: u64) -> bool {
+    let moves = (MREMAP_FIXED | MREMAP_DONTUNMAP) as u64;
+    address.is_multiple_of(PAGE) && (flags == 0 || flags & !moves == MREMAP_MAYMOVE as u64)
 }
 
 /// Whether these flags are valid, and ask for no huge pages.

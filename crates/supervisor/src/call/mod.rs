@@ -23,6 +23,8 @@ pub enum LayoutCall {
     Attach(Attach),
     /// `shmdt`.
     Detach(u64),
+    /// `remap_file_pages`.
+    Rearrange(Range<u64>),
     CreateMemfd {
         flags: u32,
     },
@@ -105,6 +107,7 @@ pub struct Remap {
     pub new_length: u64,
     /// What `MREMAP_FIXED` replaces.
     pub onto: Option<Range<u64>>,
+    pub may_move: bool,
     /// `MREMAP_DONTUNMAP`.
     pub keeps_source: bool,
 }

@@ -31,8 +31,10 @@ pub fn must_be_paged(job: &Job, tracee: Tracee, map: &Map) -> bool {
     match Backing::of(job, tracee, map) {
         Backing::LargePrivateFile(_) | Backing::Sealable(..) => true,
         Backing::SharedAnonymous => needs_file(job, map),
-        // At adoption it would look like a file mapping, or like one that does not grow.
-        Backing::Anonymous => !map.has(libc::MAP_ANONYMOUS) || map.has(libc::MAP_GROWSDOWN),
+        // At adoption it would look like a file mapping, or like one that neither grows nor is locked.
+        Backing::Anonymous => {
+            !map.has(libc::MAP_ANONYMOUS) || map.has(libc::MAP_GROWSDOWN | libc::MAP_LOCKED)
+        }
         Backing::Other => false,
     }
 }
@@ -47,7 +49,9 @@ impl Backing {
                 return Self::Other;
             };
             is_anonymous = kind.is_char_device() && device == DEV_ZERO;
-            if is_large && kind.is_file() && map.offset.is_multiple_of(PAGE) && map.offset < 1 << 62 {
+            let is_valid =
+                map.offset.is_multiple_of(PAGE) && map.offset < 1 << 62 && !map.has(libc::MAP_GROWSDOWN);
+            if is_large && kind.is_file() && is_valid {
                 return readable_copy(tracee, map.descriptor).map_or(Self::Other, Self::LargePrivateFile);
             }
             if map.is_shared() && kind.is_file() {

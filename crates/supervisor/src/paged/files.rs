@@ -99,7 +99,7 @@ impl Paged {
     }
 
     /// Returns the call's raw result.
-    fn protect(&self, range: &Range<u64>, protection: i32, key: u64) -> io::Result<i64> {
+    pub(super) fn protect(&self, range: &Range<u64>, protection: i32, key: u64) -> io::Result<i64> {
         let number = if key == 0 { libc::SYS_mprotect } else { libc::SYS_pkey_mprotect };
         self.call(number, &[range.start, range.end - range.start, protection as u64, key])
     }

@@ -6,14 +6,12 @@
 use std::io;
 use std::ops::Range;
 
-use sk_sys::agent::Area;
 use sk_sys::ptrace::Tracee;
 
 use super::Paged;
 use super::layout::Traits;
 use crate::addresses::{PAGE, overlap};
 use crate::job::Job;
-use crate::procfs;
 
 const HUGE_PAGE: u64 = 2 << 20;
 const FURTHEST_AHEAD: u64 = 64 << 20;
@@ -103,16 +101,9 @@ impl Paged {
         Ok(())
     }
 
-    /// The agent makes the mapping, so the kernel would check the agent's limits and not the program's.
     fn extend_heap(&mut self, tracee: Tracee, range: Range<u64>) -> io::Result<Option<u64>> {
-        let (limits, sizes) = (procfs::Limits::of(tracee.0)?, procfs::sizes(tracee.0)?);
-        for (name, used) in
-            [("Max address space", sizes.mapped_bytes), ("Max data size", sizes.writable_bytes)]
-        {
-            let wanted = used.saturating_sub(Area::BYTES) + (range.end - range.start);
-            if limits.get(name)?.current.is_some_and(|limit| wanted > limit) {
-                return Ok(None);
-            }
+        if !self.is_within_limits(tracee, range.end - range.start)? {
+            return Ok(None);
         }
         self.map_heap(range, libc::MAP_FIXED_NOREPLACE)
     }

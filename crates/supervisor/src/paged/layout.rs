@@ -86,6 +86,10 @@ impl Layout {
         self.0.gaps(range).next().is_none()
     }
 
+    pub fn bytes_within(&self, range: &Range<u64>) -> u64 {
+        self.within(range).iter().map(|(part, _)| part.end - part.start).sum()
+    }
+
     pub fn gaps(&self, range: &Range<u64>) -> Vec<Range<u64>> {
         self.0.gaps(range).collect()
     }
@@ -94,10 +98,6 @@ impl Layout {
     pub fn within(&self, range: &Range<u64>) -> Vec<(Range<u64>, Traits)> {
         let parts = self.0.overlapping(range);
         parts.filter_map(|(part, traits)| Some((overlap(part, range)?, traits.clone()))).collect()
-    }
-
-    pub fn grows_down(&self, range: &Range<u64>) -> bool {
-        self.0.overlapping(range).any(|(_, traits)| traits.grows_down)
     }
 
     pub fn has_files(&self) -> bool {

@@ -1,17 +1,21 @@
-//! Keeps a program's resource limits from applying to the creation of its agent.
+//! Keeps a program's resource limits from applying to the creation of its agent, and applies them to what the agent maps.
 
 use std::io;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use sk_sys::agent::Area;
+use sk_sys::ptrace::Tracee;
 
+use super::Paged;
 use crate::procfs;
 
 /// Each limit that an agent could meet, its name in `/proc`, and a value that is enough.
-const NEEDS: [(Resource, &str, Option<u64>); 6] = [
+const NEEDS: [(Resource, &str, Option<u64>); 7] = [
     (Resource::Nofile, "Max open files", Some(16)),
     (Resource::Nproc, "Max processes", Some(4096)),
     (Resource::As, "Max address space", None),
     (Resource::Data, "Max data size", None),
+    (Resource::Memlock, "Max locked memory", None),
     (Resource::Cpu, "Max cpu time", None),
     (Resource::Fsize, "Max file size", None),
 ];
@@ -50,5 +54,21 @@ impl Drop for Lifted {
         for (resource, former) in self.former.drain(..) {
             let _ = prlimit(self.pid, resource, former);
         }
+    }
+}
+
+impl Paged {
+    /// Whether the program may have so much more writable memory. The kernel would check only the agent's limits.
+    pub(super) fn is_within_limits(&self, tracee: Tracee, more_bytes: u64) -> io::Result<bool> {
+        let (limits, sizes) = (procfs::Limits::of(tracee.0)?, procfs::sizes(tracee.0)?);
+        for (name, used) in
+            [("Max address space", sizes.mapped_bytes), ("Max data size", sizes.writable_bytes)]
+        {
+            let wanted = used.saturating_sub(Area::BYTES) + more_bytes;
+            if limits.get(name)?.current.is_some_and(|limit| wanted > limit) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

@@ -89,6 +89,11 @@ impl Paged {
         Ok(self.call(libc::SYS_mmap, &arguments)? as u64 == range.start)
     }
 
+    /// Says whether the kernel agreed.
+    fn unmap(&self, range: &Range<u64>) -> io::Result<bool> {
+        Ok(self.call(libc::SYS_munmap, &[range.start, range.end - range.start])? == 0)
+    }
+
     /// Records new paged memory, here and in the pager.
     fn add(&mut self, change: &mut Change, range: Range<u64>, traits: Traits) -> io::Result<()> {
         change.mapped(range.clone(), traits.origin_at(range.start))?;

@@ -2,18 +2,15 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::fd::AsFd;
 
 use libc::*;
 use sk_shared_memory::{AGAINST_WRITES, Seals};
-use sk_sys::agent::checked;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::Paged;
 use super::backing::Backing;
-use crate::addresses::PAGE;
-use crate::call::{Attach, Map};
+use crate::call::Map;
 use crate::job::Job;
 use crate::procfs;
 use crate::registers::{failure, replaced};
@@ -60,7 +57,7 @@ impl Paged {
         }
     }
 
-    fn map_file(&self, job: &Job, file: &File, map: &Map) -> io::Result<i64> {
+    pub(super) fn map_file(&self, job: &Job, file: &File, map: &Map) -> io::Result<i64> {
         let (protection, flags) = (map.protection as u64, (map.flags & !EAGER) as u64);
         self.agent.map(
             job.hatch()?,
@@ -76,43 +73,9 @@ impl Paged {
         let flags = NAMELESS_FILE | if flags & MFD_CLOEXEC != 0 { O_CLOEXEC } else { 0 };
         Ok(replaced(entry, SYS_open, &[self.area().scratch(), flags as u64, mode]))
     }
-
-    /// Maps a segment's file over all but the first page of what `shmat` has just attached at `start`.
-    pub(super) fn cover_segment(&self, job: &Job, attach: &Attach, start: u64) -> io::Result<()> {
-        let mut segments = job.segments.borrow_mut();
-        let Some(length) = segments.bytes(attach.id).checked_sub(PAGE).filter(|&rest| rest > 0) else {
-            return Ok(());
-        };
-        let file = segments.file(attach.id, &job.shared_files)?;
-        let mut protection = PROT_READ | if attach.flags & SHM_EXEC != 0 { PROT_EXEC } else { 0 };
-        let file = if attach.flags & SHM_RDONLY != 0 {
-            read_only(file)?
-        } else {
-            protection |= PROT_WRITE;
-            file.try_clone()?
-        };
-        let flags = MAP_SHARED | MAP_FIXED;
-        let map = Map { address: start + PAGE, length, protection, flags, descriptor: -1, offset: PAGE };
-        checked(self.map_file(job, &file, &map)?).map(drop)
-    }
-
-    /// What [`Paged::cover_segment`] has mapped for the attachment at `start`, of which `shmdt` knows nothing.
-    pub(super) fn covers_at(&self, job: &Job, start: u64) -> io::Result<Vec<Range<u64>>> {
-        let mut mappings = procfs::mappings(self.agent.pid())?;
-        mappings.retain(|it| {
-            it.range.start.wrapping_sub(it.offset) == start && job.segments.borrow().has_file(it.inode)
-        });
-        Ok(mappings.into_iter().map(|it| it.range).collect())
-    }
-
-    pub(super) fn uncover(&self, covers: &[Range<u64>]) -> io::Result<()> {
-        covers
-            .iter()
-            .try_for_each(|range| self.call(SYS_munmap, &[range.start, range.end - range.start]).map(drop))
-    }
 }
 
 /// No mapping of the result can be made writable.
-fn read_only(file: &File) -> io::Result<File> {
+pub(super) fn read_only(file: &File) -> io::Result<File> {
     File::open(procfs::own_path(file))
 }

@@ -14,6 +14,7 @@ pub struct Mapping {
     pub protection: i32,
     pub shared: bool,
     pub offset: u64,
+    pub device: u64,
     pub inode: u64,
     pub name: String,
 }
@@ -50,7 +51,10 @@ impl Mapping {
             protection: protection.sum(),
             shared: permissions.ends_with('s'),
             offset: hex(fields.next()?)?,
-            inode: fields.nth(1)?.parse().ok()?,
+            device: fields.next()?.split_once(':').and_then(|(major, minor)| {
+                Some(rustix::fs::makedev(hex(major)? as u32, hex(minor)? as u32))
+            })?,
+            inode: fields.next()?.parse().ok()?,
             name: fields.next().unwrap_or_default().trim_start().to_owned(),
         })
     }
@@ -88,6 +92,17 @@ pub fn settings(pid: i32, mapping: &Mapping) -> Option<Settings> {
         is_omitted_on_fork: flags.contains(" dc"),
         protection_key: field("ProtectionKey:").map_or(Ok(0), |key| key.trim().parse()).ok()?,
     })
+}
+
+pub fn locked_ranges(pid: i32) -> io::Result<Vec<Range<u64>>> {
+    let (mut locked, mut last) = (Vec::new(), None);
+    for line in read(pid, "smaps")?.lines() {
+        match line.strip_prefix("VmFlags:") {
+            Some(flags) => locked.extend(last.take().filter(|_| flags.contains(" lo"))),
+            None => last = last.or_else(|| Some(Mapping::parse(line)?.range)),
+        }
+    }
+    Ok(locked)
 }
 
 #[cfg(test)]

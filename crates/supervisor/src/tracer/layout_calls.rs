@@ -8,6 +8,7 @@ use super::{CallInProgress, Memory, Tracer};
 use crate::call::LayoutCall;
 use crate::inject::Position;
 use crate::paged::{self, Plan};
+use crate::registers::failure;
 
 impl Tracer {
     /// Returns the call's result if it is to be skipped.
@@ -59,8 +60,7 @@ impl Tracer {
     /// The thread is on its way out of its layout call.
     pub(super) fn on_layout_call_exit(&mut self, tracee: Tracee) -> io::Result<()> {
         let exit = tracee.registers()?;
-        let entry = self.end_layout_call(tracee, Some(exit.rax as i64))?.unwrap_or(exit);
-        let restored = Registers { rax: exit.rax, ..entry };
+        let restored = self.end_layout_call(tracee, Some(exit.rax as i64))?.unwrap_or(exit);
         if restored != exit {
             tracee.set_registers(&restored)?;
         }
@@ -71,7 +71,7 @@ impl Tracer {
         self.space_of(tracee).layout_call.as_ref().is_some_and(|call| call.tracee == tracee)
     }
 
-    /// Ends the thread's layout call, if it has one. Returns the registers to restore, if we changed them.
+    /// Ends the thread's layout call, if it has one. Returns the registers that it is to go on with, if it was paged.
     pub(super) fn end_layout_call(
         &mut self,
         tracee: Tracee,
@@ -84,10 +84,12 @@ impl Tracer {
         else {
             return Ok(None);
         };
-        if let Err(error) = paged.finish(job, tracee, effect, result) {
-            self.is_out_of_step = true;
-            return Err(io::Error::other(format!("a change to its memory could not be followed: {error}")));
+        match paged.finish(job, tracee, effect, result.unwrap_or(failure(libc::ENOSYS))) {
+            Ok(result) => Ok(Some(Registers { rax: result as u64, ..registers })),
+            Err(error) => {
+                self.is_out_of_step = true;
+                Err(io::Error::other(format!("a change to its memory could not be followed: {error}")))
+            }
         }
-        Ok(Some(registers))
     }
 }

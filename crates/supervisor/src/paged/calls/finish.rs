@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
 use libc::*;
 use sk_pager::Change;
@@ -10,84 +9,67 @@ use sk_shared_memory::Seals;
 use sk_sys::agent::checked;
 use sk_sys::ptrace::Tracee;
 
-use super::{Effect, Held, Kind, Source};
+use super::{Effect, Held, Kind};
 use crate::call::Remap;
 use crate::job::Job;
 use crate::paged::Paged;
 use crate::paged::layout::Traits;
 use crate::procfs;
+use crate::registers::failure;
 
 impl Paged {
-    /// Records what a call did. `result` is `None` if the thread died before we saw it.
-    pub fn finish(
-        &mut self,
-        job: &Job,
-        tracee: Tracee,
-        effect: Effect,
-        result: Option<i64>,
-    ) -> io::Result<()> {
+    /// Records what a call did, given its raw result, and returns the result that the program is to see.
+    pub fn finish(&mut self, job: &Job, tracee: Tracee, effect: Effect, mut result: i64) -> io::Result<i64> {
         let Effect { kind, mut held } = effect;
-        let outcome =
-            result.map(|result| checked(result).map_err(|error| error.raw_os_error().unwrap_or(EIO)));
-        let mut locks_may_differ = !self.locks.is_empty() && held.is_some();
-        // `madvise` does what it can around holes, and then fails with `ENOMEM`.
-        let advised = matches!(outcome, Some(Ok(_) | Err(ENOMEM)));
-        match (kind, outcome) {
-            (Kind::Map { length, paged }, Some(Ok(start))) => {
+        let locks_may_differ = !self.locks.is_empty() && held.is_some();
+        match (kind, checked(result).ok()) {
+            (Kind::Map { length, paged }, Some(start)) => {
                 let range = start..start + length;
-                self.finish_map(self.guard(held.take(), &range), range, paged)?;
+                if !self.finish_map(&mut self.guard(held.take(), &range), range, paged)? {
+                    result = failure(ENOMEM);
+                }
             }
-            (Kind::Unmap(range), Some(Ok(_))) => self.remove(&mut self.guard(held.take(), &range), range),
+            (Kind::Unmap(range), Some(_)) => self.remove(&mut self.guard(held.take(), &range), range),
             // The kernel can move several unpaged mappings at once. What lay under the holes between them stays,
             // so for those we look at what is left, below.
-            (Kind::Remap(remap), Some(Ok(to))) if self.layout.touches(&remap.from) => {
+            (Kind::Remap(remap) | Kind::MoveIntoPlace(remap), Some(to))
+                if self.layout.touches(&remap.from) =>
+            {
                 self.finish_remap(self.guard(held.take(), &remap.from), &remap, to)?
             }
-            (Kind::Discard(range), _) if !range.is_empty() && (advised || locks_may_differ) => {
-                self.guard(held.take(), &range).discarded(range);
+            (Kind::MoveIntoPlace(remap), _) => {
+                self.unmap(&remap.from)?;
+                self.forget_what_is_gone(held.take())?;
             }
-            (Kind::Inherit(range, advice), _) if advised => {
-                self.finish_inherit(self.guard(held.take(), &range), &range, advice);
+            (Kind::Advise(range, advice), Some(_)) => {
+                self.record_advice(&mut self.guard(held.take(), &range), &range, advice)
             }
-            (Kind::Lock(range, pin), Some(Ok(_))) => {
-                self.layout.update(&range, |traits| traits.locked = pin.is_some());
-                self.pin_locked_ranges();
-                locks_may_differ = false;
+            (Kind::Advise(range, advice), None) => {
+                result = self.advise_each_mapping(&mut self.guard(held.take(), &range), &range, advice)?
             }
-            (Kind::Attach(attach), Some(Ok(start))) => {
-                self.cover_segment(job, &attach, start)?;
-                let range = start..start + job.segments.borrow().bytes(attach.id);
-                self.remove(&mut self.guard(held.take(), &range), range);
+            (Kind::Lock(range, pin), value) => self.finish_lock(&range, pin.is_some(), value.is_some())?,
+            (Kind::Attach(attach), Some(start)) => {
+                result = self.finish_attach(job, &attach, start)?;
+                self.forget_what_is_gone(held.take())?;
             }
-            (Kind::Detach(covers), Some(Ok(_))) => self.uncover(&covers)?,
-            (Kind::CreateMemfd(seals), Some(Ok(descriptor))) if seals != Seals::SEAL => {
+            (Kind::Detach(covers), _) if !covers.is_empty() => {
+                covers.iter().try_for_each(|range| self.unmap(range).map(drop))?;
+                result = 0;
+            }
+            (Kind::CreateMemfd(seals), Some(descriptor)) if seals != Seals::SEAL => {
                 // It fails only if the file is closed already.
                 let _ =
                     job.shared_files.set_seals(&procfs::descriptor_path(tracee.0, descriptor as i32), seals);
             }
-            (Kind::SetStackLimit, Some(Ok(_))) => self.follow_stack_limit(job, tracee)?,
+            (Kind::SetStackLimit, Some(_)) => self.follow_stack_limit(job, tracee)?,
             (Kind::Fork(fork), _) => drop(fork),
-            (Kind::Discard(_) | Kind::Inherit(..), _) => {}
             // A call that fails may still have unmapped what it was to replace.
             _ => self.forget_what_is_gone(held.take())?,
         }
         if locks_may_differ {
             self.pin_locked_ranges();
         }
-        Ok(())
-    }
-
-    fn finish_map(&mut self, mut change: Change, range: Range<u64>, paged: Option<Source>) -> io::Result<()> {
-        let traits = match paged {
-            Some(Source::Zero) => Traits::default(),
-            Some(Source::Stack) => Traits::of_stack(),
-            Some(Source::File(file, offset)) => Traits::of_file(Arc::new(file), offset, range.start),
-            None => {
-                self.remove(&mut change, range);
-                return Ok(());
-            }
-        };
-        self.add(&mut change, range, traits)
+        Ok(result)
     }
 
     /// Drops what was cut off, moves what was kept, and adds what has grown, which is like the last page before it.
@@ -116,17 +98,7 @@ impl Paged {
         }
     }
 
-    fn finish_inherit(&mut self, mut change: Change, range: &Range<u64>, advice: i32) {
-        self.layout.update(range, |traits| match advice {
-            MADV_DONTFORK | MADV_DOFORK => traits.omitted_on_fork = advice == MADV_DONTFORK,
-            _ => traits.wiped_on_fork = advice == MADV_WIPEONFORK,
-        });
-        for (part, traits) in self.layout.within(range) {
-            change.set_inheritance(part, traits.inheritance());
-        }
-    }
-
-    fn forget_what_is_gone(&mut self, held: Option<Held>) -> io::Result<()> {
+    pub(super) fn forget_what_is_gone(&mut self, held: Option<Held>) -> io::Result<()> {
         let Some(Held { ranges, mut change }) = held else { return Ok(()) };
         let mappings = procfs::mappings(self.agent.pid())?;
         let present: rangemap::RangeSet<u64> =

@@ -1,9 +1,15 @@
 //! Runs layout calls in a paged space: plans each at its entry, and tells the pager its effect at its exit.
 //!
-//! In between, a [`Change`] keeps fills and evictions away from the memory that the call may replace.
+//! In between, a [`Change`] keeps fills and evictions away from the memory that the call may replace. So the call
+//! must not fault there itself. A call that fails may have done part of its work, and then we ask the kernel what it
+//! did, or have the agent do the work in steps that cannot stop halfway.
 
+mod advice;
 mod finish;
+mod locks;
+mod map;
 mod plan;
+mod segments;
 
 use std::fs::File;
 use std::ops::Range;
@@ -13,6 +19,7 @@ use sk_shared_memory::Seals;
 use sk_sys::ptrace::Registers;
 
 use crate::call::{Attach, Remap};
+use crate::registers::failure;
 
 pub enum Plan {
     /// It does not concern the pager.
@@ -21,6 +28,10 @@ pub enum Plan {
     Answer(i64),
     /// Run it with these registers, then call [`finish`](super::Paged::finish).
     Run(Box<Registers>, Effect),
+}
+
+fn refuse(errno: i32) -> Plan {
+    Plan::Answer(failure(errno))
 }
 
 /// What a call in progress will have done if it succeeds.
@@ -44,9 +55,9 @@ enum Kind {
     },
     Unmap(Range<u64>),
     Remap(Remap),
-    Discard(Range<u64>),
-    /// With the advice about what a forked child gets.
-    Inherit(Range<u64>, i32),
+    /// An `mmap` that we have turned into the move of a mapping that we prepared.
+    MoveIntoPlace(Remap),
+    Advise(Range<u64>, i32),
     /// With no pin, it is an unlock.
     Lock(Range<u64>, Option<Pin>),
     Attach(Attach),
@@ -61,7 +72,12 @@ enum Kind {
 enum Source {
     Zero,
     Stack,
-    File(File, u64),
+    /// It is mapped inaccessible, and is given its protection last.
+    File {
+        file: File,
+        offset: u64,
+        protection: i32,
+    },
 }
 
 impl Effect {

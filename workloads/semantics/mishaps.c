@@ -1,0 +1,115 @@
+// Calls that fail halfway, race with another thread, or meet an unusual mapping.
+#include "check.h"
+
+#include <sys/shm.h>
+
+static long watched_bytes;
+
+static void *keep_checking(void *start) {
+    for (;;)
+        for (long at = 0; at < watched_bytes; at += PAGE) CHECK(holds_at((char *)start + at, 8, 1, at));
+}
+
+PROMISE(a_file_that_is_mapped_again_in_place_never_shows_zeros) {
+    int file = filled_file(watched_bytes = 4 * MIB, 1);
+    char *a = mmap(NULL, 4 * MIB, READ_WRITE, MAP_PRIVATE, file, 0);
+    start_thread(keep_checking, a);
+    for (int round = 0; round < 100; round++)
+        CHECK(mmap(a, 4 * MIB, READ_WRITE, MAP_PRIVATE | MAP_FIXED, file, 0) == a && holds(a, 4 * MIB, 1));
+    // The kernel would choose this very hole for a mapping of that size.
+    char *hole = map(4 * MIB, 0);
+    CHECK(munmap(hole, 4 * MIB) == 0);
+    CHECK(mmap(hole, 4 * MIB, READ_WRITE, MAP_PRIVATE | MAP_FIXED, file, 0) == hole && holds(hole, 4 * MIB, 1));
+}
+
+static char *attach_filled_segment(int *id) {
+    char *a = shmat(*id = shmget(IPC_PRIVATE, MIB, 0600), NULL, 0);
+    CHECK(a != MAP_FAILED && shmctl(*id, IPC_RMID, NULL) == 0);
+    fill(a, MIB, 1);
+    return a;
+}
+
+PROMISE(a_segment_that_is_attached_again_in_place_never_shows_zeros) {
+    int id;
+    char *a = attach_filled_segment(&id), *b = shmat(id, NULL, 0);
+    watched_bytes = MIB;
+    start_thread(keep_checking, b);
+    for (int round = 0; round < 100; round++) {
+        CHECK(shmat(id, b, SHM_REMAP) == b);
+        CHECK(mremap(a, 0, MIB, MREMAP_MAYMOVE | MREMAP_FIXED, b) == b);
+    }
+}
+
+PROMISE(every_view_of_a_segment_shows_its_data) {
+    int id;
+    char *a = attach_filled_segment(&id), *alias = mremap(a, 0, MIB, MREMAP_MAYMOVE);
+    CHECK(alias != MAP_FAILED && holds(alias, MIB, 1));
+    fill(alias, MIB, 2);
+    CHECK(holds(a, MIB, 2));
+    CHECK(mremap(alias, MIB, PAGE, 0) == alias && mremap(alias, PAGE, MIB, 0) == alias && holds(alias, MIB, 2));
+    char *moved = mremap(alias, PAGE, MIB, MREMAP_MAYMOVE);
+    CHECK(moved != MAP_FAILED && holds(moved, MIB, 2));
+    // The rack refuses these.
+    CHECK(remap_file_pages(moved, PAGE, 0, 5, 0) != 0 || holds_at(moved, PAGE, 2, 5 * PAGE));
+    CHECK(remap_file_pages(moved + PAGE, PAGE, 0, 0, 0) != 0 || holds(moved + PAGE, PAGE, 2));
+    CHECK(shmdt(a) == 0);
+    FAILS(msync(a + PAGE, PAGE, MS_ASYNC), ENOMEM);
+}
+
+// Filled and evicted, with a page of a file in the middle.
+static char *map_around_a_file(void) {
+    char *a = map(4 * MIB, 0);
+    fill(a, 4 * MIB, 1);
+    evict(a, 4 * MIB);
+    CHECK(mmap(a + 2 * MIB, PAGE, PROT_READ, MAP_PRIVATE | MAP_FIXED, filled_file(PAGE, 2), 0) == a + 2 * MIB);
+    return a;
+}
+
+static bool has_lost_its_lower_half(char *a) {
+    return is_zero(a, 2 * MIB) && holds_at(a + 2 * MIB + PAGE, 2 * MIB - PAGE, 1, 2 * MIB + PAGE);
+}
+
+static void discard_up_to_a_locked_file(void) {
+    char *a = map_around_a_file();
+    CHECK(mlock(a + 2 * MIB, PAGE) == 0);
+    FAILS(madvise(a, 4 * MIB, MADV_DONTNEED), EINVAL);
+    CHECK(has_lost_its_lower_half(a));
+}
+
+PROMISE(a_discard_that_stops_halfway_revives_nothing) { discard_up_to_a_locked_file(); }
+
+PROMISE(a_discard_that_stops_halfway_destroys_nothing_beyond) {
+    CHECK(mlock(map(PAGE, 0), PAGE) == 0);
+    discard_up_to_a_locked_file();
+}
+
+PROMISE(advice_about_forks_that_stops_halfway_holds_up_to_there) {
+    char *a = map_around_a_file();
+    FAILS(madvise(a, 4 * MIB, MADV_WIPEONFORK), EINVAL);
+    CHECK(status_of(IN_CHILD(CHECK(has_lost_its_lower_half(a)))) == 0);
+}
+
+PROMISE(a_lock_that_stops_halfway_holds_up_to_there) {
+    char *a = map(4 * MIB, 0);
+    fill(a, 4 * MIB, 1);
+    evict(a, 4 * MIB);
+    CHECK(munmap(a + 3 * MIB, PAGE) == 0);
+    FAILS(mlock(a + 2 * MIB, 2 * MIB), ENOMEM);
+    FAILS(madvise(a, 4 * MIB, MADV_DONTNEED), EINVAL);
+    CHECK(is_zero(a, 2 * MIB) && holds_at(a + 2 * MIB, MIB, 1, 2 * MIB));
+    char *grown = mremap(a + 2 * MIB, MIB, 2 * MIB, MREMAP_MAYMOVE);
+    CHECK(grown != MAP_FAILED && holds_at(grown, MIB, 1, 2 * MIB) && is_zero(grown + MIB, MIB));
+}
+
+PROMISE(a_locked_mapping_can_grow_and_stays_locked) {
+    // This one is made while the process is still small.
+    CHECK(mremap(map(PAGE, MAP_LOCKED), PAGE, 4 * MIB, MREMAP_MAYMOVE) != MAP_FAILED);
+    char *a = map(MIB, 0);
+    fill(a, MIB, 1);
+    CHECK(mlock(a, MIB) == 0 && (a = mremap(a, MIB, 2 * MIB, MREMAP_MAYMOVE)) != MAP_FAILED);
+    CHECK(holds(a, MIB, 1) && is_zero(a + MIB, MIB));
+    fill(a, 2 * MIB, 2);
+    churn();
+    CHECK(resident_bytes(a, 2 * MIB) == 2 * MIB && holds(a, 2 * MIB, 2));
+    FAILS(madvise(a + MIB, MIB, MADV_DONTNEED), EINVAL);
+}
