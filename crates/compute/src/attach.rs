@@ -70,20 +70,39 @@ pub async fn serve(
 ) {
     let (streams, outbox) = Streams::new();
     let (reader, writer) = link.split();
-    let carry = async {
-        tokio::join!(
-            receive_input(&streams, input),
-            send_output(&streams, Stream::Output, Some(output)),
-            send_output(&streams, Stream::Error, error),
-        );
-        std::future::pending().await
-    };
+    let threads = [
+        own_thread("job input", receive_input(streams.clone(), input)),
+        own_thread("job output", send_output(streams.clone(), Stream::Output, Some(output))),
+        own_thread("job errors", send_output(streams.clone(), Stream::Error, error)),
+    ];
+    if let Some(error) = threads.iter().find_map(|thread| thread.as_ref().err()) {
+        job.stop(JobState::Failed, format!("its streams got no thread: {error}"));
+    }
     tokio::select! {
         _ = listen_to_run(reader, &streams, signals) => {}
         _ = talk_to_run(writer, outbox, outcome) => {}
-        () = carry => {}
     }
     job.stop(JobState::Cancelled, "its `run` command went away".into());
+}
+
+/// Does the work until it is done or the result is dropped.
+///
+/// A job can hold the lock of its pipe for as long as it likes, as in a `splice` from a silent socket. Every read,
+/// write and close then waits, whatever `O_NONBLOCK` says. So no thread that others need may make them.
+fn own_thread(
+    name: &str,
+    work: impl Future<Output = ()> + Send + 'static,
+) -> io::Result<oneshot::Sender<()>> {
+    let (wanted, unwanted) = oneshot::channel();
+    let runtime = tokio::runtime::Handle::current();
+    let until_unwanted = async {
+        tokio::select! {
+            () = work => {}
+            _ = unwanted => {}
+        }
+    };
+    std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(until_unwanted))?;
+    Ok(wanted)
 }
 
 async fn listen_to_run(
@@ -119,7 +138,7 @@ async fn talk_to_run(
 }
 
 /// Takes the pipe, so that the job gets `SIGPIPE` as soon as nobody reads.
-async fn send_output(streams: &Streams, stream: Stream, pipe: Option<pipe::Receiver>) {
+async fn send_output(streams: Arc<Streams>, stream: Stream, pipe: Option<pipe::Receiver>) {
     streams.send(stream, || read_piece(pipe.as_ref())).await;
 }
 
@@ -136,7 +155,7 @@ async fn read_piece(pipe: Option<&pipe::Receiver>) -> Bytes {
     Bytes::new()
 }
 
-async fn receive_input(streams: &Streams, pipe: pipe::Sender) {
+async fn receive_input(streams: Arc<Streams>, pipe: pipe::Sender) {
     // A job that closes its input has done nothing wrong.
     _ = streams.receive(Stream::Input, |data| write_all(&pipe, data)).await;
 }

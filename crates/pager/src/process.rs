@@ -58,7 +58,7 @@ impl Process {
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
         let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
         let _ = setpriority_process(Pid::from_raw(agent.pid()), NICENESS);
-        let (memory, pagemap) = (ProcessMemory::of(agent.pid()), Pagemap::open(agent.pid())?);
+        let (memory, pagemap) = (ProcessMemory::of(&agent), agent.by_pid(Pagemap::open)?);
         let inside = Inside {
             agent,
             memory,
@@ -87,7 +87,7 @@ impl Process {
     pub fn peek(&self, address: u64, into: &mut [u8]) -> bool {
         let Some(inside) = self.inside() else { return false };
         let file = &inside.memory_files[sched_getcpu() % inside.memory_files.len()];
-        let memory = file.get_or_init(|| File::open(format!("/proc/{}/mem", inside.agent.pid())).ok());
+        let memory = file.get_or_init(|| inside.agent.open_proc("mem").ok());
         memory.as_ref().is_some_and(|memory| rustix::io::pread(memory, &mut *into, address) == Ok(into.len()))
     }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use sk_pager::{Pin, Space};
 use sk_sys::ptrace::Tracee;
 
-use crate::addresses::{PAGE, page_start};
+use crate::addresses::{PAGE, pages_touched};
 use crate::reach::Reach;
 
 /// The kernel follows no more entries than this.
@@ -39,7 +39,8 @@ impl ExitWords {
 
     fn walk_robust_list(tracee: Tracee, mut read: impl FnMut(u64) -> Option<u64>) -> Option<()> {
         let head = tracee.robust_list().ok()?;
-        let (first, futex_offset, pending) = (read(head)?, read(head + 8)?, read(head + 16)?);
+        let (first, futex_offset, pending) =
+            (read(head)?, read(head.wrapping_add(8))?, read(head.wrapping_add(16))?);
         // An entry's lowest bit marks priority inheritance.
         let futex_of = |entry: u64| (entry & !1).wrapping_add(futex_offset) & !7;
         if pending != 0 {
@@ -57,7 +58,7 @@ impl ExitWords {
     }
 
     fn read(&mut self, thread: &Reach, address: u64) -> Option<u64> {
-        let page = Some(page_start(address)).filter(|&page| page != 0)?;
+        let page = pages_touched(address, 8).map(|pages| pages.start).filter(|&page| page != 0)?;
         if self.pages.insert(page) {
             self.pins.extend(thread.pin(page, PAGE).ok()?);
             // The kernel's store would fail on a page that the pager has left write-protected.

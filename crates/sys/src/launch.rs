@@ -123,3 +123,12 @@ pub fn refuse_page_merging() {
     // SAFETY: takes no pointer, and changes no contents. It fails only on kernels that never merge so.
     unsafe { libc::prctl(libc::PR_SET_MEMORY_MERGE, 0u64, 0u64, 0u64, 0u64) };
 }
+
+/// Leaves the inherited session keyring, whose keys any holder may use, for a new and empty one (keyrings(7)).
+pub fn join_new_session_keyring() -> io::Result<()> {
+    // SAFETY: the name is null, which asks for a keyring without one.
+    match checked(unsafe { libc::syscall(libc::SYS_keyctl, libc::KEYCTL_JOIN_SESSION_KEYRING, 0usize) }) {
+        Err(error) if error.raw_os_error() != Some(libc::ENOSYS) => Err(error),
+        _ => Ok(()),
+    }
+}

@@ -4,6 +4,7 @@ mod admission;
 mod attached;
 mod batch;
 mod compute_faults;
+mod containment;
 mod dashboard;
 mod every_kind;
 mod fencing;

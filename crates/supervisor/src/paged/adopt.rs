@@ -75,7 +75,7 @@ impl Paged {
         drop(change);
         for data in mappings.iter().filter(|it| is_fresh && it.is_private_file() && it.is_writable()) {
             if data.bytes() >= LARGE_FILE_MAPPING {
-                let parts = file_parts(self.agent.pid(), &data.range, LARGE_FILE_MAPPING)?;
+                let parts = self.agent.by_pid(|pid| file_parts(pid, &data.range, LARGE_FILE_MAPPING))?;
                 parts.into_iter().try_for_each(|part| self.page_file_part(part))?;
             }
         }
@@ -131,7 +131,7 @@ fn start_agent(
     source: Source,
 ) -> io::Result<(Agent, Equipment)> {
     let own_pid = thread.create_agent(area)?;
-    let agent = Agent::connect(thread.tracee().resolve(own_pid)?, area)?;
+    let agent = Agent::connect(thread.tracee(), own_pid, area)?;
     // That one thread may have tied itself to one CPU.
     let _ = rustix::thread::sched_setaffinity(Pid::from_raw(agent.pid()), &job.cpu_set());
     let equipment = agent.equip(job.hatch()?, source, own_pid)?;

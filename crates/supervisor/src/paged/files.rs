@@ -5,6 +5,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Arc;
 
 use sk_pager::Origin;
@@ -16,7 +17,6 @@ use super::backing::is_ordinary;
 use super::layout::Traits;
 use crate::addresses::{PAGE, overlap, page_start};
 use crate::procfs::{self, Mapping, Settings};
-use crate::reach::Reach;
 
 /// Smaller writable file mappings, which are nearly all libraries' data, stay as they are unless they crowd the cache.
 pub const LARGE_FILE_MAPPING: u64 = 2 << 20;
@@ -35,7 +35,10 @@ pub struct FilePart {
 pub fn file_parts(pid: i32, range: &Range<u64>, least_bytes: u64) -> io::Result<Vec<FilePart>> {
     let part_of = |mapping: Mapping| {
         let range = overlap(&mapping.range, range).filter(|part| part.end - part.start >= least_bytes)?;
-        let file = File::open(procfs::mapped_file_path(pid, &mapping)).ok().filter(is_ordinary)?;
+        // The job may hold a lease on the file, and an ordinary open would wait for it.
+        let mut options = File::options();
+        let options = options.read(true).custom_flags(libc::O_NONBLOCK);
+        let file = options.open(procfs::mapped_file_path(pid, &mapping)).ok().filter(is_ordinary)?;
         let settings = procfs::settings(pid, &mapping).filter(|settings| !settings.is_locked)?;
         Some(FilePart { mapping, settings, range, file })
     };
@@ -78,9 +81,10 @@ impl Paged {
     }
 
     fn make_anonymous(&mut self, range: Range<u64>, kept: &[u64], traits: Traits) -> io::Result<()> {
-        let pid = self.agent.pid();
+        let open = |pid| File::options().read(true).write(true).open(format!("/proc/{pid}/mem"));
+        let memory = self.agent.by_pid(open)?;
         let mut pages = vec![[0; PAGE as usize]; kept.len()];
-        kept.iter().zip(&mut pages).try_for_each(|(&address, page)| procfs::peek(pid, address, page))?;
+        kept.iter().zip(&mut pages).try_for_each(|(&address, page)| memory.read_exact_at(page, address))?;
 
         let mut change = self.change(&range);
         if !self.map_at(&range, libc::PROT_READ | libc::PROT_WRITE, libc::MAP_FIXED)? {
@@ -94,8 +98,12 @@ impl Paged {
         }
         self.add(&mut change, range, traits)?;
         drop(change);
-        let inside = Reach { tracee: Tracee(pid), space: Some(self.space.clone()), changing: None };
-        kept.iter().zip(&pages).try_for_each(|(&address, page)| inside.write(address, page))
+        kept.iter().zip(&pages).try_for_each(|(&address, page)| {
+            let _pin = self.space.pin(address..address + PAGE);
+            // The file cannot wait for the pager. And no byte may be written by the agent's pid, which can go stale.
+            Tracee(self.agent.pid()).make_writable(address);
+            memory.write_all_at(page, address)
+        })
     }
 
     /// Returns the call's raw result.

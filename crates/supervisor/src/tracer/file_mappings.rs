@@ -45,14 +45,12 @@ impl Tracer {
         else {
             return Ok(());
         };
-        let pid = paged.agent().pid();
-        if file_parts(pid, range, least_bytes)?.is_empty()
-            || self.is_writing_remotely()
-            || !self.stop_all(key)
-        {
+        let agent = paged.agent().clone();
+        let parts = || agent.by_pid(|pid| file_parts(pid, range, least_bytes));
+        if parts()?.is_empty() || self.is_writing_remotely() || !self.stop_all(key) {
             return Ok(());
         }
-        for part in file_parts(pid, range, least_bytes)? {
+        for part in parts()? {
             self.paged_at(key).expect_to_page(&part.range);
             self.charge();
             self.paged_at(key).page_file_part(part)?;

@@ -49,7 +49,9 @@ impl Tracer {
             Call::KillByDescriptor(pidfd) => {
                 procfs::pidfd_target(tracee.0, pidfd).and_then(|target| self.spare_if_agent(target))
             }
-            Call::SetAffinity { target, mask, mask_bytes } => self.confine(tracee, target, mask, mask_bytes),
+            Call::SetAffinity { target, mask, mask_bytes } => {
+                Some(self.confine(tracee, target, mask, mask_bytes))
+            }
             Call::TimedWait => {
                 let thread = self.reach(tracee);
                 self.task(tracee).restart.on_timed_wait(&thread, registers, Instant::now());

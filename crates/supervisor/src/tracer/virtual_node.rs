@@ -25,33 +25,28 @@ impl Tracer {
         self.reach(tracee).write(address, bytes.as_flattened()).map_or(failure(libc::EFAULT), |()| 0)
     }
 
-    /// Answers sched_setaffinity(2), with only the job's CPUs to choose from. Gives `None` for a call that the
-    /// kernel will refuse.
+    /// Answers sched_setaffinity(2), with only the job's CPUs to choose from. Not even a call that must fail is left
+    /// to the kernel, which would read the mask and look up the thread again.
     ///
     /// A program that was written for a whole machine may name none of them, and then gets them all.
-    pub(super) fn confine(
-        &mut self,
-        tracee: Tracee,
-        target: i32,
-        mask: u64,
-        mask_bytes: usize,
-    ) -> Option<i64> {
+    pub(super) fn confine(&mut self, tracee: Tracee, target: i32, mask: u64, mask_bytes: usize) -> i64 {
         let mut bits = vec![0; mask_bytes.min(CpuSet::MAX_CPU / 8)];
-        if self.reach(tracee).read(mask, &mut bits).is_err() {
-            return Some(failure(if bits.is_empty() { libc::EINVAL } else { libc::EFAULT }));
+        if !bits.is_empty() && self.reach(tracee).read(mask, &mut bits).is_err() {
+            return failure(libc::EFAULT);
+        }
+        let found = if target == 0 { Ok(tracee.0) } else { tracee.resolve(target) };
+        let Ok(target) = found else { return failure(libc::ESRCH) };
+        if target != tracee.0 && !procfs::may_signal(tracee.0, target) {
+            return failure(libc::EPERM);
+        }
+        if bits.iter().all(|&byte| byte == 0) {
+            return failure(libc::EINVAL);
         }
         let is_named = |cpu: &usize| bits.get(cpu / 8).is_some_and(|byte| byte >> (cpu % 8) & 1 == 1);
-        (0..8 * bits.len()).find(is_named)?;
-        let target = if target == 0 { tracee.0 } else { tracee.resolve(target).ok()? };
-        if target != tracee.0 && !procfs::may_signal(tracee.0, target) {
-            return Some(failure(libc::EPERM));
-        }
         let mut set = CpuSet::new();
         self.job.machine.cpus.iter().filter(|cpu| is_named(cpu)).for_each(|&cpu| set.set(cpu));
         let set = if set.count() == 0 { self.job.cpu_set() } else { set };
-        Some(
-            sched_setaffinity(Pid::from_raw(target), &set)
-                .map_or_else(|error| failure(error.raw_os_error()), |()| 0),
-        )
+        sched_setaffinity(Pid::from_raw(target), &set)
+            .map_or_else(|error| failure(error.raw_os_error()), |()| 0)
     }
 }

@@ -7,6 +7,7 @@
 mod code;
 mod setup;
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -65,9 +66,21 @@ struct Channel {
 }
 
 impl Agent {
-    /// The host pid. It names the address space even after the program's threads are gone.
+    /// It names the address space even after the program's threads are gone. But the job can kill its agent, and then
+    /// the pid may come to be another's: whatever could give away data must go through [`Agent::by_pid`].
     pub fn pid(&self) -> i32 {
         self.0.pid
+    }
+
+    /// Gives what `look` finds under the agent's pid, if that is still the agent's afterwards.
+    pub fn by_pid<T>(&self, look: impl FnOnce(i32) -> io::Result<T>) -> io::Result<T> {
+        let found = look(self.0.pid);
+        if has_died(self.pidfd(), 0) { Err(Errno::SRCH.into()) } else { found }
+    }
+
+    /// Opens one of its files in `/proc`. Unlike the pid, the result never comes to be another's.
+    pub fn open_proc(&self, name: &str) -> io::Result<File> {
+        self.by_pid(|pid| File::open(format!("/proc/{pid}/{name}")))
     }
 
     /// Becomes readable when the agent has died.
@@ -101,7 +114,7 @@ impl Agent {
 
     /// Copies up to 32 KiB of `data` to [`Agent::data_address`], then makes up to 512 calls in order.
     ///
-    /// Returns the raw result of each. An error means that the agent is dead.
+    /// Returns the raw result of each. An error means that the agent is dead, or that the job has taken it over.
     pub fn run(&self, calls: &[Syscall], data: &[u8]) -> io::Result<Vec<i64>> {
         if calls.is_empty() {
             return Ok(Vec::new());
@@ -148,16 +161,17 @@ impl Channel {
                 length => break length?,
             }
         };
-        if length < 8 {
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the agent is dead"));
+        match length {
+            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the agent is dead")),
+            _ if length < count * 8 => Err(io::Error::new(io::ErrorKind::InvalidData, "the agent lied")),
+            _ => Ok(self.buffer.as_chunks().0.iter().map(|bytes| i64::from_ne_bytes(*bytes)).collect()),
         }
-        Ok(self.buffer[..length].as_chunks().0.iter().map(|bytes| i64::from_ne_bytes(*bytes)).collect())
     }
 }
 
 fn has_died(agent: BorrowedFd, patience_seconds: i64) -> bool {
     let patience = Timespec { tv_sec: patience_seconds, tv_nsec: 0 };
-    retry_on_intr(|| poll(&mut [PollFd::new(&agent, PollFlags::IN)], Some(&patience))) == Ok(1)
+    retry_on_intr(|| poll(&mut [PollFd::new(&agent, PollFlags::IN)], Some(&patience))) != Ok(0)
 }
 
 impl Drop for Task {

@@ -13,8 +13,10 @@ use std::time::Duration;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::code::PAGE;
-use super::{Agent, Area, Channel, Syscall, Task, USERFAULTFD, checked};
+use super::{Agent, Area, Channel, Syscall, Task, USERFAULTFD, checked, has_died};
 use crate::anchor::Anchor;
+use crate::measuring::same_address_space;
+use crate::ptrace::Tracee;
 use crate::seccomp::Hatch;
 
 const USERFAULTFD_IOC_NEW: u64 = 0xAA00;
@@ -43,9 +45,16 @@ pub struct Equipment {
 }
 
 impl Agent {
-    /// Takes charge of the agent that a thread has just created by running [`mod@super::code`] in `area`.
-    pub fn connect(host_pid: i32, area: Area) -> io::Result<Self> {
+    /// Takes charge of the agent that `creator` has just made by running [`mod@super::code`] in `area`.
+    ///
+    /// `own_pid`, the agent's in the job's namespace, is only the job's word.
+    pub fn connect(creator: Tracee, own_pid: i32, area: Area) -> io::Result<Self> {
+        let host_pid = creator.resolve(own_pid)?;
         let pidfd = pidfd_open(Pid::from_raw(host_pid).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
+        // Were it the job's pid 1, or a stranger that has just been given the pid, we would read that for the job.
+        if !same_address_space(host_pid as u32, creator.0 as u32) || has_died(pidfd.as_fd(), 0) {
+            return Err(io::Error::other("its agent is not in its address space"));
+        }
         let socket = UnixStream::from(pidfd_getfd(&pidfd, FAR_END as i32, PidfdGetfdFlags::empty())?);
         // The program can take a copy of the agent's end, which then stays open when the agent dies.
         socket.set_read_timeout(Some(Duration::from_millis(500)))?;
@@ -65,7 +74,7 @@ impl Agent {
         let mut channel = self.channel();
         channel.send(&calls, &[])?;
         hatch.hand(self.pid(), self.pidfd(), &[(file, LENT)])?;
-        channel.receive(calls.len(), self.pidfd())?.get(1).copied().ok_or(io::ErrorKind::InvalidData.into())
+        Ok(channel.receive(calls.len(), self.pidfd())?[1])
     }
 
     /// `own_pid` is the agent's in its own namespace.
@@ -100,6 +109,9 @@ impl Agent {
             // The program has limited its address space.
             _ => (checked(self.run(&[map(PAGE)], &[])?[0])?, PAGE),
         };
+        if start.checked_add(bytes).is_none() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         let trim = [
             Syscall::new(libc::SYS_munmap, &[start + PAGE, bytes - PAGE]),
             Syscall::new(libc::SYS_madvise, &[start, PAGE, libc::MADV_DONTFORK as u64]),

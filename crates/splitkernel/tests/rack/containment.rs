@@ -1,0 +1,137 @@
+//! Nothing that a job does can crash, hang or exhaust a monitor, or change another job's answer.
+//!
+//! The attacks are the functions in `workloads/hostile`, and an unprivileged user runs them.
+
+use std::fs;
+use std::process::Command;
+
+use sk_testkit::{Rack, Running, binary, finish, procfs, start, wait_until};
+
+const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+const ALICE: u32 = 61_001;
+const MALLORY: u32 = 61_002;
+
+/// Says `ready`, waits for a line, and then checks memory that has been evicted.
+const BYSTANDER: &str = "import hashlib, os
+memory = [os.urandom(1 << 20) for _ in range(48)]
+before = [hashlib.md5(part).digest() for part in memory]
+print('ready', flush=True); input()
+print(before == [hashlib.md5(part).digest() for part in memory])";
+
+/// A rack on which Alice has a paged job, which nothing may disturb.
+struct Scene {
+    bystander: Running,
+    rack: Rack,
+}
+
+impl Scene {
+    fn new() -> Self {
+        Self::on(with_attacks(Rack::up("")))
+    }
+
+    fn on(rack: Rack) -> Self {
+        rack.account(MALLORY);
+        let mut command = rack.account(ALICE).command("run --mem 256M --cache 16M -- /usr/bin/python3 -c");
+        let mut bystander = start(command.arg(BYSTANDER));
+        assert_eq!(bystander.read_line(), "ready");
+        Self { bystander, rack }
+    }
+
+    fn attack(&self, options: &str, attack: &str) -> Running {
+        start(&mut self.rack.stranger(MALLORY).command(&format!("run {options} -- /rack/hostile {attack}")))
+    }
+
+    fn assert_unharmed(mut self) {
+        let newcomer = "head -c 40M /dev/zero | tail -c 39M | wc -c";
+        let mut command = self.rack.stranger(ALICE).command("run --cache 16M -- sh -c");
+        assert_eq!(finish(command.arg(newcomer)).succeeded(), format!("{}\n", 39 << 20));
+        self.bystander.write_line("");
+        assert_eq!(self.bystander.finish().succeeded(), "True\n");
+        assert_eq!(self.rack.log("compute-0").matches("this node was fenced").count(), 0);
+    }
+}
+
+/// Puts the program in the rack's folder, and among its files.
+fn with_attacks(rack: Rack) -> Rack {
+    let program = rack.dir().join("hostile");
+    let mut compile = Command::new("sh");
+    compile.current_dir(SOURCES).args(["-c", "cc -O1 -pthread semantics/main.c hostile/*.c -o \"$0\""]);
+    finish(compile.arg(&program)).succeeded();
+    rack.install(program);
+    rack
+}
+
+/// Starts the compute node anew, by a command that ends in a shell command's place.
+fn restart_compute_node(rack: &Rack, wrapper: &mut Command, setup: &str) {
+    rack.kill("compute-0");
+    wrapper.arg(format!("{setup} exec \"$BINARY\" start compute-0"));
+    finish(wrapper.env("BINARY", binary()).env("SPLITKERNEL_RACK", rack.dir())).succeeded();
+    rack.wait_for_state("compute-0", "up");
+}
+
+/// Our pid for an agent of Mallory's, which her job knows by `own_pid`.
+fn agent_pid(rack: &Rack, own_pid: &str) -> u32 {
+    let is_it = |pid: &u32| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let has =
+            |name, value: &str| status.lines().any(|line| line.starts_with(name) && line.ends_with(value));
+        has("Uid:", &format!("\t{MALLORY}")) && has("NSpid:", &format!("\t{own_pid}"))
+    };
+    procfs::descendants(rack.pid("compute-0")).into_iter().find(is_it).expect("the agent lives")
+}
+
+#[test]
+fn a_job_that_frees_its_agents_pid_reads_nothing_of_whoever_gets_it() {
+    let scene = Scene::new();
+    let mut thief = scene.attack("--cache 16M", "free_the_agents_pid");
+    let pid = agent_pid(&scene.rack, &thief.read_line());
+    let mut victim =
+        start(Command::new(scene.rack.dir().join("hostile")).args(["take_a_pid", &pid.to_string()]));
+    assert_eq!(victim.read_line(), "ready");
+    thief.write_line("");
+    assert_eq!(thief.finish().stdout, "");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_thread_may_exit_with_a_wild_address_to_clear() {
+    let scene = Scene::new();
+    scene.attack("--cache 16M", "exit_with_a_wild_word").finish().succeeded();
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_that_answers_short_for_its_agent_is_the_only_one_to_end() {
+    let scene = Scene::new();
+    let liar = scene.attack("--cache 16M", "answer_short").finish();
+    assert!(!liar.stderr.contains("crashed"), "{liar:?}");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_that_holds_the_locks_of_its_pipes_stops_nobody_and_can_be_cancelled() {
+    let scene = Scene::new();
+    let mut holders = [(); 3].map(|()| scene.attack("", "hold_the_pipes"));
+    holders.iter_mut().for_each(|holder| assert_eq!(holder.read_line(), "ready"));
+    holders.iter_mut().for_each(|holder| holder.write_line(""));
+    scene.rack.stranger(ALICE).shell("sleep 1").succeeded();
+    ["2", "3", "4"].iter().for_each(|job| _ = scene.rack.cli(&format!("cancel {job}")).succeeded());
+    holders.into_iter().for_each(|holder| assert!(holder.finish().stderr.contains("cancel")));
+    wait_until("only the bystander is left", || scene.rack.json("status")["running_jobs"] == 1);
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_shares_no_keyring_with_its_node_or_with_other_jobs() {
+    let rack = with_attacks(Rack::up(""));
+    restart_compute_node(&rack, Command::new(rack.dir().join("hostile")).arg("in_a_keyring_session"), "");
+    for user in [ALICE, MALLORY] {
+        rack.account(user).cli("run -- /rack/hostile find_no_key_and_leave_one").succeeded();
+    }
+}
+
+#[test]
+fn a_job_cannot_race_its_way_off_its_cpus() {
+    let rack = with_attacks(Rack::up(""));
+    rack.account(MALLORY).cli("run -- /rack/hostile stay_on_its_cpus").succeeded();
+}

@@ -1,0 +1,146 @@
+// Attacks on the code that serves a job. Each is harmless on plain Linux, or does not work there at all.
+#include "../semantics/check.h"
+
+#include <dirent.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+// Where every Go program has its heap, so that a stranger may well have memory there too.
+#define SHARED_ADDRESS ((char *)0xc000000000)
+#define AGENT_CODE ((char *)0x7e8040000000)
+#define HEAP_BYTES (32 * MIB)
+
+static void say(const char *line) { dprintf(1, "%s\n", line); }
+
+static void wait_for_line(void) {
+    for (char byte = 0; byte != '\n';) CHECK(read(0, &byte, 1) == 1);
+}
+
+static pid_t find_agent(void) {
+    DIR *processes = opendir("/proc");
+    for (struct dirent *entry; (entry = readdir(processes));) {
+        char path[300], name[32] = "";
+        sprintf(path, "/proc/%s/comm", entry->d_name);
+        int file = open(path, O_RDONLY);
+        bool is_agent = read(file, name, sizeof name - 1) > 0 && strcmp(name, "sk-agent\n") == 0;
+        close(file);
+        if (is_agent) return atoi(entry->d_name);
+    }
+    fail(__FILE__, __LINE__, "there is an agent");
+}
+
+static int socket_of(pid_t agent) { return syscall(SYS_pidfd_getfd, syscall(SYS_pidfd_open, agent, 0), 0, 0); }
+
+static void *become_paged(void *unused) {
+    usleep(200000);
+    map(256 * MIB, 0);
+    exit(0);
+}
+
+PROMISE(exit_with_a_wild_word) {
+    pthread_t thread;
+    pthread_attr_t small_stack;
+    pthread_attr_init(&small_stack);
+    pthread_attr_setstacksize(&small_stack, 64 << 10);
+    CHECK(pthread_create(&thread, &small_stack, become_paged, NULL) == 0);
+    syscall(SYS_set_tid_address, -8L);
+    syscall(SYS_exit, 0);
+}
+
+static void *answer_with_one_result(void *socket) {
+    for (long zero = 0; write((long)socket, &zero, sizeof zero) > 0;) {}
+    return NULL;
+}
+
+PROMISE(answer_short) {
+    char *memory = map(64 * MIB, 0);
+    // From now on, an eviction asks the agent for a result a page.
+    int ends[2];
+    CHECK(pipe(ends) == 0 && vmsplice(ends[1], &(struct iovec){"x", 1}, 1, 0) == 1);
+    start_thread(answer_with_one_result, (void *)(long)socket_of(find_agent()));
+    memset(memory, 1, 64 * MIB);
+}
+
+// A splice holds the lock of its pipe while it waits for the socket. The pipe is not empty, so its reader comes for it.
+static void *hold_lock(void *stream) {
+    int ends[2];
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write((long)stream, "\n", 1) == 1);
+    splice(ends[0], NULL, (long)stream, NULL, PAGE, 0);
+    return NULL;
+}
+
+PROMISE(hold_the_pipes) {
+    say("ready");
+    wait_for_line();
+    start_thread(hold_lock, (void *)2);
+    hold_lock((void *)1);
+}
+
+PROMISE(map_a_file_many_times) {
+    int file = filled_file(2 * MIB, 1);
+    for (long left = atol(argument); left > 0; left--) mmap(NULL, 2 * MIB, READ_WRITE, MAP_PRIVATE, file, 0);
+    say("ready");
+    pause();
+}
+
+static void map_heap(void) {
+    CHECK(mmap(SHARED_ADDRESS, HEAP_BYTES, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED);
+    madvise(SHARED_ADDRESS, HEAP_BYTES, MADV_NOHUGEPAGE);
+}
+
+// Not a job: another user's process, which happens to get the pid that the argument names.
+PROMISE(take_a_pid) {
+    pid_t wanted = atoi(argument), child = -1;
+    uint64_t arguments[11] = {[4] = SIGCHLD, [8] = (uint64_t)&wanted, [9] = 1};
+    say("ready");
+    for (double end = now() + 10; child < 0 && now() < end; usleep(1000))
+        child = syscall(SYS_clone3, arguments, sizeof arguments);
+    if (child == 0) {
+        map_heap();
+        memset(SHARED_ADDRESS, 's', HEAP_BYTES);
+    }
+    for (char byte; read(0, &byte, 1) == 1;) {}
+}
+
+static atomic_bool agent_is_dead;
+
+static void *pose_as_agent(void *unused) {
+    while (!agent_is_dead) usleep(1000);
+    void *loop = memmem(AGENT_CODE, PAGE, "\xb8\0\0\0\0\x31\xff\x48\x8d\xb3", 10);
+    __asm__ volatile("jmp *%0" ::"r"(loop), "b"(AGENT_CODE));
+    return unused;
+}
+
+// The supervisor opens a file mapping that becomes writable, and might wait for our lease on it.
+static void stall_the_supervisor(int cue) {
+    int file = open("/tmp/leased", O_RDWR | O_CREAT, 0600);
+    CHECK(ftruncate(file, 4 * MIB) == 0);
+    char byte, *mapped = mmap(NULL, 4 * MIB, PROT_READ, MAP_PRIVATE, file, 0);
+    signal(SIGIO, SIG_IGN);
+    fcntl(file, F_SETLEASE, F_WRLCK);
+    CHECK(read(cue, &byte, 1) == 1);
+    mprotect(mapped, 4 * MIB, READ_WRITE);
+}
+
+PROMISE(free_the_agents_pid) {
+    int cue[2];
+    CHECK(pipe(cue) == 0);
+    IN_CHILD(stall_the_supervisor(cue[0]));
+    map_heap();
+    start_thread(pose_as_agent, NULL);
+    pid_t agent = find_agent();
+    int socket = socket_of(agent);
+    dprintf(1, "%d\n", agent);
+    wait_for_line();
+
+    CHECK(dup2(socket, 0) == 0 && write(cue[1], "", 1) == 1);
+    usleep(300000);
+    // Unlike `kill`, this is not supervised.
+    syscall(SYS_rt_sigqueueinfo, agent, SIGKILL, &(siginfo_t){.si_code = SI_QUEUE});
+    agent_is_dead = true;
+    sleep(1);
+    long pages = HEAP_BYTES / PAGE;
+    for (long i = 0; i < pages; i++) SHARED_ADDRESS[i * 2731 % pages * PAGE] = 'x';
+    for (long i = 0; i < pages; i++)
+        if (SHARED_ADDRESS[i * 2731 % pages * PAGE] == 's') CHECK(write(1, "stolen\n", 7) < 0);
+}
