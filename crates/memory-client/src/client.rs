@@ -1,8 +1,8 @@
 //! Drives the change log: one thread hears acknowledgements and views, and callers send for themselves.
 
 use std::collections::BTreeMap;
+use std::ops::DerefMut;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use sk_membership::Membership;
@@ -13,32 +13,25 @@ use sk_protocol::memory::{Downstream, Upstream};
 use sk_protocol::page::DigestKey;
 use sk_protocol::size::ByteSize;
 use sk_transport::Endpoint;
-use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
+use crate::fetch::{Connector, Driver};
 use crate::job::{Job, Part};
 use crate::log::{ChangeLog, Entry, Outgoing};
-use crate::{JobPages, MemoryLost, Reader, Urgency};
-
-const MAX_CHECKS: usize = 16;
+use crate::{Fetcher, JobPages, MemoryLost, Reader, Urgency};
 
 /// One compute incarnation's way to the memory nodes. It lasts as long as the process.
 #[derive(Clone)]
 pub struct MemoryClient(Arc<Shared>);
 
 pub(crate) struct Shared {
-    pub endpoint: Endpoint,
-    pub membership: Membership,
-    pub me: NodeId,
-    pub grace: Duration,
-    pub runtime: Handle,
+    me: NodeId,
     pub log: Mutex<ChangeLog<Part>>,
     pub acknowledged: Condvar,
     pub jobs: Mutex<BTreeMap<AttemptId, Weak<Job>>>,
     /// Callers' code runs from here, where none of our locks is held. The jobs' windows bound it.
     pub callbacks: mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>,
-    /// Bounds the requests to check a copy that are under way.
-    pub checks: Arc<Semaphore>,
+    connector: Arc<Connector>,
     dialer: Dialer,
 }
 
@@ -56,15 +49,11 @@ impl MemoryClient {
                 owner.clone(),
             ),
             log: Mutex::new(ChangeLog::new(me, views.borrow_and_update().clone())),
-            endpoint,
-            membership,
+            connector: Connector::start(endpoint, membership, config),
             me,
-            grace: Duration::from_secs(config.grace_seconds),
-            runtime: runtime.handle().clone(),
             acknowledged: Condvar::new(),
             jobs: Mutex::default(),
             callbacks,
-            checks: Arc::new(Semaphore::new(MAX_CHECKS)),
         });
         let follower = shared.clone();
         runtime.spawn(async move {
@@ -92,7 +81,12 @@ impl MemoryClient {
 
     /// A reader has sockets of its own, so keep one per thread.
     pub fn reader(&self, urgency: Urgency) -> Reader {
-        Reader::new(self.0.clone(), urgency)
+        Reader::new(Driver::new(self.0.connector.clone()), urgency)
+    }
+
+    /// A fetcher has sockets of its own, so keep one per thread.
+    pub fn fetcher<B: DerefMut<Target = [u8]> + Send>(&self) -> Fetcher<B> {
+        Fetcher::new(Driver::new(self.0.connector.clone()))
     }
 }
 

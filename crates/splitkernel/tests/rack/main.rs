@@ -8,6 +8,7 @@ mod containment;
 mod dashboard;
 mod every_kind;
 mod fencing;
+mod fetcher;
 mod files;
 mod garbage;
 mod inspect;

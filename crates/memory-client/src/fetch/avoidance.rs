@@ -24,8 +24,4 @@ impl Avoidance {
         self.reads += 1;
         now < self.until || (self.reads < AVOIDED_READS && now - self.since < MAX_AVOIDANCE)
     }
-
-    pub fn extend_to(&mut self, until: Instant) {
-        self.until = until;
-    }
 }
