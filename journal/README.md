@@ -60,6 +60,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [auditing](auditing.md): checking the whole rack's promises under faults, and what that found
 - [simulating-memory](simulating-memory.md): the memory protocol under seeded faults
 - [measuring-slowdown](measuring-slowdown.md): how not to fool ourselves
+- [widening-the-benchmark](widening-the-benchmark.md): more groups of programs, jobs that are set aside, and a storm that cannot be foreseen
 - [the-floor](the-floor.md): how good any pager could be
 - [a-days-work](a-days-work.md): why a day of short jobs ran at half speed, and what `/tmp` does without consensus
 - [the-tail-of-a-start](the-tail-of-a-start.md): 64 compute nodes that all chose the idlest CPU

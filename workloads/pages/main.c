@@ -5,6 +5,7 @@
 //   check FROM TO           reads them back
 //   uniform SECONDS PAUSE   touches random pages, dirtying half, with PAUSE microseconds between touches
 //   skewed SECONDS PAUSE    the same, but low addresses are far more popular
+//   chase SECONDS 0         like uniform, but threads share all pages, and each address depends on the page before
 //   fork 0 0                times a fork, then checks that parent and child no longer see each other's stores
 #define _GNU_SOURCE
 #include <err.h>
@@ -26,7 +27,7 @@ enum { MISS_NS = 3000 };
 enum { BUCKETS = 32 * 40 };
 
 static uint64_t (*pages)[WORDS], page_count, thread_count;
-static uint32_t *versions;  // Also in the first word of each page. Only a page's own thread changes it.
+static uint32_t *versions;  // Also in the first word of each page. Outside `chase`, only a page's own thread changes it.
 static char command[16];
 static double first, second;
 
@@ -47,10 +48,18 @@ static uint64_t mix(uint64_t value) {
     return value ^ value >> 31;
 }
 
-static void check(uint64_t page) {
-    uint64_t wrong = pages[page][0] ^ versions[page];
+static void check_between(uint64_t page, uint64_t version, uint64_t oldest, uint64_t newest) {
+    uint64_t wrong = version < oldest || version > newest;
     for (uint64_t word = 1; word < WORDS; word++) wrong |= pages[page][word] ^ mix(page * WORDS + word);
-    if (wrong) errx(1, "WRONG DATA in page %lu: version %lu, expected %u", page, pages[page][0], versions[page]);
+    if (wrong) errx(1, "WRONG DATA in page %lu: version %lu, expected %lu to %lu", page, version, oldest, newest);
+}
+
+static void check(uint64_t page) {
+    check_between(page, pages[page][0], versions[page], versions[page]);
+}
+
+static void record(struct worker *worker, uint64_t ns) {
+    if (ns > MISS_NS) worker->latencies[(int)(32 * log2(ns))]++;
 }
 
 static void *sweep(void *argument) {
@@ -77,7 +86,7 @@ static void *storm(void *argument) {
         if (random & 1) __atomic_fetch_add(pages[page], 1, __ATOMIC_SEQ_CST);
         else __atomic_load_n(pages[page], __ATOMIC_SEQ_CST);
         after = now_ns();
-        if (after - before > MISS_NS) worker->latencies[(int)(32 * log2(after - before))]++;
+        record(worker, after - before);
         versions[page] += random & 1;
         check(page);
         if (second) usleep(second);
@@ -85,7 +94,29 @@ static void *storm(void *argument) {
     return NULL;
 }
 
-static uint64_t latencies[BUCKETS], misses, touches;
+// The next address is a hash of a word of this page, so nothing can know it before the page has arrived. The time
+// of the touch goes in too, so that not even a helper that fetches pages for itself can get ahead of the thread.
+static void *chase(void *argument) {
+    struct worker *worker = argument;
+    uint64_t random = worker->random;
+    for (uint64_t end = now_ns() + first * 1e9, after = 0; after < end; worker->touches++) {
+        uint64_t page = (random >> 16) % page_count, dirties = random & 1;
+        uint64_t oldest = __atomic_load_n(&versions[page], __ATOMIC_SEQ_CST);
+        uint64_t before = now_ns();
+        uint64_t version = dirties ? __atomic_fetch_add(pages[page], 1, __ATOMIC_SEQ_CST)
+                                   : __atomic_load_n(pages[page], __ATOMIC_SEQ_CST);
+        uint64_t link = __atomic_load_n(&pages[page][1 + random % (WORDS - 1)], __ATOMIC_SEQ_CST);
+        after = now_ns();
+        record(worker, after - before);
+        // Each other thread may have made a store that it has not yet counted.
+        uint64_t newest = __atomic_fetch_add(&versions[page], dirties, __ATOMIC_SEQ_CST) + thread_count - 1;
+        check_between(page, version, oldest, newest);
+        random = mix(random ^ link ^ after);
+    }
+    return NULL;
+}
+
+static uint64_t latencies[BUCKETS], misses, touches, fewest_touches;
 
 static void on_all_threads(void *(*work)(void *)) {
     for (struct worker *worker = workers; worker < workers + thread_count; worker++) {
@@ -95,6 +126,7 @@ static void on_all_threads(void *(*work)(void *)) {
     for (struct worker *worker = workers; worker < workers + thread_count; worker++) {
         pthread_join(worker->thread, NULL);
         touches += worker->touches;
+        if (worker == workers || worker->touches < fewest_touches) fewest_touches = worker->touches;
         for (int bucket = 0; bucket < BUCKETS; bucket++) {
             latencies[bucket] += worker->latencies[bucket];
             misses += worker->latencies[bucket];
@@ -141,13 +173,15 @@ int main(int argc, char **argv) {
     versions = reserve(page_count * sizeof *versions);
     while (scanf("%15s %lf %lf", command, &first, &second) == 3) {
         memset(latencies, 0, sizeof latencies);
-        misses = touches = 0;
+        misses = touches = fewest_touches = 0;
         uint64_t start = now_ns(), end = 0;
         if (!strcmp(command, "fill") || !strcmp(command, "check")) on_all_threads(sweep);
         else if (!strcmp(command, "uniform") || !strcmp(command, "skewed")) on_all_threads(storm);
+        else if (!strcmp(command, "chase")) on_all_threads(chase);
         else if (!strcmp(command, "fork")) end = fork_and_diverge();
         else errx(2, "unknown command %s", command);
         printf("{\"seconds\": %.6f, \"touches\": %lu, \"misses\": %lu, ", ((end ?: now_ns()) - start) / 1e9, touches, misses);
+        printf("\"fewest_touches\": %lu, ", fewest_touches);
         printf("\"p50_us\": %.0f, \"p99_us\": %.0f, \"max_us\": %.0f}\n", percentile_us(0.5), percentile_us(0.99), percentile_us(1));
         fflush(stdout);
     }

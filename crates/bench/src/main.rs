@@ -27,7 +27,7 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "sk-bench", about = "Measures splitkernel on a rack that it starts on this host")]
 enum Benchmark {
-    /// The mix of real programs with a small cache, against plain Linux
+    /// Real programs with a small cache, against plain Linux
     Slowdown(slowdown::Options),
     /// All of `slowdown` that docs/performance.md gives, with several racks side by side
     Matrix(matrix::Options),

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use crate::harness::cpus::Cpus;
 use crate::harness::procfs;
 use crate::slowdown::MIX;
+use crate::slowdown::groups::{Group, Selection};
 use crate::slowdown::results::Results;
 
 /// Four for the job and its compute node, and six for the other nodes.
@@ -27,8 +28,8 @@ const SUMMARY: &str = "Median slowdown";
 
 /// One file of results, and the options of `slowdown` that give it.
 #[derive(Clone, Copy)]
-struct Part {
-    name: &'static str,
+struct Part<'a> {
+    name: &'a str,
     options: &'static str,
 }
 
@@ -37,21 +38,23 @@ const PARTS: [Part; 3] = [
     Part { name: "losing-a-node", options: "--caches 50 --systems rack,rack-losing-node --time-limit 200" },
     Part { name: "tiny-cache", options: "--caches 10 --time-limit 40" },
 ];
+/// All that is measured of the groups beside the mix. Each has a file of its own name.
+const BESIDE_THE_MIX: &str = "--caches 125,50,25";
 const BASELINE: Part = Part { name: "baseline", options: "--caches 125,50,25 --time-limit 40" };
 const SWAP: Part = Part { name: "swap", options: "--caches 50,25 --systems rack,zram,disk --time-limit 120" };
 const FLOOR: Part = Part { name: "floor", options: "--caches 125,75,50,25,10 --floor" };
 
 #[derive(clap::Args)]
 pub struct Options {
-    #[arg(long, value_delimiter = ',', default_values = LONGEST_FIRST, value_parser = MIX)]
-    jobs: Vec<String>,
+    #[command(flatten)]
+    selection: Selection,
     /// Interleaved pairs of a native run and a measured one
     #[arg(long, default_value_t = 3)]
     pairs: usize,
     /// Racks side by side, each on ten CPUs of its own [default: as many as fit]
     #[arg(long)]
     racks: Option<usize>,
-    /// Also measure this build of the `baseline` commit
+    /// Also measure the mix on this build of the `baseline` commit
     #[arg(long, value_name = "FILE")]
     baseline: Option<PathBuf>,
     /// Afterwards measure swap and the floor, one job at a time. This turns swap on
@@ -70,26 +73,42 @@ pub struct Options {
 
 pub fn run(options: Options) -> Result<()> {
     fs::create_dir_all(&options.work)?;
-    let racks = cpus_of_racks(&options)?;
-    let parts: Vec<_> = PARTS.into_iter().chain(options.baseline.as_ref().map(|_| BASELINE)).collect();
-    measure(&parts, &racks, &options)?;
-    if options.swap {
-        measure(&[SWAP, FLOOR], &racks[..1], &options)?;
+    for group in Group::all() {
+        let mut jobs = options.selection.jobs();
+        jobs.retain(|job| Group::of(job) == group);
+        jobs.sort_by_key(|job| LONGEST_FIRST.iter().position(|long| long == job));
+        if jobs.is_empty() {
+            continue;
+        }
+        let racks = cpus_of_racks(group, jobs.len(), &options)?;
+        if group != Group::Mix {
+            let part = Part { name: &group.to_string(), options: BESIDE_THE_MIX };
+            measure(&jobs, &[part], &racks, &options)?;
+            continue;
+        }
+        let parts: Vec<_> = PARTS.into_iter().chain(options.baseline.as_ref().map(|_| BASELINE)).collect();
+        measure(&jobs, &parts, &racks, &options)?;
+        if options.swap {
+            measure(&jobs, &[SWAP, FLOOR], &racks[..1], &options)?;
+        }
     }
     Ok(())
 }
 
-fn cpus_of_racks(options: &Options) -> Result<Vec<Cpus>> {
+fn cpus_of_racks(group: Group, jobs: usize, options: &Options) -> Result<Vec<Cpus>> {
     let all = Cpus::allowed()?;
+    if group == Group::Large {
+        return Ok(vec![all]);
+    }
     let fit = (all.count() / RACK_CPUS).min((procfs::memory_bytes() / RACK_BYTES) as usize).max(1);
-    let racks = options.racks.unwrap_or(fit.min(options.jobs.len()));
+    let racks = options.racks.unwrap_or(fit.min(jobs));
     ensure!((1..=fit).contains(&racks), "this machine has room for 1 to {fit} racks");
     Ok(all.iter().take(racks * RACK_CPUS).collect::<Cpus>().split(racks))
 }
 
 /// Each rack's CPUs take the next job when they are free. No results are replaced unless all were measured.
-fn measure(parts: &[Part], racks: &[Cpus], options: &Options) -> Result<()> {
-    let (queue, unfinished) = (Mutex::new(options.jobs.iter()), Mutex::new(Vec::new()));
+fn measure(jobs: &[&str], parts: &[Part], racks: &[Cpus], options: &Options) -> Result<()> {
+    let (queue, unfinished) = (Mutex::new(jobs.iter()), Mutex::new(Vec::new()));
     let next_job = || queue.lock().next();
     let work = |cpus: &Cpus| {
         while let Some(job) = next_job() {
@@ -110,7 +129,7 @@ fn measure(parts: &[Part], racks: &[Cpus], options: &Options) -> Result<()> {
     ensure!(unfinished.is_empty(), "some runs could not be made; see {}", unfinished.join(", "));
 
     for &part in parts {
-        let files: Vec<_> = options.jobs.iter().map(|job| options.file(part, job, "json")).collect();
+        let files: Vec<_> = jobs.iter().map(|job| options.file(part, job, "json")).collect();
         let joined = Results { setting: describe(part, racks, options), ..Results::load(&files)? };
         joined.save(&options.results.join(part.name).with_extension("json"))?;
     }

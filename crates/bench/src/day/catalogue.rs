@@ -64,7 +64,7 @@ impl Catalogue {
         {
             let name = format!("{program}-at-{}", size.scale);
             let folder = data.path().join(&name);
-            workloads::prepare_job(program, seed, size.scale, &folder)?;
+            workloads::prepare_job("mix", program, seed, size.scale, &folder)?;
             let mut kind = Kind { name, size, folder, checksum: String::new() };
             // OpenBLAS rounds differently on a different number of CPUs.
             kind.checksum = output_of(&mut kind.native_command(&machine.iter().take(size.cpus).collect()))?;

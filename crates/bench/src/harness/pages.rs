@@ -15,6 +15,8 @@ use crate::harness::rack::Rack;
 pub struct Answer {
     pub seconds: f64,
     pub touches: u64,
+    /// Of the thread that got the least done.
+    pub fewest_touches: u64,
     pub misses: u64,
     pub p50_us: f64,
     pub p99_us: f64,

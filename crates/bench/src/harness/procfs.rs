@@ -54,6 +54,12 @@ pub fn huge_page_bytes() -> u64 {
     sum_of_fields("/proc/meminfo", ["AnonHugePages:", "ShmemHugePages:"])
 }
 
+/// Which programs get transparent huge pages: `always`, `madvise` or `never`.
+pub fn huge_page_setting() -> String {
+    let choices = fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").unwrap_or_default();
+    choices.split(['[', ']']).nth(1).unwrap_or("never").into()
+}
+
 pub fn memory_bytes() -> u64 {
     sum_of_fields("/proc/meminfo", ["MemTotal:"])
 }

@@ -26,8 +26,8 @@ pub fn install(rack: &Rack, name: &str) -> Result<String> {
     Ok(format!("/rack/bin/{name}"))
 }
 
-/// Fills `folder` with the input and program of one job of the mix. `sh run` there writes `output`.
-pub fn prepare_job(name: &str, seed: u64, scale: f64, folder: &Path) -> Result<()> {
-    let mut prepare = Command::new(path("mix/prepare"));
+/// Fills `folder` with the input and program of one job. `sh run` there writes `output`.
+pub fn prepare_job(group: &str, name: &str, seed: u64, scale: f64, folder: &Path) -> Result<()> {
+    let mut prepare = Command::new(path(group).join("prepare"));
     output_of(prepare.args([name, &seed.to_string(), &scale.to_string()]).arg(folder)).map(drop)
 }

@@ -1,4 +1,4 @@
-//! One job of the mix: its data, and what it does on plain Linux.
+//! One job: its data, and what it does on plain Linux.
 
 use std::ffi::OsString;
 use std::fs;
@@ -12,13 +12,11 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::size::GIB;
 
 use super::footprint::TreeWatch;
+use super::groups::Group;
 use super::results::{NativeTime, Verdict};
 use super::{Conditions, timed};
 use crate::harness::{procfs, workloads};
 
-pub const MIX: [&str; 9] = ["sort", "polars", "matmul", "xz", "duckdb", "sqlite", "pagerank", "jvm", "pool"];
-/// The first this many of the mix mostly stream through their memory.
-pub const STREAMING: usize = 4;
 pub const COMMAND: [&str; 2] = ["sh", "run"];
 pub const OUTPUT: &str = "output";
 
@@ -31,6 +29,9 @@ pub struct Native {
     pub mean_bytes: u64,
     pub time: NativeTime,
     output_digest: String,
+    /// The peak and the time depend on this.
+    #[serde(default)]
+    huge_page_setting: String,
 }
 
 pub struct Job {
@@ -47,11 +48,12 @@ impl Job {
         let record = folder.with_added_extension("json");
         let kept = fs::read(&record).ok().and_then(|json| serde_json::from_slice::<Native>(&json).ok());
         let kept = kept.filter(|kept| conditions.options.seed.is_none_or(|seed| seed == kept.seed));
+        let kept = kept.filter(|kept| kept.huge_page_setting == procfs::huge_page_setting());
         let mut job = Self { name: name.into(), folder, native: kept.unwrap_or_default() };
         let is_new = job.native.peak_bytes == 0;
         if is_new {
             fs::remove_dir_all(&job.folder).ok();
-            workloads::prepare_job(name, seed, scale, &job.folder)?;
+            workloads::prepare_job(Group::of(name).folder(), name, seed, scale, &job.folder)?;
             job.native = job.observe(seed, conditions)?;
         }
         if !conditions.options.no_warming {
@@ -59,7 +61,11 @@ impl Job {
             conditions.warm.borrow_mut().stock((4 * job.native.peak_bytes).min(6 * GIB))?;
         }
         if is_new {
-            job.native.time = job.run_natively(conditions)?;
+            // Every later figure of a tuning session is divided by this one, so it must not be a fluke.
+            let repeats = if conditions.options.native_once { 3 } else { 1 };
+            let mut times = (0..repeats).map(|_| job.run_natively(conditions)).collect::<Result<Vec<_>>>()?;
+            times.sort_by(|a, b| a.seconds.total_cmp(&b.seconds));
+            job.native.time = times[repeats / 2];
             fs::write(record, serde_json::to_vec_pretty(&job.native)?)?;
         }
         Ok(job)
@@ -79,6 +85,7 @@ impl Job {
             mean_bytes: watch.mean_bytes(),
             time: NativeTime::default(),
             output_digest: take_output(&self.folder)?,
+            huge_page_setting: procfs::huge_page_setting(),
         })
     }
 

@@ -2,6 +2,7 @@
 
 mod floor;
 mod footprint;
+pub mod groups;
 mod job;
 mod on_rack;
 pub mod results;
@@ -18,22 +19,25 @@ use anyhow::{Result, ensure};
 use sk_protocol::size::ByteSize;
 use tempfile::TempDir;
 
+pub use self::groups::MIX;
+use self::groups::{Group, Selection};
 use self::job::Job;
-pub use self::job::{MIX, environment};
+pub use self::job::environment;
 use self::results::{Cache, Measured, Results, Run, System, Verdict};
 use crate::harness::cpus::Cpus;
+use crate::harness::procfs;
 use crate::harness::rack::RackOptions;
 use crate::harness::warm::WarmMemory;
-
-/// Every program of the mix is told to use this many threads.
-const THREADS: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     rack: RackOptions,
-    #[arg(long, value_delimiter = ',', default_values = MIX, value_parser = MIX)]
-    jobs: Vec<String>,
+    #[command(flatten)]
+    selection: Selection,
+    /// Another splitkernel binary, to time alternately with the first
+    #[arg(long, value_name = "FILE")]
+    against: Option<PathBuf>,
     /// Percentages of each job's native peak; `auto` lets the compute node decide
     #[arg(long, value_delimiter = ',', default_value = "125,75,50,25,10,auto")]
     caches: Vec<Cache>,
@@ -52,15 +56,15 @@ pub struct Options {
     /// [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
-    /// Seconds after which a run fails
-    #[arg(long, default_value_t = 300)]
-    time_limit: u64,
+    /// Seconds after which a run fails [default: 300, and 1800 for large jobs]
+    #[arg(long)]
+    time_limit: Option<u64>,
     #[arg(long, default_value_t = 3)]
     memory_nodes: u32,
     /// For tuning: keeps data and native figures here, and uses those that it finds
     #[arg(long, value_name = "FOLDER")]
     keep: Option<PathBuf>,
-    /// For tuning: compares with the first native runs instead of interleaving new ones
+    /// For tuning: compares with the median of three first native runs, instead of interleaving new ones
     #[arg(long)]
     native_once: bool,
     /// Skips touching memory before each run, which only a virtual machine needs
@@ -71,40 +75,55 @@ pub struct Options {
     json: Option<PathBuf>,
 }
 
-/// What all the runs of one invocation have in common.
-struct Conditions {
-    options: Options,
+/// What all the runs of one job have in common.
+struct Conditions<'a> {
+    options: &'a Options,
     cpus: Cpus,
     time_limit: Duration,
-    warm: RefCell<WarmMemory>,
+    warm: &'a RefCell<WarmMemory>,
+}
+
+impl Options {
+    fn conditions<'a>(&'a self, group: Group, warm: &'a RefCell<WarmMemory>) -> Result<Conditions<'a>> {
+        let cpus = self.rack.compute_cpus(group.cpus())?;
+        let time_limit = Duration::from_secs(self.time_limit.unwrap_or(group.time_limit_seconds()));
+        Ok(Conditions { options: self, cpus, time_limit, warm })
+    }
+
+    /// In the order of the pair numbered `pair`. Builds swap places, so that neither always runs first.
+    fn systems(&self, pair: usize) -> Vec<System> {
+        let mut systems = self.systems.clone();
+        if self.against.is_some() {
+            systems.insert(if pair.is_multiple_of(2) { systems.len() } else { 0 }, System::OtherBuild);
+        }
+        systems
+    }
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let cpus = options.rack.compute_cpus(THREADS)?;
-    // Watching, copying and warming must not take time from the job.
-    Cpus::allowed()?.without(&cpus)?.confine_this_thread()?;
-    let conditions = Conditions {
-        cpus,
-        warm: RefCell::default(),
-        time_limit: Duration::from_secs(options.time_limit),
-        options,
-    };
-    let options = &conditions.options;
+    let warm = RefCell::default();
+    let jobs = options.selection.jobs().into_iter();
+    let jobs = jobs.map(|name| Ok((name, options.conditions(Group::of(name), &warm)?)));
+    let jobs = jobs.collect::<Result<Vec<_>>>()?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut results = Results {
         encrypted: options.rack.encrypt,
+        huge_page_setting: procfs::huge_page_setting(),
         interleaved: !options.native_once,
         scale: options.scale,
         ..Results::default()
     };
     let save = |results: &Results| options.json.iter().try_for_each(|path| results.save(path));
-    for name in &options.jobs {
+    for (name, conditions) in jobs {
+        // Watching, copying and warming must not take time from the job.
+        Cpus::allowed()?.without(&conditions.cpus)?.confine_this_thread()?;
         let temporary = TempDir::with_prefix("sk-bench-data-")?;
         let job = Job::prepare(name, seed, options.keep.as_deref().unwrap_or(temporary.path()), &conditions)?;
-        println!("{name}: seed {}, native peak {}", job.native.seed, ByteSize(job.native.peak_bytes));
-        for _ in 0..options.pairs {
+        let (peak, seconds) = (ByteSize(job.native.peak_bytes), job.native.time.seconds);
+        println!("{name}: seed {}, native peak {peak}, {seconds:.2} s", job.native.seed);
+        for pair in 0..options.pairs {
             for &cache in &options.caches {
-                for &system in options.systems.iter().filter(|system| system.supports(cache)) {
+                for system in options.systems(pair).into_iter().filter(|system| system.supports(cache)) {
                     let run = measure_pair(&job, system, cache, &results, &conditions)?;
                     println!("{run}");
                     results.runs.push(run);
@@ -119,6 +138,7 @@ pub fn run(options: Options) -> Result<()> {
         }
     }
     print!("\n{}", table::summary(&results));
+    print!("{}", table::comparison(&results));
     let failed = results.runs.iter().filter(|run| run.measured.verdict != Verdict::Right).count();
     ensure!(failed == 0, "{failed} of {} runs failed", results.runs.len());
     Ok(())
@@ -133,12 +153,20 @@ fn measure_pair(
 ) -> Result<Run> {
     let native = if conditions.options.native_once { job.native.time } else { job.run_natively(conditions)? };
     let limit = cache.bytes(job.native.peak_bytes);
+    let Options { rack, against, .. } = conditions.options;
     let measured: Measured = match system {
-        System::Rack => on_rack::measure(job, limit, None, conditions)?,
+        System::Rack => on_rack::measure(job, rack, limit, None, conditions)?,
+        System::RackEncrypted => {
+            on_rack::measure(job, &RackOptions { encrypt: true, ..rack.clone() }, limit, None, conditions)?
+        }
+        System::OtherBuild => {
+            let other = RackOptions { splitkernel: against.clone(), ..rack.clone() };
+            on_rack::measure(job, &other, limit, None, conditions)?
+        }
         System::RackLosingNode => {
             let undisturbed = so_far.select(System::Rack, cache, &job.name).last();
             let expected = undisturbed.map_or(native.seconds, |run| run.measured.seconds);
-            on_rack::measure(job, limit, Some(Duration::from_secs_f64(expected / 2.0)), conditions)?
+            on_rack::measure(job, rack, limit, Some(Duration::from_secs_f64(expected / 2.0)), conditions)?
         }
         System::Zram | System::Disk => {
             swap::measure(job, system, limit.expect("swap supports only fixed limits"), conditions)?

@@ -13,16 +13,17 @@ use super::footprint::NodeWatch;
 use super::job::{COMMAND, Job, environment};
 use super::results::{Measured, Verdict};
 use crate::harness::procfs;
-use crate::harness::rack::Rack;
+use crate::harness::rack::{Rack, RackOptions};
 
 pub fn measure(
     job: &Job,
+    build: &RackOptions,
     cache_bytes: Option<u64>,
     kill_memory_node_after: Option<Duration>,
     conditions: &Conditions,
 ) -> Result<Measured> {
     let reservation = (job.native.peak_bytes * 3 / 2).next_multiple_of(GIB);
-    let rack = rack_for(job, reservation, conditions)?;
+    let rack = rack_for(job, build, reservation, conditions)?;
     let nodes = rack.nodes()?;
     let (compute, victim) = (rack.node("compute-0")?, rack.node("memory-0")?);
 
@@ -62,7 +63,7 @@ pub fn measure(
 }
 
 /// A new rack that has the job's files, and room for its reservation.
-fn rack_for(job: &Job, reservation: u64, conditions: &Conditions) -> Result<Rack> {
+fn rack_for(job: &Job, build: &RackOptions, reservation: u64, conditions: &Conditions) -> Result<Rack> {
     let Conditions { options, cpus, .. } = conditions;
     let shape = format!(
         "--compute 1 --memory {} --storage 3 --node-memory {} --node-cache {reservation} --compute-cpus {cpus}",
@@ -70,7 +71,7 @@ fn rack_for(job: &Job, reservation: u64, conditions: &Conditions) -> Result<Rack
         reservation * 2,
     );
     let set_up = || {
-        let rack = Rack::up(&options.rack, &shape)?;
+        let rack = Rack::up(build, &shape)?;
         rack.upload(&job.folder, &job.name).inspect_err(|_| rack.print_logs())?;
         anyhow::Ok(rack)
     };
@@ -79,9 +80,5 @@ fn rack_for(job: &Job, reservation: u64, conditions: &Conditions) -> Result<Rack
         eprintln!("setting up failed, so trying a new rack: {error:#}");
         set_up()
     };
-    if options.rack.splitkernel.is_some() {
-        set_up().or_else(again).or_else(again).or_else(again)
-    } else {
-        set_up()
-    }
+    if build.splitkernel.is_some() { set_up().or_else(again).or_else(again).or_else(again) } else { set_up() }
 }

@@ -16,6 +16,11 @@ use super::footprint::Footprint;
 #[serde(rename_all = "kebab-case")]
 pub enum System {
     Rack,
+    /// The rack, with the binary that `--against` names
+    #[value(skip)]
+    OtherBuild,
+    /// The rack with encrypted links, to time alternately with `rack`
+    RackEncrypted,
     /// The rack, with a memory node killed midway
     RackLosingNode,
     /// Linux swapping to compressed RAM
@@ -26,7 +31,7 @@ pub enum System {
 
 impl System {
     pub fn supports(self, cache: Cache) -> bool {
-        cache != Cache::Auto || matches!(self, System::Rack | System::RackLosingNode)
+        cache != Cache::Auto || !matches!(self, System::Zram | System::Disk)
     }
 }
 
@@ -34,6 +39,8 @@ impl fmt::Display for System {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             System::Rack => "rack",
+            System::OtherBuild => "other build",
+            System::RackEncrypted => "encrypted",
             System::RackLosingNode => "rack losing a memory node",
             System::Zram => "swap to zram",
             System::Disk => "swap to disk",
@@ -141,7 +148,7 @@ impl fmt::Display for Run {
         let (seconds, slowdown) = (measured.seconds, self.slowdown());
         write!(
             f,
-            "{job:8} {cache:>4} {system}: {slowdown:.2}x ({seconds:.2} s / {:.2} s), ",
+            "{job:10} {cache:>4} {system}: {slowdown:.2}x ({seconds:.2} s / {:.2} s), ",
             native.seconds
         )?;
         write!(f, "{}\n    CPU s: native {:.1}", measured.verdict, native.cpu_seconds)?;
@@ -180,6 +187,9 @@ pub struct Results {
     #[serde(default)]
     pub setting: String,
     pub encrypted: bool,
+    /// The machine's, for transparent huge pages. Empty if it was not recorded.
+    #[serde(default)]
+    pub huge_page_setting: String,
     pub interleaved: bool,
     pub scale: f64,
     pub runs: Vec<Run>,
@@ -196,12 +206,13 @@ impl Results {
     /// Joins the results of several invocations.
     pub fn load(paths: &[PathBuf]) -> Result<Self> {
         let mut all = Self { interleaved: true, scale: 1.0, ..Self::default() };
-        let mut links = BTreeSet::new();
+        let (mut links, mut huge_page_settings) = (BTreeSet::new(), BTreeSet::new());
         for path in paths {
             let json = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             let part: Self = serde_json::from_slice(&json)?;
             ensure!(part.interleaved && part.scale == 1.0, "{} is only fit for tuning", path.display());
             links.extend(part.systems().contains(&System::Rack).then_some(part.encrypted));
+            huge_page_settings.extend(Some(part.huge_page_setting).filter(|setting| !setting.is_empty()));
             if !all.setting.contains(&part.setting) {
                 all.setting += &(part.setting + "\n");
             }
@@ -209,7 +220,9 @@ impl Results {
             all.floors.extend(part.floors);
         }
         ensure!(links.len() < 2, "runs with and without encryption cannot share a table");
-        Ok(Self { encrypted: links.contains(&true), ..all })
+        ensure!(huge_page_settings.len() < 2, "runs with different huge-page settings cannot share a table");
+        let huge_page_setting = huge_page_settings.pop_first().unwrap_or_default();
+        Ok(Self { encrypted: links.contains(&true), huge_page_setting, ..all })
     }
 
     pub fn floor(&self, cache: Cache, job: &str) -> Option<&Floor> {

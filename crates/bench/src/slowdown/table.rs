@@ -6,7 +6,7 @@ use std::iter::once;
 use sk_protocol::job::JobReport;
 use sk_protocol::size::{ByteSize, MIB};
 
-use super::job::{MIX, STREAMING};
+use super::groups::{Group, MIX, STREAMING};
 use super::results::{Cache, Results, Run, System, Verdict};
 use crate::harness::stats::{geometric_mean, median, percentile};
 
@@ -15,6 +15,9 @@ pub fn summary(results: &Results) -> String {
     let mut text = results.setting.clone();
     text += &format!("Median slowdown, and the worst in brackets. Links were {links}.\n");
     text += "`>` marks a run stopped at the time limit, and `!` one that broke the cache's bound.\n";
+    if !results.huge_page_setting.is_empty() {
+        text += &format!("Transparent huge pages were set to `{}`.\n", results.huge_page_setting);
+    }
     if !results.interleaved || results.scale != 1.0 {
         text += "These runs were scaled or not interleaved, so they are for tuning only.\n";
     }
@@ -27,25 +30,77 @@ pub fn all(results: &Results) -> String {
     tables.chain([kept_off(results), floors(results)]).collect()
 }
 
+/// A table for each group that was run.
 pub fn slowdowns(results: &Results, system: System) -> String {
     let caches = results.caches(system);
-    let row = |label: &str, jobs: &[&str]| {
-        let cells = caches.iter().map(|&cache| cell(results, system, cache, jobs));
-        once(label.to_string()).chain(cells).collect()
+    let table = |group| {
+        let title = if group == Group::Mix { system.to_string() } else { format!("{group}: {system}") };
+        let mut rows = vec![once(title).chain(caches.iter().map(Cache::to_string)).collect()];
+        for Row { label, jobs, is_mean } in rows_of(results, system, group) {
+            let cells = caches.iter().map(|&cache| cell(results, system, cache, &jobs));
+            rows.push(once(if is_mean { format!("**{label}**") } else { label }).chain(cells).collect());
+        }
+        (rows.len() > 1).then(|| markdown(&rows))
     };
-    let jobs = jobs(results);
-    let mut rows = vec![once(system.to_string()).chain(caches.iter().map(Cache::to_string)).collect()];
-    rows.extend(jobs.iter().map(|job| row(job, &[job])));
-    if jobs.starts_with(&MIX[..STREAMING]) {
-        rows.push(row("**streaming four**", &MIX[..STREAMING]));
-    }
-    rows.push(row(&format!("**geometric mean of {}**", jobs.len()), &jobs));
-    markdown(&rows)
+    Group::all().filter_map(table).collect::<Vec<_>>().join("\n")
 }
 
-/// Those that were run, in the mix's order.
-pub fn jobs(results: &Results) -> Vec<&'static str> {
-    MIX.into_iter().filter(|job| results.runs.iter().any(|run| run.job == *job)).collect()
+/// The rack beside each variant that was timed alternately with it, in few characters, and with the means last.
+pub fn comparison(results: &Results) -> String {
+    let others = [System::RackEncrypted, System::OtherBuild].into_iter();
+    let compare = |other| {
+        let caches = results.caches(other);
+        let rows = Group::all()
+            .flat_map(|group| rows_of(results, other, group).into_iter().map(move |row| (group, row)));
+        let (mut singles, mut means) = (String::new(), String::new());
+        for (group, Row { label, jobs, is_mean }) in rows {
+            let cells = caches.iter().map(|&cache| {
+                let [ours, theirs] = [System::Rack, other].map(|system| cell(results, system, cache, &jobs));
+                format!(" | {ours} / {theirs}")
+            });
+            let cells: String = cells.collect();
+            match is_mean {
+                true => means += &format!("{group}, {label}{cells}\n"),
+                false => singles += &format!("{label:10}{cells}\n"),
+            }
+        }
+        let heading: String = caches.iter().map(|cache| format!(" | {cache}")).collect();
+        format!("\nrack / {other}, median (worst){heading}\n{singles}{means}")
+    };
+    others.filter(|other| results.systems().contains(other)).map(compare).collect()
+}
+
+/// One job, or the geometric mean of several.
+struct Row {
+    label: String,
+    jobs: Vec<&'static str>,
+    is_mean: bool,
+}
+
+fn rows_of(results: &Results, system: System, group: Group) -> Vec<Row> {
+    let jobs = jobs(results, system, group);
+    let mean = |label: String, jobs: &[&'static str]| Row { label, jobs: jobs.into(), is_mean: true };
+    let mut rows: Vec<_> =
+        jobs.iter().map(|&job| Row { label: job.into(), jobs: vec![job], is_mean: false }).collect();
+    if jobs.starts_with(&MIX[..STREAMING]) {
+        rows.push(mean("streaming four".into(), &MIX[..STREAMING]));
+    }
+    if !jobs.is_empty() {
+        rows.push(mean(format!("geometric mean of {}", jobs.len()), &jobs));
+    }
+    if group == Group::SetAside
+        && jobs == group.jobs()
+        && self::jobs(results, system, Group::Hard) == Group::Hard.jobs()
+    {
+        rows.push(mean("with the other hard jobs".into(), &[Group::Hard.jobs(), group.jobs()].concat()));
+    }
+    rows
+}
+
+/// Those of `group` that were run, in its order.
+fn jobs(results: &Results, system: System, group: Group) -> Vec<&'static str> {
+    let was_run = |job: &&str| results.runs.iter().any(|run| run.system == system && run.job == *job);
+    group.jobs().iter().copied().filter(was_run).collect()
 }
 
 /// Geometric means over `jobs` of each one's median and worst.
@@ -82,6 +137,7 @@ fn failures(runs: &[&Run]) -> Option<String> {
 /// How much less the compute node held than plain Linux, when it chose each cache itself.
 fn kept_off(results: &Results) -> String {
     let runs = results.runs.iter().filter(|run| run.system == System::Rack && run.cache == Cache::Auto);
+    let runs = runs.filter(|run| MIX.contains(&run.job.as_str()));
     let held: Vec<_> = runs.filter_map(|run| Some((run, run.measured.footprint?))).collect();
     if held.is_empty() {
         return String::new();
@@ -105,7 +161,9 @@ fn floors(results: &Results) -> String {
             .chain(caches.iter().rev().map(Cache::to_string))
             .collect(),
     ];
-    for job in MIX.into_iter().filter(|job| results.floors.iter().any(|floor| floor.job == *job)) {
+    for &job in
+        Group::all().flat_map(Group::jobs).filter(|&job| results.floors.iter().any(|floor| floor.job == *job))
+    {
         let cells = caches.iter().rev().map(|&cache| match results.floor(cache, job) {
             Some(floor) => {
                 format!(
@@ -143,7 +201,7 @@ pub fn costs(results: &Results, cache: Cache) -> String {
         "max µs",
     ];
     let mut rows = vec![once(format!("at {cache}")).chain(heading.map(String::from)).collect()];
-    for job in jobs(results) {
+    for job in Group::all().flat_map(|group| jobs(results, System::Rack, group)) {
         let middle = |decimals: usize, figure: &dyn Fn(&Run) -> Option<f64>| {
             let figures: Vec<f64> = results.select(System::Rack, cache, job).filter_map(figure).collect();
             // A run that was stopped leaves no report.
@@ -182,4 +240,46 @@ pub fn markdown(rows: &[Vec<String>]) -> String {
     };
     let rule = widths.iter().map(|&width| "-".repeat(width)).collect();
     [&rows[0], &rule].into_iter().chain(&rows[1..]).map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::results::{Measured, NativeTime};
+    use super::*;
+
+    fn results(runs: &[(&str, System, f64)]) -> Results {
+        let run = |&(job, system, seconds): &(&str, System, f64)| Run {
+            job: job.into(),
+            system,
+            cache: Cache::Percent(25),
+            native_peak_bytes: 0,
+            native_mean_bytes: 0,
+            native: NativeTime { seconds: 1.0, cpu_seconds: 1.0 },
+            measured: Measured {
+                seconds,
+                verdict: Verdict::Right,
+                cpu_seconds: [].into(),
+                footprint: None,
+                report: None,
+            },
+        };
+        Results { runs: runs.iter().map(run).collect(), ..Results::default() }
+    }
+
+    #[test]
+    fn other_groups_are_never_averaged_into_the_headline() {
+        let results =
+            results(&[("sort", System::Rack, 2.0), ("xz", System::Rack, 8.0), ("pandas", System::Rack, 9.0)]);
+        let tables = slowdowns(&results, System::Rack);
+        assert!(tables.contains("**geometric mean of 2** | 4.00 (4.00)"), "{tables}");
+        assert!(tables.contains("**geometric mean of 1** | 9.00 (9.00)"), "{tables}");
+    }
+
+    #[test]
+    fn a_comparison_ends_with_the_median_and_the_worst_of_both_builds() {
+        let ours = [1.0, 2.0, 3.0].map(|seconds| ("sort", System::Rack, seconds));
+        let theirs = [4.0, 6.0, 5.0].map(|seconds| ("sort", System::OtherBuild, seconds));
+        let text = comparison(&results(&[ours, theirs].concat()));
+        assert!(text.ends_with("mix, geometric mean of 1 | 2.00 (3.00) / 5.00 (6.00)\n"), "{text}");
+    }
 }

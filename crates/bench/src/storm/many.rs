@@ -114,7 +114,8 @@ fn disturb(phase: Phase, nodes: &[Node], length: Duration) -> Result<BTreeMap<Ro
 }
 
 fn together(answers: &[Answer]) -> Answer {
-    answers.iter().fold(Answer::default(), |all, one| Answer {
+    answers.iter().fold(Answer { fewest_touches: u64::MAX, ..Answer::default() }, |all, one| Answer {
+        fewest_touches: all.fewest_touches.min(one.fewest_touches),
         seconds: all.seconds.max(one.seconds),
         touches: all.touches + one.touches,
         misses: all.misses + one.misses,

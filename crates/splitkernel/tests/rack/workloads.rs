@@ -28,9 +28,9 @@ fn random_mappings_forks_loads_and_stores_match_a_model() {
     assert!(report["fetched_bytes"].as_u64().unwrap() > 16 << 20, "it hardly paged: {report}");
 }
 
-fn gives_its_native_output(job: &str, cache: &str) {
+fn gives_its_native_output(group: &str, job: &str, cache: &str) {
     let native = TempDir::new().unwrap();
-    shell(native.path(), &format!("\"$WORKLOADS\"/mix/prepare {job} 1 0.05 ."));
+    shell(native.path(), &format!("\"$WORKLOADS\"/{group}/prepare {job} 1 0.05 ."));
     let rack = Rack::up("");
     for file in fs::read_dir(native.path()).unwrap() {
         rack.install(file.unwrap().path());
@@ -48,16 +48,19 @@ fn gives_its_native_output(job: &str, cache: &str) {
     assert!(report["fetched_bytes"].as_u64().unwrap() > 0, "it never paged: {report}");
 }
 
-macro_rules! the_mix {
-    ($($job:ident: $cache:literal),*) => {
+macro_rules! jobs {
+    ($($group:ident { $($job:ident: $cache:literal),* })*) => {
         mod gives_its_native_output {
-            $(#[test] fn $job() { super::gives_its_native_output(stringify!($job), $cache) })*
+            $($(#[test] fn $job() { super::gives_its_native_output(stringify!($group), stringify!($job), $cache) })*)*
         }
     };
 }
 
-// Each cache is under what the job needs at this scale.
-the_mix! {
-    sort: "16M", polars: "40M", matmul: "20M", xz: "32M", duckdb: "64M", sqlite: "16M", pagerank: "16M",
-    jvm: "48M", pool: "40M"
+// Each cache is under what the job needs at this scale. The hard jobs that are set aside are not among them.
+jobs! {
+    mix {
+        sort: "16M", polars: "40M", matmul: "20M", xz: "32M", duckdb: "64M", sqlite: "16M", pagerank: "16M",
+        jvm: "48M", pool: "40M"
+    }
+    hard { network: "20M", phrases: "56M", align: "20M", join: "16M", reports: "20M", build: "160M" }
 }
