@@ -3,9 +3,11 @@
 mod client;
 mod heartbeat;
 mod membership;
+mod observer;
 mod route;
 
 pub use client::{ManagerClient, Orders};
 pub use heartbeat::{Heartbeats, spawn_urgent_thread};
 pub use membership::Membership;
+pub use observer::Observer;
 pub use route::ManagerError;

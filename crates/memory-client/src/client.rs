@@ -5,11 +5,11 @@ use std::ops::DerefMut;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Condvar, Mutex};
-use sk_membership::Membership;
+use sk_membership::Observer;
 use sk_memory_link::{Dialer, LinkOwner, PageSource, Parcel, Sender};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, NodeId};
-use sk_protocol::memory::{Downstream, Upstream};
+use sk_protocol::memory::{Downstream, Edit, Upstream};
 use sk_protocol::page::DigestKey;
 use sk_protocol::size::ByteSize;
 use sk_transport::Endpoint;
@@ -20,7 +20,7 @@ use crate::job::{Job, Part};
 use crate::log::{ChangeLog, Entry, Outgoing};
 use crate::{Fetcher, JobPages, MemoryLost, Reader, Urgency};
 
-/// One compute incarnation's way to the memory nodes. It lasts as long as the process.
+/// One process's way to the memory nodes. It lasts as long as the process.
 #[derive(Clone)]
 pub struct MemoryClient(Arc<Shared>);
 
@@ -36,7 +36,9 @@ pub(crate) struct Shared {
 }
 
 impl MemoryClient {
-    pub fn start(endpoint: Endpoint, membership: Membership, config: &RackConfig) -> Self {
+    pub fn start(endpoint: Endpoint, membership: impl Into<Observer>, config: &RackConfig) -> Self {
+        let membership = membership.into();
+        let new_log = if membership.job().is_some() { ChangeLog::for_one_job } else { ChangeLog::new };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("a compute node can open an epoll instance as it starts");
         let (callbacks, mut due) = mpsc::unbounded_channel();
@@ -48,7 +50,7 @@ impl MemoryClient {
                 runtime.handle().clone(),
                 owner.clone(),
             ),
-            log: Mutex::new(ChangeLog::new(me, views.borrow_and_update().clone())),
+            log: Mutex::new(new_log(me, views.borrow_and_update().clone())),
             connector: Connector::start(endpoint, membership, config),
             me,
             acknowledged: Condvar::new(),
@@ -77,6 +79,19 @@ impl MemoryClient {
     pub fn open_job(&self, attempt: AttemptId, digest_key: DigestKey, reservation_bytes: u64) -> JobPages {
         self.0.log.lock().open(attempt, digest_key, reservation_bytes);
         JobPages::new(self.0.clone(), attempt, digest_key, reservation_bytes)
+    }
+
+    /// For a job whose changes a process of its own will send. That must follow no view older than the present one.
+    pub fn delegate(&self, attempt: AttemptId) {
+        self.0.log.lock().open(attempt, DigestKey([0; 16]), 0);
+    }
+
+    /// Frees the memory of such a job, whose process must have been killed.
+    pub fn close_delegated(&self, attempt: AttemptId, may_have_sent: bool) {
+        self.0.change(|log| match may_have_sent {
+            true => log.close_everywhere(attempt),
+            false => log.record(attempt, Edit::Close, None),
+        });
     }
 
     /// A reader has sockets of its own, so keep one per thread.

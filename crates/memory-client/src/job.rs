@@ -1,6 +1,7 @@
 //! One job's changes to its address spaces.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Condvar, Mutex};
@@ -38,6 +39,7 @@ pub(crate) struct Job {
     pub digest_key: DigestKey,
     pub reservation_bytes: u64,
     pub failure: OnceLock<MemoryLost>,
+    has_sent: AtomicBool,
     pages_in_flight: Mutex<usize>,
     window_opened: Condvar,
 }
@@ -54,6 +56,7 @@ impl Job {
     fn record(&self, edit: Edit, data: Option<Part>) {
         self.client.change(|log| {
             log.record(self.attempt, edit, data);
+            self.has_sent.fetch_or(log.unacknowledged(self.attempt) > 0, Ordering::Relaxed);
             if log.unacknowledged(self.attempt) > MAX_UNACKNOWLEDGED {
                 self.fail(MemoryLost::Backlog);
                 log.record(self.attempt, Edit::Close, None);
@@ -82,6 +85,7 @@ impl JobPages {
             digest_key,
             reservation_bytes,
             failure: OnceLock::new(),
+            has_sent: AtomicBool::new(false),
             pages_in_flight: Mutex::new(0),
             window_opened: Condvar::new(),
         });
@@ -134,7 +138,12 @@ impl JobPages {
         self.0.outcome()
     }
 
-    /// Frees the job's memory on every node.
+    /// Whether memory nodes have been sent anything of the job's.
+    pub fn has_sent(&self) -> bool {
+        self.0.has_sent.load(Ordering::Relaxed)
+    }
+
+    /// Gives up the changes that still wait, and ignores later ones. A monitor's client also frees the job's memory.
     pub fn close(&self) {
         self.0.record(Edit::Close, None);
         self.0.client.acknowledged.notify_all();

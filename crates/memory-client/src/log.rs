@@ -18,6 +18,8 @@ const HOUSEKEEPING: AttemptId = AttemptId { job: JobId(u64::MAX), attempt: u32::
 /// `D` stands for a change's data. The log drops it when all the change's copies are in place.
 pub struct ChangeLog<D> {
     me: NodeId,
+    /// Only a monitor knows all of its node's jobs, and outlives them. So only it frees anything.
+    is_monitors: bool,
     view: Arc<RackView>,
     jobs: BTreeMap<AttemptId, JobLog<D>>,
     outgoing: Vec<Outgoing<D>>,
@@ -62,9 +64,14 @@ pub struct Mark(Vec<(GroupId, Sequence)>);
 
 impl<D> ChangeLog<D> {
     pub fn new(me: NodeId, view: Arc<RackView>) -> Self {
-        let mut log = Self { me, view, jobs: BTreeMap::new(), outgoing: Vec::new() };
+        let mut log = Self { me, is_monitors: true, view, jobs: BTreeMap::new(), outgoing: Vec::new() };
         log.open(HOUSEKEEPING, DigestKey([0; 16]), 0);
         log
+    }
+
+    /// For the process that serves one job.
+    pub fn for_one_job(me: NodeId, view: Arc<RackView>) -> Self {
+        Self { is_monitors: false, ..Self::new(me, view) }
     }
 
     pub fn open(&mut self, attempt: AttemptId, digest_key: DigestKey, reservation_bytes: u64) {
@@ -78,9 +85,20 @@ impl<D> ChangeLog<D> {
     pub fn record(&mut self, attempt: AttemptId, edit: Edit, data: Option<D>) {
         assert!(edit.pages().len() <= MAX_PAGES);
         let Some(job) = self.jobs.get_mut(&attempt).filter(|job| !job.is_closed) else { return };
-        let groups = job.groups_changed_by(attempt, &edit, self.view.placement.group_count());
+        let mut groups = job.groups_changed_by(attempt, &edit, self.view.placement.group_count());
+        if job.is_closed && !self.is_monitors {
+            groups.clear();
+        }
         self.append(attempt, groups, Arc::new(Entry { edit, data }));
         self.forget_if_over(attempt);
+    }
+
+    /// Closes a job whose changes were in another log, and may have gone to any group.
+    pub fn close_everywhere(&mut self, attempt: AttemptId) {
+        let Some(job) = self.jobs.get_mut(&attempt).filter(|job| !job.is_closed) else { return };
+        let unused = || GroupLog { last: Sequence(Sequence::LAST.0 - 1), waiting: VecDeque::new() };
+        job.groups = self.view.placement.iter().map(|(group, _)| (group, unused())).collect();
+        self.record(attempt, Edit::Close, None);
     }
 
     fn append(&mut self, attempt: AttemptId, groups: BTreeSet<GroupId>, entry: Arc<Entry<D>>) {
@@ -120,7 +138,8 @@ impl<D> ChangeLog<D> {
         if view.epoch > self.view.epoch {
             let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
             self.resend(|id| view.placement.group(id).changed > known);
-            let lost = view.placement.iter().filter(|(_, group)| group.lost > known).map(|(id, _)| id);
+            let lost = view.placement.iter().filter(|(_, group)| self.is_monitors && group.lost > known);
+            let lost = lost.map(|(id, _)| id);
             let census = Entry { edit: Edit::KeepOnly { jobs: Vec::new() }, data: None };
             self.append(HOUSEKEEPING, lost.collect(), Arc::new(census));
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sk_membership::Membership;
+use sk_membership::Observer;
 use sk_protocol::ids::NodeId;
 use sk_protocol::memory::{CHANGES, Downstream, Hello, Session, Upstream};
 use sk_protocol::view::MemberState;
@@ -41,7 +41,7 @@ pub struct Dialer {
 #[derive(Clone)]
 struct Route {
     endpoint: Endpoint,
-    membership: Membership,
+    membership: Observer,
     owner: Weak<dyn LinkOwner>,
     /// Shared by all links, since a peer refuses every session up to the latest that it has seen, also from a
     /// link that we have forgotten.
@@ -60,11 +60,11 @@ struct Outgoing {
 impl Dialer {
     pub fn new(
         endpoint: Endpoint,
-        membership: Membership,
+        membership: impl Into<Observer>,
         runtime: Handle,
         owner: Weak<dyn LinkOwner>,
     ) -> Self {
-        let route = Route { endpoint, membership, owner, next_session: Arc::default() };
+        let route = Route { endpoint, membership: membership.into(), owner, next_session: Arc::default() };
         Self { route, runtime, links: Mutex::default() }
     }
 
@@ -131,7 +131,7 @@ impl Route {
             crate::split(self.endpoint.connect(peer.name, address, CHANGES).await?)?;
         let session = Session(self.next_session.fetch_add(1, Ordering::Relaxed));
         let mut hello = Outbox::default();
-        hello.push(Parcel::of(&Hello { node: self.membership.id(), session }));
+        hello.push(Parcel::of(&Hello { node: self.membership.id(), job: self.membership.job(), session }));
         hello.write_to(&mut writing.writer)?;
         Ok((receiver, writing))
     }

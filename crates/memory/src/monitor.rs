@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sk_membership::Membership;
 use sk_memory_link::{Dialer, LinkOwner, Parcel, Sender};
 use sk_protocol::ids::{Epoch, NodeId};
-use sk_protocol::memory::{CHANGES, DEMAND_READS, MemoryRpc, PREFETCH_READS, Upstream};
+use sk_protocol::memory::{CHANGES, DEMAND_READS, MemoryRpc, PREFETCH_READS, Upstream, Writer};
 use sk_transport::{Counter, Endpoint, NodeContext};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -30,7 +30,7 @@ pub struct Monitor {
     pub map_epoch: watch::Sender<Epoch>,
     pub dialer: Dialer,
     /// The way back to each node that sends us changes. Changed only under the node's lock.
-    pub upstream: Mutex<BTreeMap<NodeId, Arc<Sender>>>,
+    pub upstream: Mutex<BTreeMap<Writer, Arc<Sender>>>,
     pub handover_due: Notify,
     pub repair_due: Notify,
     pub report_due: Notify,
@@ -135,7 +135,7 @@ impl Monitor {
                 // A write that a vanished node left half sent would keep its frames.
                 let mut upstream = self.upstream.lock();
                 upstream
-                    .extract_if(.., |&node, _| view.is_fenced(node))
+                    .extract_if(.., |writer, _| view.is_fenced(writer.node))
                     .for_each(|(_, sender)| sender.close());
             });
             self.dialer.forget(|node| view.is_fenced(node));

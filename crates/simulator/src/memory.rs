@@ -42,7 +42,7 @@ impl World {
                 Action::Forward { to, message, frames } => {
                     self.network.forward(node.id(), to, message, frames)
                 }
-                Action::Reply { to, message } => self.network.reply(node.id(), to, message),
+                Action::Reply { to, message } => self.network.reply(node.id(), to.node, message),
             }
         }
         Some(result)

@@ -63,7 +63,7 @@ impl Network {
         let session = self.sessions.entry((from, to)).or_default();
         session.0 += 1;
         self.connections.push(Connection {
-            hello: Hello { node: from, session: *session },
+            hello: Hello { node: from, job: None, session: *session },
             to,
             is_greeted: false,
             is_open: true,

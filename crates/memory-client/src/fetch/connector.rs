@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::{EventfdFlags, eventfd};
-use sk_membership::Membership;
+use sk_membership::Observer;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::NodeId;
 use sk_protocol::memory::{JobKey, MemoryRpc, Query};
@@ -21,7 +21,7 @@ const MAX_CHECKS: usize = 16;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Connector {
-    pub membership: Membership,
+    pub membership: Observer,
     pub me: NodeId,
     pub grace: Duration,
     endpoint: Endpoint,
@@ -33,7 +33,7 @@ pub struct Connector {
 pub type Connecting = oneshot::Receiver<Result<SyncLink, CallError>>;
 
 impl Connector {
-    pub fn start(endpoint: Endpoint, membership: Membership, config: &RackConfig) -> Arc<Self> {
+    pub fn start(endpoint: Endpoint, membership: Observer, config: &RackConfig) -> Arc<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("a compute node can open an epoll instance as it starts");
         let connector = Arc::new(Self {

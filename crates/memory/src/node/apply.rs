@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sk_protocol::ids::NodeId;
-use sk_protocol::memory::{Change, Downstream, Edit, JobKey, Step, Upstream};
+use sk_protocol::memory::{Change, Downstream, Edit, JobKey, Step, Upstream, Writer};
 use sk_protocol::page::{PAGE_BYTES, PageVersion};
 use sk_protocol::placement::GroupId;
 
@@ -14,12 +14,19 @@ use crate::store::{Contents, Page, Shard, in_one_region};
 type Run<'a, F> = (&'a [PageVersion], &'a [F]);
 
 impl<F: Page> Node<F> {
-    pub(super) fn change(&mut self, from: NodeId, change: Change, frames: Vec<F>) {
-        if self.view.is_fenced(change.job.owner) {
+    pub(super) fn change(&mut self, writer: Writer, mut change: Change, frames: Vec<F>) {
+        let from = writer.node;
+        if self.view.is_fenced(change.job.owner) || (writer.job.is_some() && writer != change.job.into()) {
             return;
         }
         if from == change.job.owner && self.is_over_reservation(&change) {
-            return self.reply(from, Upstream::OverReservation { job: change.job });
+            return self.reply(writer, Upstream::OverReservation { job: change.job });
+        }
+        match &mut change.edit {
+            Edit::Close => self.writers.close(change.job),
+            // A job that began after this was sent has a link of its own, on which its changes may have come first.
+            Edit::KeepOnly { jobs } if from == change.job.owner => jobs.extend(self.writers.jobs_of(from)),
+            _ => {}
         }
         let runs = self.runs_by_group(&change, &frames);
         let runs_of = |group| runs.get(&group).map_or(&[][..], Vec::as_slice);

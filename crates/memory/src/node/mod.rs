@@ -11,17 +11,21 @@
 mod apply;
 mod handover;
 mod repair;
+#[cfg(test)]
+mod tests;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use repair::Pull;
 use sk_protocol::ids::{NodeId, Role};
-use sk_protocol::memory::{Change, Downstream, Hello, JobKey, Sequence, Session, Upstream};
+use sk_protocol::memory::{Change, Downstream, Hello, JobKey, Sequence, Upstream, Writer};
 use sk_protocol::page::{Digest, PageVersion};
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::view::RackView;
 
+use self::writers::Writers;
 use crate::store::{Page, Store};
 
 const MAX_REJECTED: usize = 1024;
@@ -30,8 +34,7 @@ pub struct Node<F> {
     me: NodeId,
     view: Arc<RackView>,
     store: Arc<Store<F>>,
-    /// The latest connection from each node that sends us changes.
-    sessions: BTreeMap<NodeId, Session>,
+    writers: Writers,
     /// The groups whose tables the next node still needs, and the jobs that it already has.
     handovers: BTreeMap<GroupId, BTreeSet<JobKey>>,
     /// The groups in which we are the incoming node and have all the tables.
@@ -44,7 +47,7 @@ pub struct Node<F> {
 
 pub enum Action<F> {
     Forward { to: NodeId, message: Downstream, frames: Vec<F> },
-    Reply { to: NodeId, message: Upstream },
+    Reply { to: Writer, message: Upstream },
 }
 
 impl<F: Page> Node<F> {
@@ -55,7 +58,7 @@ impl<F: Page> Node<F> {
             me,
             view,
             store,
-            sessions: BTreeMap::new(),
+            writers: Writers::default(),
             handovers: BTreeMap::new(),
             described: BTreeSet::new(),
             rejected: VecDeque::new(),
@@ -88,7 +91,7 @@ impl<F: Page> Node<F> {
             return;
         }
         let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
-        self.sessions.retain(|&node, _| !view.is_fenced(node));
+        self.writers.forget(|node| view.is_fenced(node));
         for (id, group) in view.placement.iter() {
             let is_kept = group.keepers().any(|node| node == self.me);
             let is_over = |job: &JobKey| !is_kept || view.is_fenced(job.owner);
@@ -101,15 +104,11 @@ impl<F: Page> Node<F> {
         }
     }
 
-    /// Returns whether the connection is welcome. It supersedes the same node's earlier ones.
-    pub fn greet(&mut self, Hello { node, session }: Hello) -> bool {
-        let is_welcome = matches!(node.name.role, Role::Compute | Role::Memory)
-            && !self.view.is_fenced(node)
-            && self.sessions.get(&node).is_none_or(|&latest| latest < session);
-        if is_welcome {
-            self.sessions.insert(node, session);
-        }
-        is_welcome
+    /// Returns whether the connection is welcome. It supersedes the same writer's earlier ones.
+    pub fn greet(&mut self, hello: Hello) -> bool {
+        matches!(hello.node.name.role, Role::Compute | Role::Memory)
+            && !self.view.is_fenced(hello.node)
+            && self.writers.greet(hello)
     }
 
     /// A message from a later map must wait, with all behind it, until `follow` has brought that map.
@@ -120,11 +119,11 @@ impl<F: Page> Node<F> {
     /// Returns false if the connection is superseded or its node fenced. `frames` are a write's pages.
     pub fn handle(&mut self, from: Hello, message: Downstream, frames: Vec<F>) -> bool {
         assert!(self.is_ready_for(&message));
-        if self.sessions.get(&from.node) != Some(&from.session) {
+        if !self.writers.is_current(from) {
             return false;
         }
         match message {
-            Downstream::Change(change) => self.change(from.node, change, frames),
+            Downstream::Change(change) => self.change(from.writer(), change, frames),
             Downstream::Tables { epoch, group, job, tables } => {
                 if self.is_handed_over(from.node, group, epoch) {
                     self.install_tables(group, job, tables);
@@ -134,9 +133,9 @@ impl<F: Page> Node<F> {
                 if self.is_handed_over(from.node, group, epoch) {
                     self.finish_tables(group, &jobs);
                 }
-                self.reply(from.node, Upstream::Pong);
+                self.reply(from.writer(), Upstream::Pong);
             }
-            Downstream::Ping => self.reply(from.node, Upstream::Pong),
+            Downstream::Ping => self.reply(from.writer(), Upstream::Pong),
         }
         true
     }
@@ -147,7 +146,7 @@ impl<F: Page> Node<F> {
     pub fn reject(&mut self, change: &Change, page: PageVersion) {
         if change.is_repeat {
             if self.rejected.contains(&page.digest) {
-                return self.reply(change.job.owner, Upstream::Damaged { job: change.job });
+                return self.reply(self.writers.of(change.job), Upstream::Damaged { job: change.job });
             }
             if self.rejected.len() == MAX_REJECTED {
                 self.rejected.pop_front();
@@ -155,7 +154,7 @@ impl<F: Page> Node<F> {
             self.rejected.push_back(page.digest);
         }
         let groups = change.steps.iter().map(|step| step.group).collect();
-        self.reply(change.job.owner, Upstream::Resend { groups });
+        self.reply(self.writers.of(change.job), Upstream::Resend { groups });
     }
 
     /// Passes on what the next node says about the groups in which it is next.
@@ -181,26 +180,30 @@ impl<F: Page> Node<F> {
     }
 
     fn acknowledge(&mut self, job: JobKey, steps: Vec<(GroupId, Sequence)>) {
-        let mut by_node = BTreeMap::<NodeId, Vec<_>>::new();
+        let mut by_node = BTreeMap::<Writer, Vec<_>>::new();
         for step in steps {
-            by_node.entry(self.previous_in(step.0).unwrap_or(job.owner)).or_default().push(step);
+            by_node
+                .entry(self.previous_in(step.0).map_or(self.writers.of(job), Writer::from))
+                .or_default()
+                .push(step);
         }
         by_node.into_iter().for_each(|(node, steps)| self.reply(node, Upstream::Held { job, steps }));
     }
 
     fn ask_to_resend(&mut self, groups: Vec<GroupId>) {
-        let writers = self.sessions.keys().filter(|node| node.name.role == Role::Compute);
-        let mut by_node = BTreeMap::<NodeId, Vec<_>>::new();
+        let writers = self.writers.on_compute_nodes();
+        let mut by_node = BTreeMap::<Writer, Vec<_>>::new();
         for group in groups {
             match self.previous_in(group) {
-                Some(node) => by_node.entry(node).or_default().push(group),
-                None => writers.clone().for_each(|&node| by_node.entry(node).or_default().push(group)),
+                Some(node) => by_node.entry(node.into()).or_default().push(group),
+                None => writers.clone().for_each(|writer| by_node.entry(writer).or_default().push(group)),
             }
         }
+        drop(writers);
         by_node.into_iter().for_each(|(node, groups)| self.reply(node, Upstream::Resend { groups }));
     }
 
-    fn reply(&mut self, to: NodeId, message: Upstream) {
+    fn reply(&mut self, to: Writer, message: Upstream) {
         self.actions.push(Action::Reply { to, message });
     }
 

@@ -39,7 +39,8 @@ async fn converse(monitor: &Monitor, peer: &Peer, link: Link) -> io::Result<()> 
     sender.open(writing);
     let is_welcome = monitor.act(|node| {
         let is_welcome = node.greet(hello);
-        if is_welcome && let Some(superseded) = monitor.upstream.lock().insert(hello.node, sender.clone()) {
+        if is_welcome && let Some(superseded) = monitor.upstream.lock().insert(hello.writer(), sender.clone())
+        {
             superseded.close();
         }
         is_welcome

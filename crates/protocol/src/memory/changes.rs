@@ -23,14 +23,47 @@ typed_number! {
 }
 
 typed_number! {
-    /// Rises with each connection that a node makes. What arrives on a superseded one is ignored.
+    /// Rises with each connection that a writer makes. What arrives on a superseded one is ignored.
     Session(u64)
+}
+
+impl Sequence {
+    /// For a monitor that closes a job whose changes another process has counted.
+    pub const LAST: Self = Self(u64::MAX);
+}
+
+/// A process that sends changes: a monitor, or the one that serves a single job on a compute node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Writer {
+    pub node: NodeId,
+    /// It may change only this job, and only until its monitor closes that.
+    pub job: Option<AttemptId>,
+}
+
+impl From<NodeId> for Writer {
+    fn from(node: NodeId) -> Self {
+        Self { node, job: None }
+    }
+}
+
+impl From<JobKey> for Writer {
+    fn from(job: JobKey) -> Self {
+        Self { node: job.owner, job: Some(job.attempt) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub node: NodeId,
+    /// As in [`Writer`].
+    pub job: Option<AttemptId>,
     pub session: Session,
+}
+
+impl Hello {
+    pub fn writer(&self) -> Writer {
+        Writer { node: self.node, job: self.job }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,7 +140,7 @@ pub enum Edit {
     DropSpace {
         space: SpaceId,
     },
-    /// Frees everything, and needs no earlier change to have arrived.
+    /// Frees everything, fences the job's own writer, and needs no earlier change to have arrived.
     Close,
     /// Frees all of the owner's other jobs. The heir to a lost group may have missed their end.
     KeepOnly {
