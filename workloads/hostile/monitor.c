@@ -69,11 +69,22 @@ static void *hold_lock(void *stream) {
     return NULL;
 }
 
+PROMISE(hold_the_pipes_at_once) {
+    signal(SIGTERM, SIG_IGN);
+    start_thread(hold_lock, (void *)2);
+    hold_lock((void *)1);
+}
+
 PROMISE(hold_the_pipes) {
     say("ready");
     wait_for_line();
-    start_thread(hold_lock, (void *)2);
-    hold_lock((void *)1);
+    hold_the_pipes_at_once();
+}
+
+PROMISE(keep_paging) {
+    char *memory = map(48 * MIB, 0);
+    fill(memory, 48 * MIB, 1);
+    for (say("ready");; usleep(100000)) CHECK(holds(memory, 48 * MIB, 1));
 }
 
 PROMISE(map_a_file_many_times) {

@@ -1,31 +1,30 @@
 //! The life of one attempt, from the manager's order to its outcome.
 
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use sk_pager::{JobMemory, KillReason, Usage};
 use sk_protocol::compute::Attach;
 use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
-use sk_shared_memory::JobFolder;
-use sk_supervisor::{Machine, Supervisor};
 use sk_transport::AsyncLink;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::attach::{self, ATTACH_PATIENCE, Pipes};
+use crate::bounds::Bounds;
+use crate::bounds::cgroup::JobGroup;
 use crate::control::{BatchOutput, Launch};
-use crate::jobs::{Job, Running, Stop, pid_namespace_of};
-use crate::logs;
+use crate::jobs::{Job, Running, Stop};
 use crate::monitor::Monitor;
 use crate::process::InitProcess;
 use crate::program::{describe_job, expand_file_pattern};
+use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
+use crate::{cache, logs};
 
-/// The private memory of a job's pid 1, nearly all of it the relocated data of this binary.
-const INIT_BYTES: u64 = 768 << 10;
-/// The records of such a job's pages are worth giving back, or the next job's might come on top of them.
-const LARGE_JOB_BYTES: u64 = 2 << 30;
+/// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 const WAITING_SIGNALS_MAX: usize = 64;
 /// `run` hears of the end after the manager, so that `jobs` agrees with it. It does not depend on that.
 const MANAGER_PATIENCE: Duration = Duration::from_millis(250);
@@ -103,114 +102,138 @@ impl Attempt {
         Ok((attach.program, Wiring::Attached(job_ends)))
     }
 
-    /// Lends the job its CPUs, memory and folders, runs it, and takes them back.
+    /// Lends the job a shim, its CPUs, memory and folders, runs it, and takes them back.
     async fn execute(&self, mut program: Program, wiring: Wiring, signals: mpsc::Receiver<i32>) -> Outcome {
         let (monitor, node) = (&self.monitor, &self.job.node);
         describe_job(&mut program, node, &self.spec.name, self.array_task);
-        let cpus = monitor.cpus.lock().take(node.resources.cpus as usize);
-        let memory = monitor.pager.admit(node, self.killer());
-        memory.run_on(&cpus);
-        let init_account = memory.account();
-        init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
-        let shared_memory = monitor.shared_memory.open(memory.clone(), node.resources.memory.0);
-        let machine_files = monitor.machine_files.open(memory.clone(), node.resources.memory.0, cpus.clone());
-        // If the node is fenced, `publish_files` below keeps the outcome from anybody.
-        _ = monitor.files.create_scratch(node.attempt, &node.user).await;
+        let Spare { process, socket, init_socket } = match monitor.spares.take().await {
+            Ok(spare) => spare,
+            Err(error) => return self.outcome(Err(error), false),
+        };
+        let shim = Shim::new(socket, self.listener());
+        monitor.memory.delegate(node.attempt);
+        let mut views = monitor.membership.watch();
+        let admission = Admission {
+            node: node.clone(),
+            cpus: monitor.cpus.lock().take(node.resources.cpus as usize),
+            cache_bytes: monitor.cache.lock().add(node.attempt, node.resources.cache, Instant::now()),
+            bounds: monitor.bounds.of_job(&node.resources),
+            view: views.borrow_and_update().clone(),
+        };
+        let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
+        let machine_files = monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone());
         let (streams, batch) = match wiring {
             Wiring::Attached(streams) => (streams.into(), None),
             Wiring::Batch(batch) => (Vec::new(), Some(batch)),
         };
-        let launch = Launch {
-            user: node.user.clone(),
-            program,
-            cpus: cpus.clone(),
-            files: monitor.mounts.files(),
-            scratch: monitor.mounts.scratch(node.attempt),
-            shared_memory: shared_memory.path().into(),
-            machine_files: machine_files.path.clone(),
-            mounts: monitor.context.config.mounts.clone(),
-            batch,
+        let start = async {
+            let limited = process.group.as_ref().map(|group| group.limit(bounds, &cpus));
+            limited.transpose().context("cannot limit its cgroup")?;
+            // If the node is fenced, `publish_files` below keeps the outcome from anybody.
+            let (shared_memory, _) =
+                tokio::join!(shim.admit(admission), monitor.files.create_scratch(node.attempt, &node.user));
+            let launch = Launch {
+                user: node.user.clone(),
+                program,
+                cpus: cpus.clone(),
+                bounds,
+                files: monitor.mounts.files(),
+                scratch: monitor.mounts.scratch(node.attempt),
+                shared_memory: shared_memory?,
+                machine_files: machine_files.path.clone(),
+                mounts: monitor.context.config.mounts.clone(),
+                batch,
+            };
+            self.launch(&launch, streams, init_socket, &shim).await
         };
-
-        let exit = self.launch(&launch, streams, &memory, &shared_memory, signals).await;
-        let supervisor = self.job.supervisor.lock().take();
-        let mut outcome = self.outcome(exit, supervisor.is_some());
-        outcome.report = self.job.running.get().map(Running::report);
-
-        monitor.cpus.lock().give_back(&cpus);
-        let was_large =
-            outcome.report.as_ref().is_some_and(|report| report.peak_memory_bytes > LARGE_JOB_BYTES);
-        let ending = memory.clone();
-        let release = tokio::task::spawn_blocking(move || {
-            // A flush may still hold the supervisor, whose thread has nothing left to do by now anyway.
-            supervisor.and_then(Arc::into_inner).into_iter().for_each(Supervisor::join);
-            drop((shared_memory, machine_files));
-            memory.close();
-            if was_large {
-                sk_sys::heap::give_back_free_memory();
+        let run = async {
+            let mut init = tokio::select! {
+                init = start => init?,
+                stop = self.job.stopped() => anyhow::bail!(stop.reason),
+            };
+            let mut signals = signals;
+            tokio::select! {
+                exit = init.run(&self.job, &shim, &mut signals) => exit,
+                never = cache::keep_reviewing(&monitor.cache, node, &shim) => match never {},
             }
-        });
+        };
+        let exit = tokio::select! {
+            exit = run => exit,
+            never = shim.keep_showing(views) => match never {},
+        };
+        let outcome = self.conclude(exit, process, &shim, bounds).await;
+        monitor.cpus.lock().give_back(&cpus);
+        monitor.cache.lock().remove(node.attempt);
+        tokio::task::spawn_blocking(move || drop(machine_files));
         // This also proves that the job did not end because its node was fenced.
         monitor.publish_files().await;
-        _ = see_out(&ending, release).await;
         outcome
     }
 
-    /// Whatever it returns, no process of the job is left but perhaps pid 1.
+    /// Returns once the job's first process is traced, and waits to be let go.
     async fn launch(
         &self,
         launch: &Launch,
         streams: Vec<OwnedFd>,
-        memory: &JobMemory,
-        shared_memory: &JobFolder,
-        mut signals: mpsc::Receiver<i32>,
-    ) -> anyhow::Result<Exit> {
+        init_socket: UnixStream,
+        shim: &Shim,
+    ) -> anyhow::Result<InitProcess> {
         let since = Instant::now();
-        let borrowed: Vec<_> = streams.iter().map(AsFd::as_fd).collect();
-        let mut init = InitProcess::spawn(&self.monitor.sandbox, &borrowed).await?;
+        let mut init = InitProcess::new(init_socket, &streams.iter().map(AsFd::as_fd).collect::<Vec<_>>())?;
         drop(streams);
-        let run = async {
-            let first_process = tokio::select! {
-                prepared = init.prepare(launch) => prepared?,
-                stop = self.job.stopped() => anyhow::bail!(stop.reason),
-            };
-            let pid_namespace = pid_namespace_of(init.pid())?;
-            let (memory, cpus) = (memory.clone(), launch.cpus.clone());
-            _ = self.job.running.set(Running { memory: memory.clone(), since, pid_namespace });
-            let machine = Machine { memory_bytes: self.job.node.resources.memory.0, cpus };
-            let files = shared_memory.files();
-            let start =
-                tokio::task::spawn_blocking(move || Supervisor::start(first_process, memory, files, machine));
-            let supervisor = start.await?.context("cannot trace its first process")?;
-            *self.job.supervisor.lock() = Some(Arc::new(supervisor));
-            self.monitor.jobs_started.inc();
-            init.run(&self.job, &mut signals).await
-        };
-        let exit = run.await;
-        if exit.is_ok() {
-            // Taking the namespaces down is slow, and nobody needs to wait for it.
-            tokio::spawn(init.reap());
-        } else {
-            init.kill();
-            shared_memory.abandon();
-            see_out(memory, init.reap()).await;
-        }
-        exit
+        init.prepare(launch).await?;
+        let pid_namespace = shim.trace().await?;
+        _ = self.job.running.set(Running { shim: shim.clone(), since, pid_namespace });
+        self.monitor.jobs_started.inc();
+        Ok(init)
     }
 
-    fn killer(&self) -> Box<dyn Fn(KillReason) + Send + Sync> {
-        // The job holds its memory, which holds this.
-        let job = Arc::downgrade(&self.job);
-        Box::new(move |reason| {
-            let state = match reason {
-                KillReason::OutOfMemory { .. } => JobState::OutOfMemory,
-                KillReason::MemoryLost(_) => JobState::NodeFail,
-                KillReason::Supervision(_) => JobState::Failed,
-            };
-            if let Some(job) = job.upgrade() {
-                job.stop(state, reason.to_string());
+    /// Ends the shim, in whatever state it is, and frees the job's memory. Afterwards no process is left but perhaps pid 1.
+    async fn conclude(
+        &self,
+        exit: anyhow::Result<Exit>,
+        process: ShimProcess,
+        shim: &Shim,
+        bounds: Bounds,
+    ) -> Outcome {
+        let (exit, may_have_sent) = match exit {
+            Ok(exit) => {
+                let last_status = tokio::time::timeout(FINISH_TIMEOUT, shim.finish()).await;
+                (Ok(exit), !matches!(last_status, Ok(Ok(status)) if !status.has_sent))
             }
-        })
+            // A dead shim is the better reason.
+            Err(error) => (shim.refresh().await.and(Err(error)), true),
+        };
+        let has_exited = exit.is_ok();
+        let mut outcome = match process.group.as_ref().is_some_and(JobGroup::ran_out_of_memory) {
+            true => Outcome::killed(JobState::OutOfMemory, bounds.out_of_memory().reason),
+            false => self.outcome(exit, self.job.running.get().is_some()),
+        };
+        outcome.report = self.job.running.get().map(Running::report);
+
+        let (memory, attempt) = (self.monitor.memory.clone(), self.job.node.attempt);
+        let ending = tokio::spawn(async move {
+            if has_exited {
+                process.reap().await
+            } else {
+                process.kill_and_reap().await
+            }
+            memory.close_delegated(attempt, may_have_sent);
+        });
+        // Taking the namespaces down is slow, and after an exit nobody needs to wait for it.
+        if !has_exited {
+            _ = ending.await;
+        }
+        outcome
+    }
+
+    fn listener(&self) -> impl Fn(Notice) + Send + Sync + use<> {
+        // The job holds its shim, which holds this.
+        let (job, membership) = (Arc::downgrade(&self.job), self.monitor.membership.clone());
+        move |notice| match notice {
+            Notice::Stop(Stop { state, reason }) => _ = job.upgrade().inspect(|job| job.stop(state, reason)),
+            Notice::Unreachable(peer, error) => membership.unreachable(peer, &error),
+        }
     }
 
     fn outcome(&self, exit: anyhow::Result<Exit>, started: bool) -> Outcome {
@@ -226,18 +249,5 @@ impl Attempt {
                 ..Outcome::killed(JobState::Failed, format!("it could not start: {error:#}"))
             },
         }
-    }
-}
-
-/// Waits for a step in the end of a job that has been killed or has exited. If that is slow, a thread of ours may be
-/// waiting for one of the job's pages.
-async fn see_out<T>(memory: &JobMemory, step: impl Future<Output = T>) -> T {
-    let mut step = std::pin::pin!(step);
-    loop {
-        if let Ok(outcome) = tokio::time::timeout(Duration::from_secs(1), &mut step).await {
-            return outcome;
-        }
-        let memory = memory.clone();
-        _ = tokio::task::spawn_blocking(move || memory.end_waits()).await;
     }
 }

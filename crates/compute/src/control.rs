@@ -4,7 +4,7 @@
 //! monitor                       pid 1                       first process
 //!    |-- streams, Launch -------->| mounts, fork --------------->|
 //!    |<------------------ Forked -|                              | waits
-//!    |   (starts to trace it)     |                              |
+//!    |   (the shim traces it)     |                              |
 //!    |-- Go --------------------->|----------------------------->| drops privileges, exec
 //!    |-- Signal, Kill ----------->|                              |
 //!    |<----------------- Exiting -|<-----------------------------| exit
@@ -26,11 +26,14 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::job::{Exit, Program, User};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use crate::bounds::Bounds;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Launch {
     pub user: User,
     pub program: Program,
     pub cpus: Vec<usize>,
+    pub bounds: Bounds,
     /// The folders that become `/rack`, `/tmp` and `/dev/shm`.
     pub files: PathBuf,
     pub scratch: PathBuf,
@@ -66,6 +69,8 @@ pub enum FromInit {
     Forked,
     /// The first process has ended by itself, and the others are about to be killed.
     Exiting,
+    /// The first process was killed, perhaps by the shim. The answer is `Kill` if there is a reason, or else `Go`.
+    Killed,
     Ended(Exit),
     /// Pid 1 could not go on, and the job dies with it.
     Failed(String),
@@ -88,7 +93,7 @@ pub fn receive<T: DeserializeOwned>(mut socket: impl Read) -> io::Result<T> {
     postcard::from_bytes(&body).map_err(io::Error::other)
 }
 
-pub async fn receive_from_init(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<FromInit> {
+pub async fn receive_async<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
     let mut body = vec![0; socket.read_u32_le().await? as usize];
     socket.read_exact(&mut body).await?;
     postcard::from_bytes(&body).map_err(io::Error::other)

@@ -6,18 +6,19 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use sk_pager::JobMemory;
+use serde::{Deserialize, Serialize};
 use sk_protocol::compute::Attach;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobReport, JobState, VirtualNode};
-use sk_supervisor::Supervisor;
 use sk_transport::AsyncLink;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
+
+use crate::shim::Shim;
 
 const RELAYS_MAX: usize = 1024;
 
 /// Why the rack ends a job.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stop {
     pub state: JobState,
     pub reason: String,
@@ -28,7 +29,6 @@ pub struct Job {
     /// Taken by the first `run` command that attaches.
     pub attach: Mutex<Option<oneshot::Sender<(Attach, AsyncLink)>>>,
     pub running: OnceLock<Running>,
-    pub supervisor: Mutex<Option<Arc<Supervisor>>>,
     /// Bounds the connections that the monitor makes for the job.
     pub relays: Arc<Semaphore>,
     fate: watch::Sender<Fate>,
@@ -41,14 +41,14 @@ struct Fate {
 }
 
 pub struct Running {
-    pub memory: JobMemory,
+    pub shim: Shim,
     pub since: Instant,
     pub pid_namespace: u64,
 }
 
 impl Running {
     pub fn report(&self) -> JobReport {
-        JobReport { wall_seconds: self.since.elapsed().as_secs_f64(), ..self.memory.report() }
+        JobReport { wall_seconds: self.since.elapsed().as_secs_f64(), ..self.shim.last_status().report }
     }
 }
 
@@ -58,7 +58,6 @@ impl Job {
             node,
             attach: Mutex::new(Some(attach)),
             running: OnceLock::new(),
-            supervisor: Mutex::default(),
             relays: Arc::new(Semaphore::new(RELAYS_MAX)),
             fate: watch::Sender::default(),
         }

@@ -1,10 +1,12 @@
 //! The compute monitor: runs jobs whose memory and files live on other nodes.
 //!
 //! The pager, the supervisor and the file client do that work. This crate takes the manager's orders, gives
-//! each job a sandbox and a pid 1, connects it to the `run` command or to a log, and says how it ended.
+//! each job a shim to hold them, a sandbox and a pid 1, connects it to the `run` command or to a log, and says how it ended.
 
 mod attach;
 mod attempt;
+mod bounds;
+mod cache;
 mod control;
 mod cpus;
 mod init;
@@ -17,14 +19,16 @@ mod program;
 mod restart;
 mod sandbox;
 mod service;
+mod shim;
 mod status;
 pub mod streams;
 
 use std::io;
 
-pub use init::job_init;
+pub use bounds::cgroup::delegated_cgroup;
 pub use monitor::run;
 pub use program::{expand_file_pattern, inherit_from_caller};
+pub use shim::job_shim;
 use sk_protocol::job::User;
 
 /// A pipe that belongs to the job's user, who could otherwise not open it as `/dev/stdout`.

@@ -8,21 +8,24 @@ use parking_lot::Mutex;
 use sk_file_client::{FileClient, Mounts};
 use sk_membership::Membership;
 use sk_memory_client::MemoryClient;
-use sk_pager::Pager;
 use sk_protocol::compute::{ATTACH_SERVICE, ComputeRpc};
+use sk_protocol::config::RackConfig;
 use sk_protocol::job::Order;
 use sk_protocol::size::GIB;
 use sk_protocol::storage::SessionHolder;
-use sk_shared_memory::SharedMemory;
 use sk_transport::{Counter, NodeContext};
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
 
 use crate::attempt::Attempt;
+use crate::bounds::Bounds;
+use crate::bounds::cgroup::Cgroups;
+use crate::cache::NodeCache;
 use crate::cpus::CpuPool;
 use crate::jobs::{Job, Jobs};
 use crate::machine_files::MachineFiles;
-use crate::sandbox::{MACHINE_FILES_DIR, SHARED_MEMORY_DIR, STORAGE_DIR, Sandbox, image};
+use crate::sandbox::{MACHINE_FILES_DIR, STORAGE_DIR, Sandbox, image};
+use crate::shim::{Setup, Spares};
 use crate::{attach, restart, service, status};
 
 const DEFAULT_CACHE_BYTES: u64 = GIB;
@@ -30,11 +33,14 @@ const DEFAULT_CACHE_BYTES: u64 = GIB;
 pub struct Monitor {
     pub context: NodeContext,
     pub membership: Membership,
-    pub pager: Pager,
+    /// Sends no pages. It frees what the shims have sent.
+    pub memory: MemoryClient,
+    pub cache: Mutex<NodeCache>,
+    pub bounds: Bounds,
+    pub spares: Spares,
     pub files: FileClient,
     pub sandbox: Sandbox,
     pub mounts: Mounts,
-    pub shared_memory: SharedMemory,
     pub machine_files: MachineFiles,
     pub cpus: Mutex<CpuPool>,
     pub jobs: Arc<Jobs>,
@@ -43,13 +49,19 @@ pub struct Monitor {
 }
 
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
-    restart::tidy_up();
+    let cgroups = Cgroups::take_over()
+        .inspect_err(
+            |error| tracing::info!(%error, "jobs get no cgroups; `splitkernel doctor` says what that means"),
+        )
+        .ok();
+    restart::tidy_up(cgroups.as_ref().map(Cgroups::leftovers));
     let sandbox = Sandbox::start().await?;
     let cpus = CpuPool::of_this_process()?;
     let cache_bytes = context.node().capacity.map_or(DEFAULT_CACHE_BYTES, |size| size.0);
     let membership = Membership::join(&context, cache_bytes, cpus.size() as u32).await?;
     let serve = async {
-        let monitor = Monitor::start(context, membership.clone(), sandbox, cpus, cache_bytes).await?;
+        let monitor =
+            Monitor::start(context, membership.clone(), sandbox, cgroups, cpus, cache_bytes).await?;
         // The mounts belong to another thread's namespace and must never be dropped in ours.
         std::mem::forget(monitor.clone());
         tokio::select! {
@@ -72,38 +84,40 @@ impl Monitor {
         context: NodeContext,
         membership: Membership,
         sandbox: Sandbox,
+        cgroups: Option<Cgroups>,
         cpus: CpuPool,
         cache_bytes: u64,
     ) -> anyhow::Result<Arc<Self>> {
         let (endpoint, config) = (&context.endpoint, context.config.clone());
         let memory = MemoryClient::start(endpoint.clone(), membership.clone(), &config);
-        let pager = Pager::start(memory.clone(), cache_bytes);
         let files =
             FileClient::start(endpoint.clone(), &config, SessionHolder::Node(membership.id())).await?;
         let jobs = Arc::new(Jobs::default());
 
         let (for_mount, secrets) = (files.clone(), secret_folders(&context));
+        let runtime = tokio::runtime::Handle::current();
         let build = move || {
             let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
-            let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR), memory)?;
-            let machine_files = MachineFiles::mount(Path::new(MACHINE_FILES_DIR))?;
+            let machine_files = MachineFiles::mount(Path::new(MACHINE_FILES_DIR), runtime)?;
             let relay = image::build(&config, &secrets).context("cannot build the jobs' system image")?;
             relay.set_nonblocking(true)?;
-            anyhow::Ok((mounts, shared_memory, machine_files, relay))
+            anyhow::Ok((mounts, machine_files, relay))
         };
-        let (mounts, shared_memory, machine_files, relay) = sandbox.inside(build).await?;
+        let (mounts, machine_files, relay) = sandbox.inside(build).await?;
 
         let monitor = Arc::new(Self {
             jobs_started: context.metrics.counter("jobs_started", "Jobs that this node has started"),
             jobs_ended: context.metrics.counter("jobs_ended", "Jobs that have ended on this node"),
             cpus: Mutex::new(cpus),
+            cache: Mutex::new(NodeCache::new(cache_bytes)),
+            bounds: Bounds::of_node(cache_bytes),
+            spares: start_spares(&context, sandbox.clone(), cgroups)?,
             context,
             membership,
-            pager,
+            memory,
             files,
             sandbox,
             mounts,
-            shared_memory,
             machine_files,
             jobs,
         });
@@ -150,6 +164,14 @@ impl Monitor {
             std::future::pending().await
         }
     }
+}
+
+fn start_spares(context: &NodeContext, sandbox: Sandbox, cgroups: Option<Cgroups>) -> anyhow::Result<Spares> {
+    let config = toml::to_string(&RackConfig { nodes: Default::default(), ..(*context.config).clone() })?;
+    let setup = Setup { credential: context.credential.clone(), config };
+    let cpu_time =
+        context.metrics.counter("shim_cpu_nanoseconds", "Spent by the shims of jobs that have ended");
+    Ok(Spares::new(sandbox, &setup, cgroups, cpu_time))
 }
 
 /// The folders on this machine that hold credentials or other users' data.

@@ -9,6 +9,8 @@ use std::os::unix::ffi::OsStringExt;
 
 use rustix::process::{Pid, WaitOptions};
 
+use crate::bounds::cgroup::JobGroup;
+
 /// Returns only if that failed.
 pub fn start_afresh() -> anyhow::Error {
     let arguments: Vec<_> = std::env::args_os().flat_map(|word| CString::new(word.into_vec())).collect();
@@ -18,7 +20,7 @@ pub fn start_afresh() -> anyhow::Error {
 }
 
 /// Takes back the name that `exec` changed, and buries the earlier incarnation's jobs.
-pub fn tidy_up() {
+pub fn tidy_up(cgroups: Option<Vec<JobGroup>>) {
     _ = std::fs::write("/proc/self/comm", "splitkernel");
     let children = std::fs::read_to_string(format!("/proc/self/task/{}/children", std::process::id()));
     let children: Vec<_> =
@@ -27,5 +29,6 @@ pub fn tidy_up() {
         children
             .into_iter()
             .for_each(|child| _ = rustix::process::waitpid(Some(child), WaitOptions::empty()));
+        drop(cgroups);
     });
 }

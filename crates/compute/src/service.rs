@@ -1,20 +1,20 @@
 //! Answers commands: those outside that call this node, and those inside its jobs that want the rack.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use sk_protocol::compute::{LiveJob, Request, Response};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::User;
 use sk_transport::Peer;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
 
 use crate::jobs::Job;
 use crate::logs;
 use crate::monitor::Monitor;
+use crate::shim::Status;
 use crate::status::STATUS_INTERVAL;
 
-const FLUSH_PATIENCE: Duration = Duration::from_secs(10);
 const LOG_PIECE_BYTES: u32 = 1 << 20;
 
 pub fn may_see(peer: &Peer, owner: u32) -> bool {
@@ -28,36 +28,28 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
     let visible_jobs = || monitor.jobs.all().into_iter().filter(|job| may_see(&peer, job.node.user.uid));
     match request {
         Request::LiveJobs => {
-            Ok(Response::LiveJobs(visible_jobs().filter_map(|job| describe(&job)).collect()))
+            let described: JoinSet<_> = visible_jobs().map(describe).collect();
+            let mut jobs: Vec<_> = described.join_all().await.into_iter().flatten().collect();
+            jobs.sort_by_key(|job| job.attempt);
+            Ok(Response::LiveJobs(jobs))
         }
         Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
         Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
     }
 }
 
-fn describe(job: &Job) -> Option<LiveJob> {
+async fn describe(job: Arc<Job>) -> Option<LiveJob> {
     let running = job.running.get()?;
-    Some(LiveJob {
-        attempt: job.node.attempt,
-        used_bytes: running.memory.used_bytes(),
-        cached_bytes: running.memory.cached_bytes(),
-        report: running.report(),
-    })
+    _ = running.shim.refresh().await;
+    let Status { used_bytes, cached_bytes, .. } = running.shim.last_status();
+    Some(LiveJob { attempt: job.node.attempt, used_bytes, cached_bytes, report: running.report() })
 }
 
 async fn flush(id: JobId, job: Option<Arc<Job>>) -> Result<Response, String> {
-    let found = job.and_then(|job| {
-        Some((job.node.attempt, job.running.get()?.memory.clone(), job.supervisor.lock().clone()?))
-    });
-    let (attempt, memory, supervisor) =
-        found.ok_or_else(|| format!("no job {id} of yours runs on this node"))?;
-    let flush = move || {
-        if !supervisor.page_every_process(FLUSH_PATIENCE) {
-            return Err(format!("the processes of job {id} did not hold still to be flushed; try again"));
-        }
-        memory.flush().map(|()| Response::Flushed(attempt)).map_err(|error| error.to_string())
-    };
-    tokio::task::spawn_blocking(flush).await.expect("a panic aborts the monitor")
+    let found = job.and_then(|job| Some((job.node.attempt, job.running.get()?.shim.clone())));
+    let (attempt, shim) = found.ok_or_else(|| format!("no job {id} of yours runs on this node"))?;
+    shim.flush().await.map_err(|error| format!("job {id} could not be flushed: {error}"))?;
+    Ok(Response::Flushed(attempt))
 }
 
 async fn read_log(

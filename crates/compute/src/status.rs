@@ -16,9 +16,9 @@ pub async fn keep_reporting(monitor: &Monitor) {
     let memory_bytes = metrics.gauge("job_memory_bytes", "Job memory, wherever it is");
     loop {
         let jobs = monitor.jobs.all();
-        let memories = || jobs.iter().filter_map(|job| Some(&job.running.get()?.memory));
-        let cached: u64 = memories().map(|memory| memory.cached_bytes()).sum();
-        let used: u64 = memories().map(|memory| memory.used_bytes()).sum();
+        let statuses = || jobs.iter().filter_map(|job| Some(job.running.get()?.shim.last_status()));
+        let cached: u64 = statuses().map(|status| status.cached_bytes).sum();
+        let used: u64 = statuses().map(|status| status.used_bytes).sum();
         running_jobs.set(jobs.len() as i64);
         cached_bytes.set(cached as i64);
         memory_bytes.set(used as i64);

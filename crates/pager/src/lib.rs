@@ -21,7 +21,6 @@ mod policy;
 mod process;
 mod rescue;
 mod sharing;
-mod sizing;
 mod space;
 mod state;
 mod statistics;
@@ -32,7 +31,7 @@ mod worker;
 use std::sync::Arc;
 
 pub use account::{Account, Usage};
-pub use job::JobMemory;
+pub use job::{Demand, JobMemory};
 pub use kill::KillReason;
 use parking_lot::Mutex;
 use sk_memory_client::{MemoryClient, Reader, Urgency};
@@ -41,35 +40,35 @@ pub use space::{Change, Fork, Pin, Space};
 pub use table::{Inheritance, Origin};
 
 use crate::fill::Scouts;
-use crate::sizing::NodeCache;
 
-/// One compute node's pager.
+/// One process's pager.
 #[derive(Clone)]
 pub struct Pager(Arc<Node>);
 
 struct Node {
     client: MemoryClient,
-    cache: Arc<NodeCache>,
     scouts: Scouts,
-    /// Readers outlive jobs, so that a new job finds its links to the memory nodes already made.
+    /// Readers outlive threads, so that a new one finds its links to the memory nodes already made.
     idle_readers: Mutex<Vec<(Urgency, Reader)>>,
 }
 
 const MOST_IDLE_READERS: usize = 64;
 
 impl Pager {
-    pub fn start(client: MemoryClient, node_cache_bytes: u64) -> Self {
-        Self(Arc::new(Node {
-            client,
-            cache: NodeCache::start(node_cache_bytes),
-            scouts: Scouts::new(),
-            idle_readers: Mutex::default(),
-        }))
+    pub fn start(client: MemoryClient) -> Self {
+        Self(Arc::new(Node { client, scouts: Scouts::new(), idle_readers: Mutex::default() }))
     }
 
     /// Opens a job's memory. `kill` is called at most once, from any thread, and must not block.
-    pub fn admit(&self, node: &VirtualNode, kill: Box<dyn Fn(KillReason) + Send + Sync>) -> JobMemory {
-        JobMemory::open(self.0.clone(), node, kill)
+    pub fn admit(
+        &self,
+        node: &VirtualNode,
+        cache_bytes: u64,
+        kill: Box<dyn Fn(KillReason) + Send + Sync>,
+    ) -> JobMemory {
+        let memory = JobMemory::open(self.0.clone(), node, kill);
+        memory.set_cache_bytes(cache_bytes);
+        memory
     }
 }
 

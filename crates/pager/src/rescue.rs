@@ -1,7 +1,7 @@
-//! Frees the monitor's own threads when they wait for a page that will never come.
+//! Frees our own threads when they wait for a page that will never come.
 //!
 //! A job that takes over its agent can make our tables wrong, so that we touch a page which only we could bring back.
-//! A signal ends such a wait for the job's threads, but not for ours, and the job cannot end without ours.
+//! Such a job is killed at once, with a reason, where it would otherwise hang until it is cancelled.
 
 use std::io;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::KillReason;
 use crate::job::Job;
 use crate::process::{Inside, Process};
-use crate::table::{PAGE, Page, addresses_of, pages_of};
+use crate::table::{PAGE, Page};
 
 /// Reads pages that should be resident, where [`kill_if_being_copied`] can see it.
 pub fn copy_out(inside: &Inside, runs: &[Range<u64>], buffer: &mut [u8]) -> io::Result<()> {
@@ -33,25 +33,5 @@ pub fn kill_if_being_copied(job: &Job, process: &Process, page: Page) {
         && process.uffd.poison(address..address + PAGE).is_ok()
     {
         job.kill(KillReason::dropped_unseen(address));
-    }
-}
-
-/// Ends the waits for every page that one of our threads may be touching. It relies on no table and no handler.
-pub fn end_waits(job: &Job) {
-    let (mut pinned, mut worked_on) = (Vec::new(), Vec::new());
-    for space in job.state.lock().spaces.values() {
-        let of_space = |pages: Range<Page>| (space.process.clone(), pages);
-        let staging = space.process.inside().map(|inside| pages_of(&inside.agent.staging()));
-        let operations = space.operations.iter().map(|operation| operation.pages.clone());
-        pinned.extend(space.pins.iter().cloned().map(of_space));
-        worked_on.extend(operations.chain(staging).map(of_space));
-    }
-    for (process, pages) in &pinned {
-        let _ = process.uffd.unprotect(addresses_of(pages));
-    }
-    for (process, pages) in pinned.into_iter().chain(worked_on) {
-        // Poisoning stops at the first page that is present.
-        pages.clone().for_each(|page| _ = process.uffd.poison(addresses_of(&(page..page + 1))));
-        process.wake(&pages);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It is a file system, because `read` and `write` on a tmpfs file would go round userfaultfd. The kernel's
 //! page cache is the cache, so mapped pages are truly shared and futexes work. Each file is a space on the
-//! memory nodes. One mount serves the whole node, with a folder, or *volume*, for each job.
+//! memory nodes. Each job has a mount of its own, and its files are in a folder of that, its *volume*.
 //!
 //! ```text
 //!   loads, stores   +------------+  write-back   +--------+  batches   +--------------+
@@ -44,46 +44,33 @@ const SETTINGS: MountSettings =
 
 type Volumes = Arc<RwLock<HashMap<u64, Arc<Volume>>>>;
 
-/// The compute node's one mount.
 pub struct SharedMemory {
     page_cache: Arc<PageCache>,
     mount: Mount,
     volumes: Volumes,
-    client: MemoryClient,
     opened: AtomicU64,
 }
 
 impl SharedMemory {
-    pub fn mount(directory: &Path, client: MemoryClient) -> io::Result<Self> {
+    pub fn mount(directory: &Path) -> io::Result<Self> {
         let volumes = Volumes::default();
         let mount = Mount::new(Kernel { volumes: volumes.clone() }, directory, &SETTINGS)?;
-        Ok(Self {
-            page_cache: Arc::new(PageCache::of(&mount)?),
-            mount,
-            volumes,
-            client,
-            opened: AtomicU64::new(0),
-        })
+        Ok(Self { page_cache: Arc::new(PageCache::of(&mount)?), mount, volumes, opened: AtomicU64::new(0) })
     }
 
     /// Makes a job's folder. It costs no thread and no message until the job has stored a fair amount.
-    pub fn open(&self, memory: JobMemory, size_bytes: u64) -> JobFolder {
+    pub fn open(&self, memory: JobMemory, client: MemoryClient, size_bytes: u64) -> JobFolder {
         let number = self.opened.fetch_add(1, Ordering::Relaxed) % VOLUME_NUMBERS + 1;
-        let volume = Volume::new(number, memory, size_bytes, self.client.clone(), self.page_cache.clone());
+        let volume = Volume::new(number, memory, size_bytes, client, self.page_cache.clone());
         assert!(self.volumes.write().insert(number, volume.clone()).is_none());
-        JobFolder {
-            path: self.mount.directory().join(volume.root().0.to_string()),
-            volume,
-            volumes: self.volumes.clone(),
-        }
+        JobFolder { path: self.mount.directory().join(volume.root().0.to_string()), volume }
     }
 }
 
-/// One job's `/dev/shm`. Dropping it frees everything, and may block for a moment.
+/// One job's `/dev/shm`. It lasts as long as the process.
 pub struct JobFolder {
     path: PathBuf,
     volume: Arc<Volume>,
-    volumes: Volumes,
 }
 
 impl JobFolder {
@@ -93,18 +80,5 @@ impl JobFolder {
 
     pub fn files(&self) -> SharedFiles {
         SharedFiles(self.volume.clone())
-    }
-
-    /// Fails every request, so that killed processes which wait for one can die. Kill them first.
-    pub fn abandon(&self) {
-        self.volume.abandon();
-    }
-}
-
-impl Drop for JobFolder {
-    fn drop(&mut self) {
-        self.abandon();
-        self.volumes.write().remove(&self.volume.number);
-        self.volume.page_cache.forget_name(self.volume.root());
     }
 }

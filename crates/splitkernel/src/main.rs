@@ -38,8 +38,9 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    if std::env::args_os().nth(1).is_some_and(|command| command == "job-init") {
-        sk_compute::job_init();
+    if std::env::args_os().nth(1).is_some_and(|command| command == "job-shim") {
+        logging::start();
+        sk_compute::job_shim();
     }
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,

@@ -2,8 +2,8 @@
 //!
 //! A job starts like this:
 //!
-//! 1. Its first process, single-threaded and still root, tells the monitor its pid and waits.
-//! 2. The monitor calls [`Supervisor::start`], then lets the process go on.
+//! 1. Its first process, single-threaded and still root, waits.
+//! 2. The job's shim calls [`Supervisor::start`], and the process is let go on.
 //! 3. The process calls [`enter`], drops its privileges, and executes the program.
 //!
 //! From then on the `filter` makes the kernel stop some calls, and the `tracer` handles each stop. A small process is
@@ -30,7 +30,7 @@ mod tracer;
 
 use std::io;
 use std::sync::mpsc::{self, SyncSender};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 use sk_pager::JobMemory;
@@ -57,7 +57,6 @@ pub fn enter() -> io::Result<()> {
 
 /// The thread that traces one job. If it ends for any reason, the kernel kills the job's processes.
 pub struct Supervisor {
-    thread: JoinHandle<()>,
     paging_requests: SyncSender<SyncSender<()>>,
 }
 
@@ -82,9 +81,9 @@ impl Supervisor {
             }
             Err(error) => drop(report.send(Err(error))),
         };
-        let thread = thread::Builder::new().name("supervisor".into()).spawn(trace)?;
+        thread::Builder::new().name("supervisor".into()).spawn(trace)?;
         seized.recv().map_err(io::Error::other)??;
-        Ok(Self { thread, paging_requests })
+        Ok(Self { paging_requests })
     }
 
     /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.
@@ -93,10 +92,5 @@ impl Supervisor {
     pub fn page_every_process(&self, patience: Duration) -> bool {
         let (report, done) = mpsc::sync_channel(1);
         self.paging_requests.try_send(report).is_ok() && done.recv_timeout(patience).is_ok()
-    }
-
-    /// Waits until the job's last process is gone.
-    pub fn join(self) {
-        self.thread.join().expect("a panic aborts the monitor");
     }
 }

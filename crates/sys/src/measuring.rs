@@ -1,5 +1,6 @@
-//! What benchmarks need to watch a rack from outside, and to give every run equally warm memory.
+//! What it takes to watch processes from outside, and to give every run equally warm memory.
 
+use std::cmp::Ordering;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 
@@ -7,9 +8,19 @@ const PAGE_BYTES: usize = 4096;
 
 /// Whether two processes are one address space, as after `vfork` or `clone(CLONE_VM)`. See kcmp(2).
 pub fn same_address_space(first: u32, second: u32) -> bool {
+    compare_address_spaces(first, second) == Some(Ordering::Equal)
+}
+
+/// An order with no meaning, by which to find those that are the same. Gives `None` if either process is gone.
+pub fn compare_address_spaces(first: u32, second: u32) -> Option<Ordering> {
     const KCMP_VM: libc::c_long = 1;
     // SAFETY: this comparison takes no pointers.
-    unsafe { libc::syscall(libc::SYS_kcmp, first, second, KCMP_VM, 0, 0) == 0 }
+    match unsafe { libc::syscall(libc::SYS_kcmp, first, second, KCMP_VM, 0, 0) } {
+        0 => Some(Ordering::Equal),
+        1 => Some(Ordering::Less),
+        2 => Some(Ordering::Greater),
+        _ => None,
+    }
 }
 
 /// How much of a file is in the kernel's page cache. See cachestat(2).

@@ -50,7 +50,9 @@ impl ProcessMemory {
         Ok(())
     }
 
-    /// Writes to the agent's staging area, and nowhere else: a write to a stale pid cannot be taken back.
+    /// Writes to the agent's staging area, and nowhere else, since a write to a stale pid cannot be taken back.
+    ///
+    /// The caller's pid namespace must hold only the job and itself, and it must have called `Area::keep_ours_empty`.
     pub fn write(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
         let staging = self.agent.staging();
         assert!(staging.start <= address && address + bytes.len() as u64 <= staging.end);

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use crate::{Rack, Running, start};
+use crate::{Rack, Running, procfs, start};
 
 /// Stands in front of one node, and can hold up all that one other node exchanges with it.
 pub struct CuttableLink {
@@ -66,7 +66,7 @@ fn relay(from: &TcpStream, to: &TcpStream, is_cut: Arc<AtomicBool>) {
     });
 }
 
-/// Whether the other end of this loopback connection belongs to that process. See proc_net(5).
+/// Whether the other end of this loopback connection belongs to that monitor, or to one of its shims. See proc_net(5).
 fn is_held_by(connection: &TcpStream, pid: u32) -> bool {
     let (Ok(theirs), Ok(ours)) = (connection.peer_addr(), connection.local_addr()) else { return false };
     let ends = format!("0100007F:{:04X} 0100007F:{:04X}", theirs.port(), ours.port());
@@ -74,7 +74,8 @@ fn is_held_by(connection: &TcpStream, pid: u32) -> bool {
     let inodes =
         table.lines().filter(|row| row.contains(&ends)).filter_map(|row| row.split_whitespace().nth(9));
     let sockets: Vec<_> = inodes.map(|inode| format!("socket:[{inode}]")).collect();
-    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let holders = procfs::shims(pid).into_iter().chain([pid]);
+    let descriptors = holders.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
     let mut targets = descriptors.filter_map(|descriptor| fs::read_link(descriptor.path()).ok());
     targets.any(|target| sockets.iter().any(|socket| target.as_os_str() == socket.as_str()))
 }

@@ -34,6 +34,26 @@ pub fn is_alive(pid: u32) -> bool {
     stat(pid).is_some_and(|fields| fields[0] != "Z" || fields[17] != "1")
 }
 
+pub fn name_of(pid: u32) -> String {
+    fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default().trim_end().into()
+}
+
+/// All that a compute monitor has started for jobs: their shims and their processes, but not the spare.
+pub fn for_jobs(monitor: u32) -> Vec<u32> {
+    let mut found = descendants(monitor);
+    // A new shim has yet to take its name.
+    let is_spare = |pid: &u32| matches!(&*name_of(*pid), "spare-shim" | "exe");
+    let spares: Vec<_> = found.iter().copied().filter(is_spare).collect();
+    let of_spares: Vec<_> = spares.iter().flat_map(|&spare| descendants(spare)).collect();
+    found.retain(|pid| !spares.contains(pid) && !of_spares.contains(pid));
+    found
+}
+
+/// The processes that serve a compute node's jobs, one each.
+pub fn shims(monitor: u32) -> Vec<u32> {
+    descendants(monitor).into_iter().filter(|&pid| name_of(pid) == "job-shim").collect()
+}
+
 pub fn descendants(ancestor: u32) -> Vec<u32> {
     let mut children = BTreeMap::<u32, Vec<u32>>::new();
     for (pid, fields) in pids().filter_map(|pid| Some((pid, stat(pid)?))) {

@@ -229,9 +229,10 @@ impl Rack {
         wait_until("the rack is fully replicated", || self.json("status")["fully_replicated"] == true);
     }
 
-    /// The private memory of a node's own process, as the kernel counts it.
+    /// The private memory of a node's monitor and shims, as the kernel counts it.
     pub fn monitor_resident_bytes(&self, name: &str) -> u64 {
-        procfs::private_bytes(self.pid(name))
+        let monitor = self.pid(name);
+        procfs::shims(monitor).into_iter().chain([monitor]).map(procfs::private_bytes).sum()
     }
 
     pub fn log(&self, name: &str) -> String {

@@ -8,7 +8,7 @@ use sk_memory_client::{JobPages, MemoryClient, MemoryLost, PageSource, Reader, W
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::page::{Digest, DigestKey, PAGE_BYTES, PageNumber, PageVersion, SpaceId};
-use sk_transport::{Endpoint, Listener, Metrics, NodeContext, Peer};
+use sk_transport::{Credential, Endpoint, Listener, Metrics, NodeContext, Peer};
 use tokio::runtime::Runtime;
 
 pub const DIGEST_KEY: DigestKey = DigestKey([0x5e; 16]);
@@ -25,7 +25,8 @@ impl StandIn {
     pub fn join(rack_dir: &Path, name: &str) -> Self {
         let config = std::fs::read_to_string(rack_dir.join("rack.toml")).unwrap();
         let (config, name): (Arc<RackConfig>, _) = (toml::from_str(&config).unwrap(), name.parse().unwrap());
-        let endpoint = Endpoint::load(rack_dir, &Peer::Node(name), config.trusted_network).unwrap();
+        let credential = Credential::load(&Credential::path(rack_dir, &Peer::Node(name))).unwrap();
+        let endpoint = Endpoint::new(&credential, config.trusted_network).unwrap();
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let membership = runtime.block_on(async {
@@ -33,8 +34,15 @@ impl StandIn {
                 Listener::bind(&endpoint, &config.nodes[&name].address).ok()
             });
             let (config, endpoint, metrics) = (config.clone(), endpoint.clone(), Metrics::default());
-            let context =
-                NodeContext { name, config, rack_dir: rack_dir.into(), endpoint, listener, metrics };
+            let context = NodeContext {
+                name,
+                config,
+                rack_dir: rack_dir.into(),
+                credential,
+                endpoint,
+                listener,
+                metrics,
+            };
             Membership::join(&context, 0, 0).await.unwrap()
         });
         let client = MemoryClient::start(endpoint.clone(), membership.clone(), &config);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sk_protocol::config::{NodeConfig, RackConfig};
 use sk_protocol::ids::NodeName;
 
-use crate::{Endpoint, Listener, Metrics};
+use crate::{Credential, Endpoint, Listener, Metrics};
 
 #[derive(Clone)]
 pub struct NodeContext {
@@ -15,6 +15,7 @@ pub struct NodeContext {
     pub config: Arc<RackConfig>,
     /// Holds the rack's file and credentials. Jobs must not see it.
     pub rack_dir: PathBuf,
+    pub credential: Credential,
     pub endpoint: Endpoint,
     pub listener: Listener,
     pub metrics: Metrics,

@@ -85,7 +85,7 @@ pub(crate) fn damaged(cause: impl ToString) -> CredentialError {
 }
 
 /// One PEM file with all that a process needs: its certificate, the authority's, and its key.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Credential(String);
 
 impl Credential {

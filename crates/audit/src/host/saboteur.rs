@@ -1,6 +1,6 @@
 //! Inflicts faults and writes them down.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
@@ -157,10 +157,9 @@ impl Saboteur<'_> {
     }
 }
 
-/// One or all of the tasks that are in a job's address space without being part of the job.
+/// One or all of the tasks that page jobs: their agents and their shims.
 fn kill_pagers(monitor: u32, random: &mut SmallRng) {
-    let is_pager =
-        |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|name| name == "sk-agent\n");
+    let is_pager = |pid: &u32| matches!(&*procfs::name_of(*pid), "sk-agent" | "job-shim");
     let mut pagers: Vec<_> = procfs::descendants(monitor).into_iter().filter(is_pager).collect();
     pagers.shuffle(random);
     let count = if random.random() { 1 } else { pagers.len() };

@@ -71,10 +71,10 @@ fn measure(rack: &Rack, options: &Options) -> Result<()> {
 /// Runs `work`, and describes the cores that each role used meanwhile.
 fn with_cores<T>(rack: &Rack, work: impl FnOnce() -> Result<T>) -> Result<(T, String)> {
     let nodes = rack.nodes()?;
-    let (before, started) = (cpu_seconds_by_part(&nodes), Instant::now());
+    let (before, started) = (cpu_seconds_by_part(rack, &nodes), Instant::now());
     let result = work()?;
     let seconds = started.elapsed().as_secs_f64();
-    let after = cpu_seconds_by_part(&nodes).into_iter();
+    let after = cpu_seconds_by_part(rack, &nodes).into_iter();
     let cores: Vec<_> = after.map(|(part, used)| (part, (used - before[part]).max(0.0) / seconds)).collect();
     let parts: Vec<_> = cores.iter().map(|(part, cores)| format!("{part} {cores:.2}")).collect();
     let total: f64 = cores.iter().map(|(_, cores)| cores).sum();

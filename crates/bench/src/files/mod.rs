@@ -182,7 +182,7 @@ impl Bench {
 
     fn in_job(&self, node: usize, load: &str) -> Result<Run> {
         let nodes = self.rack.nodes()?;
-        let monitors = || cpu_seconds_by_part(&nodes)["compute"];
+        let monitors = || cpu_seconds_by_part(&self.rack, &nodes)["compute"];
         let before = monitors();
         let times = numbers(&output_of(&mut self.job(node, load))?)?;
         Ok(Run { times, monitor_seconds: monitors() - before })

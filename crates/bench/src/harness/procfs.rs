@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use sk_protocol::ids::Role;
 use sk_protocol::size::KIB;
 use sk_sys::measuring::same_address_space;
 
-use crate::harness::rack::Node;
+use crate::harness::rack::{Node, Rack};
 
 pub fn descendants(pid: u32) -> Vec<u32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
@@ -19,6 +20,46 @@ pub fn descendants(pid: u32) -> Vec<u32> {
         }
     }
     found
+}
+
+/// What a compute monitor has started.
+#[derive(Default)]
+pub struct Family {
+    /// The processes that serve one job each, and hold its pager. Older builds have none.
+    pub shims: Vec<u32>,
+    /// The rest of the node's own, such as the spare shim and what that has started.
+    pub helpers: Vec<u32>,
+    pub in_jobs: Vec<u32>,
+}
+
+pub fn family_of(monitor: u32) -> Family {
+    let namespace = |pid| fs::read_link(format!("/proc/{pid}/ns/pid")).ok();
+    let (mut family, mut outside_jobs) = (Family::default(), vec![namespace(monitor)]);
+    // Parents come before their children.
+    for pid in descendants(monitor) {
+        let name = fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+        let is_shim = ["job-shim\n", "spare-shim\n"].contains(&&*name) && parent_of(pid) == Some(monitor);
+        if is_shim {
+            outside_jobs.push(namespace(pid));
+        }
+        if is_shim && name == "job-shim\n" {
+            family.shims.push(pid);
+        } else if is_shim {
+            family.helpers.extend([vec![pid], descendants(pid)].concat());
+        } else if family.helpers.contains(&pid) {
+            continue;
+        } else if outside_jobs.contains(&namespace(pid)) {
+            family.helpers.push(pid);
+        } else {
+            family.in_jobs.push(pid);
+        }
+    }
+    family
+}
+
+fn parent_of(pid: u32) -> Option<u32> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit(')').next()?.split_whitespace().nth(1)?.parse().ok()
 }
 
 /// Whether none of its threads is running.
@@ -111,13 +152,37 @@ pub fn cpu_seconds_except(pid: u32, ending: &str) -> f64 {
     nanoseconds.sum::<f64>() / 1e9
 }
 
-/// Of each role's nodes together, and as `job` of the jobs that have ended.
-pub fn cpu_seconds_by_part(nodes: &[Node]) -> BTreeMap<&'static str, f64> {
+/// Of each role's nodes together, and as `job` of the jobs. Shims count as their compute node's.
+pub fn cpu_seconds_by_part(rack: &Rack, nodes: &[Node]) -> BTreeMap<&'static str, f64> {
     let mut parts = BTreeMap::new();
     for node in nodes {
-        let seconds = node.pid.map(cpu_seconds).unwrap_or_default();
-        *parts.entry(node.name.role.as_str()).or_default() += seconds.own;
-        *parts.entry("job").or_default() += seconds.children;
+        let [own, job] = node.pid.map_or([0.0; 2], |pid| match node.name.role {
+            Role::Compute => compute_cpu_seconds(pid, || rack.ended_shims_cpu_seconds(node)),
+            _ => [cpu_seconds(pid).own, 0.0],
+        });
+        *parts.entry(node.name.role.as_str()).or_default() += own;
+        *parts.entry("job").or_default() += job;
     }
     parts
+}
+
+/// The node's own and its jobs'. The kernel adds an ended shim's to its job's, so the monitor says how much that was.
+fn compute_cpu_seconds(monitor: u32, of_ended_shims: impl Fn() -> f64) -> [f64; 2] {
+    const TRIES: usize = 5;
+    let mut seconds = [0.0; 2];
+    // A process that is reaped meanwhile would be counted twice or not at all.
+    for _ in 0..TRIES {
+        let Family { shims, in_jobs, .. } = family_of(monitor);
+        let (ended_shims, ours) = (of_ended_shims(), [vec![monitor], shims.clone()].concat());
+        let sum = |pids: &[u32], part: fn(CpuSeconds) -> f64| {
+            pids.iter().map(|&pid| part(cpu_seconds(pid))).sum::<f64>()
+        };
+        let job = sum(&ours, |it| it.children) + sum(&in_jobs, |it| it.own + it.children);
+        seconds = [sum(&ours, |it| it.own) + ended_shims, job - ended_shims];
+        let after = family_of(monitor);
+        if (after.shims, after.in_jobs) == (shims, in_jobs) {
+            break;
+        }
+    }
+    seconds
 }

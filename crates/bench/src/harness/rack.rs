@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
+use sk_transport::{Endpoint, MetricsRpc, Peer};
 use tempfile::TempDir;
 
 use crate::harness::cleanup::Cleanup;
@@ -109,6 +110,21 @@ impl Rack {
 
     pub fn nodes(&self) -> Result<Vec<Node>> {
         self.json("nodes")
+    }
+
+    /// Zero if the node is down, or of a build that has no shims.
+    pub fn ended_shims_cpu_seconds(&self, node: &Node) -> f64 {
+        let ask = || {
+            let endpoint = Endpoint::load(self.folder(), &Peer::Admin, true).ok()?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+            let call = async {
+                endpoint.client::<MetricsRpc>(node.name, &node.address).call((), Duration::from_secs(5)).await
+            };
+            let metrics = runtime.block_on(call).ok()?;
+            let line = metrics.lines().find(|line| line.contains("shim_cpu_nanoseconds_total"))?;
+            line.rsplit(' ').next()?.parse::<f64>().ok()
+        };
+        ask().unwrap_or(0.0) / 1e9
     }
 
     pub fn is_replicated(&self) -> Result<bool> {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_sys::measuring::cached_bytes;
 
-use crate::harness::procfs;
+use crate::harness::procfs::{self, Family};
 
 /// The compute monitor may use this, and 0.5% of its jobs' memory, besides their caches.
 const MONITOR_ALLOWANCE: u64 = 64 * MIB;
@@ -33,12 +33,18 @@ struct Pager {
 }
 
 impl Pager {
-    /// Memory that passes from one process to another during a walk is counted twice. With the monitor stopped none
-    /// is evicted, so the job can only grow, and a walk gives at least what it held when the monitor stopped.
+    /// Memory that passes from one process to another during a walk is counted twice. With the monitor and its shims
+    /// stopped none is evicted, so the job can only grow, and a walk gives at least what it held when they stopped.
     fn while_stopped(self, walk: impl FnOnce() -> u64) -> u64 {
-        let signal = |signal| Pid::from_raw(self.monitor as i32).map(|pid| kill_process(pid, signal));
+        let pagers = [vec![self.monitor], procfs::family_of(self.monitor).shims].concat();
+        let signal = |signal| {
+            pagers
+                .iter()
+                .filter_map(|&pid| Pid::from_raw(pid as i32))
+                .for_each(|pid| _ = kill_process(pid, signal));
+        };
         signal(Signal::STOP);
-        while !procfs::is_still(self.monitor) {
+        while !pagers.iter().all(|&pid| procfs::is_still(pid)) {
             std::thread::yield_now();
         }
         let bytes = walk();
@@ -132,25 +138,18 @@ impl NodeWatch {
     }
 
     pub fn look(&mut self) {
-        let pids = procfs::descendants(self.monitor);
-        // The monitor's own helpers are its descendants too, but they do not see the job's files.
-        let (in_job, helpers): (Vec<u32>, Vec<u32>) = pids.iter().partition(|&&pid| self.is_in_job(pid));
+        let Family { shims, helpers, in_jobs: in_job } = procfs::family_of(self.monitor);
         let Some(job) = self.job.look(&in_job, WALK_EVERY) else { return };
         if let Some(&pid) = in_job.last() {
             self.open_new_files(pid);
         }
-        let spaces = procfs::address_spaces(&[vec![self.monitor], helpers].concat());
+        let spaces = procfs::address_spaces(&[vec![self.monitor], shims, helpers].concat());
         let monitor = spaces.into_iter().map(procfs::resident_bytes).sum();
         let files =
             self.files.values().map(|file| cached_bytes(file).expect("Linux 6.5 has cachestat")).sum();
         self.peaks.peak_monitor_bytes = self.peaks.peak_monitor_bytes.max(monitor);
         self.peaks.peak_file_bytes = self.peaks.peak_file_bytes.max(files);
         self.peaks.peak_total_bytes = self.peaks.peak_total_bytes.max(job + monitor + files);
-    }
-
-    fn is_in_job(&self, pid: u32) -> bool {
-        let namespace = |pid| fs::read_link(format!("/proc/{pid}/ns/pid")).ok();
-        namespace(pid) != namespace(self.monitor)
     }
 
     /// Opens each file once, through the compute node's own mount, to ask how much of it is cached there.

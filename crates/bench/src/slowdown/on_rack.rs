@@ -37,7 +37,7 @@ pub fn measure(
     let mut watch = NodeWatch::new(compute.pid()?, &folder, cache_bytes);
     let mut kill_after = kill_memory_node_after;
     let mut killed = Ok(());
-    let before = procfs::cpu_seconds_by_part(&nodes);
+    let before = procfs::cpu_seconds_by_part(&rack, &nodes);
     let (seconds, exit) = job.time(&mut command, conditions, |_, age| {
         if kill_after.take_if(|after| age >= *after).is_some() {
             killed = victim.signal(Signal::KILL);
@@ -45,7 +45,7 @@ pub fn measure(
         watch.look();
     })?;
     killed?;
-    let after = procfs::cpu_seconds_by_part(&nodes).into_iter();
+    let after = procfs::cpu_seconds_by_part(&rack, &nodes).into_iter();
     let cpu = after.map(|(part, seconds)| (part.to_string(), seconds - before[part])).collect();
 
     let footprint = watch.finish();

@@ -111,8 +111,9 @@ fn storm(cpus: &Cpus, threads: usize, options: &Options) -> Result<Vec<Answer>> 
     job.ask(&format!("{load} 1 0"))?;
     let mut rounds = Vec::new();
     for _ in 0..options.rounds {
-        let spent =
-            || anyhow::Ok([procfs::cpu_seconds_by_part(&nodes)["compute"], memory_work_seconds(&rack)?]);
+        let spent = || {
+            anyhow::Ok([procfs::cpu_seconds_by_part(&rack, &nodes)["compute"], memory_work_seconds(&rack)?])
+        };
         let before = spent()?;
         let storm = job.ask(&format!("{load} {seconds} 0"))?;
         let after = spent()?;

@@ -1,7 +1,7 @@
-//! `splitkernel job-init`: pid 1 of a job.
+//! `job-init`: pid 1 of a job, which its shim forks.
 //!
 //! It builds the job's view of the file system, starts the program, reaps orphans and passes signals on.
-//! When it dies the kernel kills the whole job, and it dies with the monitor. It is not paged, so it has no
+//! When it dies the kernel kills the whole job, and it dies with its shim. It is not paged, so it has no
 //! runtime, no threads and one small buffer.
 
 mod output;
@@ -12,6 +12,7 @@ mod root;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use anyhow::Context;
 use nix::sys::signal::{SIGCHLD, SigSet};
@@ -22,6 +23,7 @@ use sk_protocol::job::Exit;
 use sk_sys::launch::{close_others_on_exec, fork_single_threaded, reset_signals, send_signal};
 
 use self::output::Outputs;
+use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, ToInit};
 
 /// What a terminal sends to its whole foreground group. Other signals go to the first process alone.
@@ -29,13 +31,11 @@ const GROUP_SIGNALS: [i32; 6] =
     [libc::SIGINT, libc::SIGQUIT, libc::SIGHUP, libc::SIGTSTP, libc::SIGCONT, libc::SIGWINCH];
 
 /// Must be called before any thread is started.
-pub fn job_init() -> ! {
-    let monitor = io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from);
-    let (Ok(monitor), true) = (monitor, rustix::process::getpid().is_init()) else {
-        eprintln!("splitkernel: job-init is started by compute nodes; use `splitkernel run`");
-        std::process::exit(125)
+pub fn job_init(cgroup: Option<&Path>) -> ! {
+    let Ok(monitor) = io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from) else {
+        std::process::exit(1)
     };
-    let last_word = match start(&monitor).and_then(|init| init.serve(&monitor)) {
+    let last_word = match start(&monitor, cgroup).and_then(|init| init.serve(&monitor)) {
         Ok(exit) => FromInit::Ended(exit),
         Err(error) => FromInit::Failed(format!("{error:#}")),
     };
@@ -50,10 +50,10 @@ struct Init {
     outputs: Outputs,
 }
 
-fn start(monitor: &UnixStream) -> anyhow::Result<Init> {
-    // A monitor that died before this call is noticed by its closed socket.
-    die_with_monitor()?;
+fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
+    die_with_shim()?;
     rustix::thread::set_name(c"job-init")?;
+    cgroup.map(cgroup::join).transpose().context("cannot join its cgroup")?;
     leave_terminal()?;
     close_others_on_exec()?;
     reset_signals(1 << (libc::SIGPIPE - 1));
@@ -71,7 +71,7 @@ fn start(monitor: &UnixStream) -> anyhow::Result<Init> {
         }
     })?;
     // The kernel forgets this whenever the user changes.
-    die_with_monitor()?;
+    die_with_shim()?;
 
     let child_signal = SigSet::from(SIGCHLD);
     child_signal.thread_block()?;
@@ -95,7 +95,8 @@ fn leave_terminal() -> io::Result<()> {
     sk_sys::launch::give_up_controlling_terminal()
 }
 
-fn die_with_monitor() -> rustix::io::Result<()> {
+/// The end of the shim's namespace would come only with its last thread, which may be stuck.
+fn die_with_shim() -> rustix::io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
 }
 
@@ -125,6 +126,8 @@ impl Init {
         };
         if exit != Exit::KILLED {
             control::send(monitor, &FromInit::Exiting)?;
+        } else if kill_reason.is_none() {
+            kill_reason = ask_why_killed(monitor)?;
         }
         // As under Slurm, a job is over when its first process is.
         _ = send_signal(-1, libc::SIGKILL);
@@ -154,6 +157,17 @@ impl Init {
             }
         }
         Ok(None)
+    }
+}
+
+fn ask_why_killed(monitor: &UnixStream) -> io::Result<Option<String>> {
+    control::send(monitor, &FromInit::Killed)?;
+    loop {
+        match control::receive(monitor)? {
+            ToInit::Kill(reason) => return Ok(Some(reason)),
+            ToInit::Go => return Ok(None),
+            _ => {}
+        }
     }
 }
 

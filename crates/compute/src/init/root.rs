@@ -9,6 +9,7 @@ use nix::sched::CloneFlags;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::mount::MountFlags;
 
+use crate::bounds::limits;
 use crate::control::Launch;
 use crate::machine_files::{PROC_FILES, SYS_PATHS};
 use crate::sandbox::mounts::{Access, bind, bind_open};
@@ -19,8 +20,11 @@ const MACHINE_CONTROLS: [&str; 8] =
     ["sys", "sysrq-trigger", "irq", "bus", "fs", "acpi", "scsi", "dynamic_debug"];
 
 pub fn enter(launch: &Launch) -> anyhow::Result<()> {
-    nix::sched::unshare(CloneFlags::CLONE_NEWNS | CloneFlags::CLONE_NEWIPC | CloneFlags::CLONE_NEWCGROUP)
+    // The mount namespace is the shim's, and so this job's alone.
+    nix::sched::unshare(CloneFlags::CLONE_NEWIPC | CloneFlags::CLONE_NEWCGROUP)
         .context("cannot make the job's namespaces")?;
+    limits::limit_ipc(launch.bounds).context("cannot limit the job's semaphores and queues")?;
+    limits::limit_processes(launch.bounds).context("cannot limit the job's processes")?;
     bind(&launch.files, in_image("/rack"), Access::Writable)?;
     bind(&launch.scratch, in_image("/tmp"), Access::Writable)?;
     bind(&launch.shared_memory, in_image("/dev/shm"), Access::Writable)?;
@@ -35,7 +39,7 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
         in_image("/dev/pts"),
         "devpts",
         flags,
-        c"newinstance,ptmxmode=0666,mode=0620",
+        c"newinstance,ptmxmode=0666,mode=0620,max=256",
     )
     .context("cannot mount /dev/pts")?;
     mount_proc(&launch.machine_files, launch.user.uid == 0)?;

@@ -18,9 +18,10 @@ use fuser::{
 };
 use parking_lot::Mutex;
 use sk_fuse::{Mount, MountSettings, fresh_attributes};
-use sk_pager::JobMemory;
+use tokio::runtime::Handle;
 
 use self::contents::Machine;
+use crate::shim::Shim;
 
 /// What is bound over the files of the same names in `/proc`.
 pub const PROC_FILES: [&str; 3] = ["meminfo", "cpuinfo", "stat"];
@@ -63,7 +64,7 @@ const INODES: [(usize, &str, Option<Render>); 13] = [
 type Folders = Arc<Mutex<HashMap<u64, Folder>>>;
 
 struct Folder {
-    memory: JobMemory,
+    shim: Shim,
     memory_bytes: u64,
     cpus: Vec<usize>,
     snapshots: HashMap<usize, Snapshot>,
@@ -91,10 +92,13 @@ pub struct MachineFolder {
 }
 
 impl MachineFiles {
-    pub fn mount(directory: &Path) -> io::Result<Self> {
+    pub fn mount(directory: &Path, runtime: Handle) -> io::Result<Self> {
         let folders = Folders::default();
-        let server =
-            Server { folders: folders.clone(), host_cpuinfo: std::fs::read_to_string("/proc/cpuinfo")? };
+        let server = Server {
+            folders: folders.clone(),
+            host_cpuinfo: std::fs::read_to_string("/proc/cpuinfo")?.into(),
+            runtime,
+        };
         let settings = MountSettings {
             name: "splitkernel-machine",
             threads: 1,
@@ -104,10 +108,10 @@ impl MachineFiles {
         Ok(Self { mount: Mount::new(server, directory, &settings)?, folders, opened: Mutex::new(0) })
     }
 
-    pub fn open(&self, memory: JobMemory, memory_bytes: u64, cpus: Vec<usize>) -> MachineFolder {
+    pub fn open(&self, shim: Shim, memory_bytes: u64, cpus: Vec<usize>) -> MachineFolder {
         let mut number = self.opened.lock();
         *number += 1;
-        self.folders.lock().insert(*number, Folder { memory, memory_bytes, cpus, snapshots: HashMap::new() });
+        self.folders.lock().insert(*number, Folder { shim, memory_bytes, cpus, snapshots: HashMap::new() });
         let path = self.mount.directory().join(number.to_string());
         MachineFolder {
             path,
@@ -125,9 +129,11 @@ impl Drop for MachineFolder {
     }
 }
 
+#[derive(Clone)]
 struct Server {
     folders: Folders,
-    host_cpuinfo: String,
+    host_cpuinfo: Arc<str>,
+    runtime: Handle,
 }
 
 fn place_of(ino: INodeNo) -> usize {
@@ -154,13 +160,22 @@ fn life_of(attributes: &FileAttr) -> Duration {
 }
 
 impl Server {
+    fn reply_attributes(&self, ino: INodeNo, reply: ReplyAttr) {
+        match self.attributes(ino) {
+            Some(attributes) => reply.attr(&life_of(&attributes), &attributes),
+            None => reply.error(Errno::ESRCH),
+        }
+    }
+
     fn attributes(&self, ino: INodeNo) -> Option<FileAttr> {
         let Some(render) = INODES[place_of(ino)].2 else { return Some(blank_attributes(ino)) };
         let mut folders = self.folders.lock();
-        let Folder { memory, memory_bytes, cpus, snapshots } = folders.get_mut(&(ino.0 / INODES_EACH))?;
+        let Folder { shim, memory_bytes, cpus, snapshots } = folders.get_mut(&(ino.0 / INODES_EACH))?;
         if snapshots.get(&place_of(ino)).is_none_or(|snapshot| snapshot.taken.elapsed() > SNAPSHOT_LIFE) {
-            let text =
-                render(self, &Machine { memory_bytes: *memory_bytes, used_bytes: memory.used_bytes(), cpus });
+            let text = render(
+                self,
+                &Machine { memory_bytes: *memory_bytes, used_bytes: shim.last_status().used_bytes, cpus },
+            );
             snapshots
                 .insert(place_of(ino), Snapshot { text, taken: Instant::now(), modified: SystemTime::now() });
         }
@@ -192,9 +207,17 @@ impl Filesystem for Server {
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        match self.attributes(ino) {
-            Some(attributes) => reply.attr(&life_of(&attributes), &attributes),
-            None => reply.error(Errno::ESRCH),
+        let shim = self.folders.lock().get(&(ino.0 / INODES_EACH)).map(|folder| folder.shim.clone());
+        match shim.filter(|_| matches!(INODES[place_of(ino)].1, "meminfo" | "memory.current")) {
+            // This thread serves all jobs, and must wait for the shim of none.
+            Some(shim) => {
+                let server = self.clone();
+                self.runtime.spawn(async move {
+                    _ = shim.refresh().await;
+                    server.reply_attributes(ino, reply);
+                });
+            }
+            None => self.reply_attributes(ino, reply),
         }
     }
 

@@ -7,7 +7,7 @@
 //! /tmp                       a tmpfs of our own; the host's is never shown to jobs anyway
 //!   image/                   the root of every job, read-only
 //!   storage/                 the file client's mounts
-//!   shared-memory/           a folder a job
+//!   shared-memory/           empty here; each shim mounts its job's in its own copy of the namespace
 //!   machine-files/           a folder a job, with meminfo, cpuinfo and their kin
 //! ```
 
@@ -20,7 +20,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -48,12 +48,13 @@ pub fn in_image(path: impl AsRef<Path>) -> PathBuf {
 
 type Task = Box<dyn FnOnce() + Send>;
 
-/// The threads inside the namespace. They are the parents of the jobs' pid 1, which die when they end.
+/// The threads inside the namespace. They are the parents of the shims, which die when they end.
+#[derive(Clone)]
 pub struct Sandbox {
     tasks: mpsc::Sender<Task>,
 }
 
-/// A job's pid 1, just started.
+/// A shim, just started.
 pub struct Spawned {
     pub pid: Pid,
     pub pidfd: OwnedFd,
@@ -77,8 +78,14 @@ impl Sandbox {
         result.await.expect("the threads live as long as the monitor")
     }
 
-    pub async fn spawn_init(&self, control: UnixStream) -> io::Result<Spawned> {
-        self.inside(move || spawn_init(control)).await
+    /// The sockets are its own to the monitor, and that of the job's pid 1.
+    pub async fn spawn_shim(
+        &self,
+        own: UnixStream,
+        inits: UnixStream,
+        cgroup: Option<PathBuf>,
+    ) -> io::Result<Spawned> {
+        self.inside(move || spawn_shim(own, inits, cgroup)).await
     }
 }
 
@@ -109,15 +116,17 @@ fn rack_mounts(table: &[u8]) -> Vec<PathBuf> {
 
 /// Starts this very binary as pid 1 of a new namespace. The standard library does that with `vfork`, so it
 /// costs the same however much memory the monitor has.
-fn spawn_init(control: UnixStream) -> io::Result<Spawned> {
+fn spawn_shim(own: UnixStream, inits: UnixStream, cgroup: Option<PathBuf>) -> io::Result<Spawned> {
     let own_namespace = File::open("/proc/thread-self/ns/pid")?;
     nix::sched::unshare(CloneFlags::CLONE_NEWPID)?;
     let child = Command::new("/proc/self/exe")
         .arg0("splitkernel")
-        .arg("job-init")
+        .arg("job-shim")
+        .args(cgroup)
         .env_clear()
-        .stdin(OwnedFd::from(control))
-        .stdout(Stdio::null())
+        .envs(std::env::vars_os().filter(|(name, _)| name == "SPLITKERNEL_LOG"))
+        .stdin(OwnedFd::from(inits))
+        .stdout(OwnedFd::from(own))
         .spawn();
     nix::sched::setns(own_namespace.as_fd(), CloneFlags::CLONE_NEWPID)
         .expect("a thread may always return to its own pid namespace");

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use sk_memory_client::{JobPages, MemoryLost};
 use sk_protocol::job::{JobReport, VirtualNode};
@@ -11,10 +11,21 @@ use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
 
 use super::Job;
+use crate::policy::Geometry;
 use crate::process::Process;
 use crate::state::SpaceState;
 use crate::table::{PAGE, PageTable};
-use crate::{Account, KillReason, Node, Space, evict, rescue};
+use crate::{Account, KillReason, Node, Space, evict};
+
+/// What the node needs to know to choose a job's cache.
+pub struct Demand {
+    pub local_bytes: u64,
+    /// The cache that would hold the whole job.
+    pub bytes_to_fit: u64,
+    /// How much later the job will end because of the paging since the last call.
+    pub lost: Duration,
+    pub is_paging: bool,
+}
 
 /// A handle to a job's memory. The job has no threads in the pager until it has an adopted space.
 #[derive(Clone)]
@@ -26,9 +37,24 @@ impl JobMemory {
         granted: &VirtualNode,
         kill: Box<dyn Fn(KillReason) + Send + Sync>,
     ) -> Self {
-        let job = Arc::new(Job::new(node.clone(), granted, kill));
-        node.cache.add(job.clone(), granted.resources.cache.map(|cache| cache.0 / PAGE));
-        Self(job)
+        Self(Arc::new(Job::new(node, granted, kill)))
+    }
+
+    pub fn set_cache_bytes(&self, bytes: u64) {
+        let (geometry, mut state) = (Geometry::new(bytes / PAGE), self.0.state.lock());
+        if std::mem::replace(&mut state.geometry, geometry) != geometry {
+            self.0.settle(state);
+        }
+    }
+
+    pub fn take_demand(&self) -> Demand {
+        let mut state = self.0.state.lock();
+        Demand {
+            local_bytes: state.local_pages() * PAGE,
+            bytes_to_fit: state.pages_to_fit() * PAGE,
+            lost: state.statistics.take_delay(self.0.cpu_count),
+            is_paging: !state.spaces.is_empty(),
+        }
     }
 
     /// Says which CPUs the job has, so that its paging uses the same. Call it before adopting a space.
@@ -113,26 +139,17 @@ impl JobMemory {
         self.0.is_killed()
     }
 
-    /// Makes the monitor's own accesses to the job's memory fail instead of waiting. The job must have had `SIGKILL`.
-    pub fn end_waits(&self) {
-        self.0.killed.store(true, Ordering::Relaxed);
-        rescue::end_waits(&self.0);
-    }
-
-    /// Gives back everything that the job holds, here and on the memory nodes. Its processes must be dead.
+    /// Ends the paging of a job whose processes are dead. Nothing more is sent to the memory nodes.
     pub fn close(&self) {
         let job = &self.0;
         let mut state = job.state.lock();
-        if std::mem::replace(&mut state.closed, true) {
-            return;
-        }
+        state.closed = true;
         state.free_idle_buffers();
         drop(state);
         job.work.notify_all();
         if let Some(inbox) = &*job.inbox.lock() {
             inbox.close();
         }
-        job.node.cache.remove(job);
         job.pages.close();
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-pub use memory::JobMemory;
+pub use memory::{Demand, JobMemory};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use sk_memory_client::JobPages;
 use sk_protocol::ids::AttemptId;

@@ -1,6 +1,5 @@
 //! What to fetch, what to evict and how much to cache. These decide speed, never correctness.
 
-pub mod appetite;
 mod geometry;
 pub mod itinerary;
 pub mod load;

@@ -1,6 +1,6 @@
 //! One job's shared files, and the requests that wait on them.
 //!
-//! The mount's threads serve all jobs, so they never wait: a request that needs the network or more room is
+//! The mount's threads never wait: a request that needs the network or more room is
 //! left for the volume's own threads.
 
 mod budget;
@@ -9,7 +9,6 @@ mod request;
 mod state;
 mod threads;
 
-use std::mem::take;
 use std::sync::Arc;
 
 use fuser::{Errno, INodeNo};
@@ -136,7 +135,7 @@ impl Volume {
         // Without this wait, a stream of pins would keep eviction from ever running.
         let excess = (state.contents.blocks.cached_pages * PAGE).saturating_sub(state.budget.kernel_bytes);
         for _ in 0..excess.div_ceil(state.budget.batch_bytes()) {
-            if state.must_evict() && !state.is_abandoned {
+            if state.must_evict() {
                 self.evicted.wait(&mut state);
             }
         }
@@ -145,19 +144,6 @@ impl Volume {
         state.is_about_to_be_pinned = false;
         state.pins += 1;
         self.settle(&mut state);
-    }
-
-    /// Fails every request from now on, and ends the threads.
-    pub fn abandon(&self) {
-        let mut state = self.state.lock();
-        state.is_abandoned = true;
-        // Dropping a request answers it with an error.
-        let State { ready, waiting, doomed, .. } = &mut *state;
-        let unanswered = (take(ready), take(waiting), take(doomed));
-        drop((state, unanswered));
-        [&self.to_fetch, &self.to_send, &self.to_evict, &self.evicted]
-            .iter()
-            .for_each(|signal| _ = signal.notify_all());
     }
 
     /// After any change: frees what is dead, charges the job, and wakes whoever has work.

@@ -102,10 +102,10 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
     /// Changes nothing unless it gives an answer.
     pub(super) fn attempt(&self, state: &mut State, fetched: &Fetched) -> Result<Answer, Obstacle> {
         // A request that has been fetched for had room, and is not sent back for it.
-        if !state.is_abandoned && fetched.versions.is_empty() && !self.has_room(state) {
+        if fetched.versions.is_empty() && !self.has_room(state) {
             return Err(Obstacle::NoRoom);
         }
-        let (Ok(inode), false) = (state.tree.inode(self.ino), state.is_abandoned) else {
+        let Ok(inode) = state.tree.inode(self.ino) else {
             return Ok(Answer::Failed(Errno::EIO));
         };
         let mut file = File { space: space_of(self.ino), inode, contents: &mut state.contents, fetched };

@@ -32,7 +32,6 @@ pub struct State {
     /// These need lost pages. They are answered only when their processes have been killed.
     pub(super) doomed: Vec<DataRequest>,
     pub(super) has_threads: bool,
-    pub(super) is_abandoned: bool,
 }
 
 impl State {
@@ -48,7 +47,6 @@ impl State {
             waiting: Vec::new(),
             doomed: Vec::new(),
             has_threads: false,
-            is_abandoned: false,
         }
     }
 

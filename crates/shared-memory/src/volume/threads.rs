@@ -46,7 +46,7 @@ impl Volume {
     fn fetch(self: Arc<Self>) {
         let mut reader = self.client.reader(Urgency::Demand);
         let mut state = self.state.lock();
-        while !state.is_abandoned {
+        loop {
             match state.ready.pop_front() {
                 Some(request) => MutexGuard::unlocked(&mut state, || self.complete(request, &mut reader)),
                 None => self.to_fetch.wait(&mut state),
@@ -86,16 +86,14 @@ impl Volume {
             if let Err(lost) = reader.read(pages, &fetched.versions, &mut fetched.bytes) {
                 // An error would reach the program before the kill does, so the request gets no answer yet.
                 self.memory.kill(lost.into());
-                let mut state = self.state.lock();
-                let is_abandoned = state.is_abandoned;
-                return state.doomed.extend((!is_abandoned).then_some(request));
+                return self.state.lock().doomed.push(request);
             }
         }
     }
 
     fn send(self: Arc<Self>) {
         let mut state = self.state.lock();
-        while !state.is_abandoned {
+        loop {
             let releases = std::mem::take(&mut state.contents.releases);
             let outgoing = state.must_send().then(|| state.contents.take_unsent(SEND_BATCH_PAGES)).flatten();
             if releases.is_empty() && outgoing.is_none() {
@@ -135,7 +133,7 @@ impl Volume {
 
     fn evict(self: Arc<Self>) {
         let mut state = self.state.lock();
-        while !state.is_abandoned {
+        loop {
             if !state.must_evict() {
                 self.evicted.notify_all();
                 self.to_evict.wait_for(&mut state, BUDGET_REVIEW);

@@ -51,10 +51,11 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     open_files.current = open_files.maximum;
     setrlimit(Resource::Nofile, open_files)?;
 
-    let credential = arguments.credential.unwrap_or_else(|| Credential::path(rack.dir(), &Peer::Node(name)));
-    let endpoint = Endpoint::new(&Credential::load(&credential)?, config.trusted_network)?;
+    let path = arguments.credential.unwrap_or_else(|| Credential::path(rack.dir(), &Peer::Node(name)));
+    let credential = Credential::load(&path)?;
+    let endpoint = Endpoint::new(&credential, config.trusted_network)?;
     let holder = endpoint.identity();
-    ensure!(holder.node() == Some(name), "{} belongs to {holder}; give {name} its own", credential.display());
+    ensure!(holder.node() == Some(name), "{} belongs to {holder}; give {name} its own", path.display());
     let _disk = Disk::claim(&node.data_dir, name)?;
 
     crate::logging::start();
@@ -71,8 +72,16 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         listener.serve::<MetricsRpc, _>(move |_, ()| std::future::ready(served.encode()));
         tracing::info!(node = %name, address, version = env!("CARGO_PKG_VERSION"), "starting");
         let rack_dir = rack.dir().into();
-        run_monitor(NodeContext { name, config: Arc::new(config), rack_dir, endpoint, listener, metrics })
-            .await
+        run_monitor(NodeContext {
+            name,
+            config: Arc::new(config),
+            rack_dir,
+            credential,
+            endpoint,
+            listener,
+            metrics,
+        })
+        .await
     });
     runtime.shutdown_background();
     outcome

@@ -18,7 +18,7 @@ type Outcome = Result<(), String>;
 #[derive(serde::Serialize)]
 pub struct Finding {
     pub check: &'static str,
-    /// Otherwise a problem only costs speed or scale.
+    /// Otherwise a problem only costs speed, scale or a bound on jobs.
     pub required: bool,
     pub problem: Option<String>,
 }
@@ -45,6 +45,7 @@ pub fn examine(role: Role) -> Vec<Finding> {
             Finding::required("namespaces", namespaces()),
             Finding::required("supervision", supervision()),
             Finding::advised("page moves", page_moves()),
+            Finding::advised("job cgroups", job_cgroups()),
         ]);
     }
     if matches!(role, Role::Compute | Role::Memory) {
@@ -115,6 +116,15 @@ fn page_moves() -> Outcome {
         support.is_ok_and(|support| support.moves),
         "pages have to be copied; Linux 6.8 or later is faster",
     )
+}
+
+fn job_cgroups() -> Outcome {
+    sk_compute::delegated_cgroup().map(drop).map_err(|why| {
+        format!(
+            "{why}, so nothing bounds a job's socket buffers, file locks or unmapped shared memory, and its other \
+             memory and its processes are only sampled; the packaged systemd unit has Delegate= for this"
+        )
+    })
 }
 
 fn fuse() -> Outcome {

@@ -29,7 +29,7 @@ fn run_ends_as_its_job_did() {
         assert_eq!(refused.status.code(), Some(code), "{}", refused.refusal());
     }
     assert_eq!(rack.shell("", "sleep 1000 & echo the rest is killed"), "the rest is killed\n");
-    wait_until("no process is left", || procfs::descendants(rack.pid("compute-0")).is_empty());
+    wait_until("no process is left", || procfs::for_jobs(rack.pid("compute-0")).is_empty());
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn a_job_and_its_run_command_do_not_outlive_each_other() {
     let cancelled = job.finish();
     assert!(cancelled.refusal().contains("cancelled"));
     assert_eq!(cancelled.status.signal(), Some(libc::SIGKILL));
-    wait_until("no process is left", || procfs::descendants(rack.pid("compute-0")).is_empty());
+    wait_until("no process is left", || procfs::for_jobs(rack.pid("compute-0")).is_empty());
 }
 
 #[test]

@@ -5,7 +5,8 @@
 use std::fs;
 use std::process::Command;
 
-use sk_testkit::{Rack, Running, binary, finish, procfs, start, wait_until};
+use sk_testkit::procfs::{self, Signal};
+use sk_testkit::{Rack, Running, binary, finish, start, wait_until};
 
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
 const ALICE: u32 = 61_001;
@@ -41,12 +42,24 @@ impl Scene {
         start(&mut self.rack.stranger(MALLORY).command(&format!("run {options} -- /rack/hostile {attack}")))
     }
 
+    /// Starts a job of Mallory's that keeps paging, and gives its shim too.
+    fn second_job(&self, options: &str) -> (Running, u32) {
+        let others = procfs::shims(self.rack.pid("compute-0"));
+        let mut job = self.attack(&format!("--cache 16M {options}"), "keep_paging");
+        assert_eq!(job.read_line(), "ready");
+        let shims = procfs::shims(self.rack.pid("compute-0"));
+        (job, shims.into_iter().find(|shim| !others.contains(shim)).expect("it has a shim"))
+    }
+
     fn assert_unharmed(mut self) {
         let newcomer = "head -c 40M /dev/zero | tail -c 39M | wc -c";
         let mut command = self.rack.stranger(ALICE).command("run --cache 16M -- sh -c");
         assert_eq!(finish(command.arg(newcomer)).succeeded(), format!("{}\n", 39 << 20));
         self.bystander.write_line("");
         assert_eq!(self.bystander.finish().succeeded(), "True\n");
+        let monitor = self.rack.pid("compute-0");
+        wait_until("no process is left", || procfs::for_jobs(monitor).is_empty());
+        wait_until("no page is left", || self.rack.used_bytes("memory") == 0);
         assert_eq!(self.rack.log("compute-0").matches("this node was fenced").count(), 0);
     }
 }
@@ -134,4 +147,80 @@ fn a_job_shares_no_keyring_with_its_node_or_with_other_jobs() {
 fn a_job_cannot_race_its_way_off_its_cpus() {
     let rack = with_attacks(Rack::up(""));
     rack.account(MALLORY).cli("run -- /rack/hostile stay_on_its_cpus").succeeded();
+}
+
+#[test]
+fn a_job_whose_shim_crashes_is_the_only_one_to_end() {
+    let scene = Scene::new();
+    let (job, shim) = scene.second_job("");
+    procfs::signal(shim, Signal::KILL);
+    assert!(job.finish().refusal().contains("the process that served it"));
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_whose_shim_is_stuck_holds_nobody_up_and_meets_its_time_limit() {
+    let scene = Scene::new();
+    let (job, shim) = scene.second_job("-t 0:05");
+    procfs::signal(shim, Signal::STOP);
+    assert!(job.finish().refusal().contains("time limit"));
+    scene.assert_unharmed();
+}
+
+/// The job's pid 1 reads those pipes, and cannot even be killed meanwhile.
+#[test]
+fn a_batch_job_that_holds_the_locks_of_its_pipes_meets_its_time_limit() {
+    let scene = Scene::new();
+    let job =
+        scene.rack.stranger(MALLORY).cli("submit --wait -t 0:02 -- /rack/hostile hold_the_pipes_at_once");
+    assert!(job.stderr.contains("time limit"), "{job:?}");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_cannot_use_up_the_monitors_descriptors() {
+    let rack = with_attacks(Rack::up(""));
+    restart_compute_node(&rack, Command::new("sh").arg("-c"), "ulimit -n 1024;");
+    let scene = Scene::on(rack);
+    let before = fs::read_dir(format!("/proc/{}/fd", scene.rack.pid("compute-0"))).unwrap().count();
+    let mut hog = scene.attack("", "map_a_file_many_times 900");
+    assert_eq!(hog.read_line(), "ready");
+    let during = fs::read_dir(format!("/proc/{}/fd", scene.rack.pid("compute-0"))).unwrap().count();
+    assert!(during < before + 100, "the monitor went from {before} descriptors to {during}");
+    drop(hog);
+    scene.assert_unharmed();
+}
+
+/// Each of these takes 400 MiB or more of the node's memory, and then says so and stays.
+fn is_stopped_before_it_can_keep(hoard: &str) {
+    let scene = Scene::new();
+    let hoarder = scene.attack("--mem 64M --cache 16M", hoard).finish();
+    assert!(hoarder.refusal().contains("ask for more with --mem"), "{hoarder:?}");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_is_charged_for_written_pages_of_read_only_mappings() {
+    is_stopped_before_it_can_keep("hoard_read_only_pages");
+}
+
+#[test]
+fn a_job_is_charged_for_its_page_tables() {
+    is_stopped_before_it_can_keep("hoard_page_tables");
+}
+
+#[test]
+fn a_job_is_charged_for_the_records_of_its_mappings() {
+    is_stopped_before_it_can_keep("hoard_records");
+}
+
+#[test]
+fn a_job_is_charged_for_memory_that_it_hides_from_its_supervisor() {
+    is_stopped_before_it_can_keep("hoard_unsupervised_memory");
+}
+
+#[test]
+fn a_job_has_semaphores_and_queues_in_proportion_to_its_memory() {
+    let rack = with_attacks(Rack::up(""));
+    rack.account(MALLORY).cli("run --mem 64M -- /rack/hostile run_out_of_semaphores_and_queues").succeeded();
 }

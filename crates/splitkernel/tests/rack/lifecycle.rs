@@ -189,7 +189,7 @@ fn a_missing_program_or_an_impossible_job_leaves_nothing_running() {
         assert!(refused.refusal().contains(named) && refused.status.code() == Some(code), "{refused:?}");
     }
     let compute = rack.pid("compute-0");
-    sk_testkit::wait_until("no job is left", || procfs::descendants(compute).is_empty());
+    sk_testkit::wait_until("no job is left", || procfs::for_jobs(compute).is_empty());
 }
 
 #[test]

@@ -213,11 +213,11 @@ fn a_job_whose_agent_is_killed_is_killed_with_a_reason() {
 
 /// The program itself dies with its tracer, but a moment after the last descriptor closes. To see into that
 /// moment, a process that is not killed waits for one of the same evicted pages.
-#[test]
-fn killing_the_monitor_and_the_agents_never_turns_an_evicted_page_into_zeros() {
+fn no_evicted_page_turns_into_zeros(kill: impl Fn(&Rack, u32)) {
     let rack = Rack::up("--compute 1");
     let (job, program, agent) = start_reader(&rack);
-    rack.freeze("compute-0");
+    let shim = procfs::shims(rack.pid("compute-0"))[0];
+    procfs::signal(shim, Signal::STOP);
     let (_folder, binary) = build("rack");
     let mut outsider =
         start(Command::new(binary).arg("read_from_outside").env("READER", program.to_string()));
@@ -226,12 +226,22 @@ fn killing_the_monitor_and_the_agents_never_turns_an_evicted_page_into_zeros() {
     wait_until("the outsider waits for a page", is_waiting);
 
     procfs::signal(agent, Signal::KILL);
-    rack.kill("compute-0");
+    kill(&rack, shim);
     wait_until("the program is dead", || !procfs::is_alive(program));
     let job = job.finish();
     assert!(!job.status.success() && job.stdout.is_empty(), "{job:?}");
     std::thread::sleep(std::time::Duration::from_millis(500));
     assert!(outsider.is_running() && is_waiting(), "{:?}", outsider.finish());
+}
+
+#[test]
+fn killing_the_monitor_and_the_agents_never_turns_an_evicted_page_into_zeros() {
+    no_evicted_page_turns_into_zeros(|rack, _| rack.kill("compute-0"));
+}
+
+#[test]
+fn killing_the_shim_and_the_agents_never_turns_an_evicted_page_into_zeros() {
+    no_evicted_page_turns_into_zeros(|_, shim| procfs::signal(shim, Signal::KILL));
 }
 
 #[test]

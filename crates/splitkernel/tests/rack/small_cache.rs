@@ -167,9 +167,11 @@ fn seen_from_outside_the_compute_node_stays_within_its_bound() {
     job.close_input();
     let monitor = rack.pid("compute-0");
     let highest = highest_while_running(&mut job, |_| {
-        let of_job = procfs::descendants(monitor).into_iter().map(procfs::private_bytes).max().unwrap_or(0);
+        let in_job =
+            procfs::descendants(monitor).into_iter().filter(|&pid| procfs::name_of(pid) != "job-shim");
+        let of_job = in_job.map(procfs::private_bytes).max().unwrap_or(0);
         assert!(of_job <= CACHE_BYTES, "the job has {of_job} bytes resident");
-        of_job + procfs::private_bytes(monitor)
+        of_job + rack.monitor_resident_bytes("compute-0")
     });
     assert_eq!(job.finish().succeeded(), "filled\nTrue\nTrue\n");
     let bound = CACHE_BYTES + 64 * MIB + MARKED_BYTES / 200;

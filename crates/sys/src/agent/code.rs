@@ -38,6 +38,22 @@ impl Area {
     pub const CANDIDATES: [Area; 3] =
         [Area(0x7e80_4000_0000), Area(0x5680_4000_0000), Area(0x0070_4000_0000)];
 
+    /// Makes sure that this process never has memory where an area can be.
+    ///
+    /// A write to an agent's area goes by its pid. If the job has freed that pid, one of our own threads may have it.
+    pub fn keep_ours_empty() -> std::io::Result<()> {
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
+        for area in Self::CANDIDATES {
+            // SAFETY: with this flag the call replaces no mapping.
+            let mapped =
+                unsafe { libc::mmap(area.0 as *mut _, Self::BYTES as usize, libc::PROT_NONE, flags, -1, 0) };
+            if mapped == libc::MAP_FAILED {
+                return Err(std::io::Error::last_os_error());
+            }
+        }
+        Ok(())
+    }
+
     pub fn range(self) -> Range<u64> {
         self.0..self.0 + Self::BYTES
     }
