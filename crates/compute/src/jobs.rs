@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,18 @@ impl Job {
             relays: Arc::new(Semaphore::new(RELAYS_MAX)),
             fate: watch::Sender::default(),
         }
+    }
+
+    /// Goes by this machine's monotonic clock, so it needs no manager, and no clock that is set can cut it short.
+    pub fn limit_time(self: &Arc<Self>, limit: Duration) {
+        let (job, mut fate) = (Arc::downgrade(self), self.fate.subscribe());
+        tokio::spawn(async move {
+            if tokio::time::timeout(limit, fate.wait_for(|fate| fate.has_exited)).await.is_err()
+                && let Some(job) = job.upgrade()
+            {
+                job.stop(JobState::Timeout, "it reached its time limit; ask for more with --time".into());
+            }
+        });
     }
 
     /// The first reason stands. Any thread may call this.

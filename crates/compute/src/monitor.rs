@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -147,6 +148,8 @@ impl Monitor {
                     let (attach, attached) = oneshot::channel();
                     let job = Arc::new(Job::new(virtual_node, attach));
                     if self.jobs.add(job.clone()) {
+                        spec.time_limit_seconds
+                            .inspect(|&seconds| job.limit_time(Duration::from_secs(seconds)));
                         tokio::spawn(Attempt { monitor: self.clone(), job, spec, array_task }.run(attached));
                     }
                 }

@@ -65,6 +65,11 @@ impl<S: StateMachine> Group<S> {
         self.0.status.subscribe()
     }
 
+    /// Says how badly this replica would serve the group's clients. A leader hands over to one with less.
+    pub fn set_handicap(&self, handicap: u32) {
+        self.0.succession.lock().set_handicap(handicap);
+    }
+
     /// Changes whenever commands have been applied here.
     pub fn applied(&self) -> watch::Receiver<u64> {
         self.0.machine.progress.subscribe()

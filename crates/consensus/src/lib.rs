@@ -6,6 +6,7 @@
 mod census;
 mod disk;
 mod group;
+mod handover;
 mod log;
 mod log_file;
 mod machine;
@@ -14,6 +15,7 @@ mod network;
 mod replica;
 mod sockets;
 mod status;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +23,7 @@ pub use group::{Group, GroupError};
 pub use machine::StateMachine;
 pub use sockets::proceed_without;
 pub use status::GroupStatus;
+pub use succession::{Fitness, Succession};
 
 /// An encoded command or reply. Raft needs no more, so it is compiled once for all state machines.
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]

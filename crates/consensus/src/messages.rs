@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::census::Answer;
-use crate::{LogId, MemberId, SnapshotMeta, Types, Vote};
+use crate::{Fitness, LogId, MemberId, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -19,6 +19,8 @@ pub enum Request {
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
     Snapshot(SnapshotPart),
+    Fitness,
+    TakeOver(TransferLeaderRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +38,7 @@ pub enum Response {
     Vote(VoteResponse<Types>),
     Append(Appended),
     Snapshot(SnapshotResponse<Types>),
+    Fitness(Fitness),
     Done,
     /// To the asker, this is the same as silence.
     Abstained,

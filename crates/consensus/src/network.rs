@@ -9,7 +9,10 @@ use futures::future::BoxFuture;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::v2::RaftNetworkV2;
 use openraft::network::{RPCOption, RaftNetworkFactory};
-use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
 use openraft::{AnyError, BasicNode};
 
 use crate::messages::{Request, Response, SnapshotPart};
@@ -17,6 +20,7 @@ use crate::{MemberId, Snapshot, Types, Vote};
 
 /// Generous, because a slow disk is no reason to send the same entries again. Elections do not wait for it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SNAPSHOT_PART_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 
@@ -97,6 +101,17 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         self.ask_for_vote(Request::PreVote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.0.call(Request::TakeOver(request), HANDOVER_TIMEOUT).await {
+            Some(Response::Done) => Ok(Ok(())),
+            _ => Err(no_answer().into()),
+        }
     }
 
     async fn full_snapshot(

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -23,7 +23,7 @@ use crate::machine::{Driver, Machine, StateMachine};
 use crate::messages::{Request, Response, SnapshotPart};
 use crate::network::{Connection, Connector, Network};
 use crate::status::GroupStatus;
-use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Types, Vote};
+use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Succession, Types, Vote};
 
 pub const FOUNDERS: usize = 3;
 const CENSUS_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -61,6 +61,8 @@ pub struct Replica<S: StateMachine> {
     pub log: Log,
     /// The newest log in the census, until this replica's own has reached it.
     pub owed_log: Mutex<Option<LogId>>,
+    pub succession: Mutex<Succession>,
+    pub started: Instant,
     excused: Mutex<BTreeSet<MemberId>>,
     incoming_snapshot: Mutex<Option<(Vote, SnapshotMeta, Vec<u8>)>>,
 }
@@ -77,6 +79,8 @@ impl<S: StateMachine> Replica<S> {
             raft: OnceLock::new(),
             log,
             owed_log: Mutex::default(),
+            succession: Mutex::default(),
+            started: Instant::now(),
             excused: Mutex::default(),
             incoming_snapshot: Mutex::default(),
         })
@@ -105,8 +109,10 @@ impl<S: StateMachine> Replica<S> {
         };
         *self.owed_log.lock() = newest_log;
         let config = Arc::new(config().validate()?);
-        let raft = Raft::new(self.me, config, Connector(network), log, Driver(self.machine.clone())).await?;
-        self.follow(self.raft.get_or_init(|| raft), newest_log).await
+        let raft =
+            Raft::new(self.me, config, Connector(network.clone()), log, Driver(self.machine.clone())).await?;
+        let raft = self.raft.get_or_init(|| raft);
+        tokio::try_join!(self.follow(raft, newest_log), self.yield_to_fitter(raft, &*network)).map(drop)
     }
 
     async fn take_census(&self, network: &dyn Network, candidates: Addresses) -> Verdict {
@@ -172,6 +178,14 @@ impl<S: StateMachine> Replica<S> {
                 raft.append_entries(request).await.ok().map(|result| Response::Append(result.into()))
             }
             (Request::Snapshot(part), Some(raft)) => self.receive_snapshot(raft, part).await,
+            (Request::Fitness, Some(_)) if self.status.borrow().caught_up => {
+                Some(Response::Fitness(self.succession.lock().fitness(self.started.elapsed())))
+            }
+            // Like an election, this must wait until the replica has all that it may have forgotten.
+            (Request::TakeOver(request), Some(raft)) if self.owed_log.lock().is_none() => {
+                self.take_over(raft, request).await;
+                Some(Response::Done)
+            }
             _ => None,
         };
         response.unwrap_or(Response::Abstained)

@@ -15,6 +15,8 @@ use crate::{LogId, MemberId, Types};
 const TICK: Duration = Duration::from_millis(40);
 /// A member or a quorum that has been silent this long is reported as missing.
 const SILENCE: Duration = Duration::from_millis(1000);
+/// Until then a missing member may simply be starting, and an override would be bad advice.
+const ORDINARY_RESTART: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 15 });
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct GroupStatus {
@@ -42,13 +44,18 @@ impl GroupStatus {
 impl<S: StateMachine> Replica<S> {
     pub fn report_missing(&self, missing: &BTreeSet<MemberId>) {
         let names: Vec<_> = missing.iter().map(|member| self.name_of(*member).to_string()).collect();
-        let waiting = format!(
-            "{} has restarted and cannot tell whether its disk is current until {} answers; start it, or if it is \
-             gone for good, run `splitkernel recover --without {}`, which may lose the latest changes",
+        let mut waiting = format!(
+            "{} has restarted and cannot tell whether its disk is current until {} answers",
             self.name_of(self.me),
             names.join(" and "),
-            names.join(","),
         );
+        if self.started.elapsed() > ORDINARY_RESTART {
+            waiting += &format!(
+                "; start it, or if it is gone for good, run `splitkernel recover --without {}`, which may lose the \
+                 latest changes",
+                names.join(",")
+            );
+        }
         self.publish(GroupStatus { waiting: Some(waiting), ..GroupStatus::default() });
     }
 

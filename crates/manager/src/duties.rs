@@ -1,15 +1,12 @@
-//! What the leader does unasked: it acts on the detector's verdicts, confirms fences, and watches the time.
+//! What the leader does unasked: it acts on the detector's verdicts, confirms fences, and cancels abandoned jobs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_membership::Heartbeats;
 use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
-use sk_protocol::job::Timestamp;
 use sk_protocol::manager::NodeStatus;
 use sk_protocol::storage::Disk;
-use sk_protocol::view::RackView;
 use sk_storage_client::StorageClient;
 use sk_transport::NodeContext;
 use tokio::task::{AbortHandle, JoinSet};
@@ -25,14 +22,12 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
 impl Monitor {
     pub async fn do_duties(self: &Arc<Self>, context: &NodeContext) -> anyhow::Result<()> {
-        // Replicas hear from each other as from any node. They never join, so they have no real incarnation.
-        let heartbeats = Heartbeats::start(context, replica_id(self.name), RackView::default())?;
         let storage = StorageClient::new(context.endpoint.clone(), &context.config);
         let mut group = self.group.watch();
         let mut leading = JoinSet::new();
         loop {
             let status = group.borrow_and_update().clone();
-            heartbeats.report(NodeStatus {
+            self.heartbeats.report(NodeStatus {
                 ready: status.caught_up,
                 note: status.waiting,
                 ..NodeStatus::default()
@@ -43,7 +38,7 @@ impl Monitor {
                 self.watched.lock().clear();
                 leading.spawn(self.clone().act_on_verdicts());
                 leading.spawn(self.clone().confirm_fences(storage.clone()));
-                leading.spawn(self.clone().watch_the_time());
+                leading.spawn(self.clone().cancel_abandoned_jobs());
             }
             group.changed().await?;
         }
@@ -59,12 +54,15 @@ impl Monitor {
             }
             for change in &changes {
                 match change {
-                    MemberChange::Suspect(node) => {
-                        tracing::warn!("suspecting {}, which is silent", node.name)
-                    }
-                    MemberChange::Restore(node) => tracing::info!("{} is heard again", node.name),
+                    MemberChange::Suspect(node) => match self.detector.lock().sickness(node.name) {
+                        Some(sickness) => {
+                            tracing::warn!(?sickness, "suspecting {}, which is sick", node.name)
+                        }
+                        None => tracing::warn!("suspecting {}, which is silent", node.name),
+                    },
+                    MemberChange::Restore(node) => tracing::info!("{} is back in service", node.name),
                     MemberChange::Fence { node, why } => tracing::warn!("fencing {}, which {why}", node.name),
-                    MemberChange::Ready(..) | MemberChange::Filled(..) => {}
+                    _ => {}
                 }
             }
             if self.propose(Command::Members(changes)).await.is_err() {
@@ -108,17 +106,12 @@ impl Monitor {
     }
 
     /// What fails here is simply found again in the next round.
-    async fn watch_the_time(self: Arc<Self>) {
+    async fn cancel_abandoned_jobs(self: Arc<Self>) {
         loop {
             let slept = Instant::now();
             sleep(CHORE_INTERVAL).await;
-            let (overdue, queued): (_, Vec<_>) = self.read(|state| {
-                (state.queue.overdue(Timestamp::now()), state.queue.queued_attached_jobs().collect())
-            });
+            let queued = self.read(|state| state.queue.queued_attached_jobs().collect());
             let abandoned = self.abandoned_among(queued, slept);
-            if !overdue.is_empty() {
-                let _ = self.propose(Command::Overdue(overdue)).await;
-            }
             if !abandoned.is_empty() {
                 let _ = self.propose(Command::Abandoned(abandoned)).await;
             }

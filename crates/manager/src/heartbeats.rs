@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sk_membership::spawn_urgent_thread;
 use sk_protocol::ids::{Epoch, NodeId, NodeName, Role};
-use sk_protocol::manager::{Echo, HEARTBEATS, Heartbeat, Unreachable};
+use sk_protocol::manager::{Echo, HEARTBEATS, Heartbeat, Unheard, Unreachable};
 use sk_transport::{Link, NodeContext, Payload};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -58,9 +58,18 @@ impl Hearing {
             let view = self.monitor.news.view.borrow().clone();
             let has_leader = group.borrow().leader.is_some();
             self.monitor.detector.lock().tick(started.elapsed(), &view, has_leader);
-            self.monitor.alarm.notify_one();
+            self.testify();
             sleep(detector::TICK).await;
         }
+    }
+
+    /// Tells the other replicas, and the group, whom this one does not hear.
+    fn testify(&self) {
+        let view = self.monitor.news.view.borrow().clone();
+        let testimony = self.monitor.detector.lock().testimony(&view);
+        self.monitor.group.set_handicap(testimony.len() as u32);
+        self.monitor.heartbeats.testify(testimony);
+        self.monitor.alarm.notify_one();
     }
 
     async fn follow(self: Arc<Self>, name: NodeName, link: Link) {
@@ -109,9 +118,12 @@ impl Hearing {
     }
 
     fn hear(self: &Arc<Self>, beat: Heartbeat) {
-        for &(peer, how) in &beat.unreachable {
-            if how == Unreachable::Refused {
-                self.probe(peer);
+        let refusals = beat.unreachable.iter().filter(|(_, how)| *how == Unreachable::Refused);
+        refusals.for_each(|&(peer, _)| self.probe(peer));
+        for &(node, _) in beat.unheard.iter().filter(|(_, unheard)| *unheard == Unheard::Refused) {
+            self.monitor.alarm.notify_one();
+            if node.name.role != Role::Manager {
+                self.probe(node);
             }
         }
         let mut detector = self.monitor.detector.lock();
@@ -148,7 +160,7 @@ impl Hearing {
                 let connection = timeout(PROBE_TIMEOUT, TcpStream::connect(&address)).await;
                 if matches!(connection, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
                     hearing.monitor.detector.lock().refused(node);
-                    hearing.monitor.alarm.notify_one();
+                    hearing.testify();
                     break;
                 }
                 sleep(Duration::from_millis(pause)).await;

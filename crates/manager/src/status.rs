@@ -1,6 +1,6 @@
 //! The rack as an operator sees it: what the replicas agree on, and what this one has heard since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sk_consensus::GroupStatus;
 use sk_protocol::config::RackConfig;
@@ -9,7 +9,7 @@ use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus};
 use sk_protocol::placement::COPIES;
 use sk_protocol::view::MemberState;
 
-use crate::detector::Detector;
+use crate::detector::{Detector, Sickness};
 use crate::duties::replica_id;
 use crate::monitor::Monitor;
 use crate::state::RackState;
@@ -51,6 +51,11 @@ impl Survey<'_> {
             problems.push("no storage node is up".into());
         }
         let fully_replicated = problems.is_empty() && self.group.leader.is_some();
+        problems.extend(nodes.iter().filter_map(|node| self.sickness(node)));
+        problems.extend(self.bad_links(&nodes));
+        let warning =
+            |node: &NodeInfo| Some(format!("{}: {}", node.name, self.heard(node.name)?.warning.as_ref()?));
+        problems.extend(without_repeats(nodes.iter().filter_map(warning)));
         let has_no_compute = members.usable(Role::Compute).next().is_none();
         let hold =
             members.admission_hold().or(has_no_compute.then_some("no compute node is up and taking jobs"));
@@ -100,7 +105,7 @@ impl Survey<'_> {
             cpus: member.map_or(0, |member| member.cpus),
             allocated_cpus,
             jobs,
-            note: status.note,
+            note: status.warning.or(status.note),
             details: status.details,
         }
     }
@@ -120,8 +125,40 @@ impl Survey<'_> {
             Some(MemberState::Up) if status.ready && members.is_ready(name) => NodeState::Up,
             Some(MemberState::Draining) if is_drained() => NodeState::Drained,
             Some(MemberState::Draining) => NodeState::Draining,
+            Some(MemberState::Suspected) if self.detector.sickness(name).is_some() => NodeState::Sick,
             _ => NodeState::Joining,
         }
+    }
+
+    fn sickness(&self, node: &NodeInfo) -> Option<String> {
+        let name = node.name;
+        self.state.members.view.members.get(&name).filter(|member| member.state == MemberState::Suspected)?;
+        if node.state == NodeState::Down {
+            return Some(format!("{name} is silent"));
+        }
+        Some(match self.detector.sickness(name)? {
+            Sickness::Links(peers) => {
+                format!("{name} is sick, and gets no work: its links to {} are cut or slow", some_of(&peers))
+            }
+            Sickness::Probation(wait) => format!(
+                "{name} is sick: it keeps failing, and gets no work until it has been well for {} s more, or is restarted",
+                wait.as_secs() + 1
+            ),
+        })
+    }
+
+    /// Those that no sick node explains.
+    fn bad_links(&self, nodes: &[NodeInfo]) -> Vec<String> {
+        let is_sick = |name| nodes.iter().any(|node| node.name == name && node.state == NodeState::Sick);
+        let mut by_reporter = BTreeMap::<_, BTreeSet<_>>::new();
+        for link in self.detector.bad_links().filter(|link| !is_sick(link.reporter) && !is_sick(link.accused))
+        {
+            by_reporter.entry((link.reporter, link.is_cut)).or_default().insert(link.accused);
+        }
+        let line = |((reporter, is_cut), peers): ((NodeName, bool), BTreeSet<NodeName>)| {
+            format!("{reporter}: the link to {} is {}", some_of(&peers), if is_cut { "cut" } else { "slow" })
+        };
+        without_repeats(by_reporter.into_iter().map(line))
     }
 
     /// A loss counts from the moment this replica hears of it, before the others have agreed.
@@ -153,6 +190,14 @@ impl Survey<'_> {
             }
             _ => None,
         }
+    }
+}
+
+fn some_of(nodes: &BTreeSet<NodeName>) -> String {
+    let named: Vec<_> = nodes.iter().take(3).map(NodeName::to_string).collect();
+    match nodes.len() - named.len() {
+        0 => named.join(", "),
+        more => format!("{} and {more} more", named.join(", ")),
     }
 }
 

@@ -1,22 +1,25 @@
-//! The heartbeat thread: a link to each replica of the manager, and pings to peers that seem out of reach.
+//! The heartbeat thread: a link to each replica of the manager.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::future::{Fuse, FusedFuture, FutureExt};
+use parking_lot::Mutex;
 use sk_protocol::ids::{NodeId, NodeName, Role};
-use sk_protocol::manager::{Echo, HEARTBEAT_INTERVAL, HEARTBEATS, Heartbeat, NodeStatus, PINGS, Unreachable};
+use sk_protocol::manager::{
+    Echo, HEARTBEAT_INTERVAL, HEARTBEATS, Heartbeat, NodeStatus, Unheard, Unreachable,
+};
 use sk_protocol::view::RackView;
-use sk_transport::{AsyncReader, AsyncWriter, Endpoint, NodeContext};
+use sk_transport::{AsyncReader, AsyncWriter, Endpoint, Link, NodeContext};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-/// After a cut has healed, TCP's own backoff could leave the old connection dead for minutes.
-const ECHO_TIMEOUT: Duration = Duration::from_secs(3);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Echoes come once a second. After an outage, TCP's backoff could leave the old link silent for as long again.
+const ECHO_TIMEOUT: Duration = Duration::from_millis(1500);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-const PING_PAUSE: Duration = Duration::from_millis(400);
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(2);
 const URGENT_NICE: i32 = -15;
 
 /// Starts a thread for work whose delay would look like a failure. It runs ahead of others, where that is allowed.
@@ -35,17 +38,24 @@ pub struct Heartbeats {
     thread: Handle,
     /// What the next beat will say. Receivers are woken only by what cannot wait for it.
     next: watch::Sender<Heartbeat>,
+    last_echo: Mutex<Instant>,
     pub(crate) view: watch::Sender<Arc<RackView>>,
 }
 
 impl Heartbeats {
     pub fn start(context: &NodeContext, node: NodeId, view: RackView) -> io::Result<Arc<Self>> {
-        let next =
-            Heartbeat { node, epoch: view.epoch, status: NodeStatus::default(), unreachable: Vec::new() };
+        let next = Heartbeat {
+            node,
+            epoch: view.epoch,
+            status: NodeStatus::default(),
+            unreachable: Vec::new(),
+            unheard: Vec::new(),
+        };
         let heartbeats = Arc::new(Self {
             endpoint: context.endpoint.clone(),
             thread: spawn_urgent_thread("heartbeats")?,
             next: watch::Sender::new(next),
+            last_echo: Mutex::new(Instant::now()),
             view: watch::Sender::new(Arc::new(view)),
         });
         for (replica, config) in context.config.nodes_of(Role::Manager) {
@@ -71,53 +81,63 @@ impl Heartbeats {
         self.learn(view);
     }
 
-    /// Reports the peer in every beat from now on, until a ping gets through.
-    pub(crate) fn unreachable(self: &Arc<Self>, peer: NodeId, how: Unreachable) {
-        let mut is_new = false;
+    /// A replica's word on the nodes that it does not hear. News of a crash is sent at once.
+    pub fn testify(&self, unheard: Vec<(NodeId, Unheard)>) {
         self.next.send_if_modified(|next| {
-            match next.unreachable.iter_mut().find(|(known, _)| known.name == peer.name) {
-                Some(known) => {
-                    std::mem::replace(known, (peer, how)) != (peer, how) && how == Unreachable::Refused
-                }
-                None => {
-                    is_new = true;
-                    next.unreachable.push((peer, how));
-                    true
-                }
-            }
+            let is_urgent =
+                unheard.iter().any(|entry| entry.1 == Unheard::Refused && !next.unheard.contains(entry));
+            next.unheard = unheard;
+            is_urgent
         });
-        if is_new {
-            self.thread.spawn(self.clone().ping_until_reached(peer.name));
-        }
     }
 
-    async fn ping_until_reached(self: Arc<Self>, peer: NodeName) {
-        loop {
-            sleep(PING_PAUSE).await;
-            let Some(address) = self.view.borrow().members.get(&peer).map(|member| member.address.clone())
-            else {
-                break;
-            };
-            if let Ok(Ok(_)) = timeout(CONNECT_TIMEOUT, self.endpoint.connect(peer, &address, PINGS)).await {
-                break;
-            }
-        }
-        self.next.send_modify(|next| next.unreachable.retain(|(known, _)| known.name != peer));
+    /// Reports the peer in every beat from now on, or with `None`, no longer.
+    pub(crate) fn complain(&self, peer: NodeId, how: Option<Unreachable>) {
+        self.next.send_if_modified(|next| {
+            let old = next.unreachable.extract_if(.., |(known, _)| *known == peer).last();
+            next.unreachable.extend(how.map(|how| (peer, how)));
+            old.map(|(_, how)| how) != how
+        });
     }
 
+    pub(crate) fn complains_of(&self, peer: NodeId) -> bool {
+        self.next.borrow().unreachable.iter().any(|(known, _)| *known == peer)
+    }
+
+    pub(crate) fn is_in_touch(&self) -> bool {
+        self.last_echo.lock().elapsed() < OUT_OF_TOUCH_AFTER
+    }
+
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.thread.spawn(task);
+    }
+
+    /// A link that has gone quiet is kept until a new one is made, since it may only be slow.
     async fn keep_link(self: Arc<Self>, replica: NodeName, address: String) {
+        let echoes = Notify::new();
+        let mut current = std::pin::pin!(Fuse::terminated());
         loop {
-            if let Err(error) = self.use_link(replica, &address).await {
+            let is_open = !current.is_terminated();
+            let replacement = async {
+                while is_open && timeout(ECHO_TIMEOUT, echoes.notified()).await.is_ok() {}
+                self.endpoint.connect(replica, &address, HEARTBEATS).await
+            };
+            let failure: Option<io::Error> = tokio::select! {
+                outcome = &mut current => Result::err(outcome),
+                link = replacement => {
+                    link.map(|link| current.set(self.use_link(link, &echoes).fuse())).err().map(Into::into)
+                }
+            };
+            if let Some(error) = failure {
                 tracing::debug!(%replica, %error, "a heartbeat link failed");
+                sleep(RECONNECT_PAUSE).await;
             }
-            sleep(RECONNECT_PAUSE).await;
         }
     }
 
-    async fn use_link(&self, replica: NodeName, address: &str) -> io::Result<()> {
-        let link = timeout(CONNECT_TIMEOUT, self.endpoint.connect(replica, address, HEARTBEATS)).await??;
+    async fn use_link(&self, link: Link, echoes: &Notify) -> io::Result<()> {
         let (reader, writer) = link.into_async()?.split();
-        tokio::try_join!(self.send_beats(writer), self.receive_echoes(reader)).map(drop)
+        tokio::try_join!(self.send_beats(writer), self.receive_echoes(reader, echoes)).map(drop)
     }
 
     async fn send_beats(&self, mut link: AsyncWriter) -> io::Result<()> {
@@ -130,8 +150,10 @@ impl Heartbeats {
         }
     }
 
-    async fn receive_echoes(&self, mut link: AsyncReader) -> io::Result<()> {
-        while let Some(echo) = timeout(ECHO_TIMEOUT, link.receive::<Echo>()).await?? {
+    async fn receive_echoes(&self, mut link: AsyncReader, echoes: &Notify) -> io::Result<()> {
+        while let Some(echo) = link.receive::<Echo>().await? {
+            *self.last_echo.lock() = Instant::now();
+            echoes.notify_one();
             if let Some(view) = echo.view {
                 self.learn(postcard::from_bytes(&view).map_err(io::Error::other)?);
             }

@@ -4,6 +4,7 @@ mod client;
 mod heartbeat;
 mod membership;
 mod observer;
+mod probes;
 mod route;
 
 pub use client::{ManagerClient, Orders};

@@ -3,28 +3,28 @@
 use std::sync::Arc;
 
 use sk_protocol::ids::NodeId;
-use sk_protocol::manager::{NodeStatus, PINGS, Request, Token, Unreachable};
-use sk_protocol::view::RackView;
+use sk_protocol::manager::{NodeStatus, Request, Token};
+use sk_protocol::view::{MemberState, RackView};
 use sk_transport::{CallError, NodeContext};
 use tokio::sync::watch;
 
 use crate::client::ManagerClient;
 use crate::heartbeat::Heartbeats;
+use crate::probes::{Prober, answer_probes};
 
 /// Heartbeats go on for as long as the process lives.
 #[derive(Clone)]
 pub struct Membership {
     manager: ManagerClient,
     heartbeats: Arc<Heartbeats>,
+    prober: Arc<Prober>,
     application: Arc<dyn Fn() -> Request + Send + Sync>,
 }
 
 impl Membership {
     /// Waits for the manager, and becomes a new incarnation. That fences the one before.
     pub async fn join(context: &NodeContext, capacity_bytes: u64, cpus: u32) -> anyhow::Result<Self> {
-        let mut pings = context.listener.accept(PINGS);
-        tokio::spawn(async move { while pings.recv().await.is_some() {} });
-
+        answer_probes(context);
         let (name, address) = (context.name, context.node().address.clone());
         let application = Arc::new(move || Request::Join {
             token: Token(rand::random()),
@@ -36,7 +36,8 @@ impl Membership {
         let manager = ManagerClient::new(&context.endpoint, &context.config);
         let (node, view) = manager.join(application()).await?;
         tracing::info!(incarnation = %node.incarnation, "joined the rack");
-        Ok(Self { manager, heartbeats: Heartbeats::start(context, node, view)?, application })
+        let heartbeats = Heartbeats::start(context, node, view)?;
+        Ok(Self { manager, prober: Prober::start(context, heartbeats.clone()), heartbeats, application })
     }
 
     /// Becomes a new incarnation, which is not ready until it reports so.
@@ -71,13 +72,18 @@ impl Membership {
         self.heartbeats.report(status);
     }
 
-    /// Says that a call to a peer failed. Never blocks, and a false alarm does no harm.
+    /// Says that a call to a peer failed or is late. Never blocks, and a false alarm does no harm.
     ///
-    /// The manager checks at once whether the peer has crashed. If both nodes live and the peer stays out of reach,
-    /// it fences one of them.
+    /// The manager checks at once whether the peer has crashed. If both nodes live and the link stays bad, it takes
+    /// one of them out of service.
     pub fn unreachable(&self, peer: NodeId, error: &CallError) {
-        let how = if error.is_refused_or_reset() { Unreachable::Refused } else { Unreachable::Silent };
-        self.heartbeats.unreachable(peer, how);
+        if error.is_refused_or_reset() { self.prober.was_refused_by(peer) } else { self.prober.check(peer) }
+    }
+
+    /// Whether the manager counts on this node, as far as it can tell.
+    pub fn is_in_good_standing(&self) -> bool {
+        let state = self.view().members.get(&self.id().name).map(|member| member.state);
+        self.heartbeats.is_in_touch() && matches!(state, Some(MemberState::Up | MemberState::Draining))
     }
 
     pub fn manager(&self) -> &ManagerClient {

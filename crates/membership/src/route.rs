@@ -7,13 +7,15 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
-use sk_protocol::manager::{LONG_POLL, ManagerRpc, Request, Response};
+use sk_protocol::manager::{LONG_POLL, ManagerRelayRpc, ManagerRpc, Request, Response};
 use sk_transport::{CallError, Client, Endpoint};
 use tokio::time::{Instant, sleep_until};
 
 /// A silent leader may be frozen or only slow, so we keep listening to it while we ask the others.
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(150);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// If a follower still names a leader by then, our own link to that may be cut.
+const RELAY_AFTER: Duration = Duration::from_millis(400);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// An election is over by then, so a longer wait is worth explaining.
 const EXPLAIN_AFTER: Duration = Duration::from_millis(2500);
@@ -35,14 +37,18 @@ pub struct Waiting<'a> {
 
 pub struct Route {
     replicas: Vec<Client<ManagerRpc>>,
+    relays: Vec<Client<ManagerRelayRpc>>,
     last_answered: AtomicUsize,
 }
 
 impl Route {
     pub fn new(endpoint: &Endpoint, config: &RackConfig) -> Self {
-        let replicas =
-            config.nodes_of(Role::Manager).map(|(name, node)| endpoint.client(name, &node.address));
-        Self { replicas: replicas.collect(), last_answered: AtomicUsize::new(0) }
+        let managers = || config.nodes_of(Role::Manager);
+        Self {
+            replicas: managers().map(|(name, node)| endpoint.client(name, &node.address)).collect(),
+            relays: managers().map(|(name, node)| endpoint.client(name, &node.address)).collect(),
+            last_answered: AtomicUsize::new(0),
+        }
     }
 
     /// The request may be delivered many times.
@@ -52,7 +58,11 @@ impl Route {
         let others_at = started + ASK_OTHERS_AFTER + if held { LONG_POLL } else { Duration::ZERO };
         let first = self.last_answered.load(Ordering::Relaxed);
         let mut plans: Vec<_> = (0..self.replicas.len())
-            .map(|index| Plan { due: Some(if index == first { started } else { others_at }), asked: false })
+            .map(|index| Plan {
+                due: Some(if index == first { started } else { others_at }),
+                asked: false,
+                relays: false,
+            })
             .collect();
         let mut calls = FuturesUnordered::new();
         let (mut excuse, mut explained) = (Excuse::default(), false);
@@ -61,7 +71,13 @@ impl Route {
             for (index, replica) in self.replicas.iter().enumerate() {
                 if plans[index].take_if_due(now) {
                     let request = aged(request, now - started);
-                    calls.push(async move { (index, replica.call(request, CALL_TIMEOUT).await) });
+                    let relay = plans[index].relays.then(|| &self.relays[index]);
+                    calls.push(async move {
+                        match relay {
+                            Some(relay) => (index, relay.call(request, CALL_TIMEOUT).await),
+                            None => (index, replica.call(request, CALL_TIMEOUT).await),
+                        }
+                    });
                 }
             }
             if waiting.patience.is_some_and(|patience| now - started > patience) {
@@ -77,6 +93,7 @@ impl Route {
             };
             match response {
                 Ok(Response::NotLeader { leader, reason }) => {
+                    plans[index].relays = leader.is_some() && started.elapsed() > RELAY_AFTER;
                     excuse.stated = reason.or(excuse.stated);
                     self.try_elsewhere(&mut plans, index, leader);
                 }
@@ -110,6 +127,8 @@ struct Plan {
     /// When to ask it next, unless a call to it is under way.
     due: Option<Instant>,
     asked: bool,
+    /// Whether to have it pass the request on to its leader.
+    relays: bool,
 }
 
 impl Plan {

@@ -19,9 +19,12 @@ use tokio::time::{sleep, timeout};
 use crate::{Outbox, Parcel, Receiver, Sender, Writing};
 
 /// A link that has carried something is pinged this long afterwards. An idle one costs nothing.
-const PING_DELAY: Duration = Duration::from_millis(500);
-/// Longer than the manager needs to notice a frozen node, so this fires for cut links.
+const PING_DELAY: Duration = Duration::from_millis(200);
+/// A ping waits behind pages, so one that takes this long is only a reason to have the link probed.
+const LATE_AFTER: Duration = Duration::from_millis(300);
+/// A link that is silent for this long is made again, which escapes TCP's backoff.
 const PATIENCE: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 
 pub trait LinkOwner: Send + Sync + 'static {
@@ -54,6 +57,7 @@ struct Outgoing {
     has_sent: AtomicBool,
     first_sent: Notify,
     messages_heard: AtomicU64,
+    pongs_heard: AtomicU64,
     forgotten: Notify,
 }
 
@@ -99,7 +103,8 @@ impl Route {
     async fn maintain(self, peer: NodeId, link: Arc<Outgoing>) {
         let redial = async {
             while let Some(address) = self.address_once_serving(peer).await {
-                let error = match timeout(PATIENCE, self.connect(peer, &address)).await {
+                let connect = timeout(PATIENCE, self.connect(peer, &address));
+                let error = match self.report_if_late(peer, connect).await {
                     Ok(Ok((receiver, writing))) => self.converse(peer, &link, receiver, writing).await,
                     Ok(Err(error)) => error,
                     Err(_) => CallError::TimedOut,
@@ -117,11 +122,23 @@ impl Route {
         link.sender.close();
     }
 
+    async fn report_if_late<T>(&self, peer: NodeId, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        if let Ok(outcome) = timeout(LATE_AFTER, &mut work).await {
+            return outcome;
+        }
+        self.membership.unreachable(peer, &CallError::TimedOut);
+        work.await
+    }
+
     async fn address_once_serving(&self, peer: NodeId) -> Option<String> {
         let mut views = self.membership.watch();
         let serving = views.wait_for(|view| {
             let state = view.members.get(&peer.name).map(|member| member.state);
-            matches!(state, Some(MemberState::Up | MemberState::Draining)) && !view.is_fenced(peer)
+            // A suspected node stays in a chain if it has the last copy.
+            let is_needed = || view.placement.groups.iter().any(|group| group.holders.contains(&peer));
+            (matches!(state, Some(MemberState::Up | MemberState::Draining)) || is_needed())
+                && !view.is_fenced(peer)
         });
         Some(serving.await.ok()?.members[&peer.name].address.clone())
     }
@@ -150,13 +167,14 @@ impl Route {
             loop {
                 let message = receiver.message().await?;
                 link.messages_heard.fetch_add(1, Ordering::Relaxed);
+                link.pongs_heard.fetch_add(matches!(message, Upstream::Pong).into(), Ordering::Relaxed);
                 owner.receive(peer, message);
             }
         };
         let outcome: io::Result<()> = tokio::select! {
             outcome = listen => outcome,
             outcome = link.sender.run() => outcome,
-            outcome = link.watch_for_silence() => outcome,
+            outcome = link.watch_for_silence(|| self.membership.unreachable(peer, &CallError::TimedOut)) => outcome,
         };
         outcome.err().map_or(CallError::Reset, CallError::from)
     }
@@ -164,20 +182,26 @@ impl Route {
 
 impl Outgoing {
     /// Any answer will do as a sign of life, because a ping may wait behind many pages.
-    async fn watch_for_silence(&self) -> io::Result<()> {
+    async fn watch_for_silence(&self, is_late: impl Fn()) -> io::Result<()> {
+        let counts = || [&self.messages_heard, &self.pongs_heard].map(|count| count.load(Ordering::Relaxed));
         loop {
             sleep(PING_DELAY).await;
             self.has_sent.store(false, Ordering::Relaxed);
-            let heard = self.messages_heard.load(Ordering::Relaxed);
+            let [mut messages, pongs] = counts();
             self.sender.queue(Parcel::of(&Downstream::Ping));
             self.sender.flush();
-            let mut waited = Duration::ZERO;
-            while self.messages_heard.load(Ordering::Relaxed) == heard {
-                if waited >= PATIENCE {
+            let (mut waited, mut silence) = (Duration::ZERO, Duration::ZERO);
+            while counts()[1] == pongs {
+                if silence >= PATIENCE {
                     return Err(ErrorKind::TimedOut.into());
                 }
-                sleep(PING_DELAY).await;
-                waited += PING_DELAY;
+                if waited >= LATE_AFTER {
+                    is_late();
+                }
+                sleep(POLL_INTERVAL).await;
+                waited += POLL_INTERVAL;
+                let before = std::mem::replace(&mut messages, counts()[0]);
+                silence = if before == messages { silence + POLL_INTERVAL } else { Duration::ZERO };
             }
             self.first_sent.notified().await;
         }

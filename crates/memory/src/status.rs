@@ -58,6 +58,7 @@ fn describe(monitor: &Monitor) -> NodeStatus {
         ready: true,
         fully_replicated: note.is_none(),
         note: note.map(String::from),
+        warning: None,
         details: details.into(),
         filled,
     }

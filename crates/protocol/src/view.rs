@@ -1,6 +1,6 @@
 //! The manager's numbered picture of the rack, which every node follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub struct Member {
     pub state: MemberState,
     pub capacity_bytes: u64,
     pub cpus: u32,
+    /// For a suspected memory node, the memory nodes that it has no working link with, and so cannot copy to.
+    pub cut_from: BTreeSet<NodeName>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +41,7 @@ pub enum MemberState {
     Up,
     /// Serving, but giving its data away or taking no new jobs.
     Draining,
-    /// Silent or unreachable. It keeps its data, and may come back as the same incarnation.
+    /// Silent, or sick: cut off from others, slow or flapping. It keeps its data, and may come back as the same incarnation.
     Suspected,
     /// Gone for good. It can only come back as a new incarnation.
     Fenced,

@@ -20,7 +20,6 @@ const TIMING: Timing = Timing {
     suspect_after: Duration::from_millis(200),
     fence_compute_after: Duration::from_millis(700),
     fence_others_after: Duration::from_millis(1500),
-    cut_after: Duration::from_millis(600),
 };
 
 pub struct Manager {
@@ -35,7 +34,7 @@ impl Manager {
     pub fn new(group_count: u16) -> Self {
         let mut state = RackState::default();
         Arc::make_mut(&mut state.members.view).placement = PlacementMap::with_groups(group_count);
-        Self { state, detector: Detector::new(TIMING), proposed: Vec::new(), joins: 0 }
+        Self { state, detector: Detector::new(MANAGER, 1, TIMING), proposed: Vec::new(), joins: 0 }
     }
 
     pub fn view(&self) -> &Arc<RackView> {
@@ -80,7 +79,7 @@ impl World {
                 MemberChange::Suspect(_) => "suspicions",
                 MemberChange::Fence { .. } => "fences",
                 MemberChange::Filled(..) => "reports of finished copies",
-                MemberChange::Restore(_) | MemberChange::Ready(..) => "nodes restored or ready",
+                _ => "nodes restored or ready",
             };
             self.note(what, format_args!("{change:?}"));
         }
@@ -99,7 +98,13 @@ impl World {
                 let filled = self.memory.get(&name).map(|machine| machine.node.filled()).unwrap_or_default();
                 let status = NodeStatus { ready: true, filled, ..NodeStatus::default() };
                 let unreachable = self.unreachable_from(node);
-                self.manager.detector.heard(Heartbeat { node, epoch: view.epoch, status, unreachable });
+                self.manager.detector.heard(Heartbeat {
+                    node,
+                    epoch: view.epoch,
+                    status,
+                    unreachable,
+                    unheard: Vec::new(),
+                });
             }
         }
         self.manager.proposed = self.manager.detector.verdicts(&self.manager.state.members);

@@ -14,8 +14,8 @@ const ASK_OTHERS_AFTER: Duration = Duration::from_millis(300);
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
-/// Longer than an election: if others still name a leader that we cannot reach, the link is cut.
-const RELAY_AFTER: Duration = Duration::from_secs(2);
+/// As long as an election: if others still name a leader that we cannot reach, the link is cut.
+const RELAY_AFTER: Duration = Duration::from_secs(1);
 const RELAY_FOR: Duration = Duration::from_secs(10);
 
 /// The way by which the last answer came.

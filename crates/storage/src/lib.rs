@@ -13,7 +13,9 @@ mod status;
 mod store;
 mod upkeep;
 
+pub use leader::Silences;
 pub use monitor::run;
+pub use names::{Command, Names};
 
 /// Covers chunk files, packs, and the encoding of the names group's state and commands.
 ///

@@ -2,9 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use sk_consensus::Succession;
 use sk_membership::Membership;
 use sk_protocol::manager::NodeStatus;
-use sk_protocol::storage::{DiskReport, NamesReply, Standing};
+use sk_protocol::storage::{CHUNK_BYTES_MAX, DiskReport, NamesReply, Standing};
 
 use crate::monitor::Monitor;
 
@@ -19,6 +20,7 @@ pub async fn report_to_manager(monitor: &Monitor) -> anyhow::Result<()> {
     tokio::select! {
         failure = stay_a_member(&membership) => failure,
         () = follow_view(monitor, &membership) => Ok(()),
+        () = own_up_to_sickness(monitor, &membership) => Ok(()),
         () = keep_reporting(monitor, &membership) => Ok(()),
     }
 }
@@ -28,6 +30,14 @@ async fn stay_a_member(membership: &Membership) -> anyhow::Result<()> {
     loop {
         membership.fenced().await;
         membership.rejoin().await?;
+    }
+}
+
+/// A node that many cannot reach, or that hears no manager, should not lead the names group.
+async fn own_up_to_sickness(monitor: &Monitor, membership: &Membership) {
+    loop {
+        monitor.group.set_handicap((!membership.is_in_good_standing()).into());
+        tokio::time::sleep(Succession::TICK).await;
     }
 }
 
@@ -106,6 +116,8 @@ fn describe(monitor: &Monitor, standing: Option<&Standing>) -> NodeStatus {
         ready,
         fully_replicated: shortfall.is_none(),
         note: group.waiting.clone().filter(|_| !is_spare).or(shortfall),
+        warning: (!monitor.store.has_room_for(CHUNK_BYTES_MAX as u64))
+            .then(|| "the disk is full; delete files, free space on it, or add a storage node".into()),
         details: details.chain(roles.map(|(name, value)| (name.into(), value.into()))).collect(),
         ..NodeStatus::default()
     }

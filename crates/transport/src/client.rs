@@ -20,6 +20,10 @@ const QUEUED_REQUESTS: usize = 64;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// A machine that lost power with our request in its memory resets the connection only when we send something.
 const NUDGE_AFTER: Duration = Duration::from_secs(2);
+/// For both ends of a connection that carries calls.
+pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// A little longer than a long poll.
+const TROUBLE_AFTER: Duration = Duration::from_millis(1200);
 
 /// Calls one service of one node. Clones share a connection, which is made again when it breaks.
 ///
@@ -89,7 +93,15 @@ impl<R: Rpc> Client<R> {
         let frame = Frame::encode(self.target.next_call.fetch_add(1, Ordering::Relaxed), &request)?;
         drop(request);
         let connection = self.connection();
-        match tokio::time::timeout(timeout, connection.exchange(frame)).await {
+        let mut exchange = std::pin::pin!(connection.exchange(frame));
+        let mut outcome = tokio::time::timeout(timeout.min(TROUBLE_AFTER), &mut exchange).await;
+        if !matches!(outcome, Ok(Ok(_))) {
+            self.target.endpoint.had_trouble_with(self.target.name);
+        }
+        if outcome.is_err() && timeout > TROUBLE_AFTER {
+            outcome = tokio::time::timeout(timeout - TROUBLE_AFTER, exchange).await;
+        }
+        match outcome {
             Ok(response) => Ok(response?.decode()?),
             Err(_) => {
                 let mut calls = connection.calls.lock();
@@ -157,11 +169,17 @@ impl Driver {
     async fn run(mut self, endpoint: Endpoint, name: NodeName, address: String, service: Service) {
         let link = endpoint.connect(name, &address, service).await;
         let failure = self.pump(link).await.err();
+        if failure.is_some() {
+            // Its callers may all have left for other nodes.
+            endpoint.had_trouble_with(name);
+        }
         self.calls.lock().failure = failure;
     }
 
     async fn pump(&mut self, link: Result<Link, CallError>) -> Result<(), CallError> {
-        let (mut reader, mut writer) = link?.into_async()?.split();
+        let link = link?;
+        link.break_if_stuck_for(STUCK_AFTER);
+        let (mut reader, mut writer) = link.into_async()?.split();
         tokio::select! {
             result = receive_responses(&self.calls, &mut reader) => result,
             result = send_requests(&self.calls, &mut self.queue, &mut writer) => result,

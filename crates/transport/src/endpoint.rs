@@ -3,9 +3,11 @@
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use sk_protocol::ids::NodeName;
 use sk_protocol::job::User;
 use sk_protocol::rpc::{Rpc, Service};
@@ -17,6 +19,10 @@ use crate::{CallError, Client, Credential, CredentialError, Link, Peer, relay};
 
 /// The longest that making a connection may take, unless the caller is less patient.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The kernel repeats a lost SYN only after a second or more, and so would miss the end of an outage by as much.
+const SYN_INTERVAL: Duration = Duration::from_millis(250);
+
+type Observer = Box<dyn Fn(NodeName) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Endpoint {
@@ -24,6 +30,7 @@ pub struct Endpoint {
     route: Route,
     pub(crate) trusted_network: bool,
     pub(crate) version: u32,
+    trouble_observer: Arc<OnceLock<Observer>>,
 }
 
 #[derive(Clone)]
@@ -43,6 +50,7 @@ impl Endpoint {
             route: Route::Direct(tls),
             trusted_network,
             version: sk_protocol::VERSION,
+            trouble_observer: Arc::default(),
         })
     }
 
@@ -58,6 +66,7 @@ impl Endpoint {
             route: Route::Relayed(socket.into()),
             trusted_network: false,
             version: sk_protocol::VERSION,
+            trouble_observer: Arc::default(),
         }
     }
 
@@ -75,6 +84,15 @@ impl Endpoint {
     /// Claims another protocol version, to check how a rack treats an older or newer build.
     pub fn speaking_version(self, version: u32) -> Self {
         Self { version, ..self }
+    }
+
+    /// `observer` is told of each peer to which a call fails or is slow, by this endpoint and all its clones.
+    pub fn on_trouble(&self, observer: impl Fn(NodeName) + Send + Sync + 'static) {
+        _ = self.trouble_observer.set(Box::new(observer));
+    }
+
+    pub(crate) fn had_trouble_with(&self, peer: NodeName) {
+        self.trouble_observer.get().inspect(|observer| observer(peer));
     }
 
     /// Costs nothing until the first call.
@@ -112,7 +130,7 @@ impl Endpoint {
 
     async fn dial(&self, name: NodeName, address: &str, hello: Hello) -> Result<Link, CallError> {
         let connect = async {
-            let socket = tokio::net::TcpStream::connect(address).await?.into_std()?;
+            let socket = open_socket(address).await?.into_std()?;
             Dial::new(self, name, hello, socket)?.finish().await
         };
         tokio::time::timeout(CONNECT_TIMEOUT, connect).await.unwrap_or(Err(CallError::TimedOut))
@@ -138,5 +156,17 @@ impl Endpoint {
             }
         }
         Err(failure)
+    }
+}
+
+/// Goes on making attempts, side by side, until one is answered.
+async fn open_socket(address: &str) -> io::Result<tokio::net::TcpStream> {
+    let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(tokio::net::TcpStream::connect(&addresses[..]));
+        if let Ok(Some(outcome)) = tokio::time::timeout(SYN_INTERVAL, attempts.next()).await {
+            return outcome;
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::Connection;
@@ -24,6 +25,13 @@ pub struct Link {
 impl Link {
     pub(crate) fn new(socket: TcpStream, tls: Option<Connection>) -> Self {
         Self { socket: Arc::new(socket), tls: tls.map(|tls| Arc::new(Mutex::new(tls))), allowance: None }
+    }
+
+    /// Breaks the link once bytes have gone unacknowledged for this long. After an outage a new link works at once,
+    /// while TCP's backoff may keep an old one silent for as long again, or for ever if outages recur.
+    pub(crate) fn break_if_stuck_for(&self, limit: Duration) {
+        // A job's link to its own compute node is no TCP socket, and has no outages.
+        _ = rustix::net::sockopt::set_tcp_user_timeout(&self.socket, limit.as_millis() as u32);
     }
 
     /// The link starts out blocking.

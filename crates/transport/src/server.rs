@@ -6,6 +6,7 @@ use std::sync::Arc;
 use sk_protocol::rpc::Rpc;
 use tokio::sync::{Semaphore, mpsc};
 
+use crate::client::STUCK_AFTER;
 use crate::frame::{Frame, MAX_FRAME_BYTES};
 use crate::{Link, Peer};
 
@@ -17,6 +18,7 @@ where
     H: Fn(Peer, R::Request) -> F + Send + Sync + 'static,
     F: Future<Output = R::Response> + Send + 'static,
 {
+    link.break_if_stuck_for(STUCK_AFTER);
     let (mut reader, mut writer) = link.into_async()?.split();
     let (responses, mut queue) = mpsc::channel(QUEUED_RESPONSES);
     // Room for the largest request, or for the 4,096 small ones that long polls need.

@@ -66,7 +66,14 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 /// The two nodes of each group, once the map has settled.
 fn holders(nodes: u16) -> Vec<[usize; 2]> {
     let (incarnation, state) = (Incarnation(1), MemberState::Up);
-    let member = Member { incarnation, state, address: String::new(), capacity_bytes: 1 << 40, cpus: 0 };
+    let member = Member {
+        incarnation,
+        state,
+        address: String::new(),
+        capacity_bytes: 1 << 40,
+        cpus: 0,
+        cut_from: [].into(),
+    };
     let members: BTreeMap<_, _> =
         (0..nodes).map(|index| (NodeName::new(Role::Memory, index), member.clone())).collect();
     let mut map = PlacementMap::default();

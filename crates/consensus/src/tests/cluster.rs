@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use sk_protocol::ids::{NodeName, Role};
 use tokio::runtime::{Handle, Runtime};
@@ -116,6 +116,8 @@ impl Disk for FragileDisk {
 pub struct Wires {
     running: BTreeMap<MemberId, (Group<Ledger>, Handle)>,
     cut: BTreeSet<(MemberId, MemberId)>,
+    /// All that these members send or receive is late.
+    pub delays: BTreeMap<MemberId, Duration>,
 }
 
 #[derive(Clone)]
@@ -134,10 +136,15 @@ impl Network for Wire {
 impl Connection for Wire {
     fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, Option<Response>> {
         let is_whole = |from, to| !self.wires.lock().cut.contains(&(from, to));
+        let delay =
+            [self.from, self.to].iter().filter_map(|end| self.wires.lock().delays.get(end).copied()).max();
+        let travel = move || OptionFuture::from(delay.map(tokio::time::sleep));
         let call = async move {
+            travel().await;
             let (group, runtime) = self.wires.lock().running.get(&self.to).cloned()?;
             is_whole(self.from, self.to).then_some(())?;
             let response = runtime.spawn(async move { group.0.handle(request).await }).await.ok()?;
+            travel().await;
             is_whole(self.to, self.from).then_some(response)
         };
         async move { tokio::time::timeout(timeout, call).await.ok()? }.boxed()

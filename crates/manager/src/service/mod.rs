@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_consensus::GroupError;
-use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
+use sk_protocol::ids::{JobId, NodeId, Role};
 use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
-use sk_protocol::view::{MemberState, RackView};
 use sk_transport::Peer;
 use tokio::sync::Notify;
 use tokio::time::timeout_at;
@@ -20,16 +19,41 @@ use crate::state::{Application, Command, ROOT, RackState, Reply, check_spec};
 
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
 
 type Answer = Result<Response, GroupError>;
 
 impl Monitor {
     pub async fn answer(self: Arc<Self>, peer: Peer, request: Request) -> Response {
-        let answer = match authorize(&peer, request) {
-            Ok(request) => self.carry_out(request).await,
-            Err(refusal) => Ok(Response::Refused(refusal.into())),
+        match authorize(&peer, request) {
+            Ok(request) => self.respond(request).await,
+            Err(refusal) => Response::Refused(refusal.into()),
+        }
+    }
+
+    /// The leader takes a replica's word for who asks.
+    pub async fn relay(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        if peer.node().is_some_and(|node| node.role == Role::Manager) {
+            return self.respond(request).await;
+        }
+        let request = match authorize(&peer, request) {
+            Ok(request) => request,
+            Err(refusal) => return Response::Refused(refusal.into()),
         };
-        answer.unwrap_or_else(|_| {
+        let (leader, mut group) = (self.group.status().leader, self.group.watch());
+        if let Some(relay) =
+            leader.filter(|&leader| leader != self.name).and_then(|leader| self.relays.get(&leader))
+        {
+            tokio::select! {
+                response = relay.call(request.clone(), RELAY_TIMEOUT) => if let Ok(response) = response { return response },
+                _ = group.wait_for(|status| status.leader != leader) => {}
+            }
+        }
+        self.respond(request).await
+    }
+
+    async fn respond(&self, request: Request) -> Response {
+        self.carry_out(request).await.unwrap_or_else(|_| {
             let status = self.group.status();
             Response::NotLeader { leader: status.leader, reason: status.waiting }
         })
@@ -46,7 +70,8 @@ impl Monitor {
             Request::View => Err(GroupError::Uncertain),
             Request::Status { .. } => self.group.read(|_| ()).await.map(|()| Response::Status(self.status())),
             Request::Join { token, name, address, capacity_bytes, cpus } => {
-                self.admit_node(Application { token, name, address, capacity_bytes, cpus }).await
+                self.command(Command::Join(Application { token, name, address, capacity_bytes, cpus }), ROOT)
+                    .await
             }
             Request::Orders { node, after } => self.orders(node, after).await,
             Request::Ended { node, attempt, outcome } => {
@@ -80,21 +105,6 @@ impl Monitor {
                 Response::Joined { node, view: self.read(|state| (*state.members.view).clone()) }
             }
         })
-    }
-
-    async fn admit_node(&self, application: Application) -> Answer {
-        let name = application.name;
-        if let Some(witness) = self.read(|state| self.still_cut_off_from(name, &state.members.view)) {
-            let reason = format!("{witness} cannot reach {name}; check the network between them");
-            return Ok(Response::NotLeader { leader: None, reason: Some(reason) });
-        }
-        self.command(Command::Join(application), ROOT).await
-    }
-
-    /// If this node is fenced, a member that still cannot reach it.
-    fn still_cut_off_from(&self, name: NodeName, view: &RackView) -> Option<NodeName> {
-        view.members.get(&name).filter(|member| member.state == MemberState::Fenced)?;
-        self.detector.lock().cut_off_from(name, view)
     }
 
     /// Whether the rack's size is settled, as far as a job's needs go. While it first starts, it is not.

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{ArrayTask, JobInfo, JobState, Order, OutputFiles, Timestamp, VirtualNode};
+use sk_protocol::job::{ArrayTask, JobInfo, JobState, Order, OutputFiles, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use super::RackState;
@@ -59,17 +59,6 @@ impl Queue {
         orders.sort_by_key(|(number, _)| *number);
         orders.truncate(PAGE_ORDERS);
         orders
-    }
-
-    pub fn overdue(&self, now: Timestamp) -> Vec<AttemptId> {
-        let overdue = |&id: &JobId| {
-            let job = &self.jobs[&id];
-            let limit_ms = self.spec_of(job).time_limit_seconds?.saturating_mul(1000);
-            let is_overdue = now.0.saturating_sub(job.start.as_ref()?.at.0) >= limit_ms;
-            (is_overdue && job.state == JobState::Running)
-                .then_some(AttemptId { job: id, attempt: job.attempt })
-        };
-        self.loads.values().flat_map(|load| &load.jobs).filter_map(overdue).collect()
     }
 
     pub fn queued_attached_jobs(&self) -> impl Iterator<Item = JobId> {

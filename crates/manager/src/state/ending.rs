@@ -43,7 +43,7 @@ impl Queue {
         }
     }
 
-    pub(super) fn stop_attempt(&mut self, attempt: AttemptId, state: JobState, reason: &str) {
+    fn stop_attempt(&mut self, attempt: AttemptId, state: JobState, reason: &str) {
         let job = self.jobs.get_mut(&attempt.job);
         let Some(job) = job.filter(|job| job.attempt == attempt.attempt && job.state == JobState::Running)
         else {

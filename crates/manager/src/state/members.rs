@@ -40,6 +40,8 @@ pub enum MemberChange {
     },
     Ready(NodeId, bool),
     Filled(NodeId, Vec<Filled>),
+    /// Sets [`Member::cut_from`].
+    CutFrom(NodeId, BTreeSet<NodeName>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -99,7 +101,14 @@ impl Members {
         if let Some(incarnation) = previous {
             self.set_state(NodeId { name, incarnation }, MemberState::Fenced);
         }
-        let member = Member { incarnation, address, state: MemberState::Up, capacity_bytes, cpus };
+        let member = Member {
+            incarnation,
+            address,
+            state: MemberState::Up,
+            capacity_bytes,
+            cpus,
+            cut_from: BTreeSet::new(),
+        };
         Arc::make_mut(&mut self.view).members.insert(name, member);
         self.publish([name.role].into());
         Ok(NodeId { name, incarnation })
@@ -115,6 +124,14 @@ impl Members {
                 MemberChange::Fence { node, .. } => (node, self.set_state(node, MemberState::Fenced)),
                 MemberChange::Filled(node, filled) => {
                     (node, Arc::make_mut(&mut self.view).placement.record_filled(next_epoch, node, &filled))
+                }
+                MemberChange::CutFrom(node, _) if self.view.is_fenced(node) => (node, false),
+                MemberChange::CutFrom(node, peers) => {
+                    Arc::make_mut(&mut self.view)
+                        .members
+                        .entry(node.name)
+                        .and_modify(|member| member.cut_from = peers);
+                    (node, true)
                 }
                 MemberChange::Ready(node, _) if self.view.is_fenced(node) => (node, false),
                 MemberChange::Ready(node, ready) => {

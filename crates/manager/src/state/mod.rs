@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp};
+use sk_protocol::job::{JobSpec, Outcome, Timestamp};
 use sk_protocol::manager::Token;
 
 pub use admission::check_spec;
@@ -50,8 +50,6 @@ pub enum Command {
         job: JobId,
         uid: u32,
     },
-    /// Attempts that have run out of time.
-    Overdue(Vec<AttemptId>),
     /// Queued attached jobs whose `run` command has gone.
     Abandoned(Vec<JobId>),
 }
@@ -104,15 +102,6 @@ impl RackState {
             Command::Ended { node, attempt, outcome } => queue.attempt_ended(now, node, attempt, outcome),
             Command::Cancel { job, uid } => queue.cancel(now, job, uid)?,
             Command::CancelTask { job, uid } => queue.cancel_task(now, job, uid)?,
-            Command::Overdue(attempts) => {
-                for attempt in attempts {
-                    queue.stop_attempt(
-                        attempt,
-                        JobState::Timeout,
-                        "it reached its time limit; ask for more with --time",
-                    );
-                }
-            }
             Command::Abandoned(jobs) => jobs.into_iter().for_each(|job| queue.abandon(now, job)),
         }
         Ok(Reply::Done)

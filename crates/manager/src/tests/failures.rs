@@ -1,79 +1,7 @@
-use std::collections::BTreeSet;
+use sk_protocol::view::MemberState::{Fenced, Suspected, Up};
 
-use sk_consensus::GroupStatus;
-use sk_protocol::config::RackConfig;
-use sk_protocol::manager::{Heartbeat, NodeStatus, Unreachable};
-use sk_protocol::view::MemberState::{self, Fenced, Suspected, Up};
-
+use super::watched::Watched;
 use super::*;
-use crate::detector::{Detector, TICK, Timing};
-use crate::status::Survey;
-
-/// A rack whose nodes send heartbeats, and a leader that acts on them.
-struct Watched {
-    rack: Rack,
-    detector: Detector,
-    now: Duration,
-    silent: BTreeSet<NodeName>,
-    cuts: Vec<(NodeName, NodeId)>,
-    has_leader: bool,
-}
-
-impl Watched {
-    fn new() -> Self {
-        let detector = Detector::new(Timing::of(&RackConfig::default()));
-        let rack = Rack::new(2, &[4, 4, 4]);
-        let mut watched = Self {
-            rack,
-            detector,
-            now: Duration::ZERO,
-            silent: BTreeSet::new(),
-            cuts: Vec::new(),
-            has_leader: true,
-        };
-        watched.run(500);
-        watched
-    }
-
-    fn run(&mut self, milliseconds: u128) {
-        for _ in 0..milliseconds / TICK.as_millis() {
-            self.now += TICK;
-            let view = self.rack.state.members.view.clone();
-            self.detector.tick(self.now, &view, self.has_leader);
-            for (&name, member) in view.members.iter().filter(|(name, _)| !self.silent.contains(name)) {
-                let status = NodeStatus {
-                    epoch: view.epoch,
-                    ready: true,
-                    fully_replicated: true,
-                    ..NodeStatus::default()
-                };
-                let cuts = self.cuts.iter().filter(|(from, _)| *from == name);
-                let unreachable = cuts.map(|&(_, to)| (to, Unreachable::Silent)).collect();
-                let node = NodeId { name, incarnation: member.incarnation };
-                self.detector.heard(Heartbeat { node, epoch: view.epoch, status, unreachable });
-            }
-            if self.has_leader {
-                self.rack.apply(Command::Members(self.detector.verdicts(&self.rack.state.members)));
-            }
-        }
-    }
-
-    fn state(&self, node: &str) -> MemberState {
-        self.rack.state.members.view.members[&name(node)].state
-    }
-
-    fn cut(&mut self, from: &str, to: &str) {
-        self.cuts.push((name(from), self.rack.id(to)));
-    }
-
-    fn fully_replicated(&self) -> bool {
-        let group = GroupStatus { leader: Some(name("manager-0")), ..GroupStatus::default() };
-        let config = RackConfig::default();
-        Survey { config: &config, group: &group, state: &self.rack.state, detector: &self.detector }
-            .status()
-            .fully_replicated
-    }
-}
 
 #[test]
 fn a_compute_node_may_be_silent_for_over_three_seconds_and_keep_its_jobs() {
@@ -140,6 +68,7 @@ fn a_silent_memory_node_keeps_its_data_for_the_grace_time() {
     watched.silent.insert(name("memory-0"));
     watched.run(1000);
     assert_eq!(watched.state("memory-0"), Suspected);
+    watched.rack.finish_copying();
     watched.run(29_900);
     assert_eq!(watched.state("memory-0"), Suspected);
     watched.run(100);
@@ -173,36 +102,15 @@ fn a_loss_shows_before_the_replicas_have_agreed_on_it() {
 }
 
 #[test]
-fn a_lasting_cut_fences_the_memory_node_and_keeps_it_out() {
-    let mut watched = Watched::new();
-    watched.cut("compute-0", "memory-0");
-    watched.run(4000);
-    assert_eq!(watched.state("memory-0"), Up);
-    watched.run(1100);
-    assert_eq!([watched.state("compute-0"), watched.state("memory-0")], [Up, Fenced]);
-    assert_eq!(
-        watched.detector.cut_off_from(name("memory-0"), &watched.rack.state.members.view),
-        Some(name("compute-0"))
-    );
-}
-
-#[test]
-fn a_cut_never_costs_the_last_copy() {
-    let mut watched = Watched::new();
-    watched.rack.fence("memory-1");
-    watched.cut("compute-0", "memory-0");
-    watched.run(6000);
-    assert_eq!([watched.state("compute-0"), watched.state("memory-0")], [Fenced, Up]);
-}
-
-#[test]
 fn a_frozen_peer_is_no_cut() {
     let mut watched = Watched::new();
     watched.silent.insert(name("memory-0"));
     watched.cut("compute-0", "memory-0");
     watched.run(20_000);
     watched.silent.clear();
-    watched.run(1000);
+    watched.run(300);
+    watched.cuts.clear();
+    watched.run(700);
     assert_eq!([watched.state("compute-0"), watched.state("memory-0")], [Up, Up]);
 }
 

@@ -3,6 +3,8 @@
 mod admission;
 mod failures;
 mod queue;
+mod sickness;
+mod watched;
 
 use std::time::Duration;
 

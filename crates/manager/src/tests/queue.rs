@@ -125,14 +125,13 @@ fn a_failure_cancels_the_whole_chain_that_depends_on_it() {
 }
 
 #[test]
-fn a_job_over_its_time_is_stopped_and_not_requeued() {
+fn a_time_limit_ignores_the_leaders_clock_and_requeues_nothing() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let job = rack.submit(JobSpec { time_limit_seconds: Some(60), ..batch(|batch| batch.requeue = true) });
-    assert!(rack.state.queue.overdue(Timestamp(59_999)).is_empty());
-    rack.apply(Command::Overdue(rack.state.queue.overdue(Timestamp(60_000))));
-    assert_eq!(rack.state_of(job), Completing);
-    let node = rack.fence("compute-0");
-    rack.apply(Command::FenceHolds(node));
+    rack.now = Timestamp(3_600_000);
+    rack.submit(batch(|_| ()));
+    assert_eq!(rack.state_of(job), Running, "only its node's monotonic clock counts");
+    rack.end(job, Timeout);
     assert_eq!(rack.state_of(job), Timeout);
 }
 

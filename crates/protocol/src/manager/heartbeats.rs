@@ -12,8 +12,8 @@ use crate::rpc::{Payload, Service};
 /// Every node keeps such a link to each replica of the manager. It sends [`Heartbeat`]s, and gets [`Echo`]es.
 pub const HEARTBEATS: Service = Service::new("heartbeats");
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// A node accepts these links and drops them, so that a peer can tell whether it gets through.
-pub const PINGS: Service = Service::new("pings");
+/// A node sends back the first [`Payload`] on such a link, so that a peer can tell whether it gets through, and how fast.
+pub const PROBES: Service = Service::new("probes").bulk();
 
 /// Shows that the link works, and may bring a newer [view](crate::view::RackView), which is encoded once for all nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,16 @@ pub struct Heartbeat {
     pub status: NodeStatus,
     /// The peers that it failed to reach, and has not reached since.
     pub unreachable: Vec<(NodeId, Unreachable)>,
+    /// From a replica of the manager: the nodes that it has not heard lately.
+    pub unheard: Vec<(NodeId, Unheard)>,
+}
+
+/// One replica's testimony against a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Unheard {
+    For(Duration),
+    /// Its port refuses connections.
+    Refused,
 }
 
 /// What a node says of itself.
@@ -43,6 +53,8 @@ pub struct NodeStatus {
     pub fully_replicated: bool,
     /// Why not, or anything else that an operator should know, in plain words.
     pub note: Option<String>,
+    /// What needs an operator though no copy may be missing, such as a full disk.
+    pub warning: Option<String>,
     /// Figures for people, such as `repair_bytes_left`.
     pub details: BTreeMap<String, u64>,
     /// The groups that a memory node has finished copying.
@@ -55,4 +67,6 @@ pub enum Unreachable {
     Refused,
     /// A request timed out, which is how a freeze or a cut link looks.
     Silent,
+    /// It answers, but far too slowly for work.
+    Slow,
 }

@@ -37,6 +37,16 @@ impl Rpc for ManagerRpc {
     type Response = Response;
 }
 
+/// For a caller that cannot reach the leader. A follower checks who asks, and passes the request on.
+pub struct ManagerRelayRpc;
+
+impl Rpc for ManagerRelayRpc {
+    const SERVICE: &'static str = "manager-relay";
+    const OPEN_TO_USERS: bool = true;
+    type Request = Request;
+    type Response = Response;
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     Join {

@@ -14,7 +14,7 @@ pub struct RackStatus {
     pub fully_replicated: bool,
     /// Whether a job that fits would start now.
     pub admitting: bool,
-    /// Why either of the two is false, in plain words.
+    /// Why either of the two is false, and what else needs an operator, in plain words.
     pub problems: Vec<String>,
     pub pending_jobs: u64,
     pub running_jobs: u64,
@@ -48,6 +48,8 @@ pub enum NodeState {
     Draining,
     /// It holds nothing that the rack needs, and may be switched off.
     Drained,
+    /// Alive, but given no work: it is cut off from others, or slow, or has failed again and again.
+    Sick,
     Down,
 }
 
@@ -58,6 +60,7 @@ impl std::fmt::Display for NodeState {
             Self::Up => "up",
             Self::Draining => "draining",
             Self::Drained => "drained",
+            Self::Sick => "sick",
             Self::Down => "down",
         })
     }

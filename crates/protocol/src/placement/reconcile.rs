@@ -1,6 +1,6 @@
 //! How the map follows the rack's members. This runs inside the manager's log, so it is deterministic.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{COPIES, Group, GroupId, PlacementMap, mix};
 use crate::ids::{Epoch, NodeId, NodeName, Role};
@@ -44,6 +44,7 @@ struct Share {
     state: MemberState,
     capacity_bytes: u64,
     groups: u64,
+    cut_from: BTreeSet<NodeName>,
 }
 
 impl Share {
@@ -59,7 +60,12 @@ impl Rack {
             .iter()
             .filter(|(name, member)| name.role == Role::Memory && member.state != MemberState::Fenced)
             .map(|(&name, member)| {
-                let share = Share { state: member.state, capacity_bytes: member.capacity_bytes, groups: 0 };
+                let share = Share {
+                    state: member.state,
+                    capacity_bytes: member.capacity_bytes,
+                    groups: 0,
+                    cut_from: member.cut_from.clone(),
+                };
                 (NodeId { name, incarnation: member.incarnation }, share)
             });
         Self(shares.collect())
@@ -71,6 +77,11 @@ impl Rack {
 
     fn serves(&self, node: NodeId) -> bool {
         matches!(self.state(node), MemberState::Up | MemberState::Draining)
+    }
+
+    /// Whether the group's holders can send it to this node.
+    fn is_in_reach(&self, group: &Group, node: NodeId) -> bool {
+        group.holders.iter().all(|holder| !self.0[holder].cut_from.contains(&node.name))
     }
 
     fn share(&mut self, node: NodeId) -> &mut Share {
@@ -104,7 +115,7 @@ impl Rack {
             group.holders.extend(heir.or(group.former.last().copied()));
             group.former.retain(|node| !group.holders.contains(node));
         }
-        group.incoming = group.incoming.filter(|&node| self.serves(node));
+        group.incoming = group.incoming.filter(|&node| self.serves(node) && self.is_in_reach(group, node));
         if group.incoming.is_none() || group.holders.len() < COPIES {
             group.leaving = None;
         }
@@ -114,6 +125,7 @@ impl Rack {
         while group.holders.len() < COPIES && group.incoming.is_none() {
             // A former holder that has come back has little to copy.
             let returned = group.former.iter().copied().find(|&node| self.state(node) == MemberState::Up);
+            let returned = returned.filter(|&node| self.is_in_reach(group, node));
             let Some(node) = returned.or_else(|| self.least_loaded(id, group)) else { return };
             self.share(node).groups += 1;
             if group.holders.is_empty() {
@@ -143,6 +155,7 @@ impl Rack {
         self.0
             .iter()
             .filter(|(node, share)| share.state == MemberState::Up && !group.holders.contains(node))
+            .filter(|(node, _)| self.is_in_reach(group, **node))
             .min_by_key(|(node, share)| {
                 (share.load(1), mix((u64::from(id.0) << 16) | u64::from(node.name.index)))
             })

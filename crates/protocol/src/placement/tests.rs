@@ -24,8 +24,14 @@ impl Rack {
     }
 
     fn set(&mut self, index: u16, state: MemberState) {
-        let member =
-            Member { incarnation: Incarnation(1), address: String::new(), state, capacity_bytes: 1, cpus: 0 };
+        let member = Member {
+            incarnation: Incarnation(1),
+            address: String::new(),
+            state,
+            capacity_bytes: 1,
+            cpus: 0,
+            cut_from: [].into(),
+        };
         self.members.insert(node(index).name, member);
         self.epoch += 1;
         self.map.reconcile(Epoch(self.epoch), &self.members);

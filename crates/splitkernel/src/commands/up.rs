@@ -118,7 +118,9 @@ fn obstacle(config: &RackConfig, status: &RackStatus, is_new: bool) -> Option<St
         return Some(format!("{added} has not joined"));
     }
     let mut nodes = status.nodes.iter().filter(|node| config.nodes.contains_key(&node.name));
-    if let Some(late) = nodes.find(|node| matches!(node.state, NodeState::Down | NodeState::Joining)) {
+    if let Some(late) =
+        nodes.find(|node| matches!(node.state, NodeState::Down | NodeState::Joining | NodeState::Sick))
+    {
         let note = late.note.as_ref().map(|note| format!(" ({note})")).unwrap_or_default();
         return Some(format!("{} is {}{note}", late.name, late.state));
     }

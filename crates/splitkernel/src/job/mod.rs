@@ -15,8 +15,8 @@ pub use options::JobOptions;
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobInfo, JobSpec, User};
-use sk_protocol::manager::JobFilter;
-use sk_transport::Endpoint;
+use sk_protocol::manager::{JobFilter, PROBES};
+use sk_transport::{CallError, Endpoint};
 
 use self::syntax::JobName;
 use crate::output;
@@ -58,19 +58,33 @@ impl Queue {
         Self { manager: self.manager.with_patience(QUESTION_PATIENCE).on_wait(|_| ()), ..self }
     }
 
-    /// Gives up on `work` if not one replica of the manager is left. A lost quorum is waited out.
+    /// Gives up on `work` only if the whole rack has been switched off. The loss of every manager is waited out.
     pub async fn while_rack_is_up<T>(&self, work: impl Future<Output = T>) -> Result<T> {
         let any_replica = self.manager.clone().with_patience(SILENT_RACK_PATIENCE).on_wait(|_| ());
         let rack_is_down = async {
             loop {
                 tokio::time::sleep(RACK_CHECK_INTERVAL).await;
-                any_replica.view().await?;
+                if let Err(error) = any_replica.view().await
+                    && self.every_node_refuses().await
+                {
+                    return Err(error.into());
+                }
             }
         };
         tokio::select! {
             done = work => Ok(done),
             down = rack_is_down => down,
         }
+    }
+
+    async fn every_node_refuses(&self) -> bool {
+        for (&name, node) in &self.config.nodes {
+            let link = self.endpoint.connect(name, &node.address, PROBES).await;
+            if !matches!(link, Err(CallError::Refused)) {
+                return false;
+            }
+        }
+        true
     }
 
     pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo> {

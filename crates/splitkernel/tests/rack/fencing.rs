@@ -136,7 +136,7 @@ fn a_cut_between_a_compute_and_a_memory_node_hangs_no_job() {
     link.cut();
     assert_intact(&mut job);
     let mut later = start_hoarder(&rack, "compute-0");
-    rack.wait_for_state("memory-0", "down");
+    rack.wait_for_state("memory-0", "sick");
 
     link.heal();
     rack.wait_for_state("memory-0", "up");

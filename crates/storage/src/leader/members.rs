@@ -8,6 +8,7 @@ use sk_protocol::size::ByteSize;
 use sk_protocol::storage::{COPIES, Disk, DiskState, Standing};
 use sk_protocol::view::{MemberState, RackView};
 
+use super::Leadership;
 use crate::monitor::Monitor;
 use crate::names::{Catalog, Command, Names};
 
@@ -137,7 +138,8 @@ fn shortfall(monitor: &Monitor, catalog: &Catalog, view: &RackView, asker: Disk)
     if group.voters.len() != map.copies() {
         return Some("the members of the names group are changing".into());
     }
-    if *monitor.leadership.repaired_losses.lock() != Some(catalog.losses()) {
+    let Leadership { repaired_losses, backlog, .. } = &monitor.leadership;
+    if *repaired_losses.lock() != Some(catalog.losses()) || backlog.lock().is_overdue {
         return Some(format!("{} chunks are short of copies", catalog.short_count()));
     }
     let held = catalog.record(asker).map_or(0, |record| record.held_bytes);

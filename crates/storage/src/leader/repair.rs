@@ -15,8 +15,6 @@ use crate::monitor::Monitor;
 use crate::names::{Catalog, Command};
 
 const TICK: Duration = Duration::from_millis(250);
-/// Work that takes longer than this is waiting for a node, or has much to copy.
-const OVERDUE: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILURE_MAX: Duration = Duration::from_secs(4);
 const PAGE_BYTES_PER_NODE: u64 = 64 << 20;
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -48,40 +46,22 @@ pub async fn run(monitor: &Monitor) {
         fresh: HashSet::new(),
         rebalancing: Rebalancing::default(),
     };
-    // New chunks get no attention while other work drags on, so the last verdict must not stand.
-    let doubt = || {
-        if monitor.group.read_local(|names| names.catalog().short_count()) > 0 {
-            monitor.leadership.repaired_losses.lock().take();
-            monitor.news.notify_one();
-        }
-    };
     let mut pause = TICK;
     loop {
         let losses = repair.catalog(Catalog::losses);
         let routine = *monitor.leadership.repaired_losses.lock() == Some(losses);
-        let whole = if_overdue(repair.replace_missing_copies(routine), doubt).await;
+        let whole = repair.replace_missing_copies(routine).await;
         *monitor.leadership.repaired_losses.lock() = whole.then_some(losses);
         if whole != routine {
             monitor.news.notify_one();
         }
-        if whole && if_overdue(repair.rebalance_a_page(), doubt).await {
+        if whole && repair.rebalance_a_page().await {
             continue;
         }
         pause = if whole { TICK } else { (pause * 5 / 4).min(PAUSE_AFTER_FAILURE_MAX) };
         let until = Instant::now() + pause;
         while Instant::now() < until && repair.catalog(Catalog::losses) == losses {
             tokio::time::sleep(TICK).await;
-        }
-    }
-}
-
-/// Lets `work` finish, and calls `warn` each time that it has gone on for another [`OVERDUE`].
-async fn if_overdue<T>(work: impl Future<Output = T>, warn: impl Fn()) -> T {
-    let mut work = std::pin::pin!(work);
-    loop {
-        match tokio::time::timeout(OVERDUE, &mut work).await {
-            Ok(outcome) => return outcome,
-            Err(_) => warn(),
         }
     }
 }

@@ -1,41 +1,35 @@
 //! Ends silent sessions, and destroys the unlinked files that no session holds.
 
 use std::collections::{HashMap, HashSet};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use sk_protocol::storage::{InodeId, PAGE_ITEMS_MAX, SessionHeartbeat, SessionHolder, SessionId};
+use sk_protocol::storage::{InodeId, PAGE_ITEMS_MAX, SessionHeartbeat, SessionId};
 
+use super::Silences;
 use crate::monitor::Monitor;
 use crate::names::{Command, Names};
 
-const TICKS_PER_SECOND: u64 = 4;
-/// Heartbeats come once a second, so a shorter grace time would end healthy sessions.
-const SILENT_SECONDS_MIN: u64 = 5;
-/// The manager's fence normally ends a node's session. This only covers a fence that never comes, and
-/// is not granted to a node whose lease holds somebody up.
-const PATIENCE_WITH_NODES: u64 = 20;
-
 #[derive(Default)]
 pub struct LastHeard {
-    /// Counted in ticks rather than by the clock, so that a leader that was frozen blames nobody.
-    silent_ticks: u64,
     orphans_heard: u64,
     held: Vec<InodeId>,
 }
 
 impl From<SessionHeartbeat> for LastHeard {
     fn from(heartbeat: SessionHeartbeat) -> Self {
-        Self { silent_ticks: 0, orphans_heard: heartbeat.orphans_heard, held: heartbeat.held }
+        Self { orphans_heard: heartbeat.orphans_heard, held: heartbeat.held }
     }
 }
 
 pub async fn run(monitor: &Monitor) {
-    let ticks_allowed = monitor.context.config.grace_seconds.max(SILENT_SECONDS_MIN) * TICKS_PER_SECOND;
     loop {
-        tokio::time::sleep(Duration::from_secs(1) / TICKS_PER_SECOND as u32).await;
+        tokio::time::sleep(Silences::TICK).await;
         let (silent, unheld) = monitor.group.read_local(|names| {
             let mut heard = monitor.leadership.heard.lock();
-            (tick(names, &mut heard, ticks_allowed), unheld_orphans(names, &heard))
+            heard.retain(|&session, _| names.has_session(session));
+            names.sessions().for_each(|(session, _)| _ = heard.entry(session).or_default());
+            let silent = monitor.leadership.silences.lock().tick(names, monitor.context.config.grace_seconds);
+            (silent, unheld_orphans(names, &heard))
         });
         for session in silent {
             tracing::warn!(%session, "ending a silent session");
@@ -45,20 +39,6 @@ pub async fn run(monitor: &Monitor) {
             _ = monitor.group.propose(&Command::DestroyOrphans(orphans.into())).await;
         }
     }
-}
-
-/// Gives every session an entry, and returns those that have been silent for too long.
-fn tick(names: &Names, heard: &mut HashMap<SessionId, LastHeard>, ticks_allowed: u64) -> Vec<SessionId> {
-    heard.retain(|&session, _| names.has_session(session));
-    let silent = names.sessions().filter(|(session, holder)| {
-        let last = heard.entry(*session).or_default();
-        last.silent_ticks += 1;
-        last.silent_ticks > ticks_allowed
-            && (last.silent_ticks > ticks_allowed * PATIENCE_WITH_NODES
-                || !matches!(holder, SessionHolder::Node(_))
-                || names.leases().is_in_the_way(*session))
-    });
-    silent.map(|(session, _)| session).collect()
 }
 
 fn unheld_orphans(names: &Names, heard: &HashMap<SessionId, LastHeard>) -> Vec<u64> {

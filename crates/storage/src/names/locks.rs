@@ -29,6 +29,10 @@ impl Locks {
         self.0.get(&inode)?.iter().find(in_the_way).map(|(_, held)| *held)
     }
 
+    pub fn any_held_by(&self, session: SessionId) -> bool {
+        self.0.values().flatten().any(|(holder, _)| *holder == session)
+    }
+
     pub fn has_exclusive_record(&self, inode: InodeId) -> bool {
         self.0.get(&inode).is_some_and(|locks| locks.iter().any(|(_, held)| held.is_exclusive_record()))
     }

@@ -120,6 +120,10 @@ impl Names {
         Ok(NamesReply::Session(id, self.catalog.map().clone()))
     }
 
+    pub fn has_locks(&self, session: SessionId) -> bool {
+        self.locks.any_held_by(session)
+    }
+
     pub fn era(&self) -> u64 {
         self.sessions.era
     }

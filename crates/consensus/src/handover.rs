@@ -1,0 +1,96 @@
+//! Feeds a replica's [`Succession`], and carries out what it decides.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::Raft;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{TransferLeaderError, TransferLeaderRequest};
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::machine::{Driver, StateMachine};
+use crate::messages::{Request, Response};
+use crate::network::{Connection, Network};
+use crate::replica::Replica;
+use crate::{MemberId, Succession, Types};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
+/// Raft would have the old leader stand again after half a second, before a slow link has carried the handover.
+const ABSTAIN_FOR: Duration = Duration::from_secs(3);
+/// Raft waits 300 ms for the leader's last entries, which is too little for the same reason.
+const WAITS_FOR_THE_LOG: usize = 4;
+
+impl<S: StateMachine> Replica<S> {
+    /// Returns only if Raft has stopped.
+    pub async fn yield_to_fitter(
+        &self,
+        raft: &Raft<Types, Driver<S>>,
+        network: &dyn Network,
+    ) -> anyhow::Result<()> {
+        let now = || self.started.elapsed();
+        let mut ticks = interval(Succession::TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // A peer has no connection here while it is being asked.
+        let mut idle = BTreeMap::<MemberId, Option<Box<dyn Connection>>>::new();
+        let mut calls = FuturesUnordered::new();
+        let mut abstains_until = None;
+        loop {
+            tokio::select! {
+                Some((member, connection, asked, response)) = calls.next() => {
+                    let (mut succession, peer) = (self.succession.lock(), self.name_of(member));
+                    match response {
+                        Some(Response::Fitness(fitness)) => succession.answered(peer, asked, now(), fitness),
+                        _ => succession.failed(peer),
+                    }
+                    idle.insert(member, Some(connection));
+                    continue;
+                }
+                _ = ticks.tick() => {}
+            }
+            let peers = self.other_voters(raft);
+            let names: BTreeSet<_> = peers.keys().map(|&member| self.name_of(member)).collect();
+            self.succession.lock().set_peers(&names);
+            for (member, address) in peers {
+                let connection =
+                    idle.entry(member).or_insert_with(|| Some(network.connect(member, &address)));
+                let (Some(connection), asked) = (connection.take(), now()) else { continue };
+                self.succession.lock().asked(self.name_of(member), asked);
+                calls.push(async move {
+                    let response = connection.call(Request::Fitness, ANSWER_TIMEOUT).await;
+                    (member, connection, asked, response)
+                });
+            }
+            if abstains_until.take_if(|until| now() >= *until).is_some() {
+                raft.runtime_config().elect(true);
+            }
+            let is_leader = self.status.borrow().is_leader && abstains_until.is_none();
+            let successor = self.succession.lock().tick(now(), is_leader);
+            if let Some(successor) = successor {
+                let fitness = self.succession.lock().fitness(now());
+                tracing::warn!(?fitness, "handing over to {successor}, which is better connected");
+                raft.runtime_config().elect(false);
+                abstains_until = Some(now() + ABSTAIN_FOR);
+                raft.trigger().transfer_leader(successor.index.into()).await?;
+            }
+        }
+    }
+
+    /// A spare has none.
+    fn other_voters(&self, raft: &Raft<Types, Driver<S>>) -> BTreeMap<MemberId, String> {
+        let members = raft.metrics().borrow_watched().membership_config.clone();
+        let address = |voter| Some((voter, members.get_node(&voter)?.addr.clone()));
+        let mut voters: BTreeMap<_, _> = members.voter_ids().filter_map(address).collect();
+        voters.remove(&self.me).map(|_| voters).unwrap_or_default()
+    }
+
+    pub async fn take_over(&self, raft: &Raft<Types, Driver<S>>, request: TransferLeaderRequest<Types>) {
+        for _ in 0..WAITS_FOR_THE_LOG {
+            let outcome = raft.handle_transfer_leader(request.clone()).await;
+            if !matches!(outcome, Ok(Err(TransferLeaderError::LogNotFlushed { .. }))) {
+                return;
+            }
+        }
+    }
+}

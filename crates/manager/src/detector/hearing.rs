@@ -1,0 +1,213 @@
+//! What one replica has heard from each node, and what the other replicas say that they have not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::manager::{HEARTBEAT_INTERVAL, Heartbeat, NodeStatus, Unheard, Unreachable};
+use sk_protocol::view::RackView;
+
+use super::Timing;
+use super::blame::BadLink;
+
+/// A longer gap between ticks was this replica's own pause, and says nothing about others.
+const GAP_MAX: Duration = Duration::from_millis(150);
+/// Longer than this without a leader is no mere election. This replica may be the one that is cut off.
+const OUTAGE: Duration = Duration::from_secs(3);
+
+/// Times are on a clock of its own, which stands still while the replica does not run.
+pub struct Hearing {
+    timing: Timing,
+    last_tick: Option<Duration>,
+    clock: Duration,
+    leader_seen: Duration,
+    nodes: BTreeMap<NodeName, Heard>,
+}
+
+/// What is known of a node's latest incarnation.
+struct Heard {
+    node: NodeId,
+    /// Its last heartbeat, or else when it first appeared in a view.
+    at: Duration,
+    status: Option<NodeStatus>,
+    refused: bool,
+    /// When it was last heard after a silence.
+    returned: Duration,
+    /// Each with the time when it was first made.
+    complaints: BTreeMap<NodeId, (Unreachable, Duration)>,
+    /// When it last took a complaint back. The rest may be about to follow.
+    withdrew: Duration,
+    testimony: BTreeMap<NodeId, Unheard>,
+}
+
+impl Hearing {
+    pub fn new(timing: Timing) -> Self {
+        let zero = Duration::ZERO;
+        Self { timing, last_tick: None, clock: zero, leader_seen: zero, nodes: BTreeMap::new() }
+    }
+
+    pub fn clock(&self) -> Duration {
+        self.clock
+    }
+
+    pub fn tick(&mut self, now: Duration, view: &RackView, has_leader: bool) {
+        self.clock += self.last_tick.replace(now).map_or(Duration::ZERO, |last| (now - last).min(GAP_MAX));
+        if has_leader {
+            self.leader_seen = self.clock;
+        }
+        for (&name, member) in &view.members {
+            self.entry(NodeId { name, incarnation: member.incarnation });
+        }
+        if has_leader {
+            return;
+        }
+        // A replica that has lost its leader and most nodes at once is the one that is cut off, however briefly.
+        let silent: Vec<_> = self.members(view).filter(|&node| self.status(node).is_none()).collect();
+        if 2 * silent.len() > self.members(view).count() || self.clock - self.leader_seen > OUTAGE {
+            for heard in self.nodes.values_mut().filter(|heard| silent.contains(&heard.node)) {
+                // Running jobs must outlive the outage, so every node gets its full time again, to reconnect.
+                (heard.at, heard.status) = (self.clock, None);
+            }
+        }
+    }
+
+    pub fn heard(&mut self, beat: Heartbeat) {
+        let (clock, was_silent) = (self.clock, self.status(beat.node).is_none());
+        let Some(heard) = self.entry(beat.node) else { return };
+        let since = |peer| heard.complaints.get(&peer).map_or(clock, |&(_, since)| since);
+        let complaints: BTreeMap<_, _> =
+            beat.unreachable.iter().map(|&(peer, how)| (peer, (how, since(peer)))).collect();
+        if heard.complaints.keys().any(|peer| !complaints.contains_key(peer)) {
+            heard.withdrew = clock;
+        }
+        if was_silent {
+            heard.returned = clock;
+        }
+        (heard.complaints, heard.testimony) = (complaints, beat.unheard.into_iter().collect());
+        (heard.at, heard.status, heard.refused) = (clock, Some(beat.status), false);
+    }
+
+    pub fn refused(&mut self, node: NodeId) {
+        if let Some(heard) = self.entry(node) {
+            heard.refused = true;
+        }
+    }
+
+    /// `None` for an incarnation that has been succeeded.
+    fn entry(&mut self, node: NodeId) -> Option<&mut Heard> {
+        let fresh = || Heard {
+            node,
+            at: self.clock,
+            status: None,
+            refused: false,
+            returned: self.clock,
+            complaints: BTreeMap::new(),
+            withdrew: Duration::ZERO,
+            testimony: BTreeMap::new(),
+        };
+        let heard = self.nodes.entry(node.name).or_insert_with(fresh);
+        if heard.node < node {
+            *heard = fresh();
+        }
+        (heard.node == node).then_some(heard)
+    }
+
+    fn get(&self, node: NodeId) -> Option<&Heard> {
+        self.nodes.get(&node.name).filter(|heard| heard.node == node)
+    }
+
+    /// Those that are not fenced, and the replicas that have ever been heard.
+    pub fn members(&self, view: &RackView) -> impl Iterator<Item = NodeId> {
+        self.nodes.values().map(|heard| heard.node).filter(|&node| !view.is_fenced(node))
+    }
+
+    /// The node's own latest word, if it seems alive.
+    pub fn status(&self, node: NodeId) -> Option<&NodeStatus> {
+        let heard = self.get(node).filter(|heard| !heard.refused)?;
+        heard.status.as_ref().filter(|_| self.clock - heard.at < self.timing.suspect_after)
+    }
+
+    /// Whether its heartbeats come on time.
+    pub fn is_prompt(&self, node: NodeId) -> bool {
+        self.status(node).is_some() && self.unheard(node) < Unheard::For(self.timing.late_after())
+    }
+
+    /// This replica's own word.
+    pub fn unheard(&self, node: NodeId) -> Unheard {
+        match self.get(node) {
+            Some(heard) if heard.refused => Unheard::Refused,
+            heard => Unheard::For(heard.map_or(Duration::ZERO, |heard| self.clock - heard.at)),
+        }
+    }
+
+    /// The most that a majority of the replicas says against the node, and no more than this one does, unless
+    /// they have seen it crash.
+    pub fn agreed(&self, node: NodeId, me: NodeName, majority: usize) -> Unheard {
+        let own = self.unheard(node);
+        let mut words = vec![own];
+        words.extend(self.witnesses(me).map(|witness| match witness.testimony.get(&node) {
+            // It will have grown by the next beat, which must not delay a fence.
+            Some(Unheard::For(silence)) => Unheard::For(silence.saturating_add(HEARTBEAT_INTERVAL)),
+            Some(Unheard::Refused) => Unheard::Refused,
+            None => Unheard::For(Duration::ZERO),
+        }));
+        words.sort_unstable();
+        match words.iter().rev().nth(majority - 1) {
+            Some(Unheard::Refused) if self.status(node).is_none() => Unheard::Refused,
+            Some(&word) => word.min(own),
+            None => Unheard::For(Duration::ZERO),
+        }
+    }
+
+    fn witnesses(&self, me: NodeName) -> impl Iterator<Item = &Heard> {
+        let replicas =
+            self.nodes.range(NodeName::new(Role::Manager, 0)..=NodeName::new(Role::Manager, u16::MAX));
+        replicas
+            .map(|(_, heard)| heard)
+            .filter(move |heard| heard.node.name != me && self.is_prompt(heard.node))
+    }
+
+    /// The other replicas that have long not heard a node that this one hears.
+    pub fn deaf_witnesses(&self, me: NodeName) -> impl Iterator<Item = (NodeName, NodeName)> {
+        self.witnesses(me).flat_map(move |witness| {
+            let is_missed = move |(node, unheard): &(&NodeId, &Unheard)| {
+                **unheard >= Unheard::For(self.timing.suspect_after)
+                    && self.is_prompt(**node)
+                    && self
+                        .get(**node)
+                        .is_some_and(|heard| self.clock - heard.returned > self.timing.suspect_after)
+            };
+            witness.testimony.iter().filter(is_missed).map(|(node, _)| (witness.node.name, node.name))
+        })
+    }
+
+    /// Whether the node has failed to reach the peer for at least this long.
+    pub fn has_missed(&self, node: NodeId, peer: NodeId, time: Duration) -> bool {
+        let complaint = self.get(node).and_then(|heard| heard.complaints.get(&peer));
+        complaint.is_some_and(|&(how, since)| how != Unreachable::Slow && self.clock - since >= time)
+    }
+
+    /// The complaints between nodes that are both heard. Others are explained by the silence.
+    pub fn bad_links(&self, view: &RackView) -> Vec<BadLink> {
+        let is_live = |node| self.is_prompt(node) && !view.is_fenced(node);
+        let mut links = Vec::new();
+        for reporter in
+            self.nodes.values().filter(|heard| !heard.complaints.is_empty() && is_live(heard.node))
+        {
+            for (&peer, &(how, since)) in &reporter.complaints {
+                let Some(accused) = self.get(peer).filter(|_| is_live(peer) && peer != reporter.node) else {
+                    continue;
+                };
+                // Complaints outlast an outage by the time that a probe takes.
+                let settled = reporter.returned.max(accused.returned) + self.timing.late_after();
+                links.push(BadLink {
+                    reporter: reporter.node.name,
+                    accused: peer.name,
+                    is_cut: how != Unreachable::Slow,
+                    age: self.clock.saturating_sub(since.max(settled).max(reporter.withdrew)),
+                });
+            }
+        }
+        links
+    }
+}

@@ -1,0 +1,193 @@
+//! Measures the link to a peer that seems out of reach or slow, and tells the manager for as long as it is.
+//!
+//! A probe is a new connection, and some data there and back. So it fails on a link that is cut, late or narrow,
+//! whether or not work still goes that way, and passes on one whose ends are merely busy with their queues.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::manager::{PROBES, Unreachable};
+use sk_protocol::view::{MemberState, RackView};
+use sk_transport::{Link, NodeContext, Payload};
+use tokio::time::{sleep, timeout, timeout_at};
+
+use crate::heartbeat::Heartbeats;
+
+/// With the default limit, a link passes from about 16 Mbit/s.
+const PROBE_BYTES: usize = 384 << 10;
+const PAUSE_MIN: Duration = Duration::from_millis(100);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// A peer that has passed is left alone for this long, however many alarms there are.
+const REST: Duration = Duration::from_millis(300);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How many other peers a node tries, to show whether the fault is at its own end.
+const SURVEY_PEERS: usize = 3;
+const SURVEY_INTERVAL: Duration = Duration::from_millis(800);
+
+/// Needs no membership, since peers may ask before this node has heard that it has joined.
+pub fn answer_probes(context: &NodeContext) {
+    let mut links = context.listener.accept(PROBES);
+    let echo = |link: Link| async move {
+        let mut link = link.into_async()?;
+        let Some(payload) = link.receive::<Payload>().await? else { return Ok(()) };
+        link.send(&payload).await
+    };
+    tokio::spawn(async move {
+        while let Some((_, link)) = links.recv().await {
+            tokio::spawn(timeout(ANSWER_TIMEOUT, echo(link)));
+        }
+    });
+}
+
+pub struct Prober {
+    context: NodeContext,
+    heartbeats: Arc<Heartbeats>,
+    limit: Duration,
+    under_way: Mutex<BTreeSet<NodeId>>,
+    surveyed: Mutex<BTreeMap<Role, Instant>>,
+}
+
+impl Prober {
+    pub fn start(context: &NodeContext, heartbeats: Arc<Heartbeats>) -> Arc<Self> {
+        let prober = Arc::new(Self {
+            context: context.clone(),
+            heartbeats,
+            limit: Duration::from_millis(context.config.silence_ms) * 2 / 5,
+            under_way: Mutex::default(),
+            surveyed: Mutex::default(),
+        });
+        let observer = prober.clone();
+        context.endpoint.on_trouble(move |name| {
+            let incarnation = observer.view().members.get(&name).map(|member| member.incarnation);
+            incarnation.into_iter().for_each(|incarnation| observer.check(NodeId { name, incarnation }));
+        });
+        if context.name.role == Role::Compute {
+            // It may have been fenced for its links, and should then get no jobs to lose.
+            [Role::Memory, Role::Storage].into_iter().for_each(|role| prober.survey(role));
+            prober.heartbeats.spawn(prober.clone().vouch_for_suspects());
+        }
+        prober
+    }
+
+    /// Sent at once, since it may be the first news of a crash.
+    pub fn was_refused_by(self: &Arc<Self>, peer: NodeId) {
+        if !self.view().is_fenced(peer) {
+            self.heartbeats.complain(peer, Some(Unreachable::Refused));
+            self.check(peer);
+        }
+    }
+
+    /// Never blocks.
+    pub fn check(self: &Arc<Self>, peer: NodeId) {
+        if matches!(peer.name.role, Role::Memory | Role::Storage)
+            && peer.name != self.context.name
+            && self.under_way.lock().insert(peer)
+        {
+            self.heartbeats.spawn(self.clone().probe_until_it_passes(peer));
+        }
+    }
+
+    async fn probe_until_it_passes(self: Arc<Self>, peer: NodeId) {
+        let began = Instant::now();
+        let mut last = None;
+        let mut has_surveyed = false;
+        let mut complain = |how| {
+            self.heartbeats.complain(peer, Some(how));
+            if how != Unreachable::Refused && !std::mem::replace(&mut has_surveyed, true) {
+                self.survey(peer.name.role);
+            }
+        };
+        while let Some(address) = self.address_of(peer) {
+            let mut probe = pin!(self.probe(peer.name, &address));
+            last = match timeout(self.limit, &mut probe).await {
+                Ok(outcome) => outcome,
+                Err(_) => {
+                    complain(last.filter(|&how| how == Unreachable::Slow).unwrap_or(Unreachable::Silent));
+                    probe.await
+                }
+            };
+            let Some(how) = last else { break };
+            complain(how);
+            // Only probes of a slow link are a burden.
+            sleep(if how == Unreachable::Slow { (began.elapsed() / 10).min(PAUSE_MAX) } else { PAUSE_MIN })
+                .await;
+        }
+        self.heartbeats.complain(peer, None);
+        sleep(REST).await;
+        self.under_way.lock().remove(&peer);
+        // A refusal that came meanwhile found this probe under way, and would otherwise stand for ever.
+        if self.heartbeats.complains_of(peer) {
+            self.check(peer);
+        }
+    }
+
+    async fn probe(&self, peer: NodeName, address: &str) -> Option<Unreachable> {
+        let began = tokio::time::Instant::now();
+        let link = match self.context.endpoint.connect(peer, address, PROBES).await {
+            Ok(link) => link,
+            Err(error) if error.is_refused_or_reset() => return Some(Unreachable::Refused),
+            Err(_) => return Some(Unreachable::Silent),
+        };
+        // A connection that was late may only have waited for an outage to end, which a second one shows.
+        let (link, began) = if began.elapsed() > self.limit {
+            let again = tokio::time::Instant::now();
+            match timeout(self.limit, self.context.endpoint.connect(peer, address, PROBES)).await {
+                Ok(Ok(link)) => (link, again),
+                _ => return Some(Unreachable::Slow),
+            }
+        } else {
+            (link, began)
+        };
+        let outcome = timeout_at(began + self.limit, exchange(link)).await;
+        (!matches!(outcome, Ok(Ok(Some(_))))).then_some(Unreachable::Slow)
+    }
+
+    fn survey(self: &Arc<Self>, role: Role) {
+        let mut surveyed = self.surveyed.lock();
+        if surveyed.get(&role).is_some_and(|at| at.elapsed() < SURVEY_INTERVAL) {
+            return;
+        }
+        surveyed.insert(role, Instant::now());
+        let (view, under_way) = (self.view(), self.under_way.lock().clone());
+        let others = members(&view, role, MemberState::Up)
+            .filter(|peer| peer.name != self.context.name && !under_way.contains(peer));
+        others.choose_multiple(&mut rand::rng(), SURVEY_PEERS).into_iter().for_each(|peer| self.check(peer));
+    }
+
+    /// The manager gives up a silent memory node that has pages only if no compute node reaches it either.
+    async fn vouch_for_suspects(self: Arc<Self>) {
+        loop {
+            let view = self.view();
+            let suspects = members(&view, Role::Memory, MemberState::Suspected);
+            suspects.filter(|peer| view.placement.uses(peer.name)).for_each(|peer| self.check(peer));
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn address_of(&self, peer: NodeId) -> Option<String> {
+        let view = self.view();
+        view.members.get(&peer.name).filter(|_| !view.is_fenced(peer)).map(|member| member.address.clone())
+    }
+
+    fn view(&self) -> Arc<RackView> {
+        self.heartbeats.view.borrow().clone()
+    }
+}
+
+async fn exchange(link: Link) -> io::Result<Option<Payload>> {
+    let mut link = link.into_async()?;
+    link.send(&Payload::from(vec![0; PROBE_BYTES])).await?;
+    link.receive().await
+}
+
+fn members(view: &RackView, role: Role, state: MemberState) -> impl Iterator<Item = NodeId> {
+    let matching =
+        view.members.iter().filter(move |(name, member)| name.role == role && member.state == state);
+    matching.map(|(&name, member)| NodeId { name, incarnation: member.incarnation })
+}
