@@ -16,6 +16,8 @@ use crate::worker::memory::Round;
 
 pub const EVENTS: &str = "events.jsonl";
 pub const FAULTS: &str = "faults.jsonl";
+/// The machine that the load runs on.
+pub const LOGIN: &str = "login";
 
 /// Seconds since 1970.
 pub type Time = f64;
@@ -35,6 +37,12 @@ pub fn role(node: &str) -> &str {
 pub struct Fault {
     pub kind: Kind,
     pub nodes: Vec<String>,
+    /// Those that the nodes are cut from, in [`Kind::CutFrom`].
+    #[serde(default)]
+    pub peers: Vec<String>,
+    /// The longest outage in [`Kind::Flap`], in seconds.
+    #[serde(default)]
+    pub outage: f64,
     /// It had no effect before this.
     pub began: Time,
     /// It had its full effect by this.
@@ -57,6 +65,14 @@ pub enum Kind {
     CutOff,
     /// Packets between two nodes are lost, in one direction or both.
     CutLink,
+    /// The nodes' machine loses its links to some others, in one direction or both.
+    CutFrom,
+    /// By 500 ms, in one direction or both.
+    Delay,
+    /// To 5 Mbit/s.
+    Throttle,
+    /// Cut off again and again.
+    Flap,
     /// Some or all of the pager's tasks on a compute node.
     KillPagers,
     /// Bits flip in the pages that a memory node holds. It crashes at the end, so that none stays behind.
@@ -64,6 +80,11 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// Whether the nodes are on one machine, which fails by halves.
+    pub fn is_sickness(self) -> bool {
+        matches!(self, Kind::CutFrom | Kind::Delay | Kind::Throttle | Kind::Flap)
+    }
+
     /// Whether all that the node had in memory is gone.
     pub fn is_fatal(self) -> bool {
         matches!(self, Kind::Crash | Kind::PowerLoss | Kind::OldDisk | Kind::EmptyDisk | Kind::Corruption)
@@ -116,6 +137,9 @@ pub struct MemoryRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FileRequest {
+    /// As in [`Job`]. None for a client on a mount.
+    #[serde(default)]
+    pub nodes: Vec<String>,
     pub operation: Operation,
     pub began: Time,
     /// With no answer, when the job's death was reported. It may have no effect after that.

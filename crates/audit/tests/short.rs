@@ -30,3 +30,28 @@ fn fsynced_data_survives_kills_pauses_wipes_old_disks_and_power_loss() {
         ],
     );
 }
+
+#[test]
+fn a_leader_that_is_deaf_or_slow_costs_no_job() {
+    audit(
+        &["--trusted-network"],
+        &[
+            "cut-from:leader/compute+memory+login:lasting",
+            "delay:leader+names-leader:lasting",
+            "cut-from:names-leader/compute:lasting",
+        ],
+    );
+}
+
+#[test]
+fn a_memory_node_that_is_cut_or_throttled_and_a_compute_node_that_flaps_cost_no_job() {
+    audit(
+        &["--trusted-network"],
+        &["throttle:memory:lasting", "cut-from:memory/memory:lasting", "flap:compute:lasting"],
+    );
+}
+
+#[test]
+fn a_compute_node_that_is_cut_from_memory_or_storage_costs_only_its_own_jobs() {
+    audit(&["--trusted-network"], &["cut-from:compute/memory:lasting", "cut-from:compute/storage:lasting"]);
+}

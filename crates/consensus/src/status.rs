@@ -30,6 +30,8 @@ pub struct GroupStatus {
     pub voters: BTreeSet<NodeName>,
     /// The voters that are silent or behind. Only the leader knows.
     pub lagging: BTreeSet<NodeName>,
+    /// The voters that are slow to answer this replica.
+    pub slow: BTreeSet<NodeName>,
     /// Why a member cannot serve, in plain words.
     pub waiting: Option<String>,
 }
@@ -126,6 +128,7 @@ impl<S: StateMachine> Replica<S> {
                 || (applied_this_term && metrics.last_applied >= newest_log),
             voters: voters.iter().map(|voter| self.name_of(*voter)).collect(),
             lagging: lagging.map(|voter| self.name_of(*voter)).collect(),
+            slow: self.succession.lock().slow_peers(self.started.elapsed()).collect(),
             waiting,
         }
     }

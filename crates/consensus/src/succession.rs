@@ -17,6 +17,8 @@ const TOLERANCE: Duration = Duration::from_millis(900);
 const COST_PER_TICK_MAX: Duration = Duration::from_millis(300);
 const COST_OF_A_HANDICAP: Duration = Duration::from_millis(150);
 const FORGIVEN_PER_TICK: Duration = Duration::from_millis(50);
+/// Worth telling an operator.
+const SLOW: Duration = Duration::from_millis(200);
 const REPORT_LIFE: Duration = Duration::from_secs(2);
 
 /// How a replica would do as the leader. Less is better.
@@ -39,6 +41,7 @@ pub struct Succession {
 #[derive(Default)]
 struct Peer {
     round_trip: Duration,
+    previous_round_trip: Duration,
     /// The first question since its last answer.
     asked: Option<Duration>,
     report: Option<(Duration, Fitness)>,
@@ -69,8 +72,9 @@ impl Succession {
     }
 
     pub fn answered(&mut self, peer: NodeName, asked: Duration, now: Duration, fitness: Fitness) {
-        let answered = Peer { round_trip: now - asked, asked: None, report: Some((now, fitness)) };
-        self.peers.entry(peer).and_modify(|peer| *peer = answered);
+        let Some(peer) = self.peers.get_mut(&peer) else { return };
+        peer.previous_round_trip = std::mem::replace(&mut peer.round_trip, now - asked);
+        (peer.asked, peer.report) = (None, Some((now, fitness)));
     }
 
     /// The peer is down, or has yet to catch up.
@@ -83,6 +87,15 @@ impl Succession {
         delays.push(Duration::ZERO);
         delays.sort_unstable();
         Fitness { handicap: self.handicap, delay: delays[delays.len() / 2] }
+    }
+
+    /// The peers that answer, but far later than a quorum does.
+    pub fn slow_peers(&self, now: Duration) -> impl Iterator<Item = NodeName> {
+        let limit = self.fitness(now).delay + SLOW;
+        let is_slow = move |peer: &Peer| {
+            peer.report.is_some() && peer.round_trip > limit && peer.previous_round_trip > limit
+        };
+        self.peers.iter().filter(move |(_, peer)| is_slow(peer)).map(|(&name, _)| name)
     }
 
     /// Gives the replica that should take over now, if any.

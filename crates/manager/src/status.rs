@@ -53,6 +53,9 @@ impl Survey<'_> {
         let fully_replicated = problems.is_empty() && self.group.leader.is_some();
         problems.extend(nodes.iter().filter_map(|node| self.sickness(node)));
         problems.extend(self.bad_links(&nodes));
+        problems.extend(
+            self.group.slow.iter().map(|name| format!("{name} is slow to answer, and is not given the lead")),
+        );
         let warning =
             |node: &NodeInfo| Some(format!("{}: {}", node.name, self.heard(node.name)?.warning.as_ref()?));
         problems.extend(without_repeats(nodes.iter().filter_map(warning)));

@@ -1,5 +1,6 @@
 //! P3 and P4: which jobs may die, which must, how soon, and what they are told.
 
+use super::sickness::OUTAGE_SECONDS;
 use super::timeline::{Episode, GRACE_SECONDS, Timeline};
 use super::{Findings, Promise};
 use crate::record::{Exit, Job, Kind, Record, Time};
@@ -76,7 +77,10 @@ pub fn cause(timeline: &Timeline, nodes: &[String], submitted: Time, ended: Time
     nodes.first()?;
     // An idle job learns that its pager is gone only when it next needs it.
     let mut recent = timeline.during(submitted.max(ended - REPORT_SECONDS), ended);
-    if recent.any(|episode| episode.hits(nodes)) {
+    // The saboteur's own commands take a little time.
+    let is_brief =
+        |episode: &Episode| episode.fault.kind == Kind::Flap && episode.fault.outage < OUTAGE_SECONDS + 0.1;
+    if recent.any(|episode| episode.hits(nodes) && !is_brief(episode)) {
         return Some(Cause::ItsComputeNode);
     }
     let loses_pages = |episode: &Episode| {

@@ -5,6 +5,7 @@ mod files;
 mod memory;
 mod progress;
 mod queue;
+mod sickness;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 
 pub use self::progress::HANG_SECONDS;
+pub use self::sickness::OUTAGE_SECONDS;
 pub use self::timeline::NEWS_SECONDS;
 use self::timeline::Timeline;
 use crate::record::{Record, Time};
@@ -23,7 +25,7 @@ const VIOLATIONS_SHOWN: usize = 30;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Do not insist on the three seconds in which a lost manager is replaced. The five seconds still count
+    /// Do not insist on the three seconds in which a lost manager is replaced, and allow longer stalls. The five seconds still count
     #[arg(long)]
     busy_host: bool,
 }
@@ -39,6 +41,7 @@ pub enum Promise {
     ClearError,
     RunsOnce,
     ThreeSeconds,
+    OneSickMachine,
     NoHang,
     WholeAgain,
 }
@@ -63,8 +66,7 @@ pub fn run(folders: &[PathBuf], options: &Options) -> Result<()> {
     let records = folders.iter().map(|folder| Record::read(folder)).collect::<Result<Vec<_>>>()?;
     let mut count = 0;
     for (record, folder) in records.iter().zip(folders) {
-        let mut found = violations(record);
-        found.retain(|violation| !options.busy_host || violation.promise != Promise::ThreeSeconds);
+        let found = violations(record, options.busy_host);
         let timeline = Timeline::of(record);
         for Violation { promise, at, evidence } in found.iter().take(VIOLATIONS_SHOWN) {
             println!(
@@ -81,13 +83,15 @@ pub fn run(folders: &[PathBuf], options: &Options) -> Result<()> {
     Ok(())
 }
 
-fn violations(record: &Record) -> Vec<Violation> {
+fn violations(record: &Record, is_busy_host: bool) -> Vec<Violation> {
     let (timeline, mut found) = (Timeline::of(record), Findings::default());
     memory::check(&record.memory, &mut found);
     files::check(record, &mut found);
     deaths::check(record, &timeline, &mut found);
     queue::check(record, &timeline, &mut found);
     progress::check(record, &timeline, &mut found);
+    sickness::check(record, &timeline, is_busy_host, &mut found);
+    found.0.retain(|violation| !is_busy_host || violation.promise != Promise::ThreeSeconds);
     found.0.sort_by(|one, other| one.at.total_cmp(&other.at));
     found.0
 }

@@ -90,7 +90,10 @@ pub fn requests(record: &Record) -> impl Iterator<Item = (&str, Time, Time)> {
 /// After the loss of one manager, how long it took until a new submission was accepted.
 pub fn admission_seconds(record: &Record, timeline: &Timeline, episode: &Episode) -> Option<f64> {
     episode.nodes_of("manager").next()?;
-    if episode.fault.kind == Kind::CutLink || timeline.is_double(episode, "manager") {
+    if episode.fault.kind == Kind::CutLink
+        || episode.fault.kind.is_sickness()
+        || timeline.is_double(episode, "manager")
+    {
         return None;
     }
     let later = || record.submissions.iter().filter(|submission| submission.began >= episode.fault.struck);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::timeline::Timeline;
-use super::{deaths, progress};
+use super::{deaths, progress, sickness};
 use crate::record::{Exit, Record, role};
 use crate::worker::files::Answer;
 
@@ -36,8 +36,23 @@ pub fn print(records: &[Record]) {
             let dead =
                 deaths::doomed(record, &timeline).filter(|(_, other)| std::ptr::eq(other.fault, fault));
             cost.faults += 1;
-            raise(&mut cost.memory_stall, memory.filter_map(|request| stall(request.began, request.ended)));
-            raise(&mut cost.file_stall, files.filter_map(|request| stall(request.began, request.ended)));
+            if fault.kind.is_sickness() {
+                // Only the other machines' clients count here, and for a new job, the time until it runs.
+                for wait in sickness::waits(record, episode) {
+                    let worst = match wait.what {
+                        _ if wait.is_a_start() => &mut cost.admission,
+                        sickness::FILE_OPERATION => &mut cost.file_stall,
+                        _ => &mut cost.memory_stall,
+                    };
+                    raise(worst, [wait.ended - wait.began]);
+                }
+            } else {
+                raise(
+                    &mut cost.memory_stall,
+                    memory.filter_map(|request| stall(request.began, request.ended)),
+                );
+                raise(&mut cost.file_stall, files.filter_map(|request| stall(request.began, request.ended)));
+            }
             raise(&mut cost.death_report, dead.map(|(job, _)| job.ended - fault.struck));
             raise(&mut cost.admission, progress::admission_seconds(record, &timeline, episode));
             raise(&mut cost.recovery, [episode.whole - fault.ended]);

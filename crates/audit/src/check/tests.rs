@@ -22,7 +22,8 @@ fn quiet() -> Record {
 }
 
 fn fault(kind: Kind, nodes: &str, began: Time, ended: Time) -> Fault {
-    Fault { kind, nodes: nodes.split('+').map(String::from).collect(), began, struck: began, ended }
+    let nodes = nodes.split('+').map(String::from).collect();
+    Fault { kind, nodes, peers: Vec::new(), outage: 2.5, began, struck: began, ended }
 }
 
 fn job_on_compute_0(ended: Time, exit: Exit, stderr: &str) -> Job {
@@ -39,7 +40,7 @@ fn job_on_compute_0(ended: Time, exit: Exit, stderr: &str) -> Job {
 }
 
 fn broken(record: &Record) -> Vec<Promise> {
-    violations(record).into_iter().map(|violation| violation.promise).collect()
+    violations(record, false).into_iter().map(|violation| violation.promise).collect()
 }
 
 fn broken_by_job(faults: &[Fault], ended: Time, exit: Exit, stderr: &str) -> Vec<Promise> {
@@ -50,7 +51,13 @@ fn broken_by_job(faults: &[Fault], ended: Time, exit: Exit, stderr: &str) -> Vec
 fn broken_by_files(steps: &[(Operation, Option<Answer>)], log: &[Option<(u32, u32)>]) -> Vec<Promise> {
     let request = |((operation, answer), step): (&(Operation, Option<Answer>), u32)| {
         let began = f64::from(2 * step);
-        FileRequest { operation: *operation, began, ended: began + 1.0, answer: answer.clone() }
+        FileRequest {
+            nodes: Vec::new(),
+            operation: *operation,
+            began,
+            ended: began + 1.0,
+            answer: answer.clone(),
+        }
     };
     let ending = Some(Ending { log: log.into(), ..Ending::default() });
     broken(&Record { files: steps.iter().zip(0..).map(request).collect(), ending, ..quiet() })
@@ -204,8 +211,13 @@ fn a_slow_election_is_caught() {
 #[test]
 fn hangs_are_caught() {
     let stalled = |nodes, ended| {
-        let request =
-            FileRequest { operation: Operation::Count, began: 10.0, ended, answer: Some(Answer::Counted(1)) };
+        let request = FileRequest {
+            nodes: Vec::new(),
+            operation: Operation::Count,
+            began: 10.0,
+            ended,
+            answer: Some(Answer::Counted(1)),
+        };
         broken(&Record {
             faults: vec![fault(Kind::Freeze, nodes, 10.0, 60.0)],
             files: vec![request],
@@ -224,4 +236,18 @@ fn a_rack_that_never_recovers_is_caught() {
     let mut record = Record { faults: vec![fault(Kind::Crash, "storage-0", 10.0, 20.0)], ..quiet() };
     record.samples[10..].iter_mut().for_each(|sample| sample.fully_replicated = false);
     assert_eq!(broken(&record), [WholeAgain]);
+}
+
+#[test]
+fn a_sick_machine_must_be_named_and_may_not_stall_others_nor_lose_jobs_to_brief_outages() {
+    let mut record = Record { faults: vec![fault(Kind::Flap, "memory-0", 10.0, 30.0)], ..quiet() };
+    assert_eq!(broken(&record), [OneSickMachine]);
+    record.samples[15].problems.push("memory-0 is sick".into());
+    assert_eq!(broken(&record), []);
+    let (operation, answer) = (Operation::Write(SHARED, 1), Some(Answer::Saved));
+    record.files.push(FileRequest { nodes: Vec::new(), operation, began: 12.0, ended: 15.5, answer });
+    assert_eq!(broken(&record), [OneSickMachine]);
+
+    let flapping = [fault(Kind::Flap, "compute-0", 10.0, 14.0)];
+    assert_eq!(broken_by_job(&flapping, 13.5, Exit::Signal(9), KILLED), [OnlyItsJobsDie]);
 }

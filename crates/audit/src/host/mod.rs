@@ -1,5 +1,6 @@
 //! The whole audit on one host: a rack of its own, the load, the faults and the check.
 
+mod delay;
 mod disk;
 mod machines;
 mod network;

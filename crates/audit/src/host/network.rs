@@ -1,10 +1,13 @@
 //! A network namespace for each node, all on one switch. Cuts lose packets without a word, as real ones do.
 
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Result;
 
+use super::delay::lay_cable;
 use crate::command::shell;
+use crate::record::LOGIN;
 
 /// Nobody has this hardware address.
 const NOWHERE: &str = "02:00:00:00:00:00";
@@ -35,6 +38,9 @@ impl Network {
     }
 
     pub fn address(&self, node: &str) -> String {
+        if node == LOGIN {
+            return "10.0.0.254".into();
+        }
         format!("10.0.0.{}", 1 + self.nodes.iter().position(|name| name == node).expect("it is a node"))
     }
 
@@ -53,13 +59,49 @@ impl Network {
         shell(&format!("ip link set {node} master switch")).map(drop)
     }
 
-    pub fn cut(&self, from: &str, to: &str) -> Result<()> {
-        let to = self.address(to);
-        shell(&format!("ip -n {from} neighbour replace {to} lladdr {NOWHERE} dev eth0 nud permanent"))
-            .map(drop)
+    /// Each link is cut in the direction given.
+    pub fn cut(&self, links: &[(&String, &String)]) -> Result<()> {
+        let cut = |(from, to): &(&String, &String)| {
+            let ((ip, device), to) = (port_of(from), self.address(to));
+            format!("{ip} neighbour replace {to} lladdr {NOWHERE} dev {device} nud permanent\n")
+        };
+        shell(&links.iter().map(cut).collect::<String>()).map(drop)
     }
 
     pub fn mend(&self, from: &str) -> Result<()> {
-        shell(&format!("ip -n {from} neighbour flush dev eth0 nud permanent")).map(drop)
+        let (ip, device) = port_of(from);
+        shell(&format!("{ip} neighbour flush dev {device} nud permanent")).map(drop)
     }
+
+    /// Puts a long cable between the node and the switch.
+    pub fn delay(&self, node: &str, outwards: Duration, inwards: Duration) -> Result<()> {
+        lay_cable([(&format!("n-{node}"), outwards), (&format!("f-{node}"), inwards)])?;
+        shell(&format!(
+            "ip link add b-{node} up type bridge
+             ip link set n-{node} master b-{node} up
+             ip link set f-{node} master switch up
+             ip link set {node} master b-{node}"
+        ))
+        .map(drop)
+    }
+
+    pub fn end_delay(&self, node: &str) -> Result<()> {
+        self.plug_in(node)?;
+        shell(&format!("for end in f n b; do ip link delete $end-{node}; done")).map(drop)
+    }
+
+    /// In each direction. What would wait for longer than `queue` is lost.
+    pub fn throttle(&self, node: &str, mbits: u32, queue: Duration) -> Result<()> {
+        let limit = format!("root tbf rate {mbits}mbit burst 32k latency {}ms", queue.as_millis());
+        shell(&format!("tc qdisc add dev {node} {limit}; tc -n {node} qdisc add dev eth0 {limit}")).map(drop)
+    }
+
+    pub fn end_throttle(&self, node: &str) -> Result<()> {
+        shell(&format!("tc qdisc delete dev {node} root; tc -n {node} qdisc delete dev eth0 root")).map(drop)
+    }
+}
+
+/// The `ip` command for a machine, and its interface.
+fn port_of(node: &str) -> (String, &str) {
+    if node == LOGIN { ("ip".into(), "switch") } else { (format!("ip -n {node}"), "eth0") }
 }

@@ -8,18 +8,21 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use sk_testkit::procfs::{self, Signal};
 
 use super::machines::Machines;
 use super::scenario::{Length, Scenario, Target};
-use crate::check::{HANG_SECONDS, NEWS_SECONDS};
+use crate::check::{HANG_SECONDS, NEWS_SECONDS, OUTAGE_SECONDS};
 use crate::load::status::Status;
 use crate::load::{Load, poll};
-use crate::record::{Fault, Kind, Recorder, now, role};
+use crate::record::{Fault, Kind, LOGIN, Recorder, now, role};
 use crate::worker::memory::is_a_workers_page;
 
 const LONG: Duration = Duration::from_secs(7);
+const LASTING: Duration = Duration::from_secs(14);
+const DELAY: Duration = Duration::from_millis(500);
+const THROTTLE_MBITS: u32 = 5;
 
 pub struct Saboteur<'a> {
     pub machines: &'a mut Machines,
@@ -32,12 +35,12 @@ impl Saboteur<'_> {
     pub fn inflict(&mut self, scenario: &Scenario) -> Result<()> {
         let nodes = self.choose(&scenario.targets, Vec::new())?;
         println!("{:.1} {:?} {nodes:?} {:?}", now(), scenario.kind, scenario.length);
-        let mut faults = vec![self.strike(scenario.kind, nodes)?];
-        let mut outcome = self.wait_out(&faults[0], scenario.length);
+        let mut faults = vec![self.strike(scenario, nodes)?];
+        let mut outcome = self.wait_out(&mut faults[0], scenario.length);
         if scenario.length == Length::ThenAnother && outcome.is_ok() {
             let others = self.choose(&scenario.targets, faults[0].nodes.clone())?;
-            faults.push(self.strike(scenario.kind, others)?);
-            outcome = self.wait_out(&faults[1], Length::Random);
+            faults.push(self.strike(scenario, others)?);
+            outcome = self.wait_out(&mut faults[1], Length::Random);
         }
         for fault in faults {
             self.undo(&fault)?;
@@ -80,7 +83,34 @@ impl Saboteur<'_> {
         Ok(taken.split_off(spared))
     }
 
-    fn strike(&mut self, kind: Kind, mut nodes: Vec<String>) -> Result<Fault> {
+    fn choose_peers(&mut self, scenario: &Scenario, nodes: &[String]) -> Vec<String> {
+        let others = Machines::names().into_iter().chain([LOGIN.into()]).filter(|peer| !nodes.contains(peer));
+        let is_chosen = |peer: &String| match &scenario.peers[..] {
+            [] => self.random.random(),
+            roles => roles.iter().any(|wanted| wanted == role(peer)),
+        };
+        if scenario.kind == Kind::CutFrom { others.filter(is_chosen).collect() } else { Vec::new() }
+    }
+
+    /// A compute node's outages are all as long as it must outlive.
+    fn flap(&mut self, fault: &mut Fault, length: Duration) -> Result<()> {
+        let network = &self.machines.network;
+        while now() < fault.struck + length.as_secs_f64() {
+            let has_jobs = fault.nodes.iter().any(|node| role(node) == "compute");
+            let outage =
+                if has_jobs { OUTAGE_SECONDS } else { self.random.random_range(0.2..OUTAGE_SECONDS) };
+            let began = now();
+            fault.nodes.iter().try_for_each(|node| network.unplug(node))?;
+            sleep(Duration::from_secs_f64((began + outage - now()).max(0.0)));
+            fault.nodes.iter().try_for_each(|node| network.plug_in(node))?;
+            fault.outage = fault.outage.max(now() - began);
+            sleep(Duration::from_millis(self.random.random_range(400..1500)));
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, scenario: &Scenario, mut nodes: Vec<String>) -> Result<Fault> {
+        let (kind, peers) = (scenario.kind, self.choose_peers(scenario, &nodes));
         let machines = &*self.machines;
         let signal_all = |signal| nodes.iter().for_each(|node| machines.signal(node, signal));
         let began = now();
@@ -90,11 +120,25 @@ impl Saboteur<'_> {
             Kind::CutOff => nodes.iter().try_for_each(|node| machines.network.unplug(node))?,
             Kind::CutLink => {
                 nodes.shuffle(&mut self.random);
-                machines.network.cut(&nodes[0], &nodes[1])?;
-                if self.random.random() {
-                    machines.network.cut(&nodes[1], &nodes[0])?;
-                }
+                let both_ways = [(&nodes[0], &nodes[1]), (&nodes[1], &nodes[0])];
+                machines.network.cut(&both_ways[..self.random.random_range(1..=2)])?;
             }
+            Kind::CutFrom => {
+                let outwards = nodes.iter().flat_map(|node| peers.iter().map(move |peer| (node, peer)));
+                let ways = [0..1, 1..2, 0..2].choose(&mut self.random).cloned().expect("there are ways");
+                let links =
+                    outwards.flat_map(|(node, peer)| [(node, peer), (peer, node)][ways.clone()].to_vec());
+                machines.network.cut(&links.collect::<Vec<_>>())?;
+            }
+            Kind::Delay => {
+                let inwards = DELAY * self.random.random_range(0..=1);
+                nodes.iter().try_for_each(|node| machines.network.delay(node, DELAY, inwards))?;
+            }
+            Kind::Throttle => {
+                let queue = Duration::from_millis(self.random.random_range(20..500));
+                nodes.iter().try_for_each(|node| machines.network.throttle(node, THROTTLE_MBITS, queue))?;
+            }
+            Kind::Flap => {}
             Kind::KillPagers => {
                 nodes.iter().for_each(|node| kill_pagers(machines.pid(node), &mut self.random))
             }
@@ -108,11 +152,16 @@ impl Saboteur<'_> {
             nodes.iter().try_for_each(|node| machines.network.unplug(node))?;
             nodes.iter().for_each(|node| machines.signal(node, Signal::KILL));
         }
-        Ok(Fault { kind, nodes, began, struck, ended: struck })
+        Ok(Fault { kind, nodes, peers, outage: 0.0, began, struck, ended: struck })
     }
 
-    fn wait_out(&mut self, fault: &Fault, length: Length) -> Result<()> {
+    fn wait_out(&mut self, fault: &mut Fault, length: Length) -> Result<()> {
         match length {
+            Length::PastGrace if fault.kind == Kind::Flap => {
+                self.flap(fault, Duration::from_secs_f64(HANG_SECONDS))?
+            }
+            _ if fault.kind == Kind::Flap => self.flap(fault, LASTING)?,
+            Length::Lasting => sleep(LASTING),
             Length::Random => sleep(Duration::from_millis(self.random.random_range(100..4000))),
             Length::Long => {
                 sleep(LONG);
@@ -134,12 +183,15 @@ impl Saboteur<'_> {
 
     fn undo(&mut self, fault: &Fault) -> Result<()> {
         let machines = &mut *self.machines;
+        fault.peers.iter().try_for_each(|peer| machines.network.mend(peer))?;
         for node in &fault.nodes {
             match fault.kind {
-                Kind::KillPagers => {}
+                Kind::KillPagers | Kind::Flap => {}
+                Kind::Delay => machines.network.end_delay(node)?,
+                Kind::Throttle => machines.network.end_throttle(node)?,
                 Kind::Freeze => machines.signal(node, Signal::CONT),
                 Kind::CutOff => machines.network.plug_in(node)?,
-                Kind::CutLink => machines.network.mend(node)?,
+                Kind::CutLink | Kind::CutFrom => machines.network.mend(node)?,
                 _ => machines.bury(node)?,
             }
         }

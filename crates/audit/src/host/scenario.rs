@@ -1,4 +1,4 @@
-//! A fault as it is asked for: `KIND:TARGET[+TARGET…][:LENGTH]`.
+//! A fault as it is asked for: `KIND:TARGET[+TARGET…][/ROLE[+ROLE…]][:LENGTH]`.
 
 use std::str::FromStr;
 
@@ -23,12 +23,21 @@ pub const EVERY_KIND: &str = "\
     cut-link:compute+memory:long,cut-link:compute+storage:long,cut-link:memory+memory:long,\
     cut-link:storage+storage:long,cut-link:leader+compute:long,cut-link:leader+memory:long,\
     cut-link:leader+storage:long,cut-link:leader+manager:long,\
+    cut-from:leader/compute:lasting,cut-from:leader/memory:past-grace,cut-from:leader/login:lasting,\
+    cut-from:leader+names-leader:lasting,cut-from:leader+memory:lasting,cut-from:leader+compute:lasting,\
+    cut-from:names-leader/compute:lasting,cut-from:memory/memory:lasting,cut-from:memory/compute:lasting,\
+    cut-from:compute/memory:lasting,cut-from:compute/storage:lasting,\
+    delay:leader:lasting,delay:names-leader:lasting,delay:leader+memory:lasting,delay:compute:lasting,\
+    throttle:memory:lasting,throttle:leader+names-leader:lasting,throttle:compute:lasting,\
+    flap:compute:lasting,flap:leader+memory:lasting,flap:leader+names-leader:lasting,\
     power-loss:all";
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub kind: Kind,
     pub targets: Vec<Target>,
+    /// The roles, or `login`, that `cut-from` cuts the targets from. With none, it is any half of the machines.
+    pub peers: Vec<String>,
     pub length: Length,
 }
 
@@ -51,6 +60,8 @@ pub enum Length {
     Random,
     /// Well past the five seconds, and until no client is held up.
     Long,
+    /// Long enough for a sick node to be taken back, if the rack is so inclined.
+    Lasting,
     /// Until nothing may wait for the nodes any more.
     PastGrace,
     /// Until the rack has all its copies without the node.
@@ -65,7 +76,9 @@ impl FromStr for Scenario {
     fn from_str(text: &str) -> Result<Self, String> {
         let (kind, rest) = text.split_once(':').ok_or("expected KIND:TARGET")?;
         let (targets, length) = rest.split_once(':').unwrap_or((rest, "random"));
+        let (targets, peers) = targets.split_once('/').unwrap_or((targets, ""));
         Ok(Self {
+            peers: peers.split_terminator('+').map(String::from).collect(),
             kind: Kind::from_str(kind, false)?,
             targets: targets
                 .split('+')

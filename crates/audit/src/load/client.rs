@@ -86,7 +86,14 @@ impl Client {
                 let began = now();
                 let answer = self.ask(&mut worker, &serde_json::to_string(&operation).expect("plain data"));
                 let answer = answer.map(|line| serde_json::from_str(&line).unwrap_or(Answer::Garbage(line)));
-                shared.events.note(&Event::File(FileRequest { operation, began, ended: now(), answer }));
+                let nodes = if let Seat::Job(nodes) = &self.seat { nodes.clone() } else { Vec::new() };
+                shared.events.note(&Event::File(FileRequest {
+                    nodes,
+                    operation,
+                    began,
+                    ended: now(),
+                    answer,
+                }));
             }
             finish(shared, worker);
         }

@@ -100,7 +100,7 @@ impl Detector {
                 self.probation.forget(name);
             } else {
                 let is_well = self.status(node).is_some() && !self.blame.contains_key(&name);
-                self.probation.observe(self.hearing.clock(), name, member, is_well);
+                self.probation.observe(self.hearing.clock(), name, view, is_well);
             }
         }
     }
@@ -211,8 +211,7 @@ impl Detector {
             let is_proven = lasting >= if node.name.role == Role::Memory { 1 } else { 2 };
             return (is_proven && !is_out).then_some(MemberChange::Suspect(node));
         }
-        let is_held = self.sickness(node.name).is_some() && !is_needed(node, members);
-        match (is_out, is_held) {
+        match (is_out, self.sickness(node.name).is_some()) {
             (false, true) => Some(MemberChange::Suspect(node)),
             (true, false)
                 if self.hearing.is_prompt(node) && !self.would_stall_a_chain(node.name, members) =>
@@ -266,12 +265,6 @@ impl Detector {
     fn is_lasting(&self, link: &BadLink) -> bool {
         link.age >= self.timing.late_after()
     }
-}
-
-/// Whether the rack is better off with the node than without, however often it has failed.
-fn is_needed(node: NodeId, members: &Members) -> bool {
-    let others = members.usable(node.name.role).filter(|(other, _)| other.name != node.name).count();
-    others < if node.name.role == Role::Compute { 1 } else { COPIES }
 }
 
 /// What a node has got done that the replicas have yet to agree on.

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sk_protocol::ids::{Incarnation, NodeName};
-use sk_protocol::view::{Member, MemberState};
+use sk_protocol::ids::{Incarnation, NodeName, Role};
+use sk_protocol::placement::COPIES;
+use sk_protocol::view::{Member, MemberState, RackView};
 
 /// For a node's second failure. Its first costs it nothing.
 const FIRST_HOLD: Duration = Duration::from_secs(2);
@@ -19,37 +20,51 @@ pub struct Probation(BTreeMap<NodeName, Record>);
 struct Record {
     failures: u32,
     standing: Standing,
+    /// The rack can do little without it, so it is held out only for long enough to show that it is still sick.
+    is_needed: bool,
 }
 
 #[derive(Clone, Copy)]
 enum Standing {
-    Out { incarnation: Incarnation, well_since: Duration },
+    Out { incarnation: Incarnation, is_fenced: bool, well_since: Duration },
     Back { since: Duration },
 }
 
 impl Probation {
-    pub fn observe(&mut self, now: Duration, name: NodeName, member: &Member, is_well: bool) {
-        let is_out = matches!(member.state, MemberState::Suspected | MemberState::Fenced);
-        let failed = Standing::Out { incarnation: member.incarnation, well_since: now };
+    pub fn observe(&mut self, now: Duration, name: NodeName, view: &RackView, is_well: bool) {
+        let Member { incarnation: current, state, .. } = view.members[&name];
+        let is_out = matches!(state, MemberState::Suspected | MemberState::Fenced);
+        if !is_out && !self.0.contains_key(&name) {
+            return;
+        }
         let has_served_its_time = self.remaining(now, name).is_zero();
-        let Some(record) = self.0.get_mut(&name) else {
-            return self.0.extend(is_out.then_some((name, Record { failures: 1, standing: failed })));
-        };
-        match record.standing {
+        let clean = Record { failures: 0, standing: Standing::Back { since: now }, is_needed: false };
+        let record = self.0.entry(name).or_insert(clean);
+        record.is_needed = is_needed(name, view);
+        match &mut record.standing {
             Standing::Back { .. } if is_out => {
-                *record = Record { failures: record.failures + 1, standing: failed }
+                record.failures += 1;
+                record.standing = Standing::Out { incarnation: current, is_fenced: false, well_since: now };
             }
-            Standing::Back { since } if now - since >= FORGET_AFTER => drop(self.0.remove(&name)),
+            Standing::Back { since } if now - *since >= FORGET_AFTER => drop(self.0.remove(&name)),
+            Standing::Back { .. } => {}
             // A new incarnation starts out up, without anybody having judged it.
             Standing::Out { incarnation, .. }
-                if !is_out && (has_served_its_time || incarnation == member.incarnation) =>
+                if !is_out && (has_served_its_time || *incarnation == current) =>
             {
                 record.standing = Standing::Back { since: now }
             }
-            Standing::Out { incarnation, .. } if !is_well => {
-                record.standing = Standing::Out { incarnation, well_since: now }
+            Standing::Out { incarnation, is_fenced, well_since } => {
+                // A fence has cost jobs or pages, so the node must prove itself before it gets more.
+                if (state == MemberState::Fenced || *incarnation != current)
+                    && !std::mem::replace(is_fenced, true)
+                {
+                    record.failures += 1;
+                }
+                if !is_well || state == MemberState::Fenced {
+                    *well_since = now;
+                }
             }
-            _ => {}
         }
     }
 
@@ -61,11 +76,21 @@ impl Probation {
     /// How much longer the node must stay well before it may serve.
     pub fn remaining(&self, now: Duration, name: NodeName) -> Duration {
         match self.0.get(&name) {
-            Some(&Record { failures: failures @ 2.., standing: Standing::Out { well_since, .. } }) => {
-                let hold = FIRST_HOLD.saturating_mul(2u32.saturating_pow(failures - 2)).min(HOLD_MAX);
-                hold.saturating_sub(now - well_since)
+            Some(&Record {
+                failures: failures @ 2..,
+                standing: Standing::Out { well_since, .. },
+                is_needed,
+            }) => {
+                let hold = FIRST_HOLD.saturating_mul(2u32.saturating_pow(failures - 2));
+                hold.min(if is_needed { FIRST_HOLD } else { HOLD_MAX }).saturating_sub(now - well_since)
             }
             _ => Duration::ZERO,
         }
     }
+}
+
+fn is_needed(name: NodeName, view: &RackView) -> bool {
+    let peers = view.members.iter().filter(|(other, _)| other.role == name.role && **other != name);
+    let serving = peers.filter(|(_, member)| member.state == MemberState::Up).count();
+    serving < if name.role == Role::Compute { 1 } else { COPIES }
 }

@@ -1,9 +1,7 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use sk_protocol::job::JobState::{
-    Cancelled, Completed, Completing, Failed, NodeFail, Pending, Running, Timeout,
-};
+use sk_protocol::job::JobState::{Cancelled, Completed, Failed, NodeFail, Pending, Running, Timeout};
 use sk_protocol::job::Order;
 use sk_protocol::manager::{JobFilter, OrderNumber};
 

@@ -124,16 +124,16 @@ fn when_every_link_is_slow_nobody_is_blamed() {
 #[test]
 fn a_last_copy_on_a_sick_node_is_repaired_to_one_that_it_reaches() {
     let mut watched = watched();
-    watched.cut("memory-0", "memory-1");
-    watched.run(1000);
     watched.cut("memory-0", "memory-2");
+    watched.run(1000);
+    watched.cut("memory-0", "memory-3");
     watched.run(1000);
     assert_eq!(watched.out(), only("memory-0", Suspected));
     let groups = &watched.rack.state.members.view.placement.groups;
     let mut last_copies =
         groups.iter().filter(|group| group.holders == [watched.rack.id("memory-0")]).peekable();
     assert!(last_copies.peek().is_some());
-    assert!(last_copies.all(|group| group.incoming == Some(watched.rack.id("memory-3"))));
+    assert!(last_copies.all(|group| group.incoming == Some(watched.rack.id("memory-1"))));
 }
 
 #[test]
