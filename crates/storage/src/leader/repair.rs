@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use sk_protocol::storage::{
-    COPIES, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Disk, DiskMap, DiskState, PAGE_ITEMS_MAX,
+    COPIES, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Disk, DiskInfo, DiskMap, DiskState,
+    PAGE_ITEMS_MAX,
 };
 
 use super::members::seen_as;
@@ -109,7 +110,14 @@ impl Repair<'_> {
     /// brings back. Returns whether there is more to do.
     async fn rebalance_a_page(&mut self) -> bool {
         let map = self.catalog(|catalog| catalog.map().clone());
-        if self.rebalancing.map_version != map.version {
+        // A writer with an older map may commit chunks to a draining node after a pass has gone by.
+        let has_leftovers = |(&disk, info): (&Disk, &DiskInfo)| {
+            info.state == DiskState::Draining
+                && self.catalog(|catalog| catalog.record(disk).is_some_and(|record| record.held_bytes > 0))
+        };
+        if self.rebalancing.map_version != map.version
+            || (!self.rebalancing.is_under_way && map.disks.iter().any(has_leftovers))
+        {
             self.rebalancing = Rebalancing { map_version: map.version, is_under_way: true, after: None };
         }
         let Rebalancing { is_under_way: true, after, .. } = self.rebalancing else { return false };
