@@ -114,7 +114,10 @@ impl World {
                 && machine.store.groups().all(|group| machine.store.wanted_count(group) == 0)
         };
         let conditions = [
-            (self.stopped.is_empty() && view.members.values().all(serves), "a node is not up"),
+            (
+                self.stopped.is_empty() && self.names.members.len() == 3 && view.members.values().all(serves),
+                "a node is not up",
+            ),
             (self.memory.values().all(is_whole), "a node wants pages"),
             (view.placement.fully_replicated() && view.placement.is_settled(), "a group is being copied"),
             (self.compute.values().all(|machine| machine.log.is_idle()), "a change is unacknowledged"),

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use rand::Rng;
@@ -29,6 +29,8 @@ pub struct ComputeMachine {
     /// The writes that the log has let go of, which have yet to be checked.
     pub released: Rc<RefCell<Vec<Write>>>,
     read: Option<Read>,
+    /// When each write that the log still has was made.
+    under_way: Vec<(u64, Weak<()>)>,
 }
 
 pub struct Write {
@@ -39,6 +41,7 @@ pub struct Write {
 
 pub struct Ticket {
     write: Option<Write>,
+    life: Rc<()>,
     released: Rc<RefCell<Vec<Write>>>,
 }
 
@@ -58,7 +61,19 @@ struct Read {
 impl ComputeMachine {
     pub fn new(id: NodeId, view: Arc<RackView>) -> Self {
         let log = ChangeLog::new(id, view.clone());
-        Self { id, view, log, jobs: BTreeMap::new(), released: Rc::default(), read: None }
+        Self {
+            id,
+            view,
+            log,
+            jobs: BTreeMap::new(),
+            released: Rc::default(),
+            read: None,
+            under_way: Vec::new(),
+        }
+    }
+
+    pub fn oldest_write(&self) -> Option<u64> {
+        self.under_way.iter().find(|(_, life)| life.strong_count() > 0).map(|&(tick, _)| tick)
     }
 
     /// A page that has been changed since would be in the cache.
@@ -120,7 +135,9 @@ impl World {
             pages,
             map_epoch: machine.view.placement.epoch,
         };
-        let ticket = Ticket { write: Some(write), released: machine.released.clone() };
+        let ticket = Ticket { write: Some(write), life: Rc::default(), released: machine.released.clone() };
+        machine.under_way.retain(|(_, life)| life.strong_count() > 0);
+        machine.under_way.push((self.tick, Rc::downgrade(&ticket.life)));
         self.note("changes", format_args!("{name} {attempt:?} {edit:?}"));
         self.act_on_log(name, |log| log.record(attempt, edit, Some(ticket)));
     }

@@ -8,16 +8,19 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use sk_manager::state::Command;
 use sk_memory::store::Contents;
 use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::job::Timestamp;
 use sk_protocol::memory::JobKey;
 use sk_protocol::page::PAGE_BYTES;
 
-use crate::manager::MANAGER;
+use crate::sickness::Sickness;
 use crate::world::World;
 
 /// Lasting faults are kept with the tick at which they end.
 pub struct Faults {
-    /// In half of the seeds only one memory node ever fails, and then nothing at all may be lost.
+    /// In sicknesses and half of the storms, only one memory node ever fails, and then nothing at all may be lost.
     pub only_victim: Option<NodeName>,
+    pub sickness: Option<Sickness>,
+    tick: u64,
     names: Vec<NodeName>,
     mean_gap_ticks: u32,
     halted: BTreeMap<NodeName, (u64, Halt)>,
@@ -35,11 +38,17 @@ enum Halt {
 }
 
 impl Faults {
-    pub fn new(rng: &mut SmallRng, machines: &BTreeSet<NodeName>) -> Self {
+    pub fn new(rng: &mut SmallRng, machines: &BTreeSet<NodeName>, is_stormy: bool) -> Self {
         let victim = machines.iter().copied().filter(|name| name.role == Role::Memory).choose(rng);
         Self {
-            only_victim: victim.filter(|_| rng.random()),
-            names: machines.iter().copied().chain([MANAGER]).collect(),
+            only_victim: victim.filter(|_| !is_stormy || rng.random()),
+            sickness: None,
+            tick: 0,
+            names: machines
+                .iter()
+                .copied()
+                .chain([Role::Manager, Role::Storage].map(|role| NodeName::new(role, 0)))
+                .collect(),
             mean_gap_ticks: rng.random_range(1..10),
             halted: BTreeMap::new(),
             cuts: BTreeMap::new(),
@@ -57,6 +66,16 @@ impl Faults {
 
     pub fn passes(&self, from: NodeName, to: NodeName) -> bool {
         !self.cuts.contains_key(&(from, to))
+            && !self.sickness.as_ref().is_some_and(|sickness| sickness.blocks(from, to, self.tick))
+    }
+
+    pub fn delay(&self, from: NodeName, to: NodeName) -> u64 {
+        self.sickness.as_ref().map_or(0, |sickness| sickness.delay(from, to))
+    }
+
+    pub fn round_trip(&self, from: NodeName, to: NodeName) -> Option<u64> {
+        (self.delivers(from, to) && self.delivers(to, from))
+            .then(|| self.delay(from, to) + self.delay(to, from))
     }
 
     pub fn delivers(&self, from: NodeName, to: NodeName) -> bool {
@@ -73,25 +92,30 @@ impl World {
         if !self.rng.random_ratio(1, self.faults.mean_gap_ticks) {
             return;
         }
-        let [name, other] =
-            [(); 2].map(|()| *self.faults.names.choose(&mut self.rng).expect("there are machines"));
+        let [names, others] = [(); 2].map(|()| self.draw_machines());
+        let (name, other) = (names[0], others[0]);
+        let has_pages_or_jobs = matches!(name.role, Role::Memory | Role::Compute);
         let ticks = *[1, 3, 6, 12, 25, 50].choose(&mut self.rng).expect("there are lengths");
         let may_fail = self.faults.may_fail(name);
         match self.rng.random_range(0..12) {
-            0 | 1 if may_fail => self.halt(name, Halt::Paused, ticks),
-            2 if may_fail && name != MANAGER => self.halt(name, Halt::Crashed, ticks),
-            3 if may_fail && name != MANAGER => self.halt(name, Halt::PoweredOff, ticks),
-            // Either end of a cut between two nodes may be fenced.
+            0 | 1 if may_fail => names.iter().for_each(|&name| self.halt(name, Halt::Paused, ticks)),
+            2 if may_fail && has_pages_or_jobs => self.halt(name, Halt::Crashed, ticks),
+            3 if may_fail && has_pages_or_jobs => self.halt(name, Halt::PoweredOff, ticks),
+            // Either end of a cut between two nodes may be taken out of service.
             4..7 if may_fail && self.faults.may_fail(other) && name != other => {
-                self.note("one-way cuts", format_args!("{name} to {other} for {ticks}"));
-                self.faults.cuts.insert((name, other), self.tick + ticks);
+                self.note("one-way cuts", format_args!("{names:?} to {others:?} for {ticks}"));
+                let links = names.iter().flat_map(|&from| others.iter().map(move |&to| (from, to)));
+                self.faults
+                    .cuts
+                    .extend(links.filter(|(from, to)| from != to).map(|link| (link, self.tick + ticks)));
             }
-            7 if name.role == Role::Memory && self.faults.is_running(MANAGER) => {
+            7 if name.role == Role::Memory && self.manager.group.leader().is_some() => {
                 self.note("drains", format_args!("{name} for {ticks}"));
                 self.manager.apply(Command::Drain { node: name, draining: true });
                 self.faults.draining.insert(name, self.tick + ticks);
             }
             8 if may_fail => drop(self.corrupt_a_page(name)),
+            10 if self.rng.random_ratio(1, 4) => self.step_the_wall_clock(),
             9 => {
                 self.note("delays", format_args!("{name} for {ticks}"));
                 self.delay_links(ticks, |from, to| from.name == name || to.name == other);
@@ -103,9 +127,37 @@ impl World {
         }
     }
 
+    /// One node, or from one to all of a group's replicas.
+    fn draw_machines(&mut self) -> Vec<NodeName> {
+        let name = *self.faults.names.choose(&mut self.rng).expect("there are machines");
+        if matches!(name.role, Role::Memory | Role::Compute) {
+            return vec![name];
+        }
+        let count = self.rng.random_range(1..=3);
+        (0..3).map(|index| NodeName::new(name.role, index)).choose_multiple(&mut self.rng, count)
+    }
+
+    pub fn step_the_wall_clock(&mut self) {
+        let hours = self.rng.random_range(-2..=2);
+        self.note("clock steps", format_args!("{hours} hours"));
+        self.manager.wall_clock =
+            Timestamp(self.manager.wall_clock.0.saturating_add_signed(hours * 3_600_000));
+    }
+
+    /// For good, as far as the sickness goes. It is a healthy one.
+    pub fn switch_off_a_compute_node(&mut self) {
+        let is_healthy =
+            |name| self.faults.sickness.as_ref().is_none_or(|sickness| !sickness.machine.contains(&name));
+        let healthy = self.compute.values().map(|machine| machine.id).filter(|node| is_healthy(node.name));
+        if let Some(node) = healthy.choose(&mut self.rng) {
+            self.bystanders.dead = Some((node, self.tick));
+            self.halt(node.name, Halt::PoweredOff, u32::MAX.into());
+        }
+    }
+
     fn halt(&mut self, name: NodeName, halt: Halt, ticks: u64) {
         let what = match (halt, name.role) {
-            (_, Role::Manager) => "spells without a manager",
+            (_, Role::Manager) => "pauses of a manager",
             (Halt::Paused, _) => "pauses",
             _ => "crashes",
         };
@@ -135,21 +187,22 @@ impl World {
     }
 
     pub fn end_due_faults(&mut self) {
+        self.faults.tick = self.tick;
+        self.faults.sickness.iter_mut().for_each(|sickness| sickness.run(self.tick, &mut self.rng));
         self.end_faults(self.tick);
     }
 
     pub fn heal(&mut self) {
         self.trace(format_args!("all faults heal"));
+        self.faults.sickness = None;
         self.end_faults(u64::MAX);
     }
 
     fn end_faults(&mut self, now: u64) {
         self.faults.halted.retain(|_, &mut (end, _)| end > now);
         self.faults.cuts.retain(|_, &mut end| end > now);
-        if self.faults.is_running(MANAGER) {
-            for (node, _) in self.faults.draining.extract_if(.., |_, &mut end| end <= now) {
-                self.manager.apply(Command::Drain { node, draining: false });
-            }
+        for (node, _) in self.faults.draining.extract_if(.., |_, &mut end| end <= now) {
+            self.manager.apply(Command::Drain { node, draining: false });
         }
     }
 }

@@ -1,15 +1,24 @@
 //! Runs the shipped replication, repair and fencing logic on a virtual clock, under faults drawn from a seed.
 //!
-//! The manager's detector and state, the memory nodes and the compute nodes' change logs are the real ones.
-//! Sockets, threads and consensus are replaced by queues that a seeded generator delays, cuts and breaks.
+//! The manager's detectors and state, both groups' handovers, the names group's sessions, the memory nodes and the
+//! compute nodes' change logs are the real ones. Sockets, threads, probes and Raft are replaced by queues and models
+//! that a seeded generator delays, cuts and breaks.
+//!
+//! Even seeds are storms of any faults, in which no page may be wrong. Odd seeds have one sick machine, and real
+//! timeouts, and then the other machines' jobs must neither die nor wait long.
 
+mod bystanders;
 mod checks;
 mod compute;
+mod consensus;
 mod faults;
 mod manager;
 mod memory;
 mod model;
+mod names;
 mod network;
+mod probes;
+mod sickness;
 mod world;
 
 use std::cell::Cell;
@@ -30,7 +39,7 @@ thread_local! {
 }
 
 #[derive(Parser)]
-#[command(about = "Runs splitkernel's memory protocol under seeded faults")]
+#[command(about = "Runs splitkernel's protocols under seeded faults")]
 struct Options {
     /// How many seeds to run
     #[arg(long, default_value_t = 100_000)]
@@ -100,8 +109,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_sampled_fault_schedule_loses_revives_or_leaks_a_page() {
-        run_seeds(1000).unwrap();
+    fn no_sampled_fault_schedule_loses_revives_or_leaks_a_page_or_costs_a_bystander_its_jobs() {
+        run_seeds(2000).unwrap();
     }
 
     #[test]

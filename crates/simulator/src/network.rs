@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::Rng;
 use sk_protocol::ids::NodeId;
-use sk_protocol::manager::Unreachable;
 use sk_protocol::memory::{Change, Downstream, Hello, Session, Upstream};
 use sk_protocol::page::PageVersion;
 use sk_protocol::view::MemberState;
@@ -157,6 +156,10 @@ impl World {
             {
                 stuck.push((one.hello.node, one.to));
             }
+            // A slow link opens for one tick at a time.
+            if let Some(sickness) = self.faults.sickness.as_ref().filter(|_| one.held_until < self.tick) {
+                one.held_until = self.tick + sickness.transfer_ticks(one.hello.node.name, one.to.name);
+            }
             one.is_open || (self.is_alive(one.to) && !one.down.is_empty())
         });
         self.network.connections = connections;
@@ -172,14 +175,8 @@ impl World {
         }
     }
 
-    pub fn unreachable_from(&self, node: NodeId) -> Vec<(NodeId, Unreachable)> {
-        let failing =
-            self.closed_pairs().into_iter().filter(|&(from, to)| from == node && !self.connects(from, to));
-        failing.map(|(_, to)| (to, Unreachable::Silent)).collect()
-    }
-
     /// The pairs of living nodes that had a connection and have none now.
-    pub fn closed_pairs(&self) -> Vec<(NodeId, NodeId)> {
+    fn closed_pairs(&self) -> Vec<(NodeId, NodeId)> {
         let is_open =
             |pair| self.network.connections.iter().any(|one| one.is_open && (one.hello.node, one.to) == pair);
         let pairs = self.network.sessions.keys().copied();
@@ -196,6 +193,8 @@ impl World {
     fn seems_to_serve(&self, observer: NodeId, node: NodeId) -> bool {
         let view = self.view_of(observer.name);
         let state = view.members.get(&node.name).map(|member| member.state);
-        matches!(state, Some(MemberState::Up | MemberState::Draining)) && !view.is_fenced(node)
+        let is_needed = || view.placement.groups.iter().any(|group| group.holders.contains(&node));
+        (matches!(state, Some(MemberState::Up | MemberState::Draining)) || is_needed())
+            && !view.is_fenced(node)
     }
 }

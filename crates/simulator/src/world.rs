@@ -2,31 +2,74 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Arguments;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use sk_manager::detector::{TICK, Timing};
+use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 
 use crate::Tally;
+use crate::bystanders::Bystanders;
 use crate::checks::History;
 use crate::compute::ComputeMachine;
 use crate::faults::Faults;
 use crate::manager::Manager;
 use crate::memory::MemoryMachine;
+use crate::names::NamesGroup;
 use crate::network::Network;
+use crate::probes::Probes;
 
+/// In ticks.
+pub const SECOND: u64 = 20;
+/// Short, so that it passes within a sickness.
+pub const GRACE_SECONDS: u64 = 8;
 const STORMY_TICKS: u64 = 150;
-/// The rack must be whole again this long after the last fault has healed.
-const CALM_TICKS: u64 = 600;
+const SICK_TICKS: u64 = 14 * SECOND;
+/// The rack must be whole again this long after the last fault has healed. Most of it is for nodes on probation.
+const CALM_TICKS: u64 = 330 * SECOND;
 
 /// A broken promise.
 pub type Checked = Result<(), String>;
 
+pub fn time(tick: u64) -> Duration {
+    TICK * tick as u32
+}
+
+#[derive(Clone, Copy)]
+pub struct Pace {
+    timing: Timing,
+    pub ticks_per_heartbeat: u64,
+}
+
+impl Pace {
+    /// So that every timeout passes many times in a storm.
+    const HURRIED: Self = Self {
+        timing: Timing {
+            suspect_after: Duration::from_millis(200),
+            fence_compute_after: Duration::from_millis(700),
+            fence_others_after: Duration::from_millis(1500),
+        },
+        ticks_per_heartbeat: 1,
+    };
+
+    fn real() -> Self {
+        let config = RackConfig { grace_seconds: GRACE_SECONDS, ..RackConfig::default() };
+        Self { timing: Timing::of(&config), ticks_per_heartbeat: 4 }
+    }
+}
+
 pub struct World {
+    is_stormy: bool,
+    pub pace: Pace,
     pub rng: SmallRng,
     pub tick: u64,
     pub manager: Manager,
+    pub names: NamesGroup,
+    pub probes: Probes,
+    pub bystanders: Bystanders,
     pub network: Network,
     pub memory: BTreeMap<NodeName, MemoryMachine>,
     pub compute: BTreeMap<NodeName, ComputeMachine>,
@@ -41,16 +84,24 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let memory = (0..rng.random_range(2..=5)).map(|index| NodeName::new(Role::Memory, index));
-        let compute = (0..rng.random_range(1..=2)).map(|index| NodeName::new(Role::Compute, index));
+        let is_stormy = seed.is_multiple_of(2);
+        // A rack needs a node to spare, if one is to be sick.
+        let (pace, spares) = if is_stormy { (Pace::HURRIED, 0) } else { (Pace::real(), 1) };
+        let memory = (0..rng.random_range(2 + spares..=5)).map(|index| NodeName::new(Role::Memory, index));
+        let compute = (0..rng.random_range(1..=2) + spares).map(|index| NodeName::new(Role::Compute, index));
         let stopped: BTreeSet<_> = memory.chain(compute).collect();
         Self {
             tick: 0,
-            manager: Manager::new(rng.random_range(1..=6)),
+            is_stormy,
+            pace,
+            manager: Manager::new(rng.random_range(1..=6), pace.timing, &mut rng),
+            names: NamesGroup::new(&mut rng),
+            probes: Probes::default(),
+            bystanders: Bystanders::default(),
             network: Network::default(),
             memory: BTreeMap::new(),
             compute: BTreeMap::new(),
-            faults: Faults::new(&mut rng, &stopped),
+            faults: Faults::new(&mut rng, &stopped, is_stormy),
             stopped,
             history: History::default(),
             tally: Tally::new(),
@@ -61,11 +112,10 @@ impl World {
 
     pub fn run(mut self) -> Result<Tally, String> {
         self.settle()?;
-        let steps = self.rng.random_range(10..120);
-        for _ in 0..STORMY_TICKS {
-            self.advance_clock();
-            self.draw_fault();
-            (0..steps).try_for_each(|_| self.step(true))?;
+        if self.is_stormy {
+            self.weather_a_storm()?
+        } else {
+            self.bear_a_sickness()?
         }
         self.heal();
         self.settle()?;
@@ -74,9 +124,39 @@ impl World {
         Ok(self.tally)
     }
 
+    fn weather_a_storm(&mut self) -> Checked {
+        let steps = self.rng.random_range(10..120);
+        for _ in 0..STORMY_TICKS {
+            self.advance_clock()?;
+            self.draw_fault();
+            (0..steps).try_for_each(|_| self.step(true))?;
+        }
+        Ok(())
+    }
+
+    fn bear_a_sickness(&mut self) -> Checked {
+        let sickness = self.draw_sickness();
+        self.note("sick machines", format_args!("{sickness:?}"));
+        self.faults.sickness = Some(sickness);
+        let death = self.rng.random_range(0..3 * SICK_TICKS);
+        for tick in 0..SICK_TICKS {
+            self.advance_clock()?;
+            if tick == death {
+                self.switch_off_a_compute_node();
+            }
+            if self.rng.random_ratio(1, 100) {
+                self.step_the_wall_clock();
+            }
+            // Work comes more slowly than it is done, so that a long wait is a stall and not a queue.
+            (0..60).try_for_each(|step| self.step(step < 4))?;
+            self.check_bystanders()?;
+        }
+        self.check_who_is_out()
+    }
+
     fn settle(&mut self) -> Checked {
         for _ in 0..CALM_TICKS {
-            self.advance_clock();
+            self.advance_clock()?;
             (0..100).try_for_each(|_| self.step(false))?;
             if self.unfinished().is_none() {
                 return Ok(());
@@ -85,12 +165,14 @@ impl World {
         self.unfinished().map_or(Ok(()), |what| Err(format!("long after the faults had healed, {what}")))
     }
 
-    fn advance_clock(&mut self) {
+    fn advance_clock(&mut self) -> Checked {
         self.tick += 1;
         self.end_due_faults();
         self.start_machines();
         self.tend_links();
-        self.run_manager();
+        self.run_probes();
+        self.run_manager()?;
+        self.run_names()
     }
 
     fn step(&mut self, takes_work: bool) -> Checked {
@@ -131,7 +213,11 @@ impl World {
 
     pub fn id_of(&self, name: NodeName) -> Option<NodeId> {
         let memory = self.memory.get(&name).map(|machine| machine.node.id());
-        memory.or(self.compute.get(&name).map(|machine| machine.id))
+        memory.or(self.compute.get(&name).map(|machine| machine.id)).or(self
+            .names
+            .members
+            .get(&name)
+            .copied())
     }
 
     pub fn is_alive(&self, node: NodeId) -> bool {

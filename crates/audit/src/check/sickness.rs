@@ -12,8 +12,8 @@ const STALL_SECONDS: f64 = 3.0;
 const START_SECONDS: f64 = 5.0;
 /// A file that a sick compute node has leased may have to wait until that is fenced.
 const LEASED_STALL_SECONDS: f64 = 8.0;
-/// Still well short of a lasting fault, so a rack that waits for that to end is caught.
-const SLACK_ON_A_BUSY_HOST_SECONDS: f64 = 5.0;
+/// There a round may take 6 s with no fault at all. A request that waits for a lasting fault to end is still caught.
+const SLACK_ON_A_BUSY_HOST_SECONDS: f64 = 9.0;
 
 pub fn check(record: &Record, timeline: &Timeline, is_busy_host: bool, found: &mut Findings) {
     let slack = if is_busy_host { SLACK_ON_A_BUSY_HOST_SECONDS } else { 0.0 };
@@ -75,7 +75,7 @@ pub fn waits<'a>(record: &'a Record, episode: &'a Episode) -> impl Iterator<Item
 
     // A lock is held for as long as the program that has it takes.
     let files = record.files.iter().filter(move |request| {
-        !episode.hits(&request.nodes) && !(has_jobs && request.operation == Operation::Count)
+        !episode.hits(&request.nodes) && (!has_jobs || request.operation != Operation::Count)
     });
     let limit = if has_jobs { LEASED_STALL_SECONDS } else { STALL_SECONDS };
     let files = files.map(move |request| Wait {
