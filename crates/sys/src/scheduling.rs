@@ -36,3 +36,9 @@ pub fn preemptions() -> u64 {
         usage.assume_init().ru_nivcsw as u64
     }
 }
+
+/// Whether `thread` is one of this process's.
+pub fn is_own_thread(thread: u32) -> bool {
+    // SAFETY: signal 0 sends nothing.
+    unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread, 0) == 0 }
+}

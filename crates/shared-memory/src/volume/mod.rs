@@ -95,7 +95,7 @@ impl Volume {
     pub fn submit(self: &Arc<Self>, request: DataRequest<&[u8]>) {
         let mut state = self.state.lock();
         request.note_cached(&mut state);
-        if state.has_threads && request.takes_room() && self.account.is_overdrawn() {
+        if state.has_threads && self.must_wait_for_private_memory(&request) {
             state.ready.push_back(request.into_owned());
             return self.settle(&mut state);
         }

@@ -7,6 +7,7 @@ use parking_lot::MutexGuard;
 use sk_memory_client::{MemoryLost, PageSource, Reader, Urgency, WriteBatch};
 use sk_pager::KillReason;
 use sk_protocol::page::PAGE_BYTES;
+use sk_sys::scheduling::is_own_thread;
 
 use super::Volume;
 use super::request::{Answer, DataRequest, Kind, Obstacle};
@@ -54,9 +55,14 @@ impl Volume {
         }
     }
 
+    /// The pager reads our files to fill their private mappings. It is what makes room, so it never waits for that.
+    pub(super) fn must_wait_for_private_memory(&self, request: &DataRequest<impl AsRef<[u8]>>) -> bool {
+        request.takes_room() && self.account.is_overdrawn() && !is_own_thread(request.thread)
+    }
+
     /// Tries the request, fetches what it lacked, and tries again until it has an answer or must wait for room.
     fn complete(self: &Arc<Self>, request: DataRequest, reader: &mut Reader) {
-        if request.takes_room() {
+        if self.must_wait_for_private_memory(&request) {
             self.account.wait_for_room(PATIENCE_FOR_PRIVATE_MEMORY);
         }
         let mut fetched = Fetched::default();

@@ -32,7 +32,8 @@ fn holds(file: &str, promise: &str) {
         finish(Command::new(&program).arg(promise)).succeeded();
     }
     let rack = Rack::up("");
-    rack.run(OPTIONS, &[&rack.install(program), promise]).succeeded();
+    let options = if file == "progress" { "-c 1 --mem 1G --cache 16M" } else { OPTIONS };
+    rack.run(options, &[&rack.install(program), promise]).succeeded();
 }
 
 macro_rules! promises {
@@ -127,6 +128,11 @@ promises! {
         advice_about_forks_that_stops_halfway_holds_up_to_there,
         a_lock_that_stops_halfway_holds_up_to_there,
         a_locked_mapping_can_grow_and_stays_locked,
+    ],
+    progress: [
+        children_start_while_their_parents_threads_keep_missing,
+        forks_threads_and_layout_calls_end_while_other_threads_keep_missing,
+        a_private_mapping_of_a_memfd_is_filled_without_waiting_for_itself,
     ],
     rack: [
         mappings_and_forks_may_exceed_the_nodes_ram,

@@ -27,6 +27,8 @@ const UNEMPLOYED: Duration = Duration::from_micros(100);
 const WITH_EXPEDITIONS: Duration = Duration::from_micros(300);
 /// An errand is as good a reason to poll as this many faults.
 const FAULTS_PER_ERRAND: u32 = 16;
+/// The process that was served last may always have another fault, so the others are looked at this often regardless.
+const ROUNDS_PER_LOOK: u32 = 8;
 
 struct Shift<'a, 'f> {
     me: &'a Poller,
@@ -76,12 +78,21 @@ pub fn work(me: &Poller, job: &Arc<Job>, inbox: &Inbox, filler: &mut Filler) {
 impl Shift<'_, '_> {
     fn run(mut self) {
         self.me.demote();
+        let mut rounds = 0u32;
         while self.all.are_on() && !self.me.may_rest() {
             if self.me.is_promoted() {
                 self.me.demote();
                 continue;
             }
             let was_preempted = self.spin();
+            rounds = rounds.wrapping_add(1);
+            if rounds.is_multiple_of(ROUNDS_PER_LOOK)
+                && was_preempted
+                && let Some(Mail::From(id)) = self.inbox.check(false)
+            {
+                self.serve_unless_anothers(id, true);
+                continue;
+            }
             if (was_preempted && self.serve_preemptor()) || self.open_mail() {
                 continue;
             }
