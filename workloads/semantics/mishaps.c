@@ -1,6 +1,7 @@
 // Calls that fail halfway, race with another thread, or meet an unusual mapping.
 #include "check.h"
 
+#include <alloca.h>
 #include <sys/shm.h>
 
 static long watched_bytes;
@@ -112,4 +113,84 @@ PROMISE(a_locked_mapping_can_grow_and_stays_locked) {
     churn();
     CHECK(resident_bytes(a, 2 * MIB) == 2 * MIB && holds(a, 2 * MIB, 2));
     FAILS(madvise(a + MIB, MIB, MADV_DONTNEED), EINVAL);
+}
+
+PROMISE(what_a_stack_has_grown_into_can_be_moved_and_replaced_untouched) {
+    char *low = map(16 * MIB, 0), *top = low + 8 * MIB, *other = map(MIB, 0);
+    fill(other, MIB, 1);
+    evict(other, MIB);
+    CHECK(munmap(low, 16 * MIB) == 0);
+    CHECK(mmap(top, PAGE, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_GROWSDOWN, -1, 0) == top);
+    top[-4 * MIB] = 1;
+    CHECK(mremap(top - 2 * MIB, MIB, MIB, MREMAP_MAYMOVE | MREMAP_FIXED, other) == other && is_zero(other, MIB));
+}
+
+// Gives the start of a mapping that is cut into as many as the process may have. `give_back` frees some.
+static char *use_up_mappings(void) {
+    enum { MOST = 1 << 17 };
+    char *pages = mmap(NULL, MOST * PAGE, PROT_READ, MAP_PRIVATE, open("/proc/self/exe", O_RDONLY), 0);
+    for (long page = 1; page < MOST && mprotect(pages + page * PAGE, PAGE, PROT_NONE) == 0;) page += 2;
+    return pages;
+}
+
+static void give_back(char **pages, long count) {
+    CHECK(munmap(*pages, count * PAGE) == 0);
+    *pages += count * PAGE;
+}
+
+static void use_stack(long bytes) {
+    char *own = alloca(bytes);
+    fill(own, bytes, 1);
+    usleep(300000);
+    CHECK(holds(own, bytes, 1));
+}
+
+PROMISE(a_small_process_that_has_all_the_mappings_it_may_goes_on) {
+    char *pages = use_up_mappings(), *heap = sbrk(0);
+    use_stack(6 * MIB);
+    char *a = mmap(NULL, 32 * MIB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(a != MAP_FAILED || errno == ENOMEM);
+    CHECK(sbrk(32 * MIB) == heap || sbrk(0) == heap);
+    give_back(&pages, 64);
+    fill(a = map(32 * MIB, 0), 32 * MIB, 1);
+    evict(a, 32 * MIB);
+    CHECK(holds(a, 32 * MIB, 1));
+}
+
+// Whichever of these calls succeed, `a` must hold the same.
+static void replace_by_the_same(char *a, int file, int segment, char *attached) {
+    mmap(a + MIB, 2 * MIB, READ_WRITE, MAP_PRIVATE | MAP_FIXED, file, MIB);
+    madvise(a + 4 * MIB, MIB, MADV_DONTFORK);
+    madvise(a, 8 * MIB, MADV_DOFORK);
+    mlock(a + 6 * MIB, 4 * PAGE);
+    munlock(a, 8 * MIB);
+    CHECK(holds(a, 8 * MIB, 1));
+    char *views[] = {mmap(NULL, 2 * MIB, READ_WRITE, MAP_PRIVATE, file, 0), shmat(segment, NULL, 0),
+                     mremap(attached, 0, MIB, MREMAP_MAYMOVE)};
+    for (int i = 0; i < 3; i++) CHECK(views[i] == MAP_FAILED || holds(views[i], MIB, 1));
+    for (int i = 0; i < 3; i++) CHECK(views[i] == MAP_FAILED || munmap(views[i], i ? MIB : 2 * MIB) == 0);
+}
+
+PROMISE(calls_that_meet_the_limit_on_mappings_lose_nothing) {
+    int file = filled_file(8 * MIB, 1), segment;
+    char *a = map(8 * MIB, 0), *attached = attach_filled_segment(&segment), *other = map(32 * MIB, 0);
+    char *view = mmap(NULL, 8 * MIB, PROT_READ, MAP_PRIVATE, file, 0), *pages = use_up_mappings();
+    fill(a, 8 * MIB, 1);
+    for (long spare = 0; spare < 5; spare++, give_back(&pages, 1)) {
+        fill(other, 20 * MIB, spare);
+        CHECK(mprotect(view, 8 * MIB, READ_WRITE) == 0 && holds(view, MIB, 1));
+        CHECK(status_of(IN_CHILD(replace_by_the_same(a, file, segment, attached); CHECK(holds(other, MIB, spare)))) == 0);
+        replace_by_the_same(a, file, segment, attached);
+    }
+}
+
+PROMISE(a_memfd_can_be_sealed_where_a_writable_mapping_once_was) {
+    int file = memfd_create("sealed", MFD_ALLOW_SEALING);
+    char path[32];
+    sprintf(path, "/proc/self/fd/%d", file);
+    CHECK(ftruncate(file, MIB) == 0);
+    char *a = mmap(NULL, MIB, READ_WRITE, MAP_SHARED, file, 0);
+    FAILS(fcntl(file, F_ADD_SEALS, F_SEAL_WRITE), EBUSY);
+    CHECK(mmap(a, MIB, PROT_READ, MAP_SHARED | MAP_FIXED, open(path, O_RDONLY), 0) == a);
+    CHECK(fcntl(file, F_ADD_SEALS, F_SEAL_WRITE) == 0);
 }

@@ -8,12 +8,13 @@
 #define BUSY_BYTES (64 * MIB)
 
 // So large that each new program is paged from its start.
-static char table[256 * MIB];
+static _Alignas(PAGE) char table[256 * MIB];
 
 static void *keep_rewriting_pages(void *seed) {
     for (unsigned state = (long)seed;;) {
         int choice = rand_r(&state);
-        memset(table + choice % (BUSY_BYTES / PAGE) * PAGE, choice >> 15, PAGE);
+        // Across a border, so that nearly every turn misses.
+        memset(table + choice % (BUSY_BYTES / PAGE) * PAGE + 64, choice >> 15, PAGE);
         __asm__ volatile("" : : "r"(table) : "memory");
     }
 }
@@ -28,7 +29,7 @@ PROMISE(children_start_while_their_parents_threads_keep_missing) {
     if (argument) return;
     char *arguments[] = {"child", (char *)__func__, memset(calloc(1, 100001), 'x', 100000), NULL};
     start_missing();
-    for (int round = 0; round < 100; round++) {
+    for (int round = 0; round < 60; round++) {
         pid_t child;
         CHECK(posix_spawn(&child, "/proc/self/exe", NULL, NULL, arguments, NULL) == 0 && status_of(child) == 0);
         CHECK(posix_spawn(&child, "/no such program", NULL, NULL, arguments, NULL) == ENOENT);

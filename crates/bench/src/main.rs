@@ -5,12 +5,14 @@
 mod calls;
 mod churn;
 mod day;
+mod differential;
 mod failover;
 mod files;
 mod fuzz;
 mod grow;
 mod harness;
 mod large;
+mod ltp;
 mod matrix;
 mod render;
 mod shared;
@@ -41,6 +43,10 @@ enum Benchmark {
     Calls(calls::Options),
     /// Random mapping, fork, load and store operations against a model, with a tiny cache
     Fuzz(fuzz::Options),
+    /// Random memory calls, many of which fail or race, compared with plain Linux
+    Differential(differential::Options),
+    /// The Linux Test Project's cases about memory, processes, futexes and files
+    Ltp(ltp::Options),
     /// stress-ng, memtester and CPython's own tests, with a tiny cache
     Suites(suites::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
@@ -77,6 +83,8 @@ fn main() -> ExitCode {
         Benchmark::Spawn(options) => spawn::run(options),
         Benchmark::Shared(options) => shared::run(options),
         Benchmark::Fuzz(options) => fuzz::run(options),
+        Benchmark::Differential(options) => differential::run(options),
+        Benchmark::Ltp(options) => ltp::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
         Benchmark::Failover(options) => failover::run(options),
         Benchmark::Storm(options) => storm::run(options),

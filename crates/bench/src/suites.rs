@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::process::Command;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +12,7 @@ use sk_protocol::size::ByteSize;
 use sk_transport::{Endpoint, Peer};
 
 use crate::harness::cpus::Cpus;
+use crate::harness::parallel::count_failures;
 use crate::harness::rack::{Rack, RackOptions, output_of};
 use crate::harness::workloads;
 
@@ -40,19 +40,12 @@ pub fn run(options: Options) -> Result<()> {
     println!("a stressor that only sleeps has {idle} misses");
     let list = output_of(&mut Command::new(workloads::path("suites/run")))?;
     // The longest come last in the list.
-    let cases = Mutex::new(list.lines().rev().filter(|case| case.contains(&options.only)));
-    let next = || cases.lock().expect("no thread panics").next();
-    let work = || {
-        let outcomes = std::iter::from_fn(next).map(|case| (case, run_case(&rack, case, idle + 1)));
-        let shown = outcomes.inspect(|(case, outcome)| match outcome {
-            Ok(passed) => println!("ok     {case}: {}", passed.figures),
-            Err(error) => println!("FAILED {case}: {error:#}"),
-        });
-        shown.filter(|(_, outcome)| outcome.is_err()).count()
-    };
-    let failures: usize = std::thread::scope(|scope| {
-        let workers: Vec<_> = (0..(cpus.count() / CPUS_EACH).max(1)).map(|_| scope.spawn(work)).collect();
-        workers.into_iter().map(|worker| worker.join().expect("no thread panics")).sum()
+    let cases = list.lines().rev().filter(|case| case.contains(&options.only));
+    let failures = count_failures(cases, cpus.count() / CPUS_EACH, |case| {
+        run_case(&rack, case, idle + 1)
+            .inspect(|passed| println!("ok     {case}: {}", passed.figures))
+            .inspect_err(|error| println!("FAILED {case}: {error:#}"))
+            .is_ok()
     });
     ensure!(failures == 0, "{failures} cases failed");
     Ok(())

@@ -75,9 +75,9 @@ impl Segments {
         !self.files.is_empty()
     }
 
-    /// Whether it is a mapping of a segment's file.
-    pub fn is_cover(&self, mapping: &Mapping) -> bool {
-        self.files.values().any(|(_, file)| *file == [mapping.device, mapping.inode])
+    /// The segment whose file this maps.
+    pub fn covered_by(&self, mapping: &Mapping) -> Option<i32> {
+        self.files.iter().find(|(_, (_, file))| *file == [mapping.device, mapping.inode]).map(|(&id, _)| id)
     }
 
     /// What the kernel itself holds. This also frees the files of segments that are gone.

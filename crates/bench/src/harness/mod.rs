@@ -3,6 +3,7 @@
 pub mod cleanup;
 pub mod cpus;
 pub mod pages;
+pub mod parallel;
 pub mod procfs;
 pub mod rack;
 pub mod stats;

@@ -15,13 +15,19 @@ pub fn path(name: &str) -> PathBuf {
     if here.exists() { here } else { Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(here) }
 }
 
-/// Compiles the C files in the folder `name`, and gives the path by which the rack's jobs know the program.
-pub fn install(rack: &Rack, name: &str) -> Result<String> {
-    let built = TempDir::new()?;
+/// Compiles the C files in the folder `name` to a program of that name in `folder`.
+pub fn compile(name: &str, folder: &Path) -> Result<PathBuf> {
     let files = fs::read_dir(path(name))?.flatten().map(|entry| entry.path());
     let sources = files.filter(|file| file.extension().is_some_and(|extension| extension == "c"));
-    let mut compile = Command::new("cc");
-    output_of(compile.args(["-O3", "-pthread", "-o"]).arg(built.path().join(name)).args(sources).arg("-lm"))?;
+    let program = folder.join(name);
+    output_of(Command::new("cc").args(["-O3", "-pthread", "-o"]).arg(&program).args(sources).arg("-lm"))?;
+    Ok(program)
+}
+
+/// Compiles it, and gives the path by which the rack's jobs know the program.
+pub fn install(rack: &Rack, name: &str) -> Result<String> {
+    let built = TempDir::new()?;
+    compile(name, built.path())?;
     rack.upload(built.path(), "bin")?;
     Ok(format!("/rack/bin/{name}"))
 }

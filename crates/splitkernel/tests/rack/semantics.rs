@@ -128,6 +128,10 @@ promises! {
         advice_about_forks_that_stops_halfway_holds_up_to_there,
         a_lock_that_stops_halfway_holds_up_to_there,
         a_locked_mapping_can_grow_and_stays_locked,
+        what_a_stack_has_grown_into_can_be_moved_and_replaced_untouched,
+        a_small_process_that_has_all_the_mappings_it_may_goes_on,
+        calls_that_meet_the_limit_on_mappings_lose_nothing,
+        a_memfd_can_be_sealed_where_a_writable_mapping_once_was,
     ],
     progress: [
         children_start_while_their_parents_threads_keep_missing,

@@ -28,6 +28,23 @@ fn random_mappings_forks_loads_and_stores_match_a_model() {
     assert!(report["fetched_bytes"].as_u64().unwrap() > 16 << 20, "it hardly paged: {report}");
 }
 
+#[test]
+fn random_memory_calls_that_fail_and_race_do_what_they_do_on_linux() {
+    let built = TempDir::new().unwrap();
+    shell(built.path(), "cc -O2 -pthread -o differential \"$WORKLOADS\"/differential/*.c");
+    let (native, rack) = (built.path().join("differential"), Rack::up(""));
+    let program = rack.install(&native);
+    for (cpus, first_round) in [(1, "0"), (2, "14")] {
+        let arguments = ["1", first_round, "4"];
+        let expected = finish(Command::new(&native).args(arguments)).succeeded();
+        let job =
+            rack.run(&format!("-c {cpus} --mem 1G --cache 16M"), &[&[&*program], &arguments[..]].concat());
+        let difference = expected.lines().zip(job.stdout.lines()).find(|(linux, rack)| linux != rack);
+        assert_eq!(difference, None);
+        assert_eq!(job.succeeded().len(), expected.len());
+    }
+}
+
 fn gives_its_native_output(group: &str, job: &str, cache: &str) {
     let native = TempDir::new().unwrap();
     shell(native.path(), &format!("\"$WORKLOADS\"/{group}/prepare {job} 1 0.05 ."));

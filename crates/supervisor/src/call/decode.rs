@@ -27,7 +27,7 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
             offset: f,
         }),
         libc::SYS_munmap => LayoutCall::Unmap(pages(a, b)?),
-        libc::SYS_mremap if is_valid_remap(a, d) => LayoutCall::Remap(Remap {
+        libc::SYS_mremap if is_valid_remap([a, b, c, d, e]) => LayoutCall::Remap(Remap {
             // A length of zero duplicates a shared mapping.
             from: if b.wrapping_add(PAGE - 1) < PAGE { a..a } else { pages(a, b)? },
             new_length: pages(0, c)?.end,
@@ -82,9 +82,15 @@ fn other_call(number: i64, [a, b, c, ..]: [u64; 6]) -> Call {
     }
 }
 
-fn is_valid_remap(address: u64, flags: u64) -> bool {
-    let moves = (MREMAP_FIXED | MREMAP_DONTUNMAP) as u64;
-    address.is_multiple_of(PAGE) && (flags == 0 || flags & !moves == MREMAP_MAYMOVE as u64)
+/// Otherwise mremap(2) gives `EINVAL`, before it looks at any mapping.
+fn is_valid_remap([from, length, new_length, flags, to]: [u64; 5]) -> bool {
+    let [length, new_length] = [length, new_length].map(|it| it.wrapping_add(PAGE - 1) / PAGE * PAGE);
+    let [may_move, fixed, keeps] = [MREMAP_MAYMOVE, MREMAP_FIXED, MREMAP_DONTUNMAP].map(|flag| flag as u64);
+    let overlaps = from.saturating_add(length) > to && to.saturating_add(new_length) > from;
+    from.is_multiple_of(PAGE)
+        && (flags == 0 || flags & !(fixed | keeps) == may_move)
+        && (flags & keeps == 0 || length == new_length)
+        && (flags & fixed == 0 || !overlaps)
 }
 
 /// Whether these flags are valid, and ask for no huge pages.

@@ -112,6 +112,17 @@ pub struct Remap {
     pub keeps_source: bool,
 }
 
+impl Remap {
+    /// The part of the source that is not cut off.
+    pub fn kept(&self) -> Range<u64> {
+        self.from.start..self.from.end.min(self.from.start + self.new_length)
+    }
+
+    pub fn growth_bytes(&self) -> u64 {
+        self.new_length.saturating_sub(self.from.end - self.from.start)
+    }
+}
+
 impl Map {
     pub fn has(&self, flag: i32) -> bool {
         self.flags & flag != 0

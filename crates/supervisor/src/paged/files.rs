@@ -9,12 +9,13 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Arc;
 
 use sk_pager::Origin;
+use sk_sys::agent::checked;
 use sk_sys::pagemap::Pagemap;
-use sk_sys::ptrace::Tracee;
+use sk_sys::userfaultfd::Userfaultfd;
 
-use super::Paged;
 use super::backing::is_ordinary;
 use super::layout::Traits;
+use super::{MAPPINGS_NEEDED, Paged};
 use crate::addresses::{PAGE, overlap, page_start};
 use crate::procfs::{self, Mapping, Settings};
 
@@ -39,7 +40,7 @@ pub fn file_parts(pid: i32, range: &Range<u64>, least_bytes: u64) -> io::Result<
         let mut options = File::options();
         let options = options.read(true).custom_flags(libc::O_NONBLOCK);
         let file = options.open(procfs::mapped_file_path(pid, &mapping)).ok().filter(is_ordinary)?;
-        let settings = procfs::settings(pid, &mapping).filter(|settings| !settings.is_locked)?;
+        let settings = procfs::settings(pid, range.start).filter(|settings| !settings.is_locked)?;
         Some(FilePart { mapping, settings, range, file })
     };
     Ok(procfs::mappings(pid)?.into_iter().filter(Mapping::is_private_file).filter_map(part_of).collect())
@@ -61,7 +62,9 @@ impl Paged {
     pub fn page_file_part(&mut self, part: FilePart) -> io::Result<()> {
         let FilePart { mapping, settings, range, file } = part;
         // This changes nothing, but fails if the key is one that we could not give the new mapping.
-        if self.protect(&range, mapping.protection, settings.protection_key)? != 0 {
+        if self.protect(&range, mapping.protection, settings.protection_key)? != 0
+            || procfs::spare_mappings(self.agent.pid())? < MAPPINGS_NEEDED
+        {
             return Ok(());
         }
         let traits = Traits {
@@ -74,12 +77,13 @@ impl Paged {
             let kept = rest.split_off(..rest.len().min(MOST_PAGES_IN_HAND)).expect("it has that many");
             let end = rest.first().copied().unwrap_or(range.end);
             self.make_anonymous(start..end, kept, traits.clone())?;
-            self.protect(&(start..end), mapping.protection, settings.protection_key)?;
+            checked(self.protect(&(start..end), mapping.protection, settings.protection_key)?)?;
             start = end;
         }
         Ok(())
     }
 
+    /// Another process may be reading `range`, so it is inaccessible until it has its contents, and is left so.
     fn make_anonymous(&mut self, range: Range<u64>, kept: &[u64], traits: Traits) -> io::Result<()> {
         let open = |pid| File::options().read(true).write(true).open(format!("/proc/{pid}/mem"));
         let memory = self.agent.by_pid(open)?;
@@ -87,23 +91,23 @@ impl Paged {
         kept.iter().zip(&mut pages).try_for_each(|(&address, page)| memory.read_exact_at(page, address))?;
 
         let mut change = self.change(&range);
-        if !self.map_at(&range, libc::PROT_READ | libc::PROT_WRITE, libc::MAP_FIXED)? {
+        if !self.map_at(&range, libc::PROT_NONE, libc::MAP_FIXED)? {
             return Ok(());
         }
+        let advise = |advice: i32| {
+            checked(self.call(libc::SYS_madvise, &[range.start, range.end - range.start, advice as u64])?)
+        };
+        let userfaultfd = Userfaultfd::from(self.space.userfaultfd().try_clone_to_owned()?);
+        userfaultfd.register(range.clone())?;
+        // A read through `/proc` heeds no protection, and would have left zeros.
+        advise(libc::MADV_DONTNEED)?;
         if traits.omitted_on_fork {
-            self.call(
-                libc::SYS_madvise,
-                &[range.start, range.end - range.start, libc::MADV_DONTFORK as u64],
-            )?;
+            advise(libc::MADV_DONTFORK)?;
         }
-        self.add(&mut change, range, traits)?;
-        drop(change);
-        kept.iter().zip(&pages).try_for_each(|(&address, page)| {
-            let _pin = self.space.pin(address..address + PAGE);
-            // The file cannot wait for the pager. And no byte may be written by the agent's pid, which can go stale.
-            Tracee(self.agent.pid()).make_writable(address);
-            memory.write_all_at(page, address)
-        })
+        for (&address, page) in kept.iter().zip(&pages) {
+            userfaultfd.install(address, page).map_err(|stop| stop.error)?;
+        }
+        self.add(&mut change, range, traits)
     }
 
     /// Returns the call's raw result.

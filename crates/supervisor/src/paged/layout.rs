@@ -71,19 +71,22 @@ impl Traits {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Layout(RangeMap<u64, Traits>);
+pub struct Layout {
+    parts: RangeMap<u64, Traits>,
+    has_had_stacks: bool,
+}
 
 impl Layout {
     pub fn at(&self, address: u64) -> Option<&Traits> {
-        self.0.get(&address)
+        self.parts.get(&address)
     }
 
     pub fn touches(&self, range: &Range<u64>) -> bool {
-        !range.is_empty() && self.0.overlaps(range)
+        !range.is_empty() && self.parts.overlaps(range)
     }
 
     pub fn covers(&self, range: &Range<u64>) -> bool {
-        self.0.gaps(range).next().is_none()
+        self.parts.gaps(range).next().is_none()
     }
 
     pub fn bytes_within(&self, range: &Range<u64>) -> u64 {
@@ -91,29 +94,35 @@ impl Layout {
     }
 
     pub fn gaps(&self, range: &Range<u64>) -> Vec<Range<u64>> {
-        self.0.gaps(range).collect()
+        self.parts.gaps(range).collect()
     }
 
     /// The paged parts of `range`, in order.
     pub fn within(&self, range: &Range<u64>) -> Vec<(Range<u64>, Traits)> {
-        let parts = self.0.overlapping(range);
+        let parts = self.parts.overlapping(range);
         parts.filter_map(|(part, traits)| Some((overlap(part, range)?, traits.clone()))).collect()
     }
 
+    /// What such a mapping has grown into may outlast all that the layout knew of it.
+    pub fn has_had_stacks(&self) -> bool {
+        self.has_had_stacks
+    }
+
     pub fn has_files(&self) -> bool {
-        self.0.iter().any(|(_, traits)| traits.file.is_some())
+        self.parts.iter().any(|(_, traits)| traits.file.is_some())
     }
 
     pub fn locked(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0.iter().filter(|(_, traits)| traits.locked).map(|(range, _)| range.clone())
+        self.parts.iter().filter(|(_, traits)| traits.locked).map(|(range, _)| range.clone())
     }
 
     pub fn insert(&mut self, range: Range<u64>, traits: Traits) {
-        self.0.insert(range, traits);
+        self.has_had_stacks |= traits.grows_down;
+        self.parts.insert(range, traits);
     }
 
     pub fn remove(&mut self, range: Range<u64>) {
-        self.0.remove(range);
+        self.parts.remove(range);
     }
 
     pub fn update(&mut self, range: &Range<u64>, change: impl Fn(&mut Traits)) {
@@ -125,10 +134,9 @@ impl Layout {
 
     /// A forked child's layout. Locks are not inherited; see mlock(2).
     pub fn inherited(&self) -> Self {
-        let kept = self.0.iter().filter(|(_, traits)| !traits.omitted_on_fork);
-        Self(
-            kept.map(|(range, traits)| (range.clone(), Traits { locked: false, ..traits.clone() })).collect(),
-        )
+        let kept = self.parts.iter().filter(|(_, traits)| !traits.omitted_on_fork);
+        let parts = kept.map(|(range, traits)| (range.clone(), Traits { locked: false, ..traits.clone() }));
+        Self { parts: parts.collect(), ..*self }
     }
 }
 

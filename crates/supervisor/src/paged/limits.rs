@@ -72,3 +72,9 @@ impl Paged {
         Ok(true)
     }
 }
+
+/// Whether the program may lock so much more.
+pub(super) fn may_lock(tracee: Tracee, more_bytes: u64) -> io::Result<bool> {
+    let limit = procfs::Limits::of(tracee.0)?.get("Max locked memory")?.current;
+    Ok(more_bytes == 0 || procfs::locked_bytes(tracee.0)? + more_bytes <= limit.unwrap_or(u64::MAX))
+}

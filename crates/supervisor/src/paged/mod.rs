@@ -30,6 +30,10 @@ pub use self::stack::allow_growing_stacks;
 use self::unpaged::Unpaged;
 pub use self::unpaged::{SETTLING, WORTH_PAGING};
 
+/// An adoption, or the paging of a file's mapping, cannot be undone halfway. So it waits until a process may have this
+/// many more mappings.
+pub const MAPPINGS_NEEDED: usize = 8;
+
 pub struct Paged {
     /// The pager's side of it.
     space: Space,

@@ -5,14 +5,16 @@
 use std::io;
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sk_pager::{Change, Origin};
 use sk_sys::ptrace::Tracee;
 
 use super::Paged;
 use super::layout::Traits;
 use crate::addresses::{PAGE, overlap};
 use crate::job::Job;
-use crate::procfs::{self, Mapping};
+use crate::procfs::{self, Mapping, Settings};
 
 /// The kernel keeps a stack this far from the mapping below it.
 const GUARD_GAP: u64 = 256 * PAGE;
@@ -57,20 +59,36 @@ impl Paged {
         Ok(())
     }
 
-    /// Records what a `MAP_GROWSDOWN` mapping, or a stack beyond our guess, has grown into within `range`.
-    pub(super) fn follow_growth(&mut self, range: &Range<u64>) -> io::Result<()> {
-        let unknown: Vec<_> =
-            self.layout.gaps(range).iter().flat_map(|gap| self.space.paged_within(gap)).collect();
-        if unknown.is_empty() {
-            return Ok(());
-        }
-        // The pager also takes a fault for growth if its page was unmapped before it was served.
-        let mappings = procfs::mappings(self.agent.pid())?;
-        for mapping in mappings.iter().filter(|mapping| mapping.is_anonymous()) {
-            for grown in unknown.iter().filter_map(|part| overlap(part, &mapping.range)) {
-                self.layout.insert(grown, Traits::of_stack());
+    /// Whether a `MAP_GROWSDOWN` mapping, or a stack beyond our guess, may have grown into `range`.
+    pub(super) fn may_have_grown_into(&self, range: &Range<u64>) -> bool {
+        let is_suspect = |gap| self.layout.has_had_stacks() || !self.space.paged_within(gap).is_empty();
+        self.layout.gaps(range).iter().any(is_suspect)
+    }
+
+    /// Brings the layout and the pager in line with the kernel, in those parts of `range` that the layout lacks.
+    ///
+    /// A stack can grow further while `change` lasts, but cannot get a page there.
+    pub(super) fn follow_growth(&mut self, change: &mut Change, range: &Range<u64>) -> io::Result<()> {
+        let (pid, gaps) = (self.agent.pid(), self.layout.gaps(range));
+        let mut mappings = procfs::mappings(pid)?;
+        mappings.retain(|it| it.is_anonymous() && overlap(&it.range, &self.area().range()).is_none());
+        for gap in gaps {
+            let mut unclaimed: RangeSet<u64> = self.space.paged_within(&gap).into_iter().collect();
+            for grown in mappings.iter().filter_map(|it| overlap(&it.range, &gap)) {
+                // The pager knows only the pages that have faulted.
+                unclaimed.gaps(&grown).try_for_each(|untouched| change.mapped(untouched, Origin::Zero))?;
+                unclaimed.remove(grown.clone());
+                let Settings { is_locked, is_omitted_on_fork, .. } =
+                    procfs::settings(pid, grown.start).unwrap_or_default();
+                let traits =
+                    Traits { locked: is_locked, omitted_on_fork: is_omitted_on_fork, ..Traits::of_stack() };
+                change.set_inheritance(grown.clone(), traits.inheritance());
+                self.layout.insert(grown, traits);
             }
+            // It also takes a fault for growth if its page was unmapped before it was served.
+            unclaimed.into_iter().for_each(|part| change.unmapped(part));
         }
+        self.pin_locked_ranges();
         Ok(())
     }
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use super::{malformed, read};
@@ -68,26 +67,32 @@ pub fn mapped_file_path(pid: i32, mapping: &Mapping) -> PathBuf {
     format!("/proc/{pid}/map_files/{:x}-{:x}", mapping.range.start, mapping.range.end).into()
 }
 
-/// Whether `mprotect` could make a shared mapping writable.
-pub fn may_write(pid: i32, mapping: &Mapping) -> bool {
-    std::fs::symlink_metadata(mapped_file_path(pid, mapping)).is_ok_and(|link| link.mode() & 0o200 != 0)
+/// How many more mappings the task may have; see `max_map_count` in proc_sys_vm(5).
+pub fn spare_mappings(pid: i32) -> io::Result<usize> {
+    let limit: usize =
+        std::fs::read_to_string("/proc/sys/vm/max_map_count")?.trim().parse().map_err(|_| malformed())?;
+    Ok(limit.saturating_sub(read(pid, "maps")?.lines().count()))
 }
 
 /// What a program has asked for in a mapping, besides its protection.
+#[derive(Default)]
 pub struct Settings {
+    /// Whether `mprotect` could make it writable. The modes in `map_files` can be those of an earlier mapping.
+    pub may_write: bool,
     pub is_locked: bool,
     pub is_omitted_on_fork: bool,
     pub protection_key: u64,
 }
 
-pub fn settings(pid: i32, mapping: &Mapping) -> Option<Settings> {
+/// Those of the mapping that holds `address`.
+pub fn settings(pid: i32, address: u64) -> Option<Settings> {
     let smaps = read(pid, "smaps").unwrap_or_default();
-    let start = format!("{:08x}-", mapping.range.start);
-    let field = |label| {
-        smaps.lines().skip_while(|line| !line.starts_with(&start)).find_map(|line| line.strip_prefix(label))
-    };
+    let is_heading = |line: &str| Mapping::parse(line).is_some_and(|it| it.range.contains(&address));
+    let lines: Vec<_> = smaps.lines().skip_while(|line| !is_heading(line)).collect();
+    let field = |label| lines.iter().find_map(|line| line.strip_prefix(label));
     let flags = field("VmFlags:")?;
     Some(Settings {
+        may_write: flags.contains(" mw"),
         is_locked: flags.contains(" lo"),
         is_omitted_on_fork: flags.contains(" dc"),
         protection_key: field("ProtectionKey:").map_or(Ok(0), |key| key.trim().parse()).ok()?,

@@ -40,6 +40,11 @@ pub fn peek(pid: i32, address: u64, into: &mut [u8]) -> io::Result<()> {
     File::open(format!("/proc/{pid}/mem"))?.read_exact_at(into, address)
 }
 
+pub fn locked_bytes(pid: i32) -> io::Result<u64> {
+    let kibibytes = status_field(pid, "VmLck:")?.trim_end_matches(" kB").parse::<u64>();
+    Ok(kibibytes.map_err(|_| malformed())? << 10)
+}
+
 pub fn heap_start(pid: i32) -> io::Result<u64> {
     stat_field(pid, 47)?.parse().map_err(|_| malformed())
 }

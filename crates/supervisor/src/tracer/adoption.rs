@@ -8,7 +8,7 @@ use sk_sys::ptrace::Tracee;
 use super::{Light, Memory, Tracer};
 use crate::call::LayoutCall;
 use crate::inject::{Borrowed, Position};
-use crate::paged::Paged;
+use crate::paged::{MAPPINGS_NEEDED, Paged};
 use crate::procfs;
 
 impl Tracer {
@@ -52,10 +52,19 @@ impl Tracer {
             Memory::Bequeathed(bequest) => bequest.is_wanted,
             Memory::Paged(_) | Memory::Ending => false,
         };
-        if is_due {
+        let adopts = is_due && self.has_room_for_agent(tracee)?;
+        if adopts {
             self.adopt(tracee, Position::Paused)?;
         }
-        Ok(is_due)
+        Ok(adopts)
+    }
+
+    /// If not, a light process stays light until it is next found too large. A forked child has the room of its parent's.
+    pub(super) fn has_room_for_agent(&mut self, tracee: Tracee) -> io::Result<bool> {
+        let Some(light) = self.space_of(tracee).light() else { return Ok(true) };
+        let has_room = procfs::spare_mappings(tracee.0)? >= MAPPINGS_NEEDED;
+        (light.is_wanted, light.is_fresh) = (light.is_wanted && has_room, light.is_fresh && has_room);
+        Ok(has_room)
     }
 
     pub(super) fn adopt(&mut self, tracee: Tracee, position: Position) -> io::Result<()> {

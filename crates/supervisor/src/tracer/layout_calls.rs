@@ -10,6 +10,18 @@ use crate::inject::Position;
 use crate::paged::{self, Plan};
 use crate::registers::failure;
 
+fn refuse_for_lack_of_memory(
+    tracee: Tracee,
+    entry: &Registers,
+    call: &LayoutCall,
+) -> io::Result<Option<i64>> {
+    match call {
+        // It fails by giving the old break, which is what 0 asks for.
+        LayoutCall::Break(_) => tracee.set_registers(&Registers { rdi: 0, ..*entry }).map(|()| None),
+        _ => Ok(Some(failure(libc::ENOMEM))),
+    }
+}
+
 impl Tracer {
     /// Returns the call's result if it is to be skipped.
     pub(super) fn begin_layout_call(
@@ -22,7 +34,11 @@ impl Tracer {
             self.job.segments.borrow_mut().refresh(tracee)?;
         }
         if self.needs_adopting(tracee, &call)? {
-            self.adopt(tracee, Position::Trapped)?;
+            if self.has_room_for_agent(tracee)? {
+                self.adopt(tracee, Position::Trapped)?;
+            } else if self.needs_adopting(tracee, &call)? {
+                return refuse_for_lack_of_memory(tracee, entry, &call);
+            }
         }
         let growth = self.space_of(tracee).light().map_or(0, |light| light.grow(&call));
         self.expect_growth(tracee, growth);

@@ -53,7 +53,8 @@ impl Tracer {
     fn is_mapped_for_writing(&self, inode: u64) -> bool {
         let has_it = |user: &Tracee| {
             let mappings = procfs::mappings(user.0).unwrap_or_default();
-            mappings.iter().any(|it| it.shared && it.inode == inode && procfs::may_write(user.0, it))
+            let may_write = |start| procfs::settings(user.0, start).is_some_and(|it| it.may_write);
+            mappings.iter().any(|it| it.shared && it.inode == inode && may_write(it.range.start))
         };
         let is_running = |user: &&Tracee| self.tasks[user].exit_words.is_none();
         self.spaces.values().filter_map(|space| space.users.iter().find(is_running)).any(has_it)

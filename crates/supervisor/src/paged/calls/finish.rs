@@ -10,10 +10,8 @@ use sk_sys::agent::checked;
 use sk_sys::ptrace::Tracee;
 
 use super::{Effect, Held, Kind};
-use crate::call::Remap;
 use crate::job::Job;
 use crate::paged::Paged;
-use crate::paged::layout::Traits;
 use crate::procfs;
 use crate::registers::failure;
 
@@ -72,32 +70,6 @@ impl Paged {
         Ok(result)
     }
 
-    /// Drops what was cut off, moves what was kept, and adds what has grown, which is like the last page before it.
-    fn finish_remap(&mut self, mut change: Change, remap: &Remap, to: u64) -> io::Result<()> {
-        let from = remap.from.start;
-        let kept = from..remap.from.end.min(from + remap.new_length);
-        self.remove(&mut change, kept.end..remap.from.end);
-        let parts = self.layout.within(&kept);
-        let last = self.layout.at(kept.end.saturating_sub(1)).filter(|_| !kept.is_empty()).cloned();
-        if to != from {
-            self.remove(&mut change, to..to + remap.new_length);
-            for (part, traits) in parts {
-                let start = part.start - from + to;
-                change.moved(part.clone(), start);
-                self.layout.remove(part.clone());
-                self.layout.insert(start..part.end - from + to, traits.clone().moved(from, to));
-                if remap.keeps_source {
-                    self.add(&mut change, part, Traits { locked: false, ..traits })?;
-                }
-            }
-        }
-        let grown = kept.end - from + to..to + remap.new_length;
-        match last {
-            Some(traits) if !grown.is_empty() => self.add(&mut change, grown, traits.moved(from, to)),
-            _ => Ok(()),
-        }
-    }
-
     pub(super) fn forget_what_is_gone(&mut self, held: Option<Held>) -> io::Result<()> {
         let Some(Held { ranges, mut change }) = held else { return Ok(()) };
         let mappings = procfs::mappings(self.agent.pid())?;
@@ -110,7 +82,7 @@ impl Paged {
     }
 
     /// The guard that was taken at the call's entry, or else one for `range`, where nothing was paged.
-    fn guard(&self, held: Option<Held>, range: &Range<u64>) -> Change {
+    pub(super) fn guard(&self, held: Option<Held>, range: &Range<u64>) -> Change {
         held.map_or_else(|| self.change(range), |held| held.change)
     }
 }

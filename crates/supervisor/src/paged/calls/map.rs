@@ -35,7 +35,7 @@ impl Paged {
         tracee: Tracee,
         entry: &Registers,
         map: &Map,
-        replaces: Vec<Range<u64>>,
+        held: Option<Held>,
     ) -> io::Result<Plan> {
         let backing = Backing::of(job, tracee, map);
         let commits = !matches!(backing, Backing::Other | Backing::Sealable(..))
@@ -47,18 +47,17 @@ impl Paged {
         let paged = match backing {
             Backing::Anonymous if map.has(MAP_GROWSDOWN) => Some(Source::Stack),
             Backing::Anonymous => Some(Source::Zero),
-            Backing::LargePrivateFile(file) => return self.plan_file_map(tracee, entry, map, file),
+            Backing::LargePrivateFile(file) => return self.plan_file_map(tracee, entry, map, file, held),
             Backing::SharedAnonymous if needs_file(job, map) => {
-                return self.map_instead(job, tracee, map, replaces, |paged| paged.map_new_file(job, map));
+                return self.map_instead(job, tracee, map, held, |paged| paged.map_new_file(job, map));
             }
             Backing::Sealable(file, seals) => {
-                return self.map_instead(job, tracee, map, replaces, |paged| {
-                    paged.map_sealable(job, &file, seals, map)
-                });
+                return self
+                    .map_instead(job, tracee, map, held, |paged| paged.map_sealable(job, &file, seals, map));
             }
             Backing::SharedAnonymous | Backing::Other => None,
         };
-        let (mut registers, held) = (*entry, self.hold(replaces));
+        let mut registers = *entry;
         if paged.is_some() {
             registers.r10 = paged_flags(map) as u64;
         } else {
@@ -77,6 +76,7 @@ impl Paged {
         entry: &Registers,
         map: &Map,
         file: File,
+        held: Option<Held>,
     ) -> io::Result<Plan> {
         let replaced_bytes = map.replaces().map_or(0, |target| self.layout.bytes_within(&target));
         if !self.is_within_limits(tracee, map.length - replaced_bytes)? {
@@ -88,7 +88,7 @@ impl Paged {
             let kind = Kind::Map { length: map.length, paged: Some(source) };
             return Ok(Plan::Run(Box::new(registers), Effect { kind, held: None }));
         };
-        let mut change = self.change(&target);
+        let mut change = self.guard(held, &target);
         let aside = match checked(self.reserve_outside(&target, paged_flags(map))?) {
             Ok(start) => start..start + map.length,
             Err(error) => return Ok(refuse(error.raw_os_error().unwrap_or(ENOMEM))),
@@ -135,11 +135,10 @@ impl Paged {
         job: &Job,
         tracee: Tracee,
         map: &Map,
-        replaces: Vec<Range<u64>>,
+        held: Option<Held>,
         make: impl FnOnce(&Self) -> io::Result<i64>,
     ) -> io::Result<Plan> {
-        let effect =
-            Effect { kind: Kind::Map { length: map.length, paged: None }, held: self.hold(replaces) };
+        let effect = Effect { kind: Kind::Map { length: map.length, paged: None }, held };
         let result = make(self)?;
         self.finish(job, tracee, effect, result).map(Plan::Answer)
     }

@@ -9,6 +9,7 @@ mod finish;
 mod locks;
 mod map;
 mod plan;
+mod remap;
 mod segments;
 
 use std::fs::File;

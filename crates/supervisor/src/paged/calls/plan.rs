@@ -8,10 +8,13 @@ use sk_shared_memory::Seals;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::{Effect, Held, Kind, Plan, advice, refuse, segments};
-use crate::addresses::overlap;
+use crate::addresses::{ADDRESS_LIMIT, overlap};
 use crate::call::LayoutCall;
 use crate::job::Job;
 use crate::paged::Paged;
+
+/// With four levels of page tables.
+const USUAL_ADDRESS_LIMIT: u64 = 1 << 47;
 
 /// The memory whose contents or existence a call may change.
 fn at_stake(job: &Job, call: &LayoutCall) -> Vec<Range<u64>> {
@@ -46,26 +49,21 @@ impl Paged {
         let ranges = at_stake(job, &call);
         if ranges.iter().any(|range| self.is_agents_own(range)) {
             // As for a sealed mapping; see mseal(2).
-            return Ok(refuse(EPERM));
+            let is_possible = ranges.iter().all(|range| range.end < USUAL_ADDRESS_LIMIT);
+            return Ok(refuse(if is_possible { EPERM } else { EINVAL }));
         }
         let hinted = if let LayoutCall::Map(map) = &call { map.hinted() } else { None };
         self.keep_heap_margin_out_of(ranges.iter().chain(&hinted))?;
-        ranges.iter().try_for_each(|range| self.follow_growth(range))?;
-        let is_paged = ranges.iter().any(|range| self.layout.touches(range));
-        if let LayoutCall::Remap(remap) = &call
-            && let Some(plan) = self.remap_segment(job, remap, &ranges)?
-        {
-            return Ok(plan);
+        if matches!(call, LayoutCall::Fork | LayoutCall::Lock(_)) && self.layout.has_had_stacks() {
+            self.follow_growth(&mut self.space.change(&[]), &(0..ADDRESS_LIMIT))?;
         }
+        let mut held = self.hold(ranges)?;
         let mut registers = *entry;
         let kind = match call {
-            LayoutCall::Map(map) => return self.plan_map(job, tracee, entry, &map, ranges),
-            LayoutCall::Unmap(_) | LayoutCall::Remap(_) | LayoutCall::Advise(..) if !is_paged => {
-                return Ok(Plan::Ignore);
-            }
+            LayoutCall::Map(map) => return self.plan_map(job, tracee, entry, &map, held),
+            LayoutCall::Remap(remap) => return self.plan_remap(job, tracee, entry, remap, held),
+            LayoutCall::Unmap(_) | LayoutCall::Advise(..) if held.is_none() => return Ok(Plan::Ignore),
             LayoutCall::Unmap(range) => Kind::Unmap(range),
-            LayoutCall::Remap(remap) if !self.keep_from_filling_growth(&remap)? => return Ok(refuse(EAGAIN)),
-            LayoutCall::Remap(remap) => Kind::Remap(remap),
             LayoutCall::Break(new) => {
                 return self.move_break(job, tracee, new).map(|now| Plan::Answer(now as i64));
             }
@@ -74,7 +72,8 @@ impl Paged {
                 Kind::Advise(range, advice)
             }
             LayoutCall::Advise(range, advice) => {
-                return self.advise_each_mapping(&mut self.change(&range), &range, advice).map(Plan::Answer);
+                let mut change = self.guard(held.take(), &range);
+                return self.advise_each_mapping(&mut change, &range, advice).map(Plan::Answer);
             }
             LayoutCall::Lock(range) => Kind::Lock(range.clone(), Some(self.space().pin(range))),
             LayoutCall::Unlock(range) => Kind::Lock(range, None),
@@ -92,13 +91,21 @@ impl Paged {
             LayoutCall::AddFilter | LayoutCall::MakeWritable(_) => return Ok(Plan::Ignore),
             LayoutCall::Fork => Kind::Fork(self.space().begin_fork()),
         };
-        Ok(Plan::Run(Box::new(registers), Effect { kind, held: self.hold(ranges) }))
+        Ok(Plan::Run(Box::new(registers), Effect { kind, held }))
     }
 
-    /// Guards `ranges`, unless none of them is paged.
-    pub(super) fn hold(&self, ranges: Vec<Range<u64>>) -> Option<Held> {
-        let is_paged = ranges.iter().any(|range| self.layout.touches(range));
-        is_paged.then(|| Held { change: self.space.change(&ranges), ranges })
+    /// Guards `ranges`, unless none of them can be paged.
+    fn hold(&mut self, ranges: Vec<Range<u64>>) -> io::Result<Option<Held>> {
+        if !ranges.iter().any(|range| self.layout.touches(range) || self.may_have_grown_into(range)) {
+            return Ok(None);
+        }
+        let mut change = self.space.change(&ranges);
+        for range in &ranges {
+            if self.may_have_grown_into(range) {
+                self.follow_growth(&mut change, range)?;
+            }
+        }
+        Ok(Some(Held { ranges, change }))
     }
 
     fn is_agents_own(&self, range: &Range<u64>) -> bool {

@@ -8,15 +8,16 @@ use std::ops::Range;
 
 use libc::*;
 use sk_sys::agent::checked;
-use sk_sys::ptrace::Registers;
+use sk_sys::ptrace::{Registers, Tracee};
 
 use super::{Effect, Kind, Plan, refuse};
 use crate::addresses::{PAGE, overlap, page_start};
 use crate::call::{Attach, Map, Remap};
 use crate::job::Job;
 use crate::paged::Paged;
+use crate::paged::limits::may_lock;
 use crate::paged::shared::read_only;
-use crate::procfs::{self, Mapping};
+use crate::procfs::{self, Mapping, Settings};
 use crate::registers::failure;
 
 /// What an attachment allows.
@@ -24,6 +25,11 @@ struct Access {
     id: i32,
     protection: i32,
     may_write: bool,
+}
+
+pub(super) struct Attachment {
+    access: Access,
+    settings: Settings,
 }
 
 impl Attach {
@@ -66,7 +72,7 @@ impl Paged {
         let mut result = start as i64;
         if to != start {
             self.unmap(&(start + PAGE..start + length))?;
-            result = self.move_first_page(start..start + PAGE, to)?;
+            result = self.move_first_page(start..start + PAGE, to, false)?;
             if checked(result).is_err() {
                 self.unmap(&(start..start + PAGE))?;
                 return Ok(result);
@@ -79,66 +85,91 @@ impl Paged {
         Ok(result)
     }
 
-    /// Carries out an `mremap` that would show more of the kernel's segment than its first page.
-    pub(super) fn remap_segment(
-        &mut self,
-        job: &Job,
-        remap: &Remap,
-        ranges: &[Range<u64>],
-    ) -> io::Result<Option<Plan>> {
-        let from = &remap.from;
-        if from.end - from.start > PAGE || remap.new_length <= PAGE || !job.segments.borrow().has_files() {
+    /// The attachment that an `mremap` is to grow or move from its first page on.
+    pub(super) fn attachment_at(&self, job: &Job, remap: &Remap) -> io::Result<Option<Attachment>> {
+        let Remap { from, new_length, onto, keeps_source, .. } = remap;
+        let only_shrinks = remap.growth_bytes() == 0 && onto.is_none() && !keeps_source;
+        if *new_length <= PAGE || only_shrinks || !job.segments.borrow().has_files() {
             return Ok(None);
         }
-        let mappings = procfs::mappings(self.agent.pid())?;
-        let Some((first_page, id)) = mappings
-            .iter()
-            .filter(|it| it.range.contains(&from.start))
-            .find_map(|it| Some((it, first_page_of(job, it)?)))
-        else {
+        let (pid, kept) = (self.agent.pid(), remap.kept());
+        let mappings = procfs::mappings(pid)?;
+        let at = |address| mappings.iter().find(|it| it.range.contains(&address));
+        let Some((first, id)) = at(from.start).and_then(|it| Some((it, first_page_of(job, it)?))) else {
             return Ok(None);
         };
-        if remap.keeps_source || remap.onto.as_ref().is_some_and(|onto| onto.contains(&from.start)) {
-            return Ok(Some(refuse(EINVAL)));
+        let continues = |rest: &Mapping| {
+            job.segments.borrow().covered_by(rest) == Some(id)
+                && (rest.offset, rest.protection) == (PAGE, first.protection)
+                && kept.end <= rest.range.end
+        };
+        if kept.end > from.start + PAGE && !at(from.start + PAGE).is_some_and(continues) {
+            return Ok(None);
         }
-        let may_write = procfs::may_write(self.agent.pid(), first_page);
-        let access = Access { id, protection: first_page.protection, may_write };
-        let held = self.hold(ranges.to_vec());
-        let result = self.grow_attachment(job, remap, &access)?;
-        self.forget_what_is_gone(held)?;
-        self.pin_locked_ranges();
-        Ok(Some(Plan::Answer(result)))
+        let settings = procfs::settings(pid, from.start).unwrap_or_default();
+        let access = Access { id, protection: first.protection, may_write: settings.may_write };
+        Ok(Some(Attachment { access, settings }))
     }
 
-    fn grow_attachment(&self, job: &Job, remap: &Remap, access: &Access) -> io::Result<i64> {
-        let Remap { from, new_length, .. } = remap;
+    /// Does to the first page and to the rest what `mremap` would do to one mapping. Returns its raw result.
+    pub(super) fn remap_attachment(
+        &self,
+        job: &Job,
+        tracee: Tracee,
+        remap: &Remap,
+        attachment: &Attachment,
+    ) -> io::Result<i64> {
+        let (from, new_length) = (&remap.from, remap.new_length);
+        if attachment.settings.is_locked && !may_lock(tracee, remap.growth_bytes())? {
+            return Ok(failure(EAGAIN));
+        }
         let growth = from.end..from.start + new_length;
-        let to = match &remap.onto {
-            Some(onto) => onto.start,
-            None if !from.is_empty() && self.map_at(&growth, PROT_NONE, MAP_FIXED_NOREPLACE)? => from.start,
+        let may_stay = !from.is_empty() && !remap.keeps_source;
+        let (to, reserved) = match &remap.onto {
+            Some(onto) => (onto.start, None),
+            None if may_stay && self.map_at(&growth, PROT_NONE, MAP_FIXED_NOREPLACE)? => {
+                (from.start, Some(growth))
+            }
             None if !remap.may_move => return Ok(failure(ENOMEM)),
             None => {
                 let flags = (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE) as u64;
-                match checked(self.call(SYS_mmap, &[0, *new_length, PROT_NONE as u64, flags, u64::MAX])?) {
-                    Ok(start) => start,
+                match checked(self.call(SYS_mmap, &[0, new_length, PROT_NONE as u64, flags, u64::MAX])?) {
+                    Ok(start) => (start, Some(start..start + new_length)),
                     Err(_) => return Ok(failure(ENOMEM)),
                 }
             }
         };
-        let mut result = self.cover(job, access, to..to + new_length)?;
-        if checked(result).is_ok() {
-            result = if to == from.start { to as i64 } else { self.move_first_page(from.clone(), to)? };
+        // The rest is shared, so mapping it anew is as good as moving it.
+        let rest = to + PAGE..to + new_length;
+        let mut result = self.cover(job, &attachment.access, to..rest.end)?;
+        let is_covered = checked(result).is_ok();
+        if is_covered && to != from.start {
+            result =
+                self.move_first_page(from.start..from.end.min(from.start + PAGE), to, remap.keeps_source)?;
         }
         if checked(result).is_err() {
-            self.unmap(&if to == from.start { growth } else { to..to + new_length })?;
+            reserved
+                .or(is_covered.then_some(rest))
+                .iter()
+                .try_for_each(|range| self.unmap(range).map(drop))?;
+            return Ok(result);
         }
-        Ok(result)
+        if to != from.start && !remap.keeps_source && from.end > from.start + PAGE {
+            self.unmap(&(from.start + PAGE..from.end))?;
+        }
+        if attachment.settings.is_omitted_on_fork {
+            self.call(SYS_madvise, &[to, new_length, MADV_DONTFORK as u64])?;
+        }
+        if attachment.settings.is_locked {
+            self.lock_on_fault(&rest)?;
+        }
+        Ok(to as i64)
     }
 
     /// If `from` is empty, the page is duplicated.
-    fn move_first_page(&self, from: Range<u64>, to: u64) -> io::Result<i64> {
-        let flags = (MREMAP_MAYMOVE | MREMAP_FIXED) as u64;
-        self.call(SYS_mremap, &[from.start, from.end - from.start, PAGE, flags, to])
+    fn move_first_page(&self, from: Range<u64>, to: u64, keeps_source: bool) -> io::Result<i64> {
+        let flags = MREMAP_MAYMOVE | MREMAP_FIXED | if keeps_source { MREMAP_DONTUNMAP } else { 0 };
+        self.call(SYS_mremap, &[from.start, from.end - from.start, PAGE, flags as u64, to])
     }
 
     /// Maps a segment's file over all but the first page of `range`, and returns the call's raw result.
@@ -162,18 +193,22 @@ impl Paged {
 
     pub(super) fn plan_detach(&self, job: &Job, entry: &Registers, start: u64) -> io::Result<Plan> {
         let mut mappings = procfs::mappings(self.agent.pid())?;
-        mappings.retain(|it| {
-            it.range.start.wrapping_sub(it.offset) == start && job.segments.borrow().is_cover(it)
-        });
-        // `shmdt` knows nothing of these.
-        let covers = mappings.into_iter().map(|it| it.range).collect();
+        mappings.retain(|it| it.shared && it.range.start.wrapping_sub(it.offset) == start);
+        let covered_by = |mapping: &Mapping| job.segments.borrow().covered_by(mapping);
+        // The lowest says which segment is meant. `shmdt` knows nothing of its covers.
+        let id = mappings.iter().find_map(|it| segment_of(it).or_else(|| covered_by(it)));
+        let covers = mappings
+            .into_iter()
+            .filter(|it| id.is_some() && covered_by(it) == id)
+            .map(|it| it.range)
+            .collect();
         Ok(Plan::Run(Box::new(*entry), Effect { kind: Kind::Detach(covers), held: None }))
     }
 
     /// `remap_file_pages` could ask either half of a segment for a page that the other holds.
     pub(super) fn plan_rearrange(&self, job: &Job, range: &Range<u64>) -> io::Result<Plan> {
         let is_segment =
-            |it: &Mapping| job.segments.borrow().is_cover(it) || first_page_of(job, it).is_some();
+            |it: &Mapping| job.segments.borrow().covered_by(it).is_some() || first_page_of(job, it).is_some();
         let has_segment = job.segments.borrow().has_files()
             && (procfs::mappings(self.agent.pid())?.iter())
                 .any(|it| overlap(&it.range, range).is_some() && is_segment(it));
@@ -181,10 +216,12 @@ impl Paged {
     }
 }
 
+/// The kernel shows a segment's id as its inode.
+fn segment_of(mapping: &Mapping) -> Option<i32> {
+    (mapping.shared && mapping.name.starts_with("/SYSV")).then_some(mapping.inode as i32)
+}
+
 /// The segment whose first page this is, if it has more.
 fn first_page_of(job: &Job, mapping: &Mapping) -> Option<i32> {
-    // The kernel shows a segment's id as its inode.
-    let id = mapping.inode as i32;
-    (mapping.shared && mapping.name.starts_with("/SYSV") && job.segments.borrow().bytes(id) > PAGE)
-        .then_some(id)
+    segment_of(mapping).filter(|&id| job.segments.borrow().bytes(id) > PAGE)
 }
