@@ -194,3 +194,12 @@ PROMISE(a_memfd_can_be_sealed_where_a_writable_mapping_once_was) {
     CHECK(mmap(a, MIB, PROT_READ, MAP_SHARED | MAP_FIXED, open(path, O_RDONLY), 0) == a);
     CHECK(fcntl(file, F_ADD_SEALS, F_SEAL_WRITE) == 0);
 }
+
+PROMISE(a_memfd_needs_a_name_that_can_be_read_and_is_short) {
+    char *name = map(2 * PAGE, 0) + PAGE - 250;
+    CHECK(munmap(name + 250, PAGE) == 0);
+    FAILS(memfd_create(memset(name, 'x', 250), 0), EINVAL);
+    FAILS(memfd_create(name + 1, 0), EFAULT);
+    name[249] = 0;
+    CHECK(memfd_create(name, 0) >= 0 && memfd_create(name + 249, 0) >= 0);
+}

@@ -84,7 +84,8 @@ fn chosen_cases(folder: &Path) -> Result<Vec<Case>> {
             rests.any(|rest| rest.trim_start_matches('_').starts_with(|it: char| it.is_ascii_digit()))
         };
         let chosen = entries(&text).filter(|(name, _)| is_chosen(name) && !name.ends_with("_64"));
-        cases.extend(chosen.map(|(name, command)| Case { name: name.into(), command: command.into() }));
+        cases
+            .extend(chosen.map(|(name, command)| Case { name: name.into(), command: command.trim().into() }));
     }
     cases.sort_by(|one, other| one.name.cmp(&other.name));
     cases.dedup_by(|one, other| one.name == other.name);

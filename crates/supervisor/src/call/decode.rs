@@ -44,7 +44,9 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
         libc::SYS_shmat => LayoutCall::Attach(Attach { id: a as i32, address: b, flags: c as i32 }),
         libc::SYS_shmdt => LayoutCall::Detach(a),
         libc::SYS_remap_file_pages => LayoutCall::Rearrange(pages(page_start(a), b)?),
-        libc::SYS_memfd_create if is_plain_memfd(b as u32) => LayoutCall::CreateMemfd { flags: b as u32 },
+        libc::SYS_memfd_create if is_plain_memfd(b as u32) => {
+            LayoutCall::CreateMemfd { name: a, flags: b as u32 }
+        }
         libc::SYS_setrlimit | libc::SYS_prlimit64 => LayoutCall::SetStackLimit,
         libc::SYS_seccomp | libc::SYS_prctl => LayoutCall::AddFilter,
         libc::SYS_fork => LayoutCall::Fork,

@@ -26,6 +26,7 @@ pub enum LayoutCall {
     /// `remap_file_pages`.
     Rearrange(Range<u64>),
     CreateMemfd {
+        name: u64,
         flags: u32,
     },
     SetStackLimit,

@@ -73,7 +73,6 @@ fn layout_rules() -> Rules {
         (SYS_process_madvise, vec![(hints.map(|hint| !argument(3).is(hint)).into(), Refuse(EINVAL))]),
         (SYS_brk, always(Trap)),
         (SYS_mlock2, always(Trap)),
-        (SYS_shmdt, always(Trap)),
         (SYS_clone, clone),
         (SYS_ioctl, vec![(vec![argument(1).is(USERFAULTFD_IOC_NEW)], Refuse(EPERM))]),
     ]
@@ -104,6 +103,7 @@ fn process_rules() -> Rules {
             ],
         ),
         (SYS_shmat, always(Trap)),
+        (SYS_shmdt, always(Trap)),
         (SYS_remap_file_pages, always(Trap)),
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_prlimit64, prlimit),

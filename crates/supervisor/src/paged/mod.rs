@@ -98,6 +98,10 @@ impl Paged {
         Ok(self.call(libc::SYS_munmap, &[range.start, range.end - range.start])? == 0)
     }
 
+    fn unmap_all(&self, ranges: &[Range<u64>]) -> io::Result<()> {
+        ranges.iter().try_for_each(|range| self.unmap(range).map(drop))
+    }
+
     /// Records new paged memory, here and in the pager.
     fn add(&mut self, change: &mut Change, range: Range<u64>, traits: Traits) -> io::Result<()> {
         change.mapped(range.clone(), traits.origin_at(range.start))?;

@@ -5,9 +5,11 @@ use std::io;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::{CallInProgress, Memory, Tracer};
+use crate::addresses::PAGE;
 use crate::call::LayoutCall;
 use crate::inject::Position;
 use crate::paged::{self, Plan};
+use crate::reach::Reach;
 use crate::registers::failure;
 
 fn refuse_for_lack_of_memory(
@@ -22,6 +24,20 @@ fn refuse_for_lack_of_memory(
     }
 }
 
+/// The kernel never sees the name, because the call becomes an `open`. See memfd_create(2).
+fn objection_to_memfd_name(thread: &Reach, mut address: u64) -> Option<i32> {
+    let mut name = [0; 250];
+    let (first, second) = name.split_at_mut(250.min(PAGE - address % PAGE) as usize);
+    for part in [first, second].into_iter().filter(|part| !part.is_empty()) {
+        match thread.read(address, part) {
+            Err(_) => return Some(libc::EFAULT),
+            Ok(()) if part.contains(&0) => return None,
+            Ok(()) => address += part.len() as u64,
+        }
+    }
+    Some(libc::EINVAL)
+}
+
 impl Tracer {
     /// Returns the call's result if it is to be skipped.
     pub(super) fn begin_layout_call(
@@ -32,6 +48,11 @@ impl Tracer {
     ) -> io::Result<Option<i64>> {
         if let LayoutCall::Attach(_) = call {
             self.job.segments.borrow_mut().refresh(tracee)?;
+        }
+        if let LayoutCall::CreateMemfd { name, .. } = call
+            && let Some(errno) = objection_to_memfd_name(&self.reach(tracee), name)
+        {
+            return Ok(Some(failure(errno)));
         }
         if self.needs_adopting(tracee, &call)? {
             if self.has_room_for_agent(tracee)? {

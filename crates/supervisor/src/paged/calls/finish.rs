@@ -46,12 +46,15 @@ impl Paged {
                 result = self.advise_each_mapping(&mut self.guard(held.take(), &range), &range, advice)?
             }
             (Kind::Lock(range, pin), value) => self.finish_lock(&range, pin.is_some(), value.is_some())?,
-            (Kind::Attach(attach), Some(start)) => {
-                result = self.finish_attach(job, &attach, start)?;
+            (Kind::Attach { attach, reserved }, start) => {
+                result = start.map_or(Ok(result), |start| self.finish_attach(job, &attach, start))?;
+                if checked(result).is_err() {
+                    self.unmap_all(&reserved)?;
+                }
                 self.forget_what_is_gone(held.take())?;
             }
             (Kind::Detach(covers), _) if !covers.is_empty() => {
-                covers.iter().try_for_each(|range| self.unmap(range).map(drop))?;
+                self.unmap_all(&covers)?;
                 result = 0;
             }
             (Kind::CreateMemfd(seals), Some(descriptor)) if seals != Seals::SEAL => {

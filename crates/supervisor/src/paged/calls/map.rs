@@ -125,7 +125,7 @@ impl Paged {
                 _ => break result,
             }
         };
-        in_the_way.iter().try_for_each(|range| self.unmap(range).map(drop))?;
+        self.unmap_all(&in_the_way)?;
         Ok(result)
     }
 

@@ -61,7 +61,11 @@ enum Kind {
     Advise(Range<u64>, i32),
     /// With no pin, it is an unlock.
     Lock(Range<u64>, Option<Pin>),
-    Attach(Attach),
+    Attach {
+        attach: Attach,
+        /// Holes where it is to go, which we have filled meanwhile.
+        reserved: Vec<Range<u64>>,
+    },
     /// With the mappings that cover the segment.
     Detach(Vec<Range<u64>>),
     CreateMemfd(Seals),

@@ -7,7 +7,7 @@ use libc::*;
 use sk_shared_memory::Seals;
 use sk_sys::ptrace::{Registers, Tracee};
 
-use super::{Effect, Held, Kind, Plan, advice, refuse, segments};
+use super::{Effect, Held, Kind, Plan, advice, refuse};
 use crate::addresses::{ADDRESS_LIMIT, overlap};
 use crate::call::LayoutCall;
 use crate::job::Job;
@@ -52,7 +52,11 @@ impl Paged {
             let is_possible = ranges.iter().all(|range| range.end < USUAL_ADDRESS_LIMIT);
             return Ok(refuse(if is_possible { EPERM } else { EINVAL }));
         }
-        let hinted = if let LayoutCall::Map(map) = &call { map.hinted() } else { None };
+        let hinted = match &call {
+            LayoutCall::Map(map) => map.hinted(),
+            LayoutCall::Attach(attach) => attach.destination(job),
+            _ => None,
+        };
         self.keep_heap_margin_out_of(ranges.iter().chain(&hinted))?;
         if matches!(call, LayoutCall::Fork | LayoutCall::Lock(_)) && self.layout.has_had_stacks() {
             self.follow_growth(&mut self.space.change(&[]), &(0..ADDRESS_LIMIT))?;
@@ -77,13 +81,10 @@ impl Paged {
             }
             LayoutCall::Lock(range) => Kind::Lock(range.clone(), Some(self.space().pin(range))),
             LayoutCall::Unlock(range) => Kind::Lock(range, None),
-            LayoutCall::Attach(attach) => {
-                registers = segments::attach_registers(job, entry, &attach);
-                Kind::Attach(attach)
-            }
+            LayoutCall::Attach(attach) => return self.plan_attach(job, entry, attach, held),
             LayoutCall::Detach(start) => return self.plan_detach(job, entry, start),
             LayoutCall::Rearrange(range) => return self.plan_rearrange(job, &range),
-            LayoutCall::CreateMemfd { flags } => {
+            LayoutCall::CreateMemfd { flags, .. } => {
                 registers = self.open_memfd(tracee, entry, flags)?;
                 Kind::CreateMemfd(first_seals(flags))
             }

@@ -7,11 +7,12 @@ use std::io;
 use std::ops::Range;
 
 use libc::*;
+use rangemap::RangeSet;
 use sk_sys::agent::checked;
 use sk_sys::ptrace::{Registers, Tracee};
 
-use super::{Effect, Kind, Plan, refuse};
-use crate::addresses::{PAGE, overlap, page_start};
+use super::{Effect, Held, Kind, Plan, refuse};
+use crate::addresses::{PAGE, overlap, page_start, pages};
 use crate::call::{Attach, Map, Remap};
 use crate::job::Job;
 use crate::paged::Paged;
@@ -33,16 +34,14 @@ pub(super) struct Attachment {
 }
 
 impl Attach {
-    /// What `SHM_REMAP` replaces, if the kernel would accept the address.
-    pub(super) fn replaces(&self, job: &Job) -> Option<Range<u64>> {
+    /// Where the program wants it, if it says and the kernel would accept the address.
+    pub(super) fn destination(&self, job: &Job) -> Option<Range<u64>> {
         let start = if self.flags & SHM_RND != 0 { page_start(self.address) } else { self.address };
-        crate::addresses::pages(start, job.segments.borrow().bytes(self.id))
-            .filter(|_| self.flags & SHM_REMAP != 0 && start != 0)
+        pages(start, job.segments.borrow().bytes(self.id)).filter(|_| start != 0)
     }
 
-    /// Other threads may be using what it replaces, so then the kernel attaches it elsewhere first.
-    fn destination(&self, job: &Job) -> Option<Range<u64>> {
-        self.replaces(job).filter(|range| range.end - range.start > PAGE)
+    pub(super) fn replaces(&self, job: &Job) -> Option<Range<u64>> {
+        self.destination(job).filter(|_| self.flags & SHM_REMAP != 0)
     }
 
     fn access(&self) -> Access {
@@ -54,14 +53,35 @@ impl Attach {
     }
 }
 
-pub(super) fn attach_registers(job: &Job, entry: &Registers, attach: &Attach) -> Registers {
-    match attach.destination(job) {
-        Some(_) => Registers { rsi: 0, rdx: (attach.flags & !SHM_REMAP) as u64, ..*entry },
-        None => *entry,
-    }
-}
-
 impl Paged {
+    /// Other threads may be using the address that the program names, so the kernel attaches it elsewhere first.
+    pub(super) fn plan_attach(
+        &mut self,
+        job: &Job,
+        entry: &Registers,
+        attach: Attach,
+        held: Option<Held>,
+    ) -> io::Result<Plan> {
+        let (mut registers, mut reserved) = (*entry, Vec::new());
+        if let Some(destination) = attach.destination(job).filter(|it| it.end - it.start > PAGE) {
+            // These keep the kernel from choosing the same place.
+            let mut holes = vec![destination.clone()];
+            if attach.flags & SHM_REMAP != 0 {
+                let mapped: RangeSet<u64> =
+                    procfs::mappings(self.agent.pid())?.into_iter().map(|it| it.range).collect();
+                holes = mapped.gaps(&destination).collect();
+            }
+            for hole in holes {
+                if !self.map_at(&hole, PROT_NONE, MAP_FIXED_NOREPLACE)? {
+                    return self.unmap_all(&reserved).map(|()| refuse(EINVAL));
+                }
+                reserved.push(hole);
+            }
+            registers = Registers { rsi: 0, rdx: (attach.flags & !SHM_REMAP) as u64, ..*entry };
+        }
+        Ok(Plan::Run(Box::new(registers), Effect { kind: Kind::Attach { attach, reserved }, held }))
+    }
+
     /// Completes what `shmat` has attached at `start`, and returns the call's raw result.
     pub(super) fn finish_attach(&self, job: &Job, attach: &Attach, start: u64) -> io::Result<i64> {
         let length = job.segments.borrow().bytes(attach.id);
@@ -79,7 +99,7 @@ impl Paged {
             }
         }
         if checked(self.cover(job, &attach.access(), to..to + length)?).is_err() {
-            self.call(SYS_shmdt, &[to])?;
+            self.unmap(&(to..to + length))?;
             result = failure(ENOMEM);
         }
         Ok(result)
@@ -148,10 +168,7 @@ impl Paged {
                 self.move_first_page(from.start..from.end.min(from.start + PAGE), to, remap.keeps_source)?;
         }
         if checked(result).is_err() {
-            reserved
-                .or(is_covered.then_some(rest))
-                .iter()
-                .try_for_each(|range| self.unmap(range).map(drop))?;
+            self.unmap_all(reserved.or(is_covered.then_some(rest)).as_slice())?;
             return Ok(result);
         }
         if to != from.start && !remap.keeps_source && from.end > from.start + PAGE {
