@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
+#include <sys/un.h>
 
 // Where every Go program has its heap, so that a stranger may well have memory there too.
 #define SHARED_ADDRESS ((char *)0xc000000000)
@@ -92,6 +93,19 @@ PROMISE(map_a_file_many_times) {
     for (long left = atol(argument); left > 0; left--) mmap(NULL, 2 * MIB, READ_WRITE, MAP_PRIVATE, file, 0);
     say("ready");
     pause();
+}
+
+// The monitor keeps each connection for some seconds, while it waits for a request.
+PROMISE(keep_connecting) {
+    struct sockaddr_un relay = {AF_UNIX, "/run/splitkernel-job/relay.sock"};
+    int sockets[1000] = {0};
+    for (long made = 0;; made++, usleep(1000)) {
+        int *oldest = &sockets[made % 1000];
+        if (*oldest) close(*oldest);
+        *oldest = socket(AF_UNIX, SOCK_STREAM, 0);
+        CHECK(connect(*oldest, (struct sockaddr *)&relay, sizeof relay) == 0);
+        if (made == 1000) say("ready");
+    }
 }
 
 static void map_heap(void) {

@@ -11,11 +11,9 @@ use sk_protocol::compute::Attach;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobReport, JobState, VirtualNode};
 use sk_transport::AsyncLink;
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use crate::shim::Shim;
-
-const RELAYS_MAX: usize = 1024;
 
 /// Why the rack ends a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,8 +27,6 @@ pub struct Job {
     /// Taken by the first `run` command that attaches.
     pub attach: Mutex<Option<oneshot::Sender<(Attach, AsyncLink)>>>,
     pub running: OnceLock<Running>,
-    /// Bounds the connections that the monitor makes for the job.
-    pub relays: Arc<Semaphore>,
     fate: watch::Sender<Fate>,
 }
 
@@ -58,7 +54,6 @@ impl Job {
             node,
             attach: Mutex::new(Some(attach)),
             running: OnceLock::new(),
-            relays: Arc::new(Semaphore::new(RELAYS_MAX)),
             fate: watch::Sender::default(),
         }
     }

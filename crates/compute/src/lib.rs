@@ -16,6 +16,7 @@ mod machine_files;
 mod monitor;
 mod process;
 mod program;
+mod relay;
 mod restart;
 mod sandbox;
 mod service;

@@ -27,7 +27,7 @@ use crate::jobs::{Job, Jobs};
 use crate::machine_files::MachineFiles;
 use crate::sandbox::{MACHINE_FILES_DIR, STORAGE_DIR, Sandbox, image};
 use crate::shim::{Setup, Spares};
-use crate::{attach, restart, service, status};
+use crate::{attach, relay, restart, service, status};
 
 const DEFAULT_CACHE_BYTES: u64 = GIB;
 
@@ -127,7 +127,7 @@ impl Monitor {
     }
 
     fn offer_services(self: &Arc<Self>, relay: UnixListener) {
-        tokio::spawn(service::relay_for_jobs(self.clone(), relay));
+        tokio::spawn(relay::serve(self.clone(), relay));
         let monitor = self.clone();
         self.context
             .listener

@@ -1,19 +1,16 @@
-//! Answers commands: those outside that call this node, and those inside its jobs that want the rack.
+//! Answers the commands that call this node.
 
 use std::sync::Arc;
 
 use sk_protocol::compute::{LiveJob, Request, Response};
 use sk_protocol::ids::{AttemptId, JobId};
-use sk_protocol::job::User;
 use sk_transport::Peer;
-use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 
 use crate::jobs::Job;
 use crate::logs;
 use crate::monitor::Monitor;
 use crate::shim::Status;
-use crate::status::STATUS_INTERVAL;
 
 const LOG_PIECE_BYTES: u32 = 1 << 20;
 
@@ -65,34 +62,4 @@ async fn read_log(
         Ok(piece) => Ok(Response::Log(piece.map(|(_, bytes)| bytes.into()).unwrap_or_default())),
         Err(error) => Err(format!("the log of job {} cannot be read: {error}", attempt.job)),
     }
-}
-
-/// Connects processes inside jobs to the rack.
-pub async fn relay_for_jobs(monitor: Arc<Monitor>, listener: UnixListener) {
-    loop {
-        let Ok((socket, _)) = listener.accept().await else {
-            tokio::time::sleep(STATUS_INTERVAL).await;
-            continue;
-        };
-        let Some((job, user)) = identify(&monitor, &socket) else { continue };
-        let Ok(slot) = job.relays.clone().try_acquire_owned() else { continue };
-        let context = monitor.context.clone();
-        tokio::spawn(async move {
-            _ = context.endpoint.relay(socket, user, &context.config).await;
-            drop(slot);
-        });
-    }
-}
-
-/// Asks the kernel who is calling. Nothing that the caller says counts.
-fn identify(monitor: &Monitor, socket: &UnixStream) -> Option<(Arc<Job>, User)> {
-    let caller = socket.peer_cred().ok()?;
-    let job = monitor.jobs.of_process(caller.pid()?)?;
-    let user = match &job.node.user {
-        user if user.uid == caller.uid() => user.clone(),
-        // Only root's jobs can change their user. A process that has given root up doesn't get it back here.
-        user if user.uid == 0 => User { uid: caller.uid(), gid: caller.gid(), groups: Vec::new() },
-        _ => return None,
-    };
-    Some((job, user))
 }

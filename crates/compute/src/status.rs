@@ -7,7 +7,7 @@ use sk_protocol::manager::NodeStatus;
 
 use crate::monitor::Monitor;
 
-pub const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn keep_reporting(monitor: &Monitor) {
     let metrics = &monitor.context.metrics;

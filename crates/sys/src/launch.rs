@@ -49,13 +49,6 @@ pub fn restrict_mounts(tree: BorrowedFd<'_>, attributes: u32) -> io::Result<()> 
     .map(drop)
 }
 
-/// For a process that leads no session. The others in its session keep the terminal (tty(4)).
-pub fn give_up_controlling_terminal() -> io::Result<()> {
-    let Ok(terminal) = std::fs::File::open("/dev/tty") else { return Ok(()) };
-    // SAFETY: the request takes no argument.
-    checked(unsafe { libc::ioctl(terminal.as_raw_fd(), libc::TIOCNOTTY) }.into()).map(drop)
-}
-
 /// `kill(2)`, for any signal number, real-time ones too.
 pub fn send_signal(target: i32, signal: i32) -> io::Result<()> {
     // SAFETY: the call takes no pointers.

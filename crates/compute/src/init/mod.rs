@@ -54,7 +54,8 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     die_with_shim()?;
     rustix::thread::set_name(c"job-init")?;
     cgroup.map(cgroup::join).transpose().context("cannot join its cgroup")?;
-    leave_terminal()?;
+    // It stays in the shim's session, since the pager's threads share the job's CPUs and must be able to yield to it.
+    rustix::process::setpgid(None, None)?;
     close_others_on_exec()?;
     reset_signals(1 << (libc::SIGPIPE - 1));
     let attached_streams = control::receive_streams(monitor)?;
@@ -86,13 +87,6 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     privileges::keep_only_kill()?;
     control::send(monitor, &FromInit::Forked)?;
     Ok(Init { first_process, go, deaths, outputs })
-}
-
-/// A session of its own would do that too, but would put the job in another scheduler autogroup (sched(7))
-/// than the pager's threads, which share its CPUs and must be able to yield to it.
-fn leave_terminal() -> io::Result<()> {
-    rustix::process::setpgid(None, None)?;
-    sk_sys::launch::give_up_controlling_terminal()
 }
 
 /// The end of the shim's namespace would come only with its last thread, which may be stuck.

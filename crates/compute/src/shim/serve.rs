@@ -180,7 +180,8 @@ impl Tenant {
             };
             _ = outbox.blocking_send(FromShim::Answer(number, answer));
         };
-        Ok(std::thread::Builder::new().name("flush".into()).spawn(flush).map(drop)?)
+        // It moves agents to its own CPU, so that must be one of the job's.
+        Ok(self.memory.spawn_thread("flush", flush)?)
     }
 }
 

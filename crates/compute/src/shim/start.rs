@@ -62,6 +62,8 @@ fn take_socket() -> io::Result<UnixStream> {
 /// Gives `None` in the job's pid 1, whose socket to the monitor is our standard input. Nothing secret is in our memory yet.
 fn fork_init() -> anyhow::Result<Option<i32>> {
     rustix::thread::set_name(c"spare-shim")?;
+    // A session is a group to the scheduler, and any of its members may lower its priority (autogroups, in sched(7)).
+    rustix::process::setsid().context("cannot make a session")?;
     nix::sched::unshare(CloneFlags::CLONE_NEWNS).context("cannot make a mount namespace")?;
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
     rustix::mount::mount("proc", "/proc", "proc", flags, None).context("cannot mount /proc")?;

@@ -224,3 +224,28 @@ fn a_job_has_semaphores_and_queues_in_proportion_to_its_memory() {
     let rack = with_attacks(Rack::up(""));
     rack.account(MALLORY).cli("run --mem 64M -- /rack/hostile run_out_of_semaphores_and_queues").succeeded();
 }
+
+#[test]
+fn a_job_cannot_lower_the_priority_of_its_monitor() {
+    let rack = Rack::up("");
+    let group =
+        || fs::read_to_string(format!("/proc/{}/autogroup", rack.pid("compute-0"))).unwrap_or_default();
+    let before = group();
+    rack.account(MALLORY).shell("echo 19 > /proc/self/autogroup");
+    assert_eq!(group(), before);
+}
+
+#[test]
+fn a_users_connections_to_the_rack_leave_the_monitor_its_descriptors() {
+    let rack = with_attacks(Rack::up(""));
+    restart_compute_node(&rack, Command::new("sh").arg("-c"), "ulimit -n 1024;");
+    let scene = Scene::on(rack);
+    let mut hog = scene.attack("", "keep_connecting");
+    assert_eq!(hog.read_line(), "ready");
+    let nested = format!("{} run -- true", scene.rack.install(binary()));
+    scene.rack.stranger(ALICE).shell(&nested).succeeded();
+    let held = fs::read_dir(format!("/proc/{}/fd", scene.rack.pid("compute-0"))).unwrap().count();
+    assert!(held < 512, "the monitor has {held} descriptors");
+    drop(hog);
+    scene.assert_unharmed();
+}
