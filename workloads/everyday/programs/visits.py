@@ -5,12 +5,7 @@ from glob import glob
 from pyspark.sql import SparkSession, Window
 from pyspark.sql import functions as F
 
-spark = SparkSession.builder.master("local[4]").config(map={
-    "spark.driver.memory": "1g",
-    "spark.driver.extraJavaOptions": "-XX:ActiveProcessorCount=4",
-    "spark.sql.shuffle.partitions": 8,
-    "spark.ui.enabled": False,
-}).getOrCreate()
+spark = SparkSession.builder.config(map={"spark.sql.shuffle.partitions": 8, "spark.ui.enabled": False}).getOrCreate()
 
 log = spark.read.parquet(*sorted(glob("log-*.parquet")))
 gap = F.col("time") - F.lag("time").over(Window.partitionBy("user").orderBy("time", "path", "bytes"))

@@ -19,4 +19,4 @@ features = sales.select(column.cast(pl.Float32).alias(str(number)) for number, c
 
 examples = lightgbm.Dataset(features.to_numpy(order="c"), np.asarray(sales["cents"] > 3000))
 settings = {"objective": "binary", "num_leaves": 63, "num_threads": 16, "deterministic": True, "force_col_wise": True, "verbose": -1}
-lightgbm.train(settings, examples, num_boost_round=60).save_model("output")
+lightgbm.train(settings, examples, num_boost_round=150).save_model("output")
