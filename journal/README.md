@@ -40,6 +40,8 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [placement](placement.md): where a page lives
 - [replicating-pages](replicating-pages.md): who writes the second copy
 - [repairing-pages](repairing-pages.md): rebuilding a copy while it changes
+- [cold-pages](cold-pages.md): holding two copies in less than twice the DRAM
+- [full-memory-nodes](full-memory-nodes.md): what a node does when it has no room at all
 - [page-digests](page-digests.md): knowing that a fetched page is the right one
 - [moving-pages](moving-pages.md): what it costs to send and receive a page
 

@@ -67,7 +67,8 @@ impl Heartbeats {
     pub fn report(&self, status: NodeStatus) {
         self.next.send_if_modified(|next| {
             let old = std::mem::replace(&mut next.status, status);
-            let urgent = |status: &NodeStatus| (status.ready, status.fully_replicated, status.epoch);
+            let urgent =
+                |status: &NodeStatus| (status.ready, status.fully_replicated, status.epoch, status.room);
             urgent(&old) != urgent(&next.status) || old.filled != next.status.filled
         });
     }

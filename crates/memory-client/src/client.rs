@@ -128,12 +128,17 @@ impl Shared {
 
 impl LinkOwner for Shared {
     fn receive(&self, from: NodeId, message: Upstream) {
-        if let Upstream::OverReservation { job } | Upstream::Damaged { job } = &message {
+        if let Upstream::OverReservation { job } | Upstream::Damaged { job } | Upstream::NoRoom { job, .. } =
+            &message
+        {
             let job = self.jobs.lock().get(&job.attempt).and_then(Weak::upgrade);
             if let Some(job) = job {
                 let (node, reservation) = (from.name, ByteSize(job.reservation_bytes));
                 job.fail(match message {
                     Upstream::Damaged { .. } => MemoryLost::Damaged { from: self.me.name, to: node },
+                    Upstream::NoRoom { node, .. } => {
+                        MemoryLost::NoRoom { node, seconds: self.connector.grace.as_secs() }
+                    }
                     _ => MemoryLost::OverReservation { node, reservation },
                 });
             }

@@ -18,6 +18,10 @@ pub enum MemoryLost {
         "a page of its memory went bad on {from}, or keeps doing so on the way to {to}; check their hardware"
     )]
     Damaged { from: NodeName, to: NodeName },
+    #[error(
+        "{node} had no room for its memory for {seconds} s, and nor had any other memory node; start more of them"
+    )]
+    NoRoom { node: NodeName, seconds: u64 },
     #[error("it went on changing its memory while no memory node could take the changes")]
     Backlog,
 }

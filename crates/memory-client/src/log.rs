@@ -127,7 +127,7 @@ impl<D> ChangeLog<D> {
                 let (view, groups) = (self.view.clone(), BTreeSet::from_iter(groups));
                 self.resend(|id| groups.contains(&id) && view.placement.group(id).head() == Some(from));
             }
-            Upstream::OverReservation { job } | Upstream::Damaged { job } => {
+            Upstream::OverReservation { job } | Upstream::Damaged { job } | Upstream::NoRoom { job, .. } => {
                 self.record(job.attempt, Edit::Close, None)
             }
             Upstream::Pong => {}

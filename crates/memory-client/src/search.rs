@@ -42,13 +42,16 @@ impl Search {
             self.is_last_pass = false;
         }
         let holders = group.holders.len();
+        let first_copy = group.first_copy(number.region()).filter(|_| map.spills(group));
         let rank = |&(position, node): &(usize, NodeId)| {
             // The others have only some pages, so a holder gets a second chance before they get a first.
             let is_partial = position >= holders;
             let strikes = self.strikes(node) + usize::from(is_partial);
             // Both regions and pages alternate between holders, which spreads even one hot region over both.
             let turn = position as u64 + number.region() + number.slot() as u64;
-            (strikes, is_partial, is_slow(node), turn % holders.max(1) as u64)
+            // However slow the first copy's node has lately been, the other's disk is likely to be slower.
+            let may_be_on_disk = first_copy.is_some_and(|first| first != node);
+            (strikes, is_partial, may_be_on_disk, is_slow(node), turn % holders.max(1) as u64)
         };
         let candidates =
             group.keepers().enumerate().filter(|&(_, node)| !self.denials.contains(&(page, node)));

@@ -4,6 +4,7 @@ use std::io;
 use std::mem::replace;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -11,6 +12,11 @@ use parking_lot::{Condvar, Mutex};
 use sk_memory_link::PageSource;
 use sk_protocol::page::PAGE_BYTES;
 use sk_sys::frames::{Frame, FramePool};
+use tokio::time::{sleep, timeout};
+
+use crate::budget::Budget;
+use crate::disk::Disk;
+use crate::store::Media;
 
 /// While frames are being taken, a quarter as much as is in use is kept ready, within these bounds. So a burst
 /// of writes need not wait for the kernel to clear memory or, in a virtual machine, for its host to find some.
@@ -19,29 +25,38 @@ const RESERVE_BYTES: RangeInclusive<u64> = 64 << 20..=512 << 20;
 const MAX_WARMERS: usize = 4;
 /// Freed memory goes back to the kernel after about this long.
 const LINGER: Duration = Duration::from_secs(20);
-/// Admission keeps a node within its capacity. Beyond that there is room for pages in transit and for the
-/// unevenness of hashing, because refusing a write would cost a job.
-const OVERDRAFT_BYTES: u64 = 256 << 20;
+/// A write or a pull waits this long for pages to be moved out of its way, which is less than its link's patience.
+const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+const ROOM_RETRY: Duration = Duration::from_millis(1);
 
 pub type SharedFrame = Arc<Frame>;
 
 pub struct Pool {
     frames: &'static FramePool,
-    capacity_bytes: u64,
+    pub budget: Budget,
+    /// What records take beyond their share, as when pages are scattered over many regions. Frames make way for it.
+    overdraft_bytes: AtomicU64,
     /// Whether the reserve is being refilled. Only demand starts that, so an idle node holds no spare memory.
     is_refilling: Mutex<bool>,
     refill_began: Condvar,
+    became_short: (Mutex<()>, Condvar),
+    /// Frames are short, and no page can be moved.
+    is_stuck: AtomicBool,
+    /// Writes that wait for frames take turns, so that small ones cannot starve a large one.
+    waiting_writes: tokio::sync::Mutex<()>,
 }
 
 impl Pool {
-    pub fn start(capacity_bytes: u64) -> io::Result<Arc<Self>> {
-        let limit = capacity_bytes.saturating_add(capacity_bytes / 4).saturating_add(OVERDRAFT_BYTES);
-        let frames = FramePool::reserve(limit.min(1 << 60) as usize)?;
+    pub fn start(budget: Budget) -> io::Result<Arc<Self>> {
         let pool = Arc::new(Self {
-            frames,
-            capacity_bytes,
+            frames: FramePool::reserve(budget.frames_bytes.min(1 << 60) as usize)?,
+            budget,
+            overdraft_bytes: AtomicU64::new(0),
             is_refilling: Mutex::new(false),
             refill_began: Condvar::new(),
+            became_short: Default::default(),
+            is_stuck: AtomicBool::new(false),
+            waiting_writes: tokio::sync::Mutex::default(),
         });
         for _ in 0..thread::available_parallelism()?.get().div_ceil(2).min(MAX_WARMERS) {
             let pool = pool.clone();
@@ -50,21 +65,72 @@ impl Pool {
         Ok(pool)
     }
 
-    pub fn allocate(&self, count: usize) -> io::Result<Vec<Frame>> {
-        if count == 0 {
-            return Ok(Vec::new());
+    pub async fn frames_for_a_write(&self, count: usize) -> Option<Vec<Frame>> {
+        let ceiling = self.budget.writes_bytes;
+        if (count == 0 || self.used_bytes() <= self.budget.short_bytes)
+            && let Some(frames) = self.allocate(count, self.less_overdraft(ceiling))
+        {
+            return Some(frames);
         }
-        let frames = self.frames.allocate(count);
+        let in_turn = async {
+            let _turn = self.waiting_writes.lock().await;
+            self.wait_for(count, ceiling).await
+        };
+        timeout(ROOM_PATIENCE, in_turn).await.ok()?
+    }
+
+    pub async fn frames_for_a_pull(&self, count: usize) -> Option<Vec<Frame>> {
+        timeout(ROOM_PATIENCE, self.wait_for(count, self.budget.repair_bytes)).await.ok()?
+    }
+
+    async fn wait_for(&self, count: usize, ceiling_bytes: u64) -> Option<Vec<Frame>> {
+        loop {
+            match self.allocate(count, self.less_overdraft(ceiling_bytes)) {
+                None if !self.is_stuck.load(Ordering::Relaxed) => sleep(ROOM_RETRY).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn less_overdraft(&self, ceiling_bytes: u64) -> u64 {
+        ceiling_bytes.saturating_sub(self.overdraft_bytes.load(Ordering::Relaxed))
+    }
+
+    fn allocate(&self, count: usize, ceiling_bytes: u64) -> Option<Vec<Frame>> {
+        if count == 0 {
+            return Some(Vec::new());
+        }
+        let frames = self.frames.allocate(count, ceiling_bytes);
         // Waking the warmers costs as much as a small write, so let a good part of the reserve go first.
         if self.spare_bytes() < self.reserve_bytes() * 3 / 4 && !replace(&mut *self.is_refilling.lock(), true)
         {
             self.refill_began.notify_all();
         }
-        frames.ok_or_else(|| io::Error::new(io::ErrorKind::OutOfMemory, "this memory node is full"))
+        if self.used_bytes() > self.budget.short_bytes {
+            let _not_about_to_wait = self.became_short.0.lock();
+            self.became_short.1.notify_one();
+        }
+        frames
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.frames.used_bytes()
+        self.frames.used_bytes() + self.overdraft_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn set_records(&self, bytes: u64) {
+        self.overdraft_bytes.store(bytes.saturating_sub(self.budget.records_bytes), Ordering::Relaxed);
+        if bytes > self.budget.records_bytes {
+            self.frames.trim(Duration::ZERO);
+        }
+    }
+
+    pub fn set_stuck(&self, is_stuck: bool) {
+        self.is_stuck.store(is_stuck, Ordering::Relaxed);
+    }
+
+    pub fn wait_until_short(&self, limit: Duration) {
+        let (lock, signal) = &self.became_short;
+        signal.wait_while_for(&mut lock.lock(), |()| self.used_bytes() <= self.budget.short_bytes, limit);
     }
 
     fn spare_bytes(&self) -> u64 {
@@ -74,7 +140,7 @@ impl Pool {
     fn reserve_bytes(&self) -> u64 {
         let used = self.used_bytes();
         let wanted = (used / 4).clamp(*RESERVE_BYTES.start(), *RESERVE_BYTES.end());
-        wanted.min(self.capacity_bytes.saturating_sub(used))
+        wanted.min(self.budget.short_bytes.saturating_sub(used))
     }
 
     fn tend(&self) {
@@ -90,6 +156,34 @@ impl Pool {
             *self.is_refilling.lock() = false;
             self.frames.trim(LINGER);
         }
+    }
+}
+
+/// What the store keeps pages in.
+pub struct Hardware {
+    pub pool: Arc<Pool>,
+    pub disk: Option<Arc<Disk>>,
+}
+
+impl Hardware {
+    fn disk(&self) -> &Disk {
+        self.disk.as_ref().expect("without a disk there are no slots")
+    }
+}
+
+impl Media<SharedFrame> for Hardware {
+    fn make_frames(&self, count: usize, fill: &mut dyn FnMut(&mut [&mut [u8]])) -> Option<Vec<SharedFrame>> {
+        let mut frames = self.pool.allocate(count, self.pool.budget.frames_bytes)?;
+        fill(&mut frames.iter_mut().map(|frame| &mut frame[..]).collect::<Vec<_>>());
+        Some(frames.into_iter().map(Arc::new).collect())
+    }
+
+    fn write(&self, first_slot: u64, pages: &[&[u8]]) -> io::Result<()> {
+        self.disk().write(first_slot, pages)
+    }
+
+    fn read(&self, first_slot: u64, pages: &mut [&mut [u8]]) -> io::Result<()> {
+        self.disk().read(first_slot, pages)
     }
 }
 

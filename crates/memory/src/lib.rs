@@ -2,6 +2,8 @@
 //!
 //! [`store`] and [`node`] are the protocol, as plain values. [`run`] gives them sockets and threads.
 
+mod budget;
+mod disk;
 mod frames;
 mod monitor;
 pub mod node;

@@ -1,29 +1,42 @@
 //! Starts the monitor's parts, and connects its [`Node`] to the network and the manager's views.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use sk_membership::Membership;
 use sk_memory_link::{Dialer, LinkOwner, Parcel, Sender};
-use sk_protocol::ids::{Epoch, NodeId};
+use sk_protocol::ids::{Epoch, NodeId, Role};
 use sk_protocol::memory::{CHANGES, DEMAND_READS, MemoryRpc, PREFETCH_READS, Upstream, Writer};
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::placement::Room;
 use sk_transport::{Counter, Endpoint, NodeContext};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::frames::{Frames, Pool, SharedFrame};
+use crate::budget::Budget;
+use crate::disk::Disk;
+use crate::frames::{Frames, Hardware, Pool, SharedFrame};
 use crate::node::{Action, Node};
-use crate::service::{changes, queries, reads, repair, scrub};
+use crate::service::{changes, queries, reads, repair, scrub, tiering};
 use crate::status;
 use crate::store::Store;
 
 pub struct Monitor {
     pub endpoint: Endpoint,
     pub membership: Membership,
-    pub capacity_bytes: u64,
+    pub grace: Duration,
+    pub compresses: bool,
+    started: Instant,
     pub pool: Arc<Pool>,
+    pub disk: Option<Arc<Disk>>,
+    /// As last reviewed.
+    pub room: Mutex<Room>,
+    pub figures: Figures,
+    pub queries: Semaphore,
     pub store: Arc<Store<SharedFrame>>,
     pub node: Mutex<Node<SharedFrame>>,
     /// The map that the node has followed.
@@ -39,24 +52,35 @@ pub struct Monitor {
     pub written_bytes: Counter,
     pub repaired_bytes: Counter,
     pub scrubbed_bytes: Counter,
+    pub compression_bytes: Counter,
+    pub spilling_bytes: Counter,
+    pub recalled_bytes: Counter,
+}
+
+/// How much is in each cold form, at the last census.
+#[derive(Default)]
+pub struct Figures {
+    pub compressed_bytes: AtomicU64,
+    pub compressed_into_bytes: AtomicU64,
+    pub spilled_bytes: AtomicU64,
+    pub spilled_first_copy_bytes: AtomicU64,
 }
 
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let capacity = context.node().capacity;
     let capacity =
         capacity.with_context(|| format!("give {} a capacity in the rack's file", context.name))?;
-    let pool = Pool::start(capacity.0)
+    let disk = open_disk(&context, capacity.0)?;
+    let pool = Pool::start(Budget::new(capacity.0, disk.as_ref().map_or(0, |disk| disk.size_bytes)))
         .with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
     let [changes, demand, prefetch] =
         [CHANGES, DEMAND_READS, PREFETCH_READS].map(|service| context.listener.accept(service));
     let membership = Membership::join(&context, capacity.0, 0).await?;
-    let monitor = Monitor::new(&context, membership, capacity.0, pool);
+    let monitor = Monitor::new(&context, membership, Hardware { pool, disk });
+    tiering::review_room(&monitor);
 
     let answering = monitor.clone();
-    context.listener.serve::<MemoryRpc, _>(move |peer, query| {
-        let monitor = answering.clone();
-        async move { queries::answer(&monitor, &peer, query) }
-    });
+    context.listener.serve::<MemoryRpc, _>(move |peer, query| queries::serve(answering.clone(), peer, query));
     tokio::spawn(changes::accept(monitor.clone(), changes));
     tokio::spawn(reads::serve(monitor.clone(), "demand-reads", demand)?);
     tokio::spawn(reads::serve(monitor.clone(), "prefetch-reads", prefetch)?);
@@ -65,13 +89,40 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     tokio::spawn(status::keep_reporting(monitor.clone()));
     let scrubbed = monitor.clone();
     std::thread::Builder::new().name("scrub".into()).spawn(move || scrub::run(&scrubbed))?;
+    let tiered = monitor.clone();
+    std::thread::Builder::new().name("tiering".into()).spawn(move || tiering::run(&tiered))?;
     monitor.follow_views().await
 }
 
+/// A node does without a disk that cannot serve, unless the rack's file counts on one.
+fn open_disk(context: &NodeContext, capacity_bytes: u64) -> anyhow::Result<Option<Arc<Disk>>> {
+    let (size, folder) = (context.config.spill, context.data_dir());
+    let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+    let nodes = context.config.nodes_of(Role::Memory);
+    let sharers = nodes.filter(|(_, node)| host(&node.address) == host(&context.node().address)).count();
+    let size_bytes = size.map(|size| size.0.min(Budget::spill_bytes_max(capacity_bytes)));
+    if size_bytes == Some(0) {
+        return Ok(None);
+    }
+    match Disk::open(folder, size_bytes, capacity_bytes, sharers.max(1) as u64) {
+        Ok(disk) => Ok(Some(Arc::new(disk))),
+        Err(error) if size.is_none() => {
+            tracing::warn!(%error, "cannot spill pages to {}, so both copies stay in DRAM", folder.display());
+            Ok(None)
+        }
+        Err(error) => Err(error).with_context(|| {
+            format!("cannot spill pages to {}; give it a disk, or set `spill = \"0\"`", folder.display())
+        }),
+    }
+}
+
 impl Monitor {
-    fn new(context: &NodeContext, membership: Membership, capacity_bytes: u64, pool: Arc<Pool>) -> Arc<Self> {
+    fn new(context: &NodeContext, membership: Membership, hardware: Hardware) -> Arc<Self> {
         let (view, metrics) = (membership.view(), &context.metrics);
-        let store = Arc::new(Store::new(view.placement.group_count()));
+        let (pool, disk) = (hardware.pool.clone(), hardware.disk.clone());
+        let store = Arc::new(Store::new(view.placement.group_count(), Arc::new(hardware)));
+        let slots = store.slots.clone();
+        metrics.gauge_with("memory_spilled_bytes", "Pages on disk", move || slots.used() * PAGE_BYTES as u64);
         let frames = pool.clone();
         metrics.gauge_with("memory_used_bytes", "Frames in use", move || frames.used_bytes());
         Arc::new_cyclic(|owner: &Weak<Self>| Self {
@@ -85,8 +136,14 @@ impl Monitor {
             node: Mutex::new(Node::new(membership.id(), view, store.clone())),
             endpoint: context.endpoint.clone(),
             membership,
-            capacity_bytes,
+            grace: Duration::from_secs(context.config.grace_seconds),
+            compresses: context.config.compress,
+            started: Instant::now(),
             pool,
+            disk,
+            room: Mutex::default(),
+            figures: Figures::default(),
+            queries: Semaphore::new(queries::CONCURRENT_QUERIES),
             store,
             upstream: Mutex::default(),
             handover_due: Notify::new(),
@@ -97,7 +154,15 @@ impl Monitor {
             written_bytes: metrics.counter("memory_written_bytes", "Pages received in writes"),
             repaired_bytes: metrics.counter("memory_repaired_bytes", "Pages fetched from other memory nodes"),
             scrubbed_bytes: metrics.counter("memory_scrubbed_bytes", "Pages checked in the background"),
+            compression_bytes: metrics.counter("memory_compression_bytes", "Pages compressed"),
+            spilling_bytes: metrics.counter("memory_spilling_bytes", "Pages written to disk"),
+            recalled_bytes: metrics.counter("memory_recalled_bytes", "Cold pages made plain again"),
         })
+    }
+
+    /// Take it under the node's lock, so that the node never sees it go back.
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
     }
 
     /// Acts on the node, then sends what that gave rise to.

@@ -1,11 +1,13 @@
 //! Tells the manager how full this node is, and whether its pages have both their copies.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sk_protocol::manager::NodeStatus;
 use sk_protocol::page::PAGE_BYTES;
-use sk_protocol::placement::COPIES;
+use sk_protocol::placement::{COPIES, Pressure};
+use sk_protocol::size::ByteSize;
 use sk_protocol::view::MemberState;
 use tokio::time::{sleep, timeout};
 
@@ -33,20 +35,40 @@ fn describe(monitor: &Monitor) -> NodeStatus {
     let mine = || view.placement.iter().filter(|(_, group)| group.chain().any(|node| node == me));
     let wanted = |(id, _)| monitor.store.wanted_count(id);
     let is_draining = view.members.get(&me.name).is_some_and(|member| member.state == MemberState::Draining);
-    let note = if mine().any(|(_, group)| group.chain().count() < COPIES) {
-        Some("holds the only copy of some pages; start another memory node")
+    let room = *monitor.room.lock();
+    let lacking = ByteSize((mine().map(wanted).sum::<usize>() * PAGE_BYTES) as u64);
+    let is_full = room.pressure == Pressure::Full;
+    let missing = if mine().any(|(_, group)| group.chain().count() < COPIES) {
+        Some("holds the only copy of some pages; start another memory node".into())
+    } else if is_full && lacking.0 > 0 {
+        Some(format!(
+            "full, and lacks room for {lacking} of second copies; start a memory node, or cancel jobs"
+        ))
     } else if mine().any(|(_, group)| group.holders.len() < COPIES) {
-        Some("rebuilding second copies")
+        Some("rebuilding second copies".into())
     } else if mine().filter(|(_, group)| group.holders.contains(&me)).map(wanted).any(|pages| pages > 0) {
-        Some("replacing damaged pages")
+        Some("replacing damaged pages".into())
     } else if is_draining && view.placement.uses(me.name) {
-        Some("giving its pages away")
+        Some("giving its pages away".into())
     } else {
         None
     };
+    let trouble = match &monitor.disk {
+        _ if is_full => Some("full, so writes wait; start a memory node, or cancel jobs"),
+        Some(disk) if disk.usable_bytes() < disk.size_bytes || disk.is_failing() => {
+            Some("its disk is full or failing, so it holds less")
+        }
+        _ => None,
+    };
+    let figures = &monitor.figures;
     let details = [
         ("groups".into(), mine().count() as u64),
-        ("repair_bytes_left".into(), (mine().map(wanted).sum::<usize>() * PAGE_BYTES) as u64),
+        ("space_bytes".into(), room.space_bytes),
+        ("compressed_bytes".into(), figures.compressed_bytes.load(Relaxed)),
+        ("compressed_into_bytes".into(), figures.compressed_into_bytes.load(Relaxed)),
+        ("spilled_bytes".into(), figures.spilled_bytes.load(Relaxed)),
+        ("spilled_first_copy_bytes".into(), figures.spilled_first_copy_bytes.load(Relaxed)),
+        ("repair_bytes_left".into(), lacking.0),
         ("repaired_bytes".into(), monitor.repaired_bytes.get()),
         ("read_bytes".into(), monitor.read_bytes.get()),
         ("read_nanoseconds".into(), monitor.read_nanoseconds.get()),
@@ -56,9 +78,10 @@ fn describe(monitor: &Monitor) -> NodeStatus {
         epoch: view.epoch,
         used_bytes: monitor.pool.used_bytes(),
         ready: true,
-        fully_replicated: note.is_none(),
-        note: note.map(String::from),
-        warning: None,
+        fully_replicated: missing.is_none(),
+        note: missing,
+        warning: trouble.map(String::from),
+        room: Some(room),
         details: details.into(),
         filled,
     }

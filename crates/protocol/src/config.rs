@@ -19,6 +19,11 @@ pub struct RackConfig {
     pub grace_seconds: u64,
     /// The most that a memory node copies from others each second, to repair or rebalance.
     pub repair_rate: ByteSize,
+    /// The most that each memory node keeps on its disk. Without it, three times the node's capacity, if half the
+    /// disk's free room allows.
+    pub spill: Option<ByteSize>,
+    /// Memory nodes that are short of DRAM compress pages.
+    pub compress: bool,
     /// The most file data that a compute node caches, the kernel's copy included.
     pub file_cache: ByteSize,
     /// Rack folders that jobs also see at other paths: `"/data" = "datasets"`.
@@ -33,6 +38,8 @@ impl Default for RackConfig {
             silence_ms: 1000,
             grace_seconds: 30,
             repair_rate: ByteSize(768 * MIB),
+            spill: None,
+            compress: true,
             file_cache: ByteSize(256 * MIB),
             mounts: BTreeMap::new(),
             nodes: BTreeMap::new(),
@@ -52,7 +59,7 @@ pub struct NodeConfig {
     /// `host:port`. A node has one port for all its traffic.
     pub address: String,
     pub data_dir: PathBuf,
-    /// A memory node's frames, a compute node's page cache or a storage node's disk.
+    /// A memory node's RAM, a compute node's page cache or a storage node's disk.
     pub capacity: Option<ByteSize>,
     /// The CPUs that the node may use, such as `0-3,8`.
     pub cpus: Option<String>,

@@ -173,9 +173,8 @@ impl World {
                         Vec::from_iter(expected)
                     ));
                 }
-                if let Some(page) = found
-                    .iter()
-                    .find(|&&page| shard.frame(page).is_none() && !self.may_be_lost(key, group, page))
+                if let Some(page) =
+                    found.iter().find(|&&page| !shard.has(page) && !self.may_be_lost(key, group, page))
                 {
                     return Err(format!("{page:?} has no contents"));
                 }

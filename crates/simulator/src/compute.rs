@@ -173,7 +173,7 @@ impl World {
                     return Err(format!("{name} read wrong contents of {version:?} from {}", node.name));
                 }
                 None => {
-                    let _ = store.read_checked(job, version);
+                    store.read_checked(job, &[version]).for_each(drop);
                     read.search.denied(0, node, self.view_of(node.name).placement.epoch);
                 }
             }

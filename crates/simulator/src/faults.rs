@@ -172,15 +172,19 @@ impl World {
     }
 
     fn corrupt_a_page(&mut self, name: NodeName) -> Option<()> {
-        let store = self.memory.get(&name)?.store.clone();
+        let (store, hardware) =
+            self.memory.get(&name).map(|one| (one.store.clone(), one.hardware.clone()))?;
         let machine = self.compute.values().choose(&mut self.rng)?;
         let (&attempt, job) = machine.jobs.iter().choose(&mut self.rng)?;
         let page = job.spaces.values().flat_map(|space| space.pages.values()).choose(&mut self.rng)?.version;
         let (job, group) =
             (JobKey { attempt, owner: machine.id }, store.group_of(attempt, page.number.region()));
         let mut shards = store.shards_mut(group);
-        let shard = shards.get_mut(&job).filter(|shard| shard.frame(page).is_some())?;
-        shard.set_contents(page, Contents::Held(vec![0xba; PAGE_BYTES].into()));
+        let shard = shards.get_mut(&job).filter(|shard| shard.has(page))?;
+        match shard.contents(page) {
+            Some(Contents::Spilled(slot)) => hardware.corrupt(slot.number()),
+            _ => shard.set_contents(page, Contents::Held(vec![0xba; PAGE_BYTES].into())),
+        }
         self.history.corrupted(job, page);
         self.note("corrupted pages", format_args!("{name} {page:?}"));
         Some(())

@@ -18,6 +18,7 @@ mod model;
 mod names;
 mod network;
 mod probes;
+mod room;
 mod sickness;
 mod world;
 

@@ -170,8 +170,9 @@ impl World {
                 self.id_of(name).filter(|_| self.faults.is_running(name) && self.is_time_to_beat(name))
             {
                 let filled = self.memory.get(&name).map(|machine| machine.node.filled()).unwrap_or_default();
+                let room = self.memory.get(&name).and_then(|machine| machine.room);
                 let ready = name.role != Role::Compute || self.names.has_had_a_session(node);
-                let status = NodeStatus { ready, filled, ..NodeStatus::default() };
+                let status = NodeStatus { ready, filled, room, ..NodeStatus::default() };
                 let unreachable = self.probes.complaints_of(node);
                 self.send(Heartbeat { node, epoch: view.epoch, status, unreachable, unheard: Vec::new() });
             }

@@ -8,15 +8,20 @@ use sk_memory::node::{Action, Node, Pull};
 use sk_memory::store::Store;
 use sk_protocol::ids::{NodeId, NodeName};
 use sk_protocol::memory::Found;
+use sk_protocol::placement::Room;
 use sk_protocol::view::RackView;
 
 use crate::model::Frame;
+use crate::room::{Hardware, Moving};
 use crate::world::World;
 
 pub struct MemoryMachine {
     pub node: Node<Frame>,
     pub store: Arc<Store<Frame>>,
     pub repair: Option<Repair>,
+    pub hardware: Arc<Hardware>,
+    pub moving: Moving,
+    pub room: Option<Room>,
 }
 
 pub struct Repair {
@@ -27,8 +32,16 @@ pub struct Repair {
 
 impl MemoryMachine {
     pub fn new(id: NodeId, view: Arc<RackView>) -> Self {
-        let store = Arc::new(Store::new(view.placement.group_count()));
-        Self { node: Node::new(id, view, store.clone()), store, repair: None }
+        let hardware = Arc::new(Hardware::default());
+        let store = Arc::new(Store::new(view.placement.group_count(), hardware.clone()));
+        Self {
+            node: Node::new(id, view, store.clone()),
+            store,
+            repair: None,
+            hardware,
+            moving: None,
+            room: None,
+        }
     }
 }
 
@@ -48,14 +61,15 @@ impl World {
         Some(result)
     }
 
-    pub fn step_memory(&mut self, name: NodeName) {
-        match self.rng.random_range(0..4) {
+    pub fn step_memory(&mut self, name: NodeName, takes_work: bool) {
+        match self.rng.random_range(0..5) {
             0 => match self.view_for(name) {
                 Some(view) if view.is_fenced(self.memory[&name].node.id()) => self.stop(name),
                 Some(view) => drop(self.act_on_memory(name, |node| node.follow(view))),
                 None => {}
             },
             1 => drop(self.act_on_memory(name, |node| node.hand_over_next(|_| true))),
+            2 => self.step_room(name, takes_work),
             _ => {
                 let repair = self.memory.get_mut(&name).and_then(|machine| machine.repair.take());
                 let repair = match repair {
@@ -75,6 +89,9 @@ impl World {
     }
 
     fn continue_repair(&mut self, name: NodeName, Repair { mut pull, answer }: Repair) -> Option<Repair> {
+        if answer.is_none() && pull.source().is_some() && !self.has_room_to_pull(name, pull.pages.len()) {
+            return None;
+        }
         let MemoryMachine { node, store, .. } = &self.memory[&name];
         let Some(source) = pull.source() else {
             node.finish_pull(pull);
@@ -85,7 +102,7 @@ impl World {
             self.count("answers to repair");
         } else if self.connects(node.id(), source) {
             let store = &self.memory[&source.name].store;
-            let answer = Some(pull.pages.iter().map(|&page| store.read_checked(pull.job, page)).collect());
+            let answer = Some(store.read_checked(pull.job, &pull.pages).collect());
             return Some(Repair { pull, answer });
         } else {
             pull.no_answer();

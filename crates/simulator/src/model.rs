@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 use sk_protocol::memory::Edit;
 use sk_protocol::page::{
     Digest, DigestKey, Mapping, PAGE_BYTES, PageNumber, PageVersion, REGION_PAGES, SpaceId,
@@ -83,7 +83,9 @@ impl Job {
             self.pages_made += 1;
             let mark = if rng.random_ratio(1, 4) { 0 } else { self.pages_made };
             let mut contents = vec![0; PAGE_BYTES];
-            contents[..8].copy_from_slice(&mark.to_le_bytes());
+            // Some hardly compress, and some lie across two frames when they do.
+            let noisy_bytes = [8, 8, 1800, 2800, PAGE_BYTES][(mark % 5) as usize];
+            SmallRng::seed_from_u64(mark).fill(&mut contents[..noisy_bytes]);
             let version = PageVersion { number, digest: Digest::of(DIGEST_KEY, number, &contents) };
             Page { version, contents: contents.into(), is_evicted: is_evicted.clone() }
         };

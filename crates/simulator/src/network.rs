@@ -90,6 +90,7 @@ impl World {
             let message = self.network.connections[index].up.pop_front().expect("it is not empty");
             self.trace(format_args!("{} <- {}: {message:?}", from.name, to.name));
             self.act_on_memory(from.name, |node| node.handle_reply(to, message.clone()));
+            self.end_job_without_room(from.name, &message);
             self.act_on_log(from.name, |log| log.handle(to, message));
         }
     }
@@ -105,6 +106,9 @@ impl World {
             && let Some((message, frames)) = connection.down.pop_front_if(|(next, _)| node.is_ready_for(next))
         {
             self.trace(format_args!("{} -> {} ({}): {message:?}", from.name, to.name, hello.session));
+            if self.refuses(to.name, hello, &message) {
+                return;
+            }
             if let Some((change, page)) = self.damage(from, &message) {
                 self.act_on_memory(to.name, |node| node.reject(change, page));
                 return;

@@ -21,6 +21,7 @@ use crate::memory::MemoryMachine;
 use crate::names::NamesGroup;
 use crate::network::Network;
 use crate::probes::Probes;
+use crate::room::Size;
 
 /// In ticks.
 pub const SECOND: u64 = 20;
@@ -76,6 +77,7 @@ pub struct World {
     /// The machines that are switched off, or have yet to join.
     pub stopped: BTreeSet<NodeName>,
     pub faults: Faults,
+    pub sizes: BTreeMap<NodeName, Size>,
     pub history: History,
     tally: Tally,
     is_traced: bool,
@@ -102,6 +104,7 @@ impl World {
             memory: BTreeMap::new(),
             compute: BTreeMap::new(),
             faults: Faults::new(&mut rng, &stopped, is_stormy),
+            sizes: Size::draw(&mut rng, stopped.iter().copied(), is_stormy),
             stopped,
             history: History::default(),
             tally: Tally::new(),
@@ -118,7 +121,9 @@ impl World {
             self.bear_a_sickness()?
         }
         self.heal();
+        self.starve_then_make_room()?;
         self.settle()?;
+        self.check_slots()?;
         self.check_final_state()?;
         self.count("seeds passed");
         Ok(self.tally)
@@ -155,14 +160,20 @@ impl World {
     }
 
     fn settle(&mut self) -> Checked {
-        for _ in 0..CALM_TICKS {
+        self.run_calmly_until(CALM_TICKS, |world| world.unfinished().is_none())?;
+        self.unfinished().map_or(Ok(()), |what| Err(format!("long after the faults had healed, {what}")))
+    }
+
+    /// Returns whether that came in time.
+    pub fn run_calmly_until(&mut self, ticks: u64, is_done: impl Fn(&Self) -> bool) -> Result<bool, String> {
+        for _ in 0..ticks {
             self.advance_clock()?;
             (0..100).try_for_each(|_| self.step(false))?;
-            if self.unfinished().is_none() {
-                return Ok(());
+            if is_done(self) {
+                return Ok(true);
             }
         }
-        self.unfinished().map_or(Ok(()), |what| Err(format!("long after the faults had healed, {what}")))
+        Ok(false)
     }
 
     fn advance_clock(&mut self) -> Checked {
@@ -178,7 +189,10 @@ impl World {
     fn step(&mut self, takes_work: bool) -> Checked {
         match self.rng.random_range(0..10) {
             0..6 => self.deliver(),
-            6..8 => self.pick_running(Role::Memory).into_iter().for_each(|name| self.step_memory(name)),
+            6..8 => self
+                .pick_running(Role::Memory)
+                .into_iter()
+                .for_each(|name| self.step_memory(name, takes_work)),
             _ => {
                 if let Some(name) = self.pick_running(Role::Compute) {
                     self.step_compute(name, takes_work)?;

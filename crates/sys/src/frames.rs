@@ -58,11 +58,15 @@ impl FramePool {
         Ok(Box::leak(Box::new(pool)))
     }
 
-    /// The frames hold whatever was last in them. Gives `None` if the pool is exhausted.
-    pub fn allocate(&'static self, count: usize) -> Option<Vec<Frame>> {
+    /// The frames hold whatever was last in them. Gives `None` if more than `ceiling_bytes` would be in use, or the
+    /// pool is exhausted.
+    pub fn allocate(&'static self, count: usize, ceiling_bytes: u64) -> Option<Vec<Frame>> {
         // Declared first, so that on failure the frames are dropped after the lock.
         let mut frames = Vec::with_capacity(count);
         let mut chunks = self.lock();
+        if self.used_bytes() + (count * FRAME_BYTES) as u64 > ceiling_bytes {
+            return None;
+        }
         while frames.len() < count {
             // A large request takes a chunk of its own, and is then likely to be freed together.
             let wants_whole = count - frames.len() >= CHUNK_FRAMES;
@@ -193,10 +197,10 @@ mod tests {
     #[test]
     fn frames_never_overlap_and_freed_ones_are_used_again() {
         let pool = FramePool::reserve(2 * CHUNK_BYTES).unwrap();
-        let mut frames = pool.allocate(1000).unwrap();
-        assert!(pool.allocate(25).is_none());
+        let mut frames = pool.allocate(1000, u64::MAX).unwrap();
+        assert!(pool.allocate(25, u64::MAX).is_none());
         frames.retain(|frame| frame.number % 3 != 0);
-        frames.extend(pool.allocate(1024 - frames.len()).unwrap());
+        frames.extend(pool.allocate(1024 - frames.len(), u64::MAX).unwrap());
         let numbers: BTreeSet<_> = frames.iter().map(|frame| frame.number).collect();
         assert_eq!((numbers.len(), pool.used_bytes()), (1024, 2 * CHUNK_BYTES as u64));
     }
@@ -204,7 +208,7 @@ mod tests {
     #[test]
     fn trimming_spares_the_frames_in_use() {
         let pool = FramePool::reserve(4 * CHUNK_BYTES).unwrap();
-        let mut frames = pool.allocate(1024).unwrap();
+        let mut frames = pool.allocate(1024, u64::MAX).unwrap();
         frames.iter_mut().for_each(|frame| frame.fill(7));
         frames.truncate(1);
         assert_eq!(pool.spare_bytes(), CHUNK_BYTES);

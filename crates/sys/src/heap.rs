@@ -5,3 +5,10 @@ pub fn give_back_free_memory() {
     // SAFETY: `malloc_trim` takes the allocator's locks, and touches only memory that is free.
     unsafe { libc::malloc_trim(0) };
 }
+
+/// Has all threads share this many of glibc's arenas. Each keeps the most that it ever held, so with one for every
+/// thread a heap can be several times what is in use.
+pub fn limit_arenas(count: u16) {
+    // SAFETY: `mallopt` only sets a parameter, under the allocator's lock.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, count.into()) };
+}

@@ -15,6 +15,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::manager::{Heartbeat, NodeStatus, Unheard};
 use sk_protocol::placement::COPIES;
+use sk_protocol::placement::Room;
 use sk_protocol::storage;
 use sk_protocol::view::{Member, MemberState, RackView};
 
@@ -278,5 +279,9 @@ fn progress(
     let ready = is_news.then_some(MemberChange::Ready(node, status.ready));
     let filled: Vec<_> =
         status.filled.iter().copied().filter(|&filled| members.view.placement.awaits(node, filled)).collect();
-    ready.into_iter().chain((!filled.is_empty()).then_some(MemberChange::Filled(node, filled)))
+    let is_news = |room: &Room| {
+        node.name.role == Role::Memory && members.view.placement.rooms.get(&node.name) != Some(room)
+    };
+    let room = status.room.filter(is_news).map(|room| MemberChange::Room(node, room));
+    ready.into_iter().chain(room).chain((!filled.is_empty()).then_some(MemberChange::Filled(node, filled)))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_consensus::GroupError;
-use sk_protocol::ids::{JobId, NodeId, Role};
+use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
 use sk_transport::Peer;
@@ -112,7 +112,11 @@ impl Monitor {
         let view = self.news.view.borrow();
         let mut needed =
             self.config.nodes.keys().filter(|name| matches!(name.role, Role::Compute | Role::Memory));
-        self.started.elapsed() > START_UP || needed.all(|name| view.members.contains_key(name))
+        let is_known = |name: &NodeName| match name.role {
+            Role::Memory => view.placement.rooms.contains_key(name),
+            _ => view.members.contains_key(name),
+        };
+        self.started.elapsed() > START_UP || needed.all(is_known)
     }
 
     /// Even a deposed leader has only committed orders, so they need no confirmation.

@@ -1,10 +1,11 @@
 //! What the rack refuses outright, and when it holds all new work back.
 
-use sk_protocol::ids::Role;
+use sk_protocol::ids::{NodeId, Role};
 use sk_protocol::job::{JobSpec, Resources};
-use sk_protocol::placement::COPIES;
+use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::DURABLE_COPIES;
+use sk_protocol::view::{Member, MemberState};
 
 use super::Members;
 use super::capacity::{reservable_bytes, suits};
@@ -59,7 +60,8 @@ pub fn check_could_ever_fit(resources: &Resources, members: &Members) -> Result<
 }
 
 fn check_fits_memory_nodes(resources: &Resources, members: &Members) -> Result<(), String> {
-    let capacities: Vec<_> = members.of_role(Role::Memory).map(|(_, node)| node.capacity_bytes).collect();
+    let capacities: Vec<_> =
+        members.of_role(Role::Memory).map(|(node, member)| members.room(node, member).space_bytes).collect();
     let most = match capacities[..] {
         [only] => only,
         _ => reservable_bytes(capacities.into_iter()),
@@ -102,16 +104,28 @@ fn check_fits_a_compute_node(resources: &Resources, members: &Members) -> Result
 
 impl Members {
     pub fn reservable_bytes(&self) -> u64 {
-        reservable_bytes(self.usable(Role::Memory).map(|(_, node)| node.capacity_bytes))
+        reservable_bytes(self.usable(Role::Memory).map(|(node, member)| self.room(node, member).space_bytes))
+    }
+
+    /// A node that is still copying a group gets all its new writes, so a job that starts now has two copies throughout.
+    fn protects_writes(&self) -> bool {
+        let answers = |node: &NodeId| {
+            self.view.members.get(&node.name).is_some_and(|member| member.state != MemberState::Suspected)
+        };
+        self.view.placement.groups.iter().all(|group| group.chain().filter(answers).count() >= COPIES)
     }
 
     /// Why no job at all may start now.
     pub fn admission_hold(&self) -> Option<&'static str> {
+        let has_room =
+            |&(node, member): &(NodeId, &Member)| self.room(node, member).pressure < Pressure::Full;
         let storage_needed = self.of_role(Role::Storage).count().clamp(1, DURABLE_COPIES);
         if self.usable(Role::Memory).count() < COPIES {
             Some("fewer than two memory nodes are up, so a new job's memory could not have two copies")
-        } else if !self.view.placement.fully_replicated() {
-            Some("the memory nodes are restoring the second copy of every page")
+        } else if !self.protects_writes() {
+            Some("some pages are left with one memory node that answers, so a new job's could be too")
+        } else if self.usable(Role::Memory).filter(has_room).count() < COPIES {
+            Some("the memory nodes are full")
         } else if self.serving(Role::Storage).count() < storage_needed {
             Some("too few storage nodes are up to save a new job's files")
         } else {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{Epoch, Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::Token;
-use sk_protocol::placement::{COPIES, Filled};
+use sk_protocol::placement::{COPIES, Filled, Pressure, Room};
 use sk_protocol::storage;
 use sk_protocol::view::{Member, MemberState, RackView};
 
@@ -42,6 +42,7 @@ pub enum MemberChange {
     Filled(NodeId, Vec<Filled>),
     /// Sets [`Member::cut_from`].
     CutFrom(NodeId, BTreeSet<NodeName>),
+    Room(NodeId, Room),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -109,7 +110,10 @@ impl Members {
             cpus,
             cut_from: BTreeSet::new(),
         };
-        Arc::make_mut(&mut self.view).members.insert(name, member);
+        let view = Arc::make_mut(&mut self.view);
+        view.members.insert(name, member);
+        // It comes back empty, and most likely as large as it was.
+        view.placement.rooms.entry(name).and_modify(|room| room.pressure = Pressure::Low);
         self.publish([name.role].into());
         Ok(NodeId { name, incarnation })
     }
@@ -133,6 +137,7 @@ impl Members {
                         .and_modify(|member| member.cut_from = peers);
                     (node, true)
                 }
+                MemberChange::Room(node, room) => (node, self.set_room(node, room)),
                 MemberChange::Ready(node, _) if self.view.is_fenced(node) => (node, false),
                 MemberChange::Ready(node, ready) => {
                     set_membership(&mut self.ready, node.name, ready);
@@ -176,7 +181,7 @@ impl Members {
     fn check_can_spare(&self, name: NodeName, reserved_bytes: u64) -> Result<(), String> {
         let role = name.role;
         let others = self.usable(role).filter(|(node, _)| node.name != name);
-        let capacities: Vec<_> = others.map(|(_, member)| member.capacity_bytes).collect();
+        let capacities: Vec<_> = others.map(|(node, member)| self.room(node, member).space_bytes).collect();
         let copies = match role {
             Role::Memory => COPIES,
             Role::Storage => storage::COPIES,
@@ -193,6 +198,18 @@ impl Members {
             ));
         }
         Ok(())
+    }
+
+    /// A memory node's.
+    pub fn room(&self, node: NodeId, member: &Member) -> Room {
+        let room = self.view.placement.room(node.name, member.capacity_bytes);
+        Room { space_bytes: room.space_bytes.min(CAPACITY_BYTES_MAX), ..room }
+    }
+
+    /// Returns whether that is news.
+    fn set_room(&mut self, node: NodeId, room: Room) -> bool {
+        let is_member = node.name.role == Role::Memory && !self.view.is_fenced(node);
+        is_member && Arc::make_mut(&mut self.view).placement.rooms.insert(node.name, room) != Some(room)
     }
 
     fn serving_state(&self, name: NodeName) -> MemberState {

@@ -37,14 +37,13 @@ fn all_reservations_fit_twice_without_the_largest_memory_node() {
 }
 
 #[test]
-fn new_work_waits_during_repair_and_with_one_memory_node() {
+fn new_work_starts_during_repair_but_waits_with_one_memory_node() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let running = rack.submit(attached(1, 1));
     rack.fence("memory-0");
     let job = rack.submit(attached(1, 1));
-    rack.assert_waits(job, "restoring the second copy");
+    assert!(rack.state_of(job) == Running && !rack.state.members.view.placement.fully_replicated());
     rack.finish_copying();
-    assert_eq!(rack.state_of(job), Running);
 
     rack.fence("memory-1");
     let job = rack.submit(attached(1, 1));

@@ -76,7 +76,7 @@ impl<F: Page> Node<F> {
     }
 
     /// The epoch check. A change from an earlier chain is dropped: its writer will learn of the new one.
-    fn is_sent_by_right(&self, from: NodeId, change: &Change, group: GroupId) -> bool {
+    pub(super) fn is_sent_by_right(&self, from: NodeId, change: &Change, group: GroupId) -> bool {
         self.group(group).is_some_and(|group| {
             let sender =
                 if group.head() == Some(self.me) { Some(change.job.owner) } else { group.before(self.me) };
@@ -85,9 +85,8 @@ impl<F: Page> Node<F> {
     }
 
     fn is_over_reservation(&self, change: &Change) -> bool {
-        self.is_full
-            && matches!(change.edit, Edit::Write { .. })
-            && (self.store.frame_count(change.job) * PAGE_BYTES) as u64 > change.reservation_bytes
+        let is_over = |&pages: &u64| pages * PAGE_BYTES as u64 > change.reservation_bytes;
+        matches!(change.edit, Edit::Write { .. }) && self.holdings.get(&change.job).is_some_and(is_over)
     }
 
     /// Returns whether the change has taken effect, now or earlier. If not, one before it is still missing.

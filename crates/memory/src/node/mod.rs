@@ -11,6 +11,7 @@
 mod apply;
 mod handover;
 mod repair;
+mod room;
 #[cfg(test)]
 mod tests;
 mod writers;
@@ -19,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use repair::Pull;
+pub use room::Fill;
+use room::Shortage;
 use sk_protocol::ids::{NodeId, Role};
 use sk_protocol::memory::{Change, Downstream, Hello, JobKey, Sequence, Upstream, Writer};
 use sk_protocol::page::{Digest, PageVersion};
@@ -41,7 +44,9 @@ pub struct Node<F> {
     described: BTreeSet<GroupId>,
     /// The latest versions that arrived damaged though they were copied.
     rejected: VecDeque<Digest>,
-    is_full: bool,
+    /// While DRAM is short, how many pages each job has here.
+    holdings: BTreeMap<JobKey, u64>,
+    shortage: Shortage,
     actions: Vec<Action<F>>,
 }
 
@@ -62,7 +67,8 @@ impl<F: Page> Node<F> {
             handovers: BTreeMap::new(),
             described: BTreeSet::new(),
             rejected: VecDeque::new(),
-            is_full: false,
+            holdings: BTreeMap::new(),
+            shortage: Shortage::default(),
             actions: Vec::new(),
         };
         node.store.groups().for_each(|group| node.restart_handover(group));
@@ -81,9 +87,9 @@ impl<F: Page> Node<F> {
         std::mem::take(&mut self.actions)
     }
 
-    /// While the node is full, it refuses the jobs that have more here than they reserved.
-    pub fn set_full(&mut self, is_full: bool) {
-        self.is_full = is_full;
+    /// Jobs that have more pages here than they reserved are refused. Give none while there is room for all.
+    pub fn set_holdings(&mut self, pages: BTreeMap<JobKey, u64>) {
+        self.holdings = pages;
     }
 
     pub fn follow(&mut self, view: Arc<RackView>) {
@@ -168,6 +174,11 @@ impl<F: Page> Node<F> {
                 groups.retain(|&group| self.next_in(group) == Some(from));
                 self.ask_to_resend(groups);
             }
+            Upstream::NoRoom { job, group, node } => {
+                if self.next_in(group) == Some(from) {
+                    self.report_no_room(job, group, node);
+                }
+            }
             Upstream::OverReservation { .. } | Upstream::Damaged { .. } | Upstream::Pong => {}
         }
     }
@@ -210,6 +221,10 @@ impl<F: Page> Node<F> {
     /// Peers name groups, so one may not exist.
     fn group(&self, id: GroupId) -> Option<&Group> {
         self.view.placement.groups.get(id.index())
+    }
+
+    fn is_in_chain(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(|group| group.chain().any(|node| node == self.me))
     }
 
     fn next_in(&self, group: GroupId) -> Option<NodeId> {

@@ -9,6 +9,7 @@ use super::Node;
 use crate::store::{Contents, Page, Store};
 
 /// The search for one region's wanted pages, through the group's other nodes in turn.
+#[derive(Clone)]
 pub struct Pull {
     pub job: JobKey,
     pub pages: Vec<PageVersion>,
@@ -25,7 +26,7 @@ pub struct Pull {
 impl<F: Page> Node<F> {
     /// The regions of a group that lack contents.
     pub fn wanting_regions(&self, group: GroupId) -> Vec<(JobKey, u64)> {
-        if !self.view.placement.group(group).chain().any(|node| node == self.me) {
+        if !self.is_in_chain(group) {
             return Vec::new();
         }
         let shards = self.store.shards(group);
@@ -82,6 +83,16 @@ impl Pull {
     /// Who to ask for `pages` now.
     pub fn source(&self) -> Option<NodeId> {
         self.sources.last().copied().filter(|_| !self.pages.is_empty())
+    }
+
+    /// Into pulls of no more than this many pages.
+    pub fn split(mut self, pages: usize) -> Vec<Self> {
+        let all = std::mem::take(&mut self.pages);
+        all.chunks(pages).map(|pages| Self { pages: pages.to_vec(), ..self.clone() }).collect()
+    }
+
+    pub fn everyone_answered(&self) -> bool {
+        self.everyone_answered
     }
 
     pub fn no_answer(&mut self) {

@@ -16,7 +16,7 @@ fn lone_holder() -> TestNode {
     let me = NodeId { name: NodeName::new(Role::Memory, 0), incarnation: Incarnation(1) };
     let mut placement = PlacementMap::with_groups(1);
     placement.groups[0].holders = vec![me];
-    Node::new(me, Arc::new(RackView { placement, ..RackView::default() }), Arc::new(Store::new(1)))
+    Node::new(me, Arc::new(RackView { placement, ..RackView::default() }), Arc::new(Store::on_the_heap()))
 }
 
 fn job(id: u64) -> JobKey {

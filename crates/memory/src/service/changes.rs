@@ -5,22 +5,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sk_memory_link::{Receiver, Sender};
+use sk_protocol::ids::Epoch;
 use sk_protocol::memory::{Change, Downstream, Hello, MAX_PAGES};
+use sk_protocol::page::PAGE_BYTES;
 use sk_transport::{Link, Peer};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::frames::SharedFrame;
 use crate::monitor::Monitor;
 
 /// The sender gives up sooner than this, and makes a new connection.
 const VIEW_PATIENCE: Duration = Duration::from_secs(10);
+const SKIPPED_PAGES: usize = 16;
 
 pub async fn accept(monitor: Arc<Monitor>, mut links: mpsc::Receiver<(Peer, Link)>) {
     while let Some((peer, link)) = links.recv().await {
         let monitor = monitor.clone();
         tokio::spawn(async move {
             match converse(&monitor, &peer, link).await {
-                Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::OutOfMemory) => {
+                Err(error) if error.kind() == ErrorKind::InvalidData => {
                     tracing::warn!(%peer, %error, "closed a link for changes");
                 }
                 _ => {}
@@ -63,7 +66,12 @@ async fn listen(monitor: &Monitor, from: Hello, receiver: &mut Receiver) -> io::
         let message: Downstream = receiver.message().await?;
         let mut frames = Vec::new();
         if let Downstream::Change(change) = &message {
-            frames = receive_pages(monitor, change, receiver).await?;
+            let Some(received) = receive_pages(monitor, change, receiver).await? else {
+                catch_up(&mut map_epoch, change.epoch).await?;
+                monitor.act(|node| node.refuse(monitor.now(), monitor.grace, from, change));
+                continue;
+            };
+            frames = received;
             let mut pages = change.edit.pages().iter().zip(&frames);
             if let Some((&page, _)) = pages.find(|(page, frame)| !page.matches(change.digest_key, frame)) {
                 if from.node != change.job.owner {
@@ -78,13 +86,9 @@ async fn listen(monitor: &Monitor, from: Hello, receiver: &mut Receiver) -> io::
                 continue;
             }
         }
-        let caught_up = map_epoch.wait_for(|&epoch| epoch >= message.epoch());
-        drop(tokio::time::timeout(VIEW_PATIENCE, caught_up).await?);
+        catch_up(&mut map_epoch, message.epoch()).await?;
         let brings_work = matches!(message, Downstream::TablesDone { .. });
-        let is_current = monitor.act(|node| {
-            node.set_full(monitor.pool.used_bytes() > monitor.capacity_bytes);
-            node.handle(from, message, frames)
-        });
+        let is_current = monitor.act(|node| node.handle(from, message, frames));
         if !is_current {
             return Ok(());
         }
@@ -95,19 +99,31 @@ async fn listen(monitor: &Monitor, from: Hello, receiver: &mut Receiver) -> io::
     }
 }
 
+async fn catch_up(map_epoch: &mut watch::Receiver<Epoch>, with: Epoch) -> io::Result<()> {
+    drop(tokio::time::timeout(VIEW_PATIENCE, map_epoch.wait_for(|&epoch| epoch >= with)).await?);
+    Ok(())
+}
+
+/// Gives `None` if there is no room for them.
 async fn receive_pages(
     monitor: &Monitor,
     change: &Change,
     receiver: &mut Receiver,
-) -> io::Result<Vec<SharedFrame>> {
+) -> io::Result<Option<Vec<SharedFrame>>> {
     let pages = change.edit.pages();
     if pages.len() > MAX_PAGES {
         return Err(invalid("a write has too many pages"));
     }
-    let mut frames = monitor.pool.allocate(pages.len())?;
+    let Some(mut frames) = monitor.pool.frames_for_a_write(pages.len()).await else {
+        let mut scratch = vec![0; SKIPPED_PAGES * PAGE_BYTES];
+        for skipped in pages.chunks(SKIPPED_PAGES) {
+            receiver.pages(&mut [IoSliceMut::new(&mut scratch[..skipped.len() * PAGE_BYTES])]).await?;
+        }
+        return Ok(None);
+    };
     receiver.pages(&mut frames.iter_mut().map(|frame| IoSliceMut::new(frame)).collect::<Vec<_>>()).await?;
     monitor.written_bytes.inc_by(frames.iter().map(|frame| frame.len() as u64).sum());
-    Ok(frames.into_iter().map(Arc::new).collect())
+    Ok(Some(frames.into_iter().map(Arc::new).collect()))
 }
 
 fn invalid(reason: impl Into<String>) -> io::Error {

@@ -5,3 +5,4 @@ pub mod queries;
 pub mod reads;
 pub mod repair;
 pub mod scrub;
+pub mod tiering;

@@ -1,5 +1,7 @@
 //! Answers other memory nodes that repair, compute nodes that got a bad page, and `inspect`.
 
+use std::sync::Arc;
+
 use sk_protocol::ids::Role;
 use sk_protocol::memory::{Answer, Found, JobKey, MAX_PAGES, Query, Usage};
 use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_PAGES, SpaceId};
@@ -9,7 +11,17 @@ use sk_transport::Peer;
 
 use crate::monitor::Monitor;
 
-pub fn answer(monitor: &Monitor, peer: &Peer, query: Query) -> Result<Answer, String> {
+pub const CONCURRENT_QUERIES: usize = 6;
+
+/// Pages may be on disk, and pass through the heap. So only a few are answered at once, on threads of their own.
+pub async fn serve(monitor: Arc<Monitor>, peer: Peer, query: Query) -> Result<Answer, String> {
+    let _turn = monitor.queries.acquire().await;
+    let answering = monitor.clone();
+    let answer = tokio::task::spawn_blocking(move || answer(&answering, &peer, query));
+    answer.await.map_err(|error| error.to_string())?
+}
+
+fn answer(monitor: &Monitor, peer: &Peer, query: Query) -> Result<Answer, String> {
     match (peer, query) {
         (_, Query::Pull { pages, .. } | Query::Check { pages, .. }) if pages.len() > MAX_PAGES => {
             Err(format!("ask for at most {MAX_PAGES} pages at a time"))
@@ -29,7 +41,9 @@ pub fn answer(monitor: &Monitor, peer: &Peer, query: Query) -> Result<Answer, St
 
 fn give(monitor: &Monitor, job: JobKey, pages: Vec<Option<PageVersion>>) -> Answer {
     let mut contents = Vec::with_capacity(pages.len() * PAGE_BYTES);
-    let fetch = |page: Option<_>| match page.map(|page| monitor.store.read_checked(job, page)) {
+    let named: Vec<_> = pages.iter().flatten().copied().collect();
+    let mut frames = monitor.store.read_checked(job, &named);
+    let fetch = |page: Option<_>| match page.and_then(|_| frames.next()) {
         Some(Ok(frame)) => {
             contents.extend_from_slice(&frame);
             Found::Intact

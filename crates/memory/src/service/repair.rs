@@ -11,6 +11,7 @@ use sk_protocol::memory::{Answer, Found, JobKey, MemoryRpc, Query};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::size::ByteSize;
 use sk_protocol::view::MemberState;
+use sk_sys::frames::Frame;
 use sk_transport::Client;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -24,6 +25,7 @@ const HANDOVER_RETRY: Duration = Duration::from_millis(2);
 const CONCURRENT_PULLS: usize = 6;
 const PULL_TIMEOUT: Duration = Duration::from_secs(3);
 const PULL_RETRY: Duration = Duration::from_millis(20);
+const ROOM_RETRY: Duration = Duration::from_millis(200);
 /// How far repair may catch up after it has fallen behind its rate.
 const BURST: Duration = Duration::from_millis(20);
 
@@ -62,27 +64,45 @@ pub async fn pull_pages(monitor: Arc<Monitor>, rate: ByteSize) {
         }
         let pulls = stream::iter(regions).map(|(job, region)| tokio::spawn(repair.clone().fill(job, region)));
         let before = monitor.repaired_bytes.get();
-        pulls.buffer_unordered(CONCURRENT_PULLS).count().await;
-        if monitor.repaired_bytes.get() == before {
+        let outcomes = pulls.buffer_unordered(CONCURRENT_PULLS);
+        if outcomes.any(async |outcome| matches!(outcome, Ok(Err(NoRoom)))).await {
+            monitor.act(|node| node.lacks_room_to_repair(monitor.now()));
+            sleep(ROOM_RETRY).await;
+        } else if monitor.repaired_bytes.get() == before {
             sleep(PULL_RETRY).await;
         }
     }
 }
 
+struct NoRoom;
+
 impl Repair {
-    async fn fill(self: Arc<Self>, job: JobKey, region: u64) {
-        let Some(mut pull) = self.monitor.act(|node| node.plan_pull(job, region)) else { return };
-        while let Some(source) = pull.source() {
-            match self.ask(source, &pull).await {
-                Some(answer) => pull.absorb(&self.monitor.store, answer),
-                None => pull.no_answer(),
+    async fn fill(self: Arc<Self>, job: JobKey, region: u64) -> Result<(), NoRoom> {
+        let Some(pull) = self.monitor.act(|node| node.plan_pull(job, region)) else { return Ok(()) };
+        for mut pull in pull.split(self.monitor.pool.budget.pull_pages) {
+            while let Some(source) = pull.source() {
+                let frames = self.monitor.pool.frames_for_a_pull(pull.pages.len()).await.ok_or(NoRoom)?;
+                match self.ask(source, &pull, frames).await {
+                    Some(answer) => pull.absorb(&self.monitor.store, answer),
+                    None => pull.no_answer(),
+                }
+            }
+            let everyone_answered = pull.everyone_answered();
+            self.monitor.act(|node| node.finish_pull(pull));
+            if !everyone_answered {
+                break;
             }
         }
-        self.monitor.act(|node| node.finish_pull(pull));
         self.monitor.report_due.notify_one();
+        Ok(())
     }
 
-    async fn ask(&self, source: NodeId, pull: &Pull) -> Option<Vec<Result<SharedFrame, Found>>> {
+    async fn ask(
+        &self,
+        source: NodeId,
+        pull: &Pull,
+        frames: Vec<Frame>,
+    ) -> Option<Vec<Result<SharedFrame, Found>>> {
         let client = self.client(source)?;
         sleep_until(self.pay_for(pull.pages.len() * PAGE_BYTES)).await;
         let query = Query::Pull { job: pull.job, pages: pull.pages.clone() };
@@ -94,9 +114,8 @@ impl Repair {
                 return None;
             }
         };
-        let pages = contents.chunks_exact(PAGE_BYTES);
         let mut frames =
-            self.monitor.pool.allocate(pages.len()).ok()?.into_iter().zip(pages).map(|(mut frame, page)| {
+            frames.into_iter().zip(contents.chunks_exact(PAGE_BYTES)).map(|(mut frame, page)| {
                 frame.copy_from_slice(page);
                 Arc::new(frame)
             });

@@ -21,10 +21,10 @@ pub fn run(monitor: &Monitor) -> ! {
         sleep(REST);
         for (job, region) in store.groups().flat_map(|group| store.regions(group)) {
             for pages in store.held(job, region).chunks(PAGES_AT_ONCE) {
-                for &page in pages {
-                    if let Err(Found::Damaged) = store.read_checked(job, page) {
-                        monitor.repair_due.notify_one();
-                    }
+                if store.read_checked(job, pages).filter(|page| matches!(page, Err(Found::Damaged))).count()
+                    > 0
+                {
+                    monitor.repair_due.notify_one();
                 }
                 let bytes = pages.len() * PAGE_BYTES;
                 monitor.scrubbed_bytes.inc_by(bytes as u64);

@@ -1,66 +1,81 @@
 //! The page tables of all of one job's spaces in one region, and the frames that they share.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasherDefault, Hasher};
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use sk_protocol::memory::TableImage;
 use sk_protocol::page::{Digest, PageVersion, REGION_PAGES, SpaceId};
+
+use super::Page;
+use super::contents::Contents;
+use super::versions::{Counts, Index, Version, Versions};
 
 /// Both levels are copy-on-write: a fork shares tables, and tables share frames. A frame is found by its
 /// digest, so spaces that write the same page apart from each other share it too.
 pub struct Region<F> {
     tables: Vec<Table>,
-    versions: HashMap<Digest, Version<F>, BuildHasherDefault<DigestHasher>>,
-    wanted: usize,
+    versions: Versions<F>,
+    /// Since the last census.
+    is_used: AtomicBool,
+    last_used_ms: AtomicU64,
+    /// Some move has begun here, ever.
+    pub has_moved: AtomicBool,
 }
 
 struct Table {
     spaces: Vec<SpaceId>,
-    slots: Box<[Option<Digest>; REGION_PAGES]>,
-}
-
-struct Version<F> {
-    slot: u16,
-    tables: u32,
-    contents: Contents<F>,
-}
-
-#[derive(Clone)]
-pub enum Contents<F> {
-    Held(F),
-    /// To be fetched from another node.
-    Wanted,
-    /// No other node had it either.
-    Lost,
+    slots: Box<[Option<Index>; REGION_PAGES]>,
 }
 
 impl<F> Default for Region<F> {
     fn default() -> Self {
-        Self { tables: Vec::new(), versions: HashMap::default(), wanted: 0 }
+        Self {
+            tables: Vec::new(),
+            versions: Versions::default(),
+            is_used: true.into(),
+            last_used_ms: 0.into(),
+            has_moved: false.into(),
+        }
     }
 }
 
-impl<F: Clone> Region<F> {
+impl<F: Page> Region<F> {
     pub fn is_empty(&self) -> bool {
-        self.versions.is_empty()
+        self.counts().all == 0
     }
 
-    pub fn contents(&self, digest: Digest) -> Option<&Contents<F>> {
-        self.versions.get(&digest).map(|version| &version.contents)
+    pub fn contents(&self, page: PageVersion) -> Option<&Contents<F>> {
+        let index = self.versions.find(page.number.slot(), page.digest)?;
+        Some(&self.versions.get(index).contents)
     }
 
     /// Does nothing if no table has that version.
-    pub fn set_contents(&mut self, digest: Digest, contents: Contents<F>) {
-        if let Some(version) = self.versions.get_mut(&digest) {
-            self.wanted += usize::from(matches!(contents, Contents::Wanted));
-            self.wanted -= usize::from(matches!(version.contents, Contents::Wanted));
-            version.contents = contents;
+    pub fn change(&mut self, page: PageVersion, change: impl FnOnce(&mut Version<F>)) {
+        if let Some(index) = self.versions.find(page.number.slot(), page.digest) {
+            self.versions.change(index, change);
         }
+    }
+
+    pub fn note_use(&self) {
+        // Readers on several CPUs would otherwise fight over the cache line.
+        if !self.is_used.load(Relaxed) {
+            self.is_used.store(true, Relaxed);
+        }
+    }
+
+    /// How long it has gone without a read or a write, as far as the calls of this can tell.
+    pub fn idle_time(&self, now: Duration) -> Duration {
+        if self.is_used.swap(false, Relaxed) {
+            self.last_used_ms.store(now.as_millis() as u64, Relaxed);
+        }
+        now.saturating_sub(Duration::from_millis(self.last_used_ms.load(Relaxed)))
     }
 
     /// Points the spaces' entries at these versions, whose contents the caller sets next.
     pub fn map(&mut self, spaces: &[SpaceId], pages: &[PageVersion]) {
+        self.note_use();
         let has_table = |space: &SpaceId| self.tables.iter().any(|table| table.spaces.contains(space));
         let newcomers: Vec<SpaceId> = spaces.iter().copied().filter(|space| !has_table(space)).collect();
         if !newcomers.is_empty() {
@@ -87,7 +102,7 @@ impl<F: Clone> Region<F> {
             table.spaces.retain(|&other| other != space);
             if table.spaces.is_empty() {
                 let table = self.tables.swap_remove(index);
-                table.slots.iter().flatten().for_each(|&digest| self.release(digest));
+                table.slots.iter().flatten().for_each(|&version| self.versions.release(version));
             }
         } else if table.slots[slots.clone()].iter().any(Option::is_some) {
             for table in self.unshare(&[space]) {
@@ -107,9 +122,7 @@ impl<F: Clone> Region<F> {
                 _ => {
                     let spaces = table.spaces.extract_if(.., |space| spaces.contains(space)).collect();
                     let copy = Table { spaces, slots: table.slots.clone() };
-                    for digest in copy.slots.iter().flatten() {
-                        self.versions.get_mut(digest).expect("tables name known versions").tables += 1;
-                    }
+                    copy.slots.iter().flatten().for_each(|&version| self.versions.share(version));
                     own.push(self.tables.len());
                     self.tables.push(copy);
                 }
@@ -119,53 +132,38 @@ impl<F: Clone> Region<F> {
     }
 
     fn set_slot(&mut self, table: usize, slot: usize, digest: Option<Digest>) {
-        if let Some(digest) = digest {
-            let version = self.versions.entry(digest).or_insert_with(|| {
-                self.wanted += 1;
-                Version { slot: slot as u16, tables: 0, contents: Contents::Wanted }
-            });
-            version.tables += 1;
-        }
-        if let Some(old) = std::mem::replace(&mut self.tables[table].slots[slot], digest) {
-            self.release(old);
+        let entry = &mut self.tables[table].slots[slot];
+        if entry.map(|old| self.versions.get(old).digest) != digest {
+            entry.take().into_iter().for_each(|old| self.versions.release(old));
+            *entry = digest.map(|digest| self.versions.acquire(slot, digest));
         }
     }
 
-    fn release(&mut self, digest: Digest) {
-        let version = self.versions.get_mut(&digest).expect("tables name known versions");
-        version.tables -= 1;
-        if version.tables == 0 {
-            self.wanted -= usize::from(matches!(version.contents, Contents::Wanted));
-            self.versions.remove(&digest);
-        }
+    pub fn counts(&self) -> Counts {
+        self.versions.counts()
     }
 
-    pub fn frame_count(&self) -> usize {
-        self.versions.len()
+    /// What its tables and lists take, without the pages.
+    pub fn heap_bytes(&self) -> usize {
+        let table_bytes = size_of::<Table>() + REGION_PAGES * size_of::<Option<Index>>();
+        size_of::<Self>() + self.versions.heap_bytes() + self.tables.len() * table_bytes
     }
 
-    pub fn wanted_count(&self) -> usize {
-        self.wanted
+    pub fn versions(&self) -> impl Iterator<Item = &Version<F>> {
+        self.versions.iter()
     }
 
-    pub fn versions(&self, choose: fn(&Contents<F>) -> bool) -> Vec<(usize, Digest)> {
-        let chosen = self.versions.iter().filter(|(_, version)| choose(&version.contents));
-        let mut chosen: Vec<_> = chosen.map(|(&digest, version)| (version.slot.into(), digest)).collect();
-        chosen.sort_unstable_by_key(|&(slot, digest)| (slot, digest.0));
-        chosen
-    }
-
-    pub fn table_of(&self, space: SpaceId) -> Option<&[Option<Digest>; REGION_PAGES]> {
-        self.tables.iter().find(|table| table.spaces.contains(&space)).map(|table| &*table.slots)
+    pub fn digest_at(&self, space: SpaceId, slot: usize) -> Option<Digest> {
+        let table = self.tables.iter().find(|table| table.spaces.contains(&space))?;
+        Some(self.versions.get(table.slots[slot]?).digest)
     }
 
     /// Each space, its pages here, and how many of them another space has too.
     pub fn usage(&self) -> impl Iterator<Item = (SpaceId, usize, usize)> {
         self.tables.iter().flat_map(|table| {
-            let digests = table.slots.iter().flatten();
-            let pages = digests.clone().count();
-            let shared =
-                digests.filter(|digest| table.spaces.len() > 1 || self.versions[digest].tables > 1).count();
+            let versions = table.slots.iter().flatten().map(|&version| self.versions.get(version));
+            let pages = versions.clone().count();
+            let shared = versions.filter(|version| table.spaces.len() > 1 || version.tables > 1).count();
             table.spaces.iter().map(move |&space| (space, pages, shared))
         })
     }
@@ -175,40 +173,27 @@ impl<F: Clone> Region<F> {
             spaces: table.spaces.clone(),
             slots: (0..)
                 .zip(table.slots.iter())
-                .filter_map(|(slot, digest)| Some((slot, (*digest)?)))
+                .filter_map(|(slot, version)| Some((slot, self.versions.get((*version)?).digest)))
                 .collect(),
         };
         self.tables.iter().map(image).collect()
     }
 
-    /// Keeps whatever frames of `old` the image still names, and wants the rest.
+    /// Keeps whatever contents of `old` the image still names, and wants the rest.
     pub fn from_image(image: Vec<TableImage>, old: Option<Self>) -> Self {
-        let mut region = Self::default();
+        let has_moved = old.as_ref().is_some_and(|old| old.has_moved.load(Relaxed));
+        let mut region = Self { has_moved: has_moved.into(), ..Self::default() };
         for TableImage { spaces, slots } in image {
             region.tables.push(Table { spaces, slots: Box::new([None; _]) });
             for (slot, digest) in slots {
                 region.set_slot(region.tables.len() - 1, usize::from(slot) % REGION_PAGES, Some(digest));
             }
         }
-        for (digest, version) in old.into_iter().flat_map(|old| old.versions) {
-            if let held @ Contents::Held(_) = version.contents {
-                region.set_contents(digest, held);
+        for kept in old.iter().flat_map(Self::versions).filter(|version| version.contents.is_here()) {
+            if let Some(index) = region.versions.find(kept.slot.into(), kept.digest) {
+                region.versions.change(index, |version| version.contents = kept.contents.clone());
             }
         }
         region
-    }
-}
-
-/// A digest is a keyed hash already.
-#[derive(Default)]
-struct DigestHasher(u64);
-
-impl Hasher for DigestHasher {
-    fn write(&mut self, bytes: &[u8]) {
-        self.0 ^= bytes.first_chunk().map_or(0, |&word| u64::from_le_bytes(word));
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
     }
 }

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use sk_protocol::memory::{Sequence, ShardImage, Usage};
 use sk_protocol::page::{DigestKey, Mapping, PageNumber, PageVersion, REGION_PAGES, SpaceId};
 
-use super::region::{Contents, Region};
+use super::Page;
+use super::contents::Contents;
+use super::region::Region;
+use super::versions::Version;
 
 pub struct Shard<F> {
     pub digest_key: DigestKey,
@@ -19,7 +22,7 @@ pub struct Shard<F> {
     regions: BTreeMap<u64, Region<F>>,
 }
 
-impl<F: Clone> Shard<F> {
+impl<F: Page> Shard<F> {
     pub fn new(digest_key: DigestKey) -> Self {
         Self {
             digest_key,
@@ -31,19 +34,22 @@ impl<F: Clone> Shard<F> {
     }
 
     pub fn contents(&self, page: PageVersion) -> Option<&Contents<F>> {
-        self.regions.get(&page.number.region())?.contents(page.digest)
+        self.region(page.number.region())?.contents(page)
     }
 
-    pub fn frame(&self, page: PageVersion) -> Option<&F> {
-        match self.contents(page)? {
-            Contents::Held(frame) => Some(frame),
-            Contents::Wanted | Contents::Lost => None,
-        }
+    /// Whether the page's contents are here, in any form.
+    pub fn has(&self, page: PageVersion) -> bool {
+        self.contents(page).is_some_and(Contents::is_here)
     }
 
+    /// Does nothing if no table has that version.
     pub fn set_contents(&mut self, page: PageVersion, contents: Contents<F>) {
+        self.change(page, |version| version.contents = contents);
+    }
+
+    pub(super) fn change(&mut self, page: PageVersion, change: impl FnOnce(&mut Version<F>)) {
         if let Some(region) = self.regions.get_mut(&page.number.region()) {
-            region.set_contents(page.digest, contents);
+            region.change(page, change);
         }
     }
 
@@ -85,16 +91,16 @@ impl<F: Clone> Shard<F> {
     }
 
     pub fn frame_count(&self) -> usize {
-        self.regions.values().map(Region::frame_count).sum()
+        self.regions.values().map(|region| region.counts().all as usize).sum()
     }
 
     pub fn wanted_count(&self) -> usize {
-        self.regions.values().map(Region::wanted_count).sum()
+        self.regions.values().map(|region| region.counts().wanted as usize).sum()
     }
 
     /// The regions that lack some contents.
     pub fn wanting_regions(&self) -> impl Iterator<Item = u64> {
-        self.regions.iter().filter(|(_, region)| region.wanted_count() > 0).map(|(&number, _)| number)
+        self.regions.iter().filter(|(_, region)| region.counts().wanted > 0).map(|(&number, _)| number)
     }
 
     pub fn wanted(&self, region: u64) -> Vec<PageVersion> {
@@ -102,25 +108,28 @@ impl<F: Clone> Shard<F> {
     }
 
     pub fn held(&self, region: u64) -> Vec<PageVersion> {
-        self.versions(region, |contents| matches!(contents, Contents::Held(_)))
+        self.versions(region, Contents::is_here)
     }
 
-    pub fn regions(&self) -> impl Iterator<Item = u64> {
-        self.regions.keys().copied()
+    pub(super) fn region(&self, number: u64) -> Option<&Region<F>> {
+        self.regions.get(&number)
+    }
+
+    pub(super) fn regions(&self) -> impl Iterator<Item = (u64, &Region<F>)> {
+        self.regions.iter().map(|(&number, region)| (number, region))
     }
 
     fn versions(&self, region: u64, choose: fn(&Contents<F>) -> bool) -> Vec<PageVersion> {
-        let chosen = self.regions.get(&region).map(|region| region.versions(choose)).unwrap_or_default();
-        chosen
-            .into_iter()
-            .map(|(slot, digest)| PageVersion { number: number(region, slot), digest })
-            .collect()
+        let versions = self.region(region).into_iter().flat_map(Region::versions);
+        versions.filter(|version| choose(&version.contents)).map(|version| page_of(region, version)).collect()
     }
 
     /// The version that a space has at each place in a region.
     pub fn table(&self, space: SpaceId, region: u64) -> Vec<Option<PageVersion>> {
-        let table = self.regions.get(&region).and_then(|tables| tables.table_of(space));
-        let version = |slot| Some(PageVersion { number: number(region, slot), digest: table?[slot]? });
+        let tables = self.region(region);
+        let version = |slot| {
+            Some(PageVersion { number: number(region, slot), digest: tables?.digest_at(space, slot)? })
+        };
         (0..REGION_PAGES).map(version).collect()
     }
 
@@ -158,6 +167,10 @@ impl<F: Clone> Shard<F> {
             regions: regions.into_iter().map(restore).collect(),
         }
     }
+}
+
+pub(super) fn page_of<F>(region: u64, version: &Version<F>) -> PageVersion {
+    PageVersion { number: number(region, version.slot.into()), digest: version.digest }
 }
 
 fn number(region: u64, slot: usize) -> PageNumber {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, NodeId};
-use crate::placement::Filled;
+use crate::placement::{Filled, Room};
 use crate::rpc::{Payload, Service};
 
 /// Every node keeps such a link to each replica of the manager. It sends [`Heartbeat`]s, and gets [`Echo`]es.
@@ -59,6 +59,8 @@ pub struct NodeStatus {
     pub details: BTreeMap<String, u64>,
     /// The groups that a memory node has finished copying.
     pub filled: Vec<Filled>,
+    /// A memory node's.
+    pub room: Option<Room>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::JobKey;
-use crate::ids::{AttemptId, Epoch, NodeId};
+use crate::ids::{AttemptId, Epoch, NodeId, NodeName};
 use crate::page::{Digest, DigestKey, Mapping, PageNumber, PageVersion, SpaceId};
 use crate::placement::GroupId;
 use crate::rpc::Service;
@@ -176,6 +176,12 @@ pub enum Upstream {
     /// One of this job's pages has failed its digest on arrival, and again when it was sent once more.
     Damaged {
         job: JobKey,
+    },
+    /// A node of this group's chain has had no room for one of the job's writes for the whole grace time.
+    NoRoom {
+        job: JobKey,
+        group: GroupId,
+        node: NodeName,
     },
 }
 

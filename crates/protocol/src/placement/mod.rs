@@ -7,6 +7,8 @@ mod reconcile;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{AttemptId, Epoch, NodeId, NodeName};
@@ -75,6 +77,11 @@ impl Group {
         self.holders.first().copied()
     }
 
+    /// The holder that keeps a region in DRAM when its nodes are short of that. The other may have it on disk.
+    pub fn first_copy(&self, region: u64) -> Option<NodeId> {
+        self.holders.get((region % self.holders.len().max(1) as u64) as usize).copied()
+    }
+
     pub fn after(&self, node: NodeId) -> Option<NodeId> {
         self.chain().skip_while(|&link| link != node).nth(1)
     }
@@ -107,11 +114,32 @@ pub struct Filled {
     pub changed: Epoch,
 }
 
+/// What a memory node says of its room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// The pages that it can hold whatever they contain, in frames and on disk.
+    pub space_bytes: u64,
+    pub pressure: Pressure,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pressure {
+    #[default]
+    Low,
+    /// Some pages are on disk, so readers ask for first copies.
+    Spilling,
+    /// Most of its space is taken, so it gets no groups for balance alone.
+    High,
+    /// It has lately had no room for a write or for repair, so its groups go wherever there is some.
+    Full,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlacementMap {
     /// The view in which any group last changed.
     pub epoch: Epoch,
     pub groups: Vec<Group>,
+    pub rooms: BTreeMap<NodeName, Room>,
 }
 
 impl Default for PlacementMap {
@@ -122,7 +150,7 @@ impl Default for PlacementMap {
 
 impl PlacementMap {
     pub fn with_groups(count: u16) -> Self {
-        Self { epoch: Epoch(0), groups: vec![Group::default(); count.into()] }
+        Self { epoch: Epoch(0), groups: vec![Group::default(); count.into()], rooms: BTreeMap::new() }
     }
 
     pub fn group_count(&self) -> u16 {
@@ -135,6 +163,21 @@ impl PlacementMap {
 
     pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Group)> {
         (0..).map(GroupId).zip(&self.groups)
+    }
+
+    /// Until a node has told its room, that is its capacity.
+    pub fn room(&self, node: NodeName, capacity_bytes: u64) -> Room {
+        self.rooms
+            .get(&node)
+            .copied()
+            .unwrap_or(Room { space_bytes: capacity_bytes, pressure: Pressure::Low })
+    }
+
+    /// Whether a second copy in this group may be on disk.
+    pub fn spills(&self, group: &Group) -> bool {
+        let spills =
+            |node: &NodeId| self.rooms.get(&node.name).is_some_and(|room| room.pressure > Pressure::Low);
+        group.holders.iter().any(spills)
     }
 
     /// Whether every page has all its copies.

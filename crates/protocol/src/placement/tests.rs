@@ -37,6 +37,16 @@ impl Rack {
         self.map.reconcile(Epoch(self.epoch), &self.members);
     }
 
+    fn press(&mut self, index: u16, pressure: Pressure) {
+        self.map.rooms.insert(node(index).name, Room { space_bytes: 1, pressure });
+        self.epoch += 1;
+        self.map.reconcile(Epoch(self.epoch), &self.members);
+    }
+
+    fn incoming(&self, index: u16) -> usize {
+        self.map.groups.iter().filter(|group| group.incoming == Some(node(index))).count()
+    }
+
     fn settle(&mut self) {
         while !self.map.is_settled() {
             self.epoch += 1;
@@ -117,4 +127,30 @@ fn a_report_about_an_earlier_chain_is_ignored() {
     let (id, group) = rack.map.iter().find(|(_, group)| group.incoming.is_some()).unwrap();
     let (incoming, stale) = (group.incoming.unwrap(), Filled { group: id, changed: Epoch(1) });
     assert!(!rack.map.record_filled(Epoch(1000), incoming, &[stale]));
+}
+
+#[test]
+fn a_full_incoming_node_is_replaced_once_another_has_room() {
+    let mut rack = Rack::of(3);
+    rack.set(0, MemberState::Fenced);
+    let waiting = rack.incoming(1);
+    rack.press(1, Pressure::Full);
+    assert!(rack.map.protects_writes() && rack.incoming(1) == waiting);
+    rack.set(3, MemberState::Up);
+    assert!(rack.map.protects_writes() && rack.incoming(1) == 0 && rack.incoming(3) >= waiting);
+}
+
+#[test]
+fn a_full_holder_gives_groups_away_and_does_not_get_them_straight_back() {
+    let mut rack = Rack::of(4);
+    rack.press(0, Pressure::Full);
+    assert!(
+        rack.map.fully_replicated() && rack.map.groups.iter().any(|group| group.leaving == Some(node(0)))
+    );
+    rack.press(0, Pressure::High);
+    rack.settle();
+    assert!(rack.share(0) < 256);
+    rack.press(0, Pressure::Low);
+    rack.settle();
+    assert_eq!(rack.share(0), 256);
 }

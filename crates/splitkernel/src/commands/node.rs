@@ -58,6 +58,10 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     ensure!(holder.node() == Some(name), "{} belongs to {holder}; give {name} its own", path.display());
     let _disk = Disk::claim(&node.data_dir, name)?;
 
+    if name.role == Role::Memory {
+        // Its heap counts towards its capacity.
+        sk_sys::heap::limit_arenas(2);
+    }
     crate::logging::start();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers(name.role))

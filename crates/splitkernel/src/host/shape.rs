@@ -29,6 +29,9 @@ pub struct Shape {
     /// Each memory node's capacity [default: a quarter of this host's memory]
     #[arg(long, value_name = "SIZE")]
     pub node_memory: Option<ByteSize>,
+    /// The most that each memory node keeps on disk [default: 3 times its capacity, if the disk has room]
+    #[arg(long, value_name = "SIZE")]
+    pub node_spill: Option<ByteSize>,
     /// Each compute node's page cache [default: 1G]
     #[arg(long, value_name = "SIZE")]
     pub node_cache: Option<ByteSize>,
@@ -77,6 +80,7 @@ impl Shape {
         ports::release_stale_claims();
         let mut config = existing.unwrap_or(RackConfig { trusted_network: true, ..RackConfig::default() });
         config.trusted_network = (config.trusted_network || self.trusted_network) && !self.encrypt;
+        config.spill = self.node_spill.or(config.spill);
         let a_quarter = ByteSize((total_memory().0 / 4).next_multiple_of(GIB));
         let other_cpus = match &self.compute_cpus {
             Some(cpus) => Cpus::allowed()?.without(cpus).or(Cpus::online()?.without(cpus)),

@@ -1,7 +1,16 @@
 //! What the manager lets in, holds back and refuses.
 
 use serde_json::Value;
+use sk_protocol::size::{GIB, MIB};
 use sk_testkit::{Rack, wait_until};
+
+/// A rack whose three memory nodes can promise just over 1G, in DRAM and on disk.
+fn rack_of_a_gibibyte(options: &str) -> Rack {
+    let rack = Rack::up(&format!("--node-memory 1G --node-spill 128M {options}"));
+    let reservable = || rack.json("status")["reservable_bytes"].as_u64().unwrap();
+    assert!((GIB..GIB + 64 * MIB).contains(&reservable()), "{}", reservable());
+    rack
+}
 
 fn submit(rack: &Rack, arguments: &str) -> String {
     rack.cli(&format!("submit --parsable {arguments}")).succeeded().trim().into()
@@ -19,9 +28,9 @@ fn assert_waits(rack: &Rack, id: &str, words: &str) {
 
 #[test]
 fn a_job_that_could_never_fit_is_refused_at_once() {
-    let rack = Rack::up("--node-memory 1G");
+    let rack = rack_of_a_gibibyte("");
     for (options, words) in [
-        ("--mem 1025M", "this rack holds 1G"),
+        ("--mem 1088M", "this rack holds 1"),
         ("-c 10000", "CPUs"),
         ("--cache 2G", "a cache of 1G"),
         ("-w compute-9", "no compute node called compute-9"),
@@ -51,7 +60,7 @@ fn with_one_memory_node_left_running_jobs_go_on_and_new_ones_wait() {
 
 #[test]
 fn a_large_job_is_not_overtaken_and_a_vanished_run_loses_its_place() {
-    let rack = Rack::up("--node-memory 1G --compute 2");
+    let rack = rack_of_a_gibibyte("--compute 2");
     let first = submit(&rack, "--mem 256M -- sleep 600");
     let vanishing = rack.spawn("--mem 1G", &["true"]);
     wait_until("the large job is queued", || rack.json("status")["pending_jobs"] == 1);
@@ -65,7 +74,7 @@ fn a_large_job_is_not_overtaken_and_a_vanished_run_loses_its_place() {
 
 #[test]
 fn a_job_that_holds_every_cpu_can_still_run_a_child() {
-    let rack = Rack::up("--node-memory 1G");
+    let rack = rack_of_a_gibibyte("");
     let binary = rack.install(sk_testkit::binary());
     let options = format!("-c {} --mem 512M", std::thread::available_parallelism().unwrap());
     assert_eq!(rack.shell(&options, &format!("{binary} run --mem 256M -- echo child")), "child\n");
@@ -75,7 +84,7 @@ fn a_job_that_holds_every_cpu_can_still_run_a_child() {
 
 #[test]
 fn nodes_added_to_a_running_rack_take_on_waiting_work() {
-    let rack = Rack::up("--node-memory 1G");
+    let rack = rack_of_a_gibibyte("");
     let first = submit(&rack, "--mem 1G --cache 1G -- sleep 600");
     let second = submit(&rack, "--mem 512M -- true");
     assert_waits(&rack, &second, "memory");

@@ -16,6 +16,7 @@ mod isolation;
 mod lifecycle;
 mod manager_loss;
 mod memory_faults;
+mod memory_room;
 mod memory_service;
 mod operators;
 mod outside_programs;

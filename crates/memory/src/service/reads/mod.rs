@@ -28,6 +28,7 @@ use self::pace::Pace;
 use self::seats::{Seat, Seats};
 use crate::frames::Frames;
 use crate::monitor::Monitor;
+use crate::store::Ready;
 
 const SPIN: Duration = Duration::from_millis(3);
 const MAX_THREADS: usize = 4;
@@ -129,7 +130,7 @@ impl Server {
                 outcome => outcome?,
             }
             if let Some((job, pages)) = connection.next_request()? {
-                connection.outbox.push(self.answer(job, &pages)?);
+                connection.outbox.push(self.answer(job, &pages, seat)?);
                 continue;
             }
             if !may_read {
@@ -145,14 +146,20 @@ impl Server {
         }
     }
 
-    fn answer(&self, job: JobKey, pages: &[PageVersion]) -> io::Result<Parcel> {
-        let frames = Frames(self.monitor.store.read(job, pages));
+    fn answer(&self, job: JobKey, pages: &[PageVersion], seat: &mut Option<Seat>) -> io::Result<Parcel> {
+        let store = &self.monitor.store;
+        let Ready { frames, may_lend } = store.try_read(job, pages).unwrap_or_else(|| {
+            *seat = None;
+            Ready { frames: store.read(job, pages), may_lend: false }
+        });
         // Taken afterwards, so that it is no older than the view that made the node give up any of the pages.
         let view = self.monitor.membership.view();
         if view.is_fenced(job.owner) {
             return Err(ErrorKind::PermissionDenied.into());
         }
         self.monitor.read_bytes.inc_by((pages.len() * PAGE_BYTES) as u64);
-        Ok(Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), frames).lent())
+        let parcel =
+            Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), Frames(frames));
+        Ok(if may_lend { parcel.lent() } else { parcel })
     }
 }

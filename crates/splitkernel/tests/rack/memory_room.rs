@@ -1,0 +1,156 @@
+//! Memory nodes that are short of DRAM, or of any room at all.
+
+use std::sync::Arc;
+
+use sk_memory_client::{JobPages, MemoryLost, Urgency};
+use sk_protocol::page::{PAGE_BYTES, SpaceId};
+use sk_protocol::size::{ByteSize, MIB};
+use sk_testkit::stand_in::{Pages, StandIn};
+use sk_testkit::{PATIENCE, Rack, wait_until};
+
+const SPACE: SpaceId = SpaceId(1);
+const PLENTY: u64 = 1 << 40;
+/// Small regions spread evenly over the nodes.
+const PAGES_A_REGION: u64 = 64;
+
+fn stand_in(rack: &Rack) -> StandIn {
+    rack.kill("compute-0");
+    StandIn::join(rack.dir(), "compute-0")
+}
+
+/// A MiB of noise, or of pages that are three quarters zeros.
+fn mebibyte(index: u64, generation: u64, compresses: bool) -> Arc<Pages> {
+    let regions = MIB / PAGE_BYTES as u64 / PAGES_A_REGION;
+    let numbers =
+        || (index * regions..(index + 1) * regions).flat_map(|at| at * 512..at * 512 + PAGES_A_REGION);
+    let mut contents = Pages::new(numbers(), generation).contents.clone();
+    contents.chunks_mut(PAGE_BYTES).filter(|_| compresses).for_each(|page| page[PAGE_BYTES / 4..].fill(0));
+    Pages::of(numbers(), contents)
+}
+
+fn write(job: &JobPages, all: &[Arc<Pages>]) -> Result<(), MemoryLost> {
+    let outcomes: Vec<_> = all.iter().map(|pages| pages.write(job, SPACE)).collect();
+    outcomes.iter().try_for_each(|outcome| outcome.recv_timeout(PATIENCE).expect("a write never hangs"))
+}
+
+#[track_caller]
+fn assert_right(compute: &StandIn, job: &JobPages, all: &[Arc<Pages>]) {
+    let mut reader = compute.client.reader(Urgency::Demand);
+    all.iter().for_each(|pages| pages.read_back(&mut reader, job).unwrap());
+}
+
+fn total(rack: &Rack, detail: &str) -> u64 {
+    let nodes = rack.json("nodes");
+    nodes.as_array().unwrap().iter().filter_map(|node| node["details"][detail].as_u64()).sum()
+}
+
+fn lose(rack: &Rack, node: &str) {
+    rack.kill(node);
+    rack.wait_for_state(node, "down");
+}
+
+/// The most that it has ever had, not counting the program's own file.
+#[track_caller]
+fn assert_within_capacity(rack: &Rack, node: &str) {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", rack.pid(node))).unwrap();
+    let bytes = |field: &str| {
+        let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
+        line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() << 10
+    };
+    let peak = bytes("VmHWM:") - bytes("RssFile:");
+    assert!(peak <= rack.node(node).capacity_bytes, "{node} has had {}", ByteSize(peak));
+}
+
+#[test]
+fn a_node_with_room_neither_compresses_nor_spills() {
+    let rack = Rack::up("--memory 2 --node-memory 256M");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, PLENTY);
+    write(&job, &Vec::from_iter((0..128).map(|index| mebibyte(index, 1, true)))).unwrap();
+    wait_until("both have plain frames", || rack.used_bytes("memory") == 2 * 128 * MIB);
+    assert_eq!([total(&rack, "compressed_bytes"), total(&rack, "spilled_bytes")], [0, 0]);
+}
+
+#[test]
+fn pages_in_every_form_outlive_each_node_in_turn_within_its_capacity() {
+    let rack = Rack::up("--memory 3 --node-memory 128M --node-spill 384M");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, PLENTY);
+    let mut all: Vec<_> = (0..400).map(|index| mebibyte(index, 0, index % 3 == 0)).collect();
+    write(&job, &all).unwrap();
+    for detail in ["compressed_bytes", "spilled_bytes", "spilled_first_copy_bytes"] {
+        wait_until(detail, || total(&rack, detail) > 0);
+    }
+    for (generation, node) in (1..).zip(["memory-0", "memory-1", "memory-2"]) {
+        assert_within_capacity(&rack, node);
+        lose(&rack, node);
+        let changed = (generation..400).step_by(7).map(|index| (index, mebibyte(index, generation, true)));
+        for (index, pages) in changed {
+            pages.write(&job, SPACE);
+            all[index as usize] = pages;
+        }
+        job.flush().unwrap();
+        assert_right(&compute, &job, &all);
+        rack.wait_until_replicated();
+        rack.start(node);
+        rack.wait_for_state(node, "up");
+    }
+    assert_right(&compute, &job, &all);
+    job.close();
+    wait_until("all is freed", || rack.used_bytes("memory") + total(&rack, "spilled_bytes") == 0);
+}
+
+#[test]
+fn repair_that_lacks_room_says_so_and_ends_when_room_appears() {
+    let rack = Rack::up("--memory 4 --node-memory 128M --node-spill 0");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, PLENTY);
+    let admitted = rack.json("status")["reservable_bytes"].as_u64().unwrap() / MIB;
+    let all: Vec<_> = (0..admitted).map(|index| mebibyte(index, 1, false)).collect();
+    write(&job, &all).unwrap();
+    lose(&rack, "memory-0");
+    rack.wait_until_replicated();
+    lose(&rack, "memory-1");
+    wait_until("it says what it lacks", || {
+        rack.json("status")["problems"].to_string().contains("lacks room for")
+    });
+    assert_right(&compute, &job, &all);
+    ["memory-2", "memory-3"].into_iter().for_each(|node| assert_within_capacity(&rack, node));
+
+    let more: Vec<_> = (admitted..admitted + 24).map(|index| mebibyte(index, 1, false)).collect();
+    let waiting: Vec<_> = more.iter().map(|pages| pages.write(&job, SPACE)).collect();
+    ["memory-0", "memory-1"].into_iter().for_each(|node| rack.start(node));
+    waiting.iter().for_each(|outcome| outcome.recv_timeout(PATIENCE).unwrap().unwrap());
+    rack.wait_until_replicated();
+    lose(&rack, "memory-2");
+    assert_right(&compute, &job, &[all, more].concat());
+}
+
+#[test]
+fn a_job_that_can_get_no_room_is_killed_with_the_reason() {
+    const HOG: &str = "import os, sys
+print('started', flush=True); sys.stdin.readline(); kept = [os.urandom(1 << 20) for _ in range(112)]";
+    let rack = Rack::up("--memory 6 --node-memory 96M --node-spill 0");
+    rack.reconfigure(|config| config.grace_seconds = 3);
+    let mut job = rack.spawn("--mem 150M --cache 24M", &["python3", "-c", HOG]);
+    job.read_line();
+    for node in ["memory-0", "memory-1", "memory-2", "memory-3"] {
+        lose(&rack, node);
+        rack.wait_until_replicated();
+    }
+    job.write_line("");
+    let killed = job.finish();
+    assert!(killed.refusal().contains("had no room for its memory"), "{killed:?}");
+    wait_until("the memory is reclaimed", || rack.used_bytes("memory") == 0);
+    rack.shell("--mem 32M", "true");
+}
+
+#[test]
+fn a_job_far_larger_than_all_the_memory_nodes_dram_runs_right() {
+    const CHECKER: &str = "import hashlib, os
+kept = [os.urandom(1 << 20) for _ in range(300)]
+first, second = ([hashlib.md5(block).digest() for block in kept] for _ in range(2))
+print(first == second)";
+    let rack = Rack::up("--memory 3 --node-memory 64M --node-spill 512M");
+    assert_eq!(rack.run("--mem 400M --cache 48M", &["python3", "-c", CHECKER]).succeeded(), "True\n");
+}
