@@ -155,12 +155,6 @@ PROMISE(a_program_cannot_choose_cpus_outside_its_job) {
     FAILS(sched_setaffinity(0, sizeof asked, &asked), EINVAL);
 }
 
-PROMISE(no_core_file_shows_zeros_for_evicted_pages) {
-    CHECK(setrlimit(RLIMIT_CORE, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY}) == 0 && chdir("/tmp") == 0);
-    int status = status_of(IN_CHILD(churn(); abort()));
-    CHECK(WTERMSIG(status) == SIGABRT && access("core", F_OK) != 0);
-}
-
 PROMISE(no_call_changes_memory_unseen) {
     char *a = map(MIB, 0);
     fill(a, MIB, 1);

@@ -12,6 +12,7 @@ use sk_transport::{AsyncLink, AsyncReader, AsyncWriter, Link, Peer};
 use tokio::net::unix::pipe;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::control::ToInit;
 use crate::jobs::{Job, Jobs};
 use crate::service::may_see;
 use crate::streams::Streams;
@@ -65,7 +66,6 @@ pub async fn serve(
     job: Arc<Job>,
     link: AsyncLink,
     Pipes { input, output, error }: Pipes,
-    signals: mpsc::Sender<i32>,
     outcome: oneshot::Receiver<Outcome>,
 ) {
     let (streams, outbox) = Streams::new();
@@ -79,7 +79,7 @@ pub async fn serve(
         job.stop(JobState::Failed, format!("its streams got no thread: {error}"));
     }
     tokio::select! {
-        _ = listen_to_run(reader, &streams, signals) => {}
+        _ = listen_to_run(reader, &streams, &job) => {}
         _ = talk_to_run(writer, outbox, outcome) => {}
     }
     job.stop(JobState::Cancelled, "its `run` command went away".into());
@@ -105,17 +105,13 @@ fn own_thread(
     Ok(wanted)
 }
 
-async fn listen_to_run(
-    mut link: AsyncReader,
-    streams: &Streams,
-    signals: mpsc::Sender<i32>,
-) -> io::Result<()> {
+async fn listen_to_run(mut link: AsyncReader, streams: &Streams, job: &Job) -> io::Result<()> {
     while let Some(message) = link.receive().await? {
         match message {
             ToJob::Stream(Stream::Output | Stream::Error, Flow::Data(_)) => break,
             ToJob::Stream(stream, flow) => streams.handle(stream, flow)?,
-            // The kernel too merges signals that come faster than they are taken.
-            ToJob::Signal(signal) => _ = signals.try_send(signal),
+            ToJob::Signal(signal) => job.tell_init(ToInit::Signal(signal)),
+            ToJob::Resize(size) => job.tell_init(ToInit::Resize(size)),
         }
     }
     Ok(())

@@ -1,5 +1,6 @@
 //! The life of one attempt, from the manager's order to its outcome.
 
+use std::convert::Infallible;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -7,25 +8,24 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use sk_protocol::compute::Attach;
+use sk_protocol::compute::{Attach, WindowSize};
 use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
 use sk_transport::AsyncLink;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use crate::attach::{self, ATTACH_PATIENCE, Pipes};
 use crate::bounds::Bounds;
 use crate::bounds::cgroup::JobGroup;
-use crate::control::{BatchOutput, Launch};
+use crate::control::{BatchOutput, Launch, ToInit};
 use crate::jobs::{Job, Running, Stop};
 use crate::monitor::Monitor;
 use crate::process::InitProcess;
-use crate::program::{describe_job, expand_file_pattern};
+use crate::program::{FileNaming, describe_job};
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::{cache, logs};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
-const WAITING_SIGNALS_MAX: usize = 64;
 /// `run` hears of the end after the manager, so that `jobs` agrees with it. It does not depend on that.
 const MANAGER_PATIENCE: Duration = Duration::from_millis(250);
 
@@ -38,23 +38,25 @@ pub struct Attempt {
 
 /// Where a job's standard streams lead.
 enum Wiring {
-    Attached([OwnedFd; 3]),
+    Attached([OwnedFd; 3], Option<WindowSize>),
     Batch(BatchOutput),
 }
 
 impl Attempt {
     pub async fn run(self, attached: oneshot::Receiver<(Attach, AsyncLink)>) {
-        let (signal_sender, signals) = mpsc::channel(WAITING_SIGNALS_MAX);
         let (tell_run, outcome_for_run) = oneshot::channel();
         let wired = match &self.spec.batch {
             Some(batch) => {
                 drop(attached);
                 Ok((batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
             }
-            None => self.attach(attached, signal_sender, outcome_for_run).await,
+            None => self.attach(attached, outcome_for_run).await,
         };
         let outcome = match wired {
-            Ok((program, wiring)) => self.execute(program, wiring, signals).await,
+            Ok((program, wiring)) => tokio::select! {
+                outcome = self.execute(program, wiring) => outcome,
+                never = self.warn_of_time_limit() => match never {},
+            },
             Err(error) => self.outcome(Err(error), false),
         };
 
@@ -74,22 +76,37 @@ impl Attempt {
         logs::prune_now_and_then(monitor, attempt.job).await;
     }
 
+    async fn warn_of_time_limit(&self) -> Infallible {
+        if let Some((warning, limit)) = self.spec.warning.zip(self.spec.time_limit_seconds) {
+            // Sent at the very start, it would come before the program could catch it.
+            let seconds = limit.checked_sub(warning.seconds_before).filter(|&seconds| seconds > 0);
+            tokio::time::sleep(seconds.map_or(Duration::from_secs(limit) / 2, Duration::from_secs)).await;
+            self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));
+        }
+        std::future::pending().await
+    }
+
     fn batch_output(&self, batch: &Batch) -> BatchOutput {
         let attempt = self.job.node.attempt;
-        let expand =
-            |pattern: &PathBuf| expand_file_pattern(pattern, attempt.job, &self.spec.name, self.array_task);
+        let naming = FileNaming::of_job(
+            attempt.job,
+            &self.spec.name,
+            self.array_task,
+            Some(self.job.node.compute.name),
+        );
+        let expand = |pattern: &PathBuf| naming.expand(pattern);
         BatchOutput {
             log: self.monitor.mounts.logs().join(logs::name_of(attempt)),
             output: batch.output.as_ref().map(expand),
             error: batch.error.as_ref().map(expand),
-            append: attempt.attempt > 0,
+            input: batch.input.as_ref().map(expand),
+            append: batch.append || attempt.attempt > 0,
         }
     }
 
     async fn attach(
         &self,
         attached: oneshot::Receiver<(Attach, AsyncLink)>,
-        signals: mpsc::Sender<i32>,
         outcome: oneshot::Receiver<Outcome>,
     ) -> anyhow::Result<(Program, Wiring)> {
         let (attach, link) = tokio::select! {
@@ -98,14 +115,14 @@ impl Attempt {
             () = tokio::time::sleep(ATTACH_PATIENCE) => anyhow::bail!("its `run` command never attached"),
         };
         let (pipes, job_ends) = Pipes::new(&self.job.node.user, attach.merge_output)?;
-        tokio::spawn(attach::serve(self.job.clone(), link, pipes, signals, outcome));
-        Ok((attach.program, Wiring::Attached(job_ends)))
+        tokio::spawn(attach::serve(self.job.clone(), link, pipes, outcome));
+        Ok((attach.program, Wiring::Attached(job_ends, attach.terminal)))
     }
 
     /// Lends the job a shim, its CPUs, memory and folders, runs it, and takes them back.
-    async fn execute(&self, mut program: Program, wiring: Wiring, signals: mpsc::Receiver<i32>) -> Outcome {
+    async fn execute(&self, mut program: Program, wiring: Wiring) -> Outcome {
         let (monitor, node) = (&self.monitor, &self.job.node);
-        describe_job(&mut program, node, &self.spec.name, self.array_task);
+        describe_job(&mut program, node, &self.spec, self.array_task);
         let Spare { process, socket, init_socket } = match monitor.spares.take().await {
             Ok(spare) => spare,
             Err(error) => return self.outcome(Err(error), false),
@@ -122,9 +139,9 @@ impl Attempt {
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let machine_files = monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone());
-        let (streams, batch) = match wiring {
-            Wiring::Attached(streams) => (streams.into(), None),
-            Wiring::Batch(batch) => (Vec::new(), Some(batch)),
+        let (streams, terminal, batch) = match wiring {
+            Wiring::Attached(streams, terminal) => (streams.into(), terminal, None),
+            Wiring::Batch(batch) => (Vec::new(), None, Some(batch)),
         };
         let start = async {
             let limited = process.group.as_ref().map(|group| group.limit(bounds, &cpus));
@@ -143,6 +160,9 @@ impl Attempt {
                 machine_files: machine_files.path.clone(),
                 mounts: monitor.context.config.mounts.clone(),
                 batch,
+                terminal,
+                script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
+                rack_dir: monitor.context.rack_dir.clone(),
             };
             self.launch(&launch, streams, init_socket, &shim).await
         };
@@ -151,9 +171,8 @@ impl Attempt {
                 init = start => init?,
                 stop = self.job.stopped() => anyhow::bail!(stop.reason),
             };
-            let mut signals = signals;
             tokio::select! {
-                exit = init.run(&self.job, &shim, &mut signals) => exit,
+                exit = init.run(&self.job, &shim) => exit,
                 never = cache::keep_reviewing(&monitor.cache, node, &shim) => match never {},
             }
         };

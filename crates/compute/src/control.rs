@@ -6,7 +6,7 @@
 //!    |<------------------ Forked -|                              | waits
 //!    |   (the shim traces it)     |                              |
 //!    |-- Go --------------------->|----------------------------->| drops privileges, exec
-//!    |-- Signal, Kill ----------->|                              |
+//!    |-- Signal, Terminate, Kill >|                              |
 //!    |<----------------- Exiting -|<-----------------------------| exit
 //!    |<------------------- Ended -| (all others are gone)
 //! ```
@@ -17,13 +17,15 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sk_protocol::job::{Exit, Program, User};
+use sk_protocol::compute::WindowSize;
+use sk_protocol::job::{Exit, Program, Recipients, User};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::bounds::Bounds;
@@ -40,10 +42,15 @@ pub struct Launch {
     pub shared_memory: PathBuf,
     /// The folder of files that describe its machine.
     pub machine_files: PathBuf,
+    /// The folder with the rack's credentials, which the image shows as empty.
+    pub rack_dir: PathBuf,
     /// Rack folders, by the path at which the job also sees them.
     pub mounts: BTreeMap<PathBuf, PathBuf>,
     /// Without this, the monitor has sent the three standard streams.
     pub batch: Option<BatchOutput>,
+    /// Pid 1 keeps those streams, and gives the job a terminal that leads to them.
+    pub terminal: Option<WindowSize>,
+    pub script: Option<Bytes>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,14 +59,20 @@ pub struct BatchOutput {
     /// As the job sees them.
     pub output: Option<PathBuf>,
     pub error: Option<PathBuf>,
-    /// Keep what earlier attempts wrote to these files.
+    pub input: Option<PathBuf>,
+    /// Keep what is in the output files, such as what earlier attempts wrote.
     pub append: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToInit {
     Go,
+    /// One that `run` has caught.
     Signal(i32),
+    SignalTo(Recipients, i32),
+    Resize(WindowSize),
+    /// Send every process `SIGTERM`, and wait for all of them. The reason is as for `Kill`.
+    Terminate(String),
     /// Kill every process, and give a batch job's standard error the reason.
     Kill(String),
 }

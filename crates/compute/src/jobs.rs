@@ -11,9 +11,12 @@ use sk_protocol::compute::Attach;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobReport, JobState, VirtualNode};
 use sk_transport::AsyncLink;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::control::ToInit;
 use crate::shim::Shim;
+
+const WAITING_MESSAGES_MAX: usize = 64;
 
 /// Why the rack ends a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,11 +30,16 @@ pub struct Job {
     /// Taken by the first `run` command that attaches.
     pub attach: Mutex<Option<oneshot::Sender<(Attach, AsyncLink)>>>,
     pub running: OnceLock<Running>,
+    /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
+    pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
+    to_init: mpsc::Sender<ToInit>,
     fate: watch::Sender<Fate>,
 }
 
 #[derive(Default)]
 struct Fate {
+    /// The job has been asked to end, and is not yet being killed.
+    termination: Option<Stop>,
     stop: Option<Stop>,
     has_exited: bool,
 }
@@ -50,8 +58,11 @@ impl Running {
 
 impl Job {
     pub fn new(node: VirtualNode, attach: oneshot::Sender<(Attach, AsyncLink)>) -> Self {
+        let (to_init, for_init) = mpsc::channel(WAITING_MESSAGES_MAX);
         Self {
             node,
+            for_init: for_init.into(),
+            to_init,
             attach: Mutex::new(Some(attach)),
             running: OnceLock::new(),
             fate: watch::Sender::default(),
@@ -59,22 +70,51 @@ impl Job {
     }
 
     /// Goes by this machine's monotonic clock, so it needs no manager, and no clock that is set can cut it short.
-    pub fn limit_time(self: &Arc<Self>, limit: Duration) {
+    pub fn limit_time(self: &Arc<Self>, limit: Duration, kill_wait: Duration) {
         let (job, mut fate) = (Arc::downgrade(self), self.fate.subscribe());
         tokio::spawn(async move {
             if tokio::time::timeout(limit, fate.wait_for(|fate| fate.has_exited)).await.is_err()
                 && let Some(job) = job.upgrade()
             {
-                job.stop(JobState::Timeout, "it reached its time limit; ask for more with --time".into());
+                let reason = "it reached its time limit; ask for more with --time".into();
+                job.terminate(Stop { state: JobState::Timeout, reason }, kill_wait);
             }
         });
     }
 
-    /// The first reason stands. Any thread may call this.
+    /// The kernel too merges signals that come faster than they are taken.
+    pub fn tell_init(&self, message: ToInit) {
+        _ = self.to_init.try_send(message);
+    }
+
+    /// Gives a job that has begun to run `kill_wait` to end by itself, and then stops it.
+    pub fn terminate(self: &Arc<Self>, stop: Stop, kill_wait: Duration) {
+        if self.running.get().is_none() {
+            return self.stop(stop.state, stop.reason);
+        }
+        self.fate.send_modify(|fate| {
+            if fate.stop.is_none() {
+                fate.termination.get_or_insert(stop.clone());
+            }
+        });
+        let job = Arc::downgrade(self);
+        tokio::spawn(async move {
+            tokio::time::sleep(kill_wait).await;
+            job.upgrade().inspect(|job| job.stop(stop.state, stop.reason));
+        });
+    }
+
+    pub async fn terminated(&self) -> Stop {
+        let mut fate = self.fate.subscribe();
+        let fate = fate.wait_for(|fate| fate.termination.is_some()).await;
+        fate.ok().and_then(|fate| fate.termination.clone()).expect("the sender is this job's own")
+    }
+
+    /// Kills the job at once. The first reason stands. Any thread may call this.
     pub fn stop(&self, state: JobState, reason: String) {
         self.fate.send_modify(|fate| {
             if !(fate.has_exited && state == JobState::Failed) {
-                fate.stop.get_or_insert(Stop { state, reason });
+                fate.stop.get_or_insert(fate.termination.clone().unwrap_or(Stop { state, reason }));
             }
         });
     }
@@ -89,7 +129,8 @@ impl Job {
     }
 
     pub fn stop_reason(&self) -> Option<Stop> {
-        self.fate.borrow().stop.clone()
+        let fate = self.fate.borrow();
+        fate.stop.clone().or_else(|| fate.termination.clone())
     }
 
     pub async fn stopped(&self) -> Stop {

@@ -28,7 +28,7 @@ use std::io;
 
 pub use bounds::cgroup::delegated_cgroup;
 pub use monitor::run;
-pub use program::{expand_file_pattern, inherit_from_caller};
+pub use program::{FileNaming, inherit_from_caller};
 pub use shim::job_shim;
 use sk_protocol::job::User;
 

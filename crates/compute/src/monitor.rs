@@ -23,7 +23,7 @@ use crate::bounds::Bounds;
 use crate::bounds::cgroup::Cgroups;
 use crate::cache::NodeCache;
 use crate::cpus::CpuPool;
-use crate::jobs::{Job, Jobs};
+use crate::jobs::{Job, Jobs, Stop};
 use crate::machine_files::MachineFiles;
 use crate::sandbox::{MACHINE_FILES_DIR, STORAGE_DIR, Sandbox, image};
 use crate::shim::{Setup, Spares};
@@ -96,11 +96,12 @@ impl Monitor {
         let jobs = Arc::new(Jobs::default());
 
         let (for_mount, secrets) = (files.clone(), secret_folders(&context));
-        let runtime = tokio::runtime::Handle::current();
+        let (runtime, binary) = (tokio::runtime::Handle::current(), image::own_binary());
         let build = move || {
             let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
             let machine_files = MachineFiles::mount(Path::new(MACHINE_FILES_DIR), runtime)?;
-            let relay = image::build(&config, &secrets).context("cannot build the jobs' system image")?;
+            let relay =
+                image::build(&config, &secrets, binary).context("cannot build the jobs' system image")?;
             relay.set_nonblocking(true)?;
             anyhow::Ok((mounts, machine_files, relay))
         };
@@ -141,6 +142,7 @@ impl Monitor {
     }
 
     async fn follow_orders(self: &Arc<Self>) {
+        let kill_wait = Duration::from_secs(self.context.config.kill_wait_seconds);
         let mut orders = self.membership.manager().orders(self.membership.id());
         loop {
             match orders.next().await {
@@ -149,12 +151,12 @@ impl Monitor {
                     let job = Arc::new(Job::new(virtual_node, attach));
                     if self.jobs.add(job.clone()) {
                         spec.time_limit_seconds
-                            .inspect(|&seconds| job.limit_time(Duration::from_secs(seconds)));
+                            .inspect(|&seconds| job.limit_time(Duration::from_secs(seconds), kill_wait));
                         tokio::spawn(Attempt { monitor: self.clone(), job, spec, array_task }.run(attached));
                     }
                 }
                 Order::Stop { attempt, state, reason } => {
-                    self.jobs.get(attempt).inspect(|job| job.stop(state, reason));
+                    self.jobs.get(attempt).inspect(|job| job.terminate(Stop { state, reason }, kill_wait));
                 }
             }
         }

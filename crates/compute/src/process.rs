@@ -7,10 +7,10 @@ use anyhow::{Context, bail};
 use sk_protocol::job::{Exit, obituary};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 
 use crate::control::{self, FromInit, Launch, ToInit};
-use crate::jobs::Job;
+use crate::jobs::{Job, Stop};
 use crate::shim::Shim;
 
 /// Pid 1 is asked first, so that it can save a batch job's last output. It may be stuck on that, though.
@@ -39,22 +39,21 @@ impl InitProcess {
     }
 
     /// Lets the program go, and passes on signals and the job's stop until it has ended.
-    pub async fn run(
-        &mut self,
-        job: &Job,
-        shim: &Shim,
-        signals: &mut mpsc::Receiver<i32>,
-    ) -> anyhow::Result<Exit> {
+    pub async fn run(&mut self, job: &Job, shim: &Shim) -> anyhow::Result<Exit> {
         let (mut from_init, mut to_init) = self.control.split();
         let has_no_reason = Notify::new();
         let forward = async {
-            let mut message = ToInit::Go;
+            let last_words = |stop: Stop| obituary(job.node.attempt.job, Exit::KILLED, &stop.reason);
+            let (mut message, mut waiting) = (ToInit::Go, job.for_init.lock().await);
+            let mut is_terminating = false;
             while to_init.write_all(&control::encode(&message)).await.is_ok() {
                 message = tokio::select! {
-                    Some(signal) = signals.recv() => ToInit::Signal(signal),
-                    stop = job.stopped(), if !matches!(message, ToInit::Kill(_)) => {
-                        ToInit::Kill(obituary(job.node.attempt.job, Exit::KILLED, &stop.reason))
+                    Some(message) = waiting.recv() => message,
+                    stop = job.terminated(), if !is_terminating => {
+                        is_terminating = true;
+                        ToInit::Terminate(last_words(stop))
                     }
+                    stop = job.stopped(), if !matches!(message, ToInit::Kill(_)) => ToInit::Kill(last_words(stop)),
                     () = has_no_reason.notified() => ToInit::Go,
                 };
             }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::Mode;
 use rustix::process::Resource;
-use sk_protocol::ids::JobId;
-use sk_protocol::job::{ArrayTask, Limit, Program, VirtualNode};
+use sk_protocol::ids::{JobId, NodeName};
+use sk_protocol::job::{ArrayTask, DEFAULT_PARTITION, JobSpec, Limit, Program, Tasks, VirtualNode};
 
 pub const LIMITS: [(Limit, Resource); 5] = [
     (Limit::CoreSize, Resource::Core),
@@ -34,22 +34,52 @@ pub fn inherit_from_caller() -> Program {
 }
 
 /// Tells the job who it is, under our names and under Slurm's, which scripts already use.
-pub fn describe_job(program: &mut Program, node: &VirtualNode, name: &str, task: Option<ArrayTask>) {
+pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, task: Option<ArrayTask>) {
+    let text = |value: &dyn ToString| Some(value.to_string());
+    let (id, name, cpus) = (node.attempt.job, node.compute.name, node.resources.cpus);
+    let tasks = spec.tasks.unwrap_or(Tasks::one(cpus));
+    let indexes = spec.batch.as_ref().and_then(|batch| batch.array.as_ref()).map(|array| &array.indexes);
+    let step = |indexes: &Vec<u32>| indexes.get(1).map_or(1, |second| second.abs_diff(indexes[0]));
     let facts = [
-        ("JOB_ID", Some(node.attempt.job.to_string())),
-        ("JOB_NAME", Some(name.replace('\0', ""))),
-        ("JOB_NODELIST", Some(node.compute.name.to_string())),
-        ("CPUS_PER_TASK", Some(node.resources.cpus.to_string())),
-        ("MEM_PER_NODE", Some((node.resources.memory.0 >> 20).to_string())),
+        ("JOB_ID", text(&id)),
+        ("JOB_NAME", text(&spec.name)),
+        ("JOB_NODELIST", text(&name)),
+        ("JOB_NUM_NODES", text(&tasks.nodes)),
+        ("NTASKS", text(&tasks.count)),
+        ("CPUS_PER_TASK", text(&tasks.cpus_each)),
+        ("CPUS_ON_NODE", text(&cpus)),
+        ("MEM_PER_NODE", text(&(node.resources.memory.0 >> 20))),
         ("RESTART_COUNT", (node.attempt.attempt > 0).then(|| node.attempt.attempt.to_string())),
         ("ARRAY_JOB_ID", task.map(|task| task.array.to_string())),
         ("ARRAY_TASK_ID", task.map(|task| task.index.to_string())),
+        ("ARRAY_TASK_COUNT", indexes.map(|indexes| indexes.len().to_string())),
+    ];
+    let only_slurms = [
+        ("SLURM_JOBID", text(&id)),
+        ("SLURM_NODELIST", text(&name)),
+        ("SLURMD_NODENAME", text(&name)),
+        ("SLURM_NNODES", text(&tasks.nodes)),
+        ("SLURM_NPROCS", text(&tasks.count)),
+        ("SLURM_JOB_CPUS_PER_NODE", text(&cpus)),
+        ("SLURM_JOB_UID", text(&node.user.uid)),
+        ("SLURM_JOB_PARTITION", spec.labels.partition.clone().or(text(&DEFAULT_PARTITION))),
+        ("SLURM_JOB_ACCOUNT", spec.labels.account.clone()),
+        ("SLURM_CLUSTER_NAME", text(&"splitkernel")),
+        ("SLURM_PROCID", text(&0)),
+        ("SLURM_LOCALID", text(&0)),
+        ("SLURM_NODEID", text(&0)),
+        ("SLURM_STEP_ID", None),
+        ("SLURM_STEPID", None),
+        ("SLURM_ARRAY_TASK_MIN", indexes.and_then(|indexes| indexes.iter().min()).map(u32::to_string)),
+        ("SLURM_ARRAY_TASK_MAX", indexes.and_then(|indexes| indexes.iter().max()).map(u32::to_string)),
+        ("SLURM_ARRAY_TASK_STEP", indexes.map(|indexes| step(indexes).to_string())),
     ];
     for (fact, value) in facts {
-        for key in ["SPLITKERNEL", "SLURM"].map(|prefix| OsString::from(format!("{prefix}_{fact}"))) {
-            program.environment.retain(|(other, _)| *other != key);
-            program.environment.extend(value.clone().map(|value| (key, value.into())));
-        }
+        program.set_variable(&format!("SPLITKERNEL_{fact}"), value.as_ref().map(|it| it.replace('\0', "")));
+        program.set_variable(&format!("SLURM_{fact}"), value.map(|value| value.replace('\0', "")));
+    }
+    for (key, value) in only_slurms {
+        program.set_variable(key, value.map(|value| value.replace('\0', "")));
     }
     // The caller's own temporary folder is not in the job's `/tmp`, and anywhere else is read-only.
     program.environment.retain(|(key, value)| key != "TMPDIR" || !is_below_host_tmp(Path::new(value)));
@@ -59,27 +89,56 @@ fn is_below_host_tmp(path: &Path) -> bool {
     ["/tmp", "/var/tmp", "/run"].iter().any(|tmp| path.starts_with(tmp)) && path != Path::new("/tmp")
 }
 
-/// Fills in `sbatch`'s `%j`, `%x`, `%A`, `%a` and `%%`. A width, as in `%3a`, pads with zeros.
-pub fn expand_file_pattern(pattern: &Path, job: JobId, name: &str, task: Option<ArrayTask>) -> PathBuf {
-    let mut expanded = Vec::new();
-    let mut rest = pattern.as_os_str().as_bytes();
-    while let Some(at) = rest.iter().position(|&byte| byte == b'%') {
-        expanded.extend(&rest[..at]);
-        let digits = rest[at + 1..].iter().take(2).take_while(|byte| byte.is_ascii_digit()).count();
-        let width = String::from_utf8_lossy(&rest[at + 1..][..digits]).parse().unwrap_or(0);
-        let (text, length) = match rest.get(at + 1 + digits) {
-            Some(b'j' | b'J') => (format!("{job:0width$}"), digits + 2),
-            Some(b'A') => (format!("{:0width$}", task.map_or(job, |task| task.array)), digits + 2),
-            Some(b'a') => (format!("{:0width$}", task.map_or(0, |task| task.index)), digits + 2),
-            Some(b'x') => (name.replace('/', "_"), digits + 2),
-            Some(b'%') => ("%".into(), digits + 2),
-            _ => ("%".into(), 1),
-        };
-        expanded.extend(text.bytes());
-        rest = &rest[at + length..];
+/// What the letters in the name of an output file stand for.
+#[derive(Clone, Copy)]
+pub struct FileNaming<'a> {
+    job: JobId,
+    name: &'a str,
+    array_task: Option<ArrayTask>,
+    node: Option<NodeName>,
+    /// The rest is for the tasks of `srun`.
+    pub step: Option<u32>,
+    pub node_number: u32,
+    pub rank: u32,
+}
+
+impl<'a> FileNaming<'a> {
+    pub fn of_job(job: JobId, name: &'a str, array_task: Option<ArrayTask>, node: Option<NodeName>) -> Self {
+        Self { job, name, array_task, node, step: None, node_number: 0, rank: 0 }
     }
-    expanded.extend(rest);
-    OsString::from_vec(expanded).into()
+
+    /// Fills in `%j` and its kin, as in sbatch(1). A width, as in `%3a`, pads with zeros.
+    pub fn expand(&self, pattern: &Path) -> PathBuf {
+        let mut expanded = Vec::new();
+        let mut rest = pattern.as_os_str().as_bytes();
+        while let Some(at) = rest.iter().position(|&byte| byte == b'%') {
+            expanded.extend(&rest[..at]);
+            let digits = rest[at + 1..].iter().take(2).take_while(|byte| byte.is_ascii_digit()).count();
+            let width = String::from_utf8_lossy(&rest[at + 1..][..digits]).parse().unwrap_or(0);
+            let value = rest.get(at + 1 + digits).and_then(|&letter| self.value_of(letter, width));
+            rest = &rest[at + if value.is_some() { digits + 2 } else { 1 }..];
+            expanded.extend(value.as_deref().unwrap_or("%").bytes());
+        }
+        expanded.extend(rest);
+        OsString::from_vec(expanded).into()
+    }
+
+    fn value_of(&self, letter: u8, width: usize) -> Option<String> {
+        let Self { job, array_task, step, .. } = *self;
+        Some(match (letter, step) {
+            (b'J', Some(step)) => format!("{job:0width$}.{step}"),
+            (b'j' | b'J', _) => format!("{job:0width$}"),
+            (b'A', _) => format!("{:0width$}", array_task.map_or(job, |task| task.array)),
+            (b'a', _) => format!("{:0width$}", array_task.map_or(0, |task| task.index)),
+            (b's', _) => step.map_or("batch".into(), |step| format!("{step:0width$}")),
+            (b'n', _) => format!("{:0width$}", self.node_number),
+            (b't', _) => format!("{:0width$}", self.rank),
+            (b'N', _) => self.node?.to_string(),
+            (b'x', _) => self.name.replace('/', "_"),
+            (b'%', _) => "%".into(),
+            _ => return None,
+        })
+    }
 }
 
 #[cfg(test)]
@@ -89,7 +148,8 @@ mod tests {
     #[test]
     fn file_patterns_expand_as_under_slurm() {
         let task = Some(ArrayTask { array: JobId(40), index: 7 });
-        let expand = |pattern: &str| expand_file_pattern(pattern.as_ref(), JobId(42), "a/b", task);
+        let expand =
+            |pattern: &str| FileNaming::of_job(JobId(42), "a/b", task, None).expand(pattern.as_ref());
         assert_eq!(expand("out/%x-%j.txt"), Path::new("out/a_b-42.txt"));
         assert_eq!(expand("%A_%3a"), Path::new("40_007"));
         assert_eq!(expand("100%% %q %"), Path::new("100% %q %"));

@@ -7,6 +7,7 @@ use sk_protocol::ids::{AttemptId, JobId};
 use sk_transport::Peer;
 use tokio::task::JoinSet;
 
+use crate::control::ToInit;
 use crate::jobs::Job;
 use crate::logs;
 use crate::monitor::Monitor;
@@ -32,6 +33,15 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
         }
         Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
         Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
+        Request::Signal { .. } if peer.node().is_some() => {
+            Err("a node's credential cannot signal jobs".into())
+        }
+        Request::Signal { attempt, signal, recipients } => {
+            let job = visible_jobs().find(|job| job.node.attempt == attempt);
+            let job = job.ok_or_else(|| format!("no job {} of yours runs on this node", attempt.job))?;
+            job.tell_init(ToInit::SignalTo(recipients, signal));
+            Ok(Response::Signalled)
+        }
     }
 }
 

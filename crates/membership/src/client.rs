@@ -58,7 +58,8 @@ impl ManagerClient {
 
     /// For an array, gives its first task.
     pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo, ManagerError> {
-        let request = Request::Submit { token: Token(rand::random()), age: Duration::ZERO, spec };
+        let request =
+            Request::Submit { token: Token(rand::random()), age: Duration::ZERO, spec: spec.into() };
         ask!(self, request, Response::Job(job) => *job)
     }
 
@@ -86,6 +87,10 @@ impl ManagerClient {
     /// Spares the rest of the array, also if this is its first task.
     pub async fn cancel_task(&self, job: JobId) -> Result<(), ManagerError> {
         ask!(self, Request::CancelTask { job, uid: self.uid }, Response::Done => ())
+    }
+
+    pub async fn requeue(&self, attempt: AttemptId) -> Result<(), ManagerError> {
+        ask!(self, Request::Requeue { attempt, uid: self.uid }, Response::Done => ())
     }
 
     pub async fn jobs(&self, mut filter: JobFilter) -> Result<Vec<JobInfo>, ManagerError> {

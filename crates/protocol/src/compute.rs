@@ -4,12 +4,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{AttemptId, JobId};
-use crate::job::{JobReport, Outcome, Program};
+use crate::job::{JobReport, Outcome, Program, Recipients};
 use crate::rpc::{Rpc, Service};
 
 /// Where a job finds the rack's configuration, and the socket through which its monitor speaks for it.
 pub const JOB_RACK_DIR: &str = "/run/splitkernel-job";
 pub const RELAY_SOCKET: &str = "relay.sock";
+/// Where a job finds its node's binary, as `splitkernel` and under each of Slurm's names.
+pub const JOB_COMMANDS_DIR: &str = "/run/splitkernel-bin";
+pub const SLURM_COMMANDS: [&str; 7] = ["sacct", "sbatch", "scancel", "scontrol", "sinfo", "squeue", "srun"];
+pub const SCRIPT_PATH: &str = "/run/splitkernel-job/script/slurm_script";
 
 /// The service of the link between `run` and its job. `run` sends an [`Attach`] and then [`ToJob`]s, and
 /// gets [`FromJob`]s. The job is cancelled when the link closes.
@@ -26,6 +30,14 @@ pub struct Attach {
     pub program: Program,
     /// Both output streams lead to one place, so the job gets one pipe and their order is kept.
     pub merge_output: bool,
+    /// The job gets a terminal of this size in place of pipes.
+    pub terminal: Option<WindowSize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowSize {
+    pub rows: u16,
+    pub columns: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +62,7 @@ pub enum Flow {
 pub enum ToJob {
     Stream(Stream, Flow),
     Signal(i32),
+    Resize(WindowSize),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +92,15 @@ pub enum Request {
     /// Figures for the jobs that run on this node.
     LiveJobs,
     /// The next piece of a batch job's log. Logs are on storage nodes, so any compute node can answer.
-    ReadLog { attempt: AttemptId, offset: u64 },
+    ReadLog {
+        attempt: AttemptId,
+        offset: u64,
+    },
+    Signal {
+        attempt: AttemptId,
+        signal: i32,
+        recipients: Recipients,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,6 +109,7 @@ pub enum Response {
     LiveJobs(Vec<LiveJob>),
     /// Empty at the end of the log, and if there is none yet.
     Log(Bytes),
+    Signalled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,11 +1,12 @@
 //! Jobs: what is asked for, what is granted, and how it went.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{AttemptId, JobId, NodeId, NodeName};
@@ -30,7 +31,7 @@ pub struct User {
     pub groups: Vec<u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Resources {
     pub cpus: u32,
     /// The reservation, and the RAM that the job sees.
@@ -38,6 +39,7 @@ pub struct Resources {
     /// Pins the most that the compute node holds. Without it the node decides.
     pub cache: Option<ByteSize>,
     pub node: Option<NodeName>,
+    pub excluded: Vec<NodeName>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,10 +49,24 @@ pub struct Program {
     pub directory: PathBuf,
     /// If not, a job that cannot see the directory starts in `/tmp`.
     pub directory_is_required: bool,
+    /// Where the caller has the rack's files. The job gets a link there, since scripts hold such paths.
+    pub files_alias: Option<PathBuf>,
     pub umask: u32,
     /// As under `nohup`. Bit 0 is signal 1.
     pub ignored_signals: u64,
     pub limits: Vec<(Limit, u64)>,
+}
+
+impl Program {
+    pub fn variable(&self, key: &str) -> Option<&OsStr> {
+        self.environment.iter().find(|(other, _)| other == key).map(|(_, value)| &**value)
+    }
+
+    /// With `None`, removes it.
+    pub fn set_variable(&mut self, key: &str, value: Option<impl Into<OsString>>) {
+        self.environment.retain(|(other, _)| other != key);
+        self.environment.extend(value.map(|value| (key.into(), value.into())));
+    }
 }
 
 /// The soft limits that a job takes over from its caller.
@@ -71,20 +87,119 @@ pub struct JobSpec {
     pub user: User,
     pub resources: Resources,
     pub time_limit_seconds: Option<u64>,
-    /// The job starts once all of these have completed. An array's id stands for all its tasks.
-    pub after_ok: Vec<JobId>,
+    pub warning: Option<Warning>,
+    pub dependency: Dependency,
+    /// Without this, the job is one task with all its CPUs.
+    pub tasks: Option<Tasks>,
+    pub labels: Labels,
     /// The job from inside which this one was started. It lends its CPUs, since it is likely to wait.
     pub parent: Option<JobId>,
     /// An attached job has none: its `run` command gives the program to the compute node itself.
     pub batch: Option<Batch>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+impl JobSpec {
+    /// An attached job that waits for nothing.
+    pub fn new(name: String, user: User, resources: Resources) -> Self {
+        let (time_limit_seconds, warning, dependency, tasks, labels, parent, batch) = Default::default();
+        Self { name, user, resources, time_limit_seconds, warning, dependency, tasks, labels, parent, batch }
+    }
+}
+
+/// A signal that tells a job that its time limit is near.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Warning {
+    pub signal: i32,
+    pub recipients: Recipients,
+    pub seconds_before: u64,
+}
+
+/// Which of a job's processes get a signal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recipients {
+    FirstProcess,
+    /// The tasks that `srun` has started.
+    Steps,
+    All,
+}
+
+/// What must happen to other jobs before this one starts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dependency {
+    pub conditions: Vec<Condition>,
+    /// One of the conditions is enough.
+    pub any: bool,
+    /// The user's earlier jobs of the same name must have ended too.
+    pub singleton: bool,
+    /// Each task also waits for the success of the task with its index in this array.
+    pub corresponding: Option<JobId>,
+    /// A job that can never start is refused at submission, and not accepted and cancelled.
+    pub refuse_if_hopeless: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Condition {
+    pub job: JobId,
+    /// Otherwise an array's id stands for all its tasks.
+    pub task_only: bool,
+    pub must: Milestone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Milestone {
+    Start,
+    End,
+    Succeed,
+    Fail,
+}
+
+impl fmt::Display for Milestone {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Start => "start",
+            Self::End => "end",
+            Self::Succeed => "succeed",
+            Self::Fail => "fail",
+        })
+    }
+}
+
+/// What `srun` starts inside a job unless it is told otherwise. The job's own resources are the first node's share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tasks {
+    pub count: u32,
+    pub nodes: u32,
+    pub cpus_each: u32,
+}
+
+impl Tasks {
+    pub fn one(cpus_each: u32) -> Self {
+        Self { count: 1, nodes: 1, cpus_each }
+    }
+}
+
+/// The rack is one partition, whatever name a job gives.
+pub const DEFAULT_PARTITION: &str = "rack";
+
+/// Words that are kept and shown, and that decide nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Labels {
+    pub partition: Option<String>,
+    pub account: Option<String>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub program: Program,
+    /// A copy made at submission, which the job finds at [`SCRIPT_PATH`](crate::compute::SCRIPT_PATH).
+    pub script: Option<Bytes>,
     /// Patterns for the files that take the standard streams. The compute node expands them.
     pub output: Option<PathBuf>,
     pub error: Option<PathBuf>,
+    pub input: Option<PathBuf>,
+    /// Keep what those files hold already.
+    pub append: bool,
     /// Run again, a limited number of times, if a node fails.
     pub requeue: bool,
     pub array: Option<Array>,
@@ -168,6 +283,14 @@ pub fn obituary(job: JobId, exit: Exit, reason: &str) -> String {
     format!("job {job} {}: {reason}", if exit == Exit::KILLED { "was killed" } else { "failed" })
 }
 
+pub fn unseen_directory_warning(directory: &Path) -> String {
+    format!(
+        "warning: the job cannot see {}, so it starts in its private /tmp, and what it leaves there is lost; \
+         use -D with a folder of the rack's",
+        directory.display()
+    )
+}
+
 impl Outcome {
     pub fn killed(state: JobState, reason: impl Into<String>) -> Self {
         Self { state, exit: Exit::KILLED, reason: Some(reason.into()), report: None }
@@ -182,12 +305,16 @@ pub struct JobInfo {
     pub name: String,
     pub uid: u32,
     pub resources: Resources,
+    pub time_limit_seconds: Option<u64>,
+    pub tasks: Option<Tasks>,
+    pub labels: Labels,
     pub array_task: Option<ArrayTask>,
     /// Where a batch job's output goes. The program itself is not told.
     pub output: Option<OutputFiles>,
     pub state: JobState,
     /// Why it waits, or why the rack ended it.
     pub reason: Option<String>,
+    pub hold: Option<Hold>,
     /// Where it runs or ran, and that node's address.
     pub compute: Option<(NodeId, String)>,
     pub exit: Option<Exit>,
@@ -195,6 +322,13 @@ pub struct JobInfo {
     pub submitted: Timestamp,
     pub started: Option<Timestamp>,
     pub ended: Option<Timestamp>,
+}
+
+/// What keeps a pending job from starting even if there is room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hold {
+    Dependency,
+    ArrayLimit,
 }
 
 /// A [`Batch`]'s patterns, and the directory that they are relative to.
@@ -210,7 +344,7 @@ pub struct OutputFiles {
 pub enum Order {
     /// The node must answer every start with an [`Outcome`], also if no `run` command ever attaches.
     Start { virtual_node: VirtualNode, spec: Arc<JobSpec>, array_task: Option<ArrayTask> },
-    /// The job was cancelled or ran out of time. The attempt may have ended already.
+    /// The job was cancelled or requeued, and gets `SIGTERM` first. The attempt may have ended already.
     Stop { attempt: AttemptId, state: JobState, reason: String },
 }
 

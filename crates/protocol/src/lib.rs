@@ -18,4 +18,5 @@ pub mod view;
 /// 1. The first.
 /// 2. The names in a job's `/tmp` reach the names group in batches.
 /// 3. Page digests are GMAC, under a key of 128 bits.
-pub const VERSION: u32 = 3;
+/// 4. Jobs have scripts, tasks, terminals and more kinds of dependency.
+pub const VERSION: u32 = 4;

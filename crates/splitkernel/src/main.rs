@@ -7,12 +7,15 @@ mod job;
 mod logging;
 mod output;
 mod rack;
+mod users;
 
-use std::path::PathBuf;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
 use clap::error::ErrorKind;
+use sk_protocol::compute::SLURM_COMMANDS;
 
 use crate::commands::Command;
 use crate::rack::Rack;
@@ -42,7 +45,7 @@ fn main() -> ExitCode {
         logging::start();
         sk_compute::job_shim();
     }
-    let arguments = match Arguments::try_parse() {
+    let arguments = match Arguments::try_parse_from(command_line()) {
         Ok(arguments) => arguments,
         Err(error) => return refuse_usage(&error),
     };
@@ -55,18 +58,37 @@ fn main() -> ExitCode {
     outcome.unwrap_or_else(|error| fail(&format!("{error:#}"), FAILURE))
 }
 
+/// Called by one of Slurm's names, as `sbatch`, this binary does what `splitkernel sbatch` does.
+fn command_line() -> Vec<OsString> {
+    let mut words: Vec<_> = std::env::args_os().collect();
+    let name = words.first().and_then(|path| Path::new(path).file_name());
+    if let Some(command) =
+        SLURM_COMMANDS.into_iter().find(|command| name.is_some_and(|name| name == *command))
+    {
+        words.splice(..1, ["splitkernel".into(), command.into()]);
+    }
+    words
+}
+
 fn refuse_usage(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
     }
+    fail(&format!("{} (see --help)", complaint_of(error)), BAD_USAGE)
+}
+
+/// In one line.
+fn complaint_of(error: &clap::Error) -> String {
     let text = error.to_string();
     let complaint: Vec<_> = text.lines().take_while(|line| !line.is_empty()).map(str::trim).collect();
-    fail(&format!("{} (see --help)", complaint.join(" ").trim_start_matches("error: ")), BAD_USAGE)
+    complaint.join(" ").trim_start_matches("error: ").into()
 }
 
 fn fail(message: &str, code: u8) -> ExitCode {
     output::notice(message);
-    let lenient = <Arguments as clap::CommandFactory>::command().ignore_errors(true).try_get_matches();
+    let lenient = <Arguments as clap::CommandFactory>::command()
+        .ignore_errors(true)
+        .try_get_matches_from(command_line());
     let is_run = lenient.is_ok_and(|matches| matches.subcommand_name() == Some("run"));
     ExitCode::from(if is_run { COULD_NOT_RUN } else { code })
 }

@@ -14,6 +14,7 @@
 
 mod addresses;
 mod call;
+mod core_file;
 mod exit_words;
 mod filter;
 mod inject;

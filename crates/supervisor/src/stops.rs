@@ -28,6 +28,11 @@ impl Stops {
         }
     }
 
+    /// The same, without waiting.
+    pub fn ready(&mut self) -> io::Result<Option<(Tracee, Stop)>> {
+        self.backlog.pop_front().map_or_else(|| ptrace::wait(None, false), |stop| Ok(Some(stop)))
+    }
+
     /// The stop of one thread, if it has one that [`Stops::next`] has not come to.
     pub fn overlooked(&mut self, tracee: Tracee) -> Option<Stop> {
         let is_queued = self.backlog.iter().any(|(other, _)| *other == tracee);

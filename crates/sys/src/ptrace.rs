@@ -16,6 +16,7 @@ use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 const NS_GET_PID_FROM_PIDNS: libc::Ioctl = 0x8004_b706;
 const NS_GET_PID_IN_PIDNS: libc::Ioctl = 0x8004_b708;
+const REGISTER_SET_BYTES_MAX: usize = 64 << 10;
 
 /// A traced thread, by its id in the tracer's pid namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -125,6 +126,21 @@ impl Tracee {
         check(unsafe { libc::ptrace(libc::PTRACE_SETREGS, self.0, 0usize, registers) }).map(drop)
     }
 
+    /// The registers that the note of this `kind` holds in a core file.
+    pub fn register_set(self, kind: u32) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0u8; REGISTER_SET_BYTES_MAX];
+        let mut vector = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };
+        // SAFETY: this request fills at most the vector's length, and then sets that to what it filled.
+        check(unsafe { libc::ptrace(libc::PTRACE_GETREGSET, self.0, kind as usize, &raw mut vector) })?;
+        bytes.truncate(vector.iov_len);
+        Ok(bytes)
+    }
+
+    /// At a [`Stop::Exiting`]: its status, as `waitpid` will give it.
+    pub fn exit_status(self) -> io::Result<i32> {
+        self.event_subject().map(|message| message.0)
+    }
+
     pub fn event_subject(self) -> io::Result<Tracee> {
         // SAFETY: this request fills an unsigned long.
         unsafe { self.get::<u64>(libc::PTRACE_GETEVENTMSG, 0) }.map(|id| Tracee(id as i32))
@@ -155,7 +171,8 @@ impl Tracee {
         check(unsafe { libc::ptrace(libc::PTRACE_SETSIGINFO, self.0, 0usize, &information) }).map(drop)
     }
 
-    fn signal_information(self) -> io::Result<[u64; 16]> {
+    /// At a [`Stop::Signal`]: its `siginfo_t`.
+    pub fn signal_information(self) -> io::Result<[u64; 16]> {
         // SAFETY: this request fills a `siginfo_t`, which is 128 bytes.
         unsafe { self.get(libc::PTRACE_GETSIGINFO, 0) }
     }

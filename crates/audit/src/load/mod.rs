@@ -66,6 +66,9 @@ impl Load {
         let mut seats = job_seats(&status)?;
         let on_mounts = (CLIENTS / 2..CLIENTS).zip(mounts.iter().cycle());
         seats.extend(on_mounts.map(|(id, mount)| (Work::Files(id), Seat::Mount(mount.path().join(&name)))));
+        // The first job makes these, and they stay.
+        let homes =
+            [".home", ".home/root"].iter().filter(|home| !mounts[0].path().join(home).exists()).count();
         let clients = seats.into_iter().enumerate();
         Ok(Self {
             clients: clients
@@ -78,7 +81,7 @@ impl Load {
                 stopped: false.into(),
             },
             seed,
-            inodes_before: status.inodes().unwrap_or(0),
+            inodes_before: status.inodes().unwrap_or(0) + homes as u64,
             _mounts: mounts,
         })
     }

@@ -4,10 +4,13 @@
 //! When it dies the kernel kills the whole job, and it dies with its shim. It is not paged, so it has no
 //! runtime, no threads and one small buffer.
 
+mod home;
 mod output;
 mod privileges;
 mod program;
 mod root;
+mod signals;
+mod terminal;
 
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -18,17 +21,15 @@ use anyhow::Context;
 use nix::sys::signal::{SIGCHLD, SigSet};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags};
+use rustix::io::Errno;
 use rustix::process::{DumpableBehavior, Signal, WaitOptions};
-use sk_protocol::job::Exit;
+use sk_protocol::job::{Exit, Recipients};
 use sk_sys::launch::{close_others_on_exec, fork_single_threaded, reset_signals, send_signal};
 
 use self::output::Outputs;
+use self::terminal::Terminal;
 use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, ToInit};
-
-/// What a terminal sends to its whole foreground group. Other signals go to the first process alone.
-const GROUP_SIGNALS: [i32; 6] =
-    [libc::SIGINT, libc::SIGQUIT, libc::SIGHUP, libc::SIGTSTP, libc::SIGCONT, libc::SIGWINCH];
 
 /// Must be called before any thread is started.
 pub fn job_init(cgroup: Option<&Path>) -> ! {
@@ -48,6 +49,7 @@ struct Init {
     go: io::PipeWriter,
     deaths: SignalFd,
     outputs: Outputs,
+    terminal: Option<Terminal>,
 }
 
 fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
@@ -59,17 +61,27 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     close_others_on_exec()?;
     reset_signals(1 << (libc::SIGPIPE - 1));
     let attached_streams = control::receive_streams(monitor)?;
-    let launch: Launch = control::receive(monitor)?;
+    let mut launch: Launch = control::receive(monitor)?;
 
     let log = launch.batch.as_ref().map(|batch| output::create_log(&batch.log, &launch.user)).transpose()?;
     root::enter(&launch)?;
+    let mut warnings = Vec::new();
+    match home::find(&launch) {
+        Ok(home) => launch.program.set_variable("HOME", Some(home)),
+        Err(error) => warnings.push(format!("warning: the job has no home on the rack: {error}")),
+    }
     rustix::process::umask(rustix::fs::Mode::from_bits_truncate(launch.program.umask));
-    let (streams, outputs) = privileges::as_user(&launch.user, || {
-        program::enter_directory(&launch.program)?;
-        match launch.batch.as_ref().zip(log) {
-            Some((batch, log)) => Outputs::open(batch, log, &launch.user),
-            None => Ok((attached_streams.context("no streams were sent")?, Outputs::default())),
+    let (streams, outputs, terminal) = privileges::as_user(&launch.user, || {
+        program::link_files_alias(&launch.program);
+        warnings.extend(program::enter_directory(&launch.program)?);
+        if let Some((batch, log)) = launch.batch.as_ref().zip(log) {
+            return Outputs::open(batch, log, &launch.user)
+                .map(|(streams, outputs)| (streams, outputs, None));
         }
+        let streams = attached_streams.context("no streams were sent")?;
+        let Some(size) = launch.terminal else { return Ok((streams, Outputs::default(), None)) };
+        let (streams, terminal) = Terminal::open(streams, size).context("cannot make a terminal")?;
+        Ok((streams, Outputs::default(), Some(terminal)))
     })?;
     // The kernel forgets this whenever the user changes.
     die_with_shim()?;
@@ -80,13 +92,13 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     let (wait_for_go, go) = io::pipe()?;
     let Some(first_process) = fork_single_threaded()? else {
         drop(go);
-        program::become_program(&launch, streams, wait_for_go)
+        program::become_program(&launch, streams, wait_for_go, &warnings)
     };
     // This keeps even a job of root's away from our descriptors.
     rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     privileges::keep_only_kill()?;
     control::send(monitor, &FromInit::Forked)?;
-    Ok(Init { first_process, go, deaths, outputs })
+    Ok(Init { first_process, go, deaths, outputs, terminal })
 }
 
 /// The end of the shim's namespace would come only with its last thread, which may be stuck.
@@ -102,21 +114,30 @@ impl Init {
             if self.wait_for_work(monitor)? {
                 match control::receive(monitor).context("the compute monitor is gone")? {
                     ToInit::Go => _ = self.go.write_all(&[0]),
-                    ToInit::Signal(signal) if GROUP_SIGNALS.contains(&signal) => {
-                        _ = send_signal(-self.first_process, signal)
-                            .or_else(|_| send_signal(self.first_process, signal));
+                    ToInit::Signal(signal) => signals::pass_on(self.first_process, signal),
+                    ToInit::SignalTo(recipients, signal) => {
+                        signals::send(self.first_process, recipients, signal)
                     }
-                    ToInit::Signal(signal) => _ = send_signal(self.first_process, signal),
+                    ToInit::Resize(size) => {
+                        _ = self.terminal.as_ref().inspect(|terminal| terminal.resize(size))
+                    }
+                    ToInit::Terminate(reason) => {
+                        kill_reason = Some(reason);
+                        signals::send(self.first_process, Recipients::All, libc::SIGTERM);
+                        // A stopped process could not act on it.
+                        _ = send_signal(-1, libc::SIGCONT);
+                    }
                     ToInit::Kill(reason) => {
                         kill_reason = Some(reason);
                         break Exit::KILLED;
                     }
                 }
             }
-            if let Some(exit) = self.reap()? {
+            if let Some(exit) = self.reap(kill_reason.is_some())? {
                 break exit;
             }
             self.outputs.copy()?;
+            self.terminal.iter_mut().for_each(Terminal::copy);
         };
         if exit != Exit::KILLED {
             control::send(monitor, &FromInit::Exiting)?;
@@ -126,6 +147,7 @@ impl Init {
         // As under Slurm, a job is over when its first process is.
         _ = send_signal(-1, libc::SIGKILL);
         while rustix::io::retry_on_intr(|| rustix::process::wait(any_child())).is_ok() {}
+        self.terminal.into_iter().for_each(Terminal::finish);
         self.outputs.finish(kill_reason.as_deref())?;
         Ok(exit)
     }
@@ -135,22 +157,27 @@ impl Init {
         let sources = [monitor.as_fd(), self.deaths.as_fd()].into_iter().chain(self.outputs.pipes());
         let mut sources: Vec<_> =
             sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN)).collect();
+        sources.extend(self.terminal.iter().flat_map(Terminal::awaited));
         let timeout = self.outputs.time_to_publish().and_then(|left| left.try_into().ok());
         rustix::io::retry_on_intr(|| rustix::event::poll(&mut sources, timeout.as_ref()))?;
         Ok(!sources[0].revents().is_empty())
     }
 
-    fn reap(&self) -> io::Result<Option<Exit>> {
+    /// Returns how the job ended, if it has. A shell dies of `SIGTERM` at once, while its programs may still be saving
+    /// their work. So a job that `is_terminating` ends only with its last process.
+    fn reap(&self, is_terminating: bool) -> io::Result<Option<Exit>> {
         while self.deaths.read_signal()?.is_some() {}
-        while let Some((pid, status)) = rustix::process::wait(any_child() | WaitOptions::NOHANG)? {
-            if pid.as_raw_pid() == self.first_process {
-                return Ok(status
-                    .exit_status()
-                    .map(Exit::Code)
-                    .or(status.terminating_signal().map(Exit::Signal)));
+        loop {
+            match rustix::process::wait(any_child() | WaitOptions::NOHANG) {
+                Ok(Some((pid, status))) if pid.as_raw_pid() == self.first_process && !is_terminating => {
+                    let signal = status.terminating_signal().map(Exit::Signal);
+                    return Ok(status.exit_status().map(Exit::Code).or(signal));
+                }
+                Ok(Some(_)) => {}
+                Err(Errno::CHILD) => return Ok(Some(Exit::KILLED)),
+                nothing => return Ok(nothing.map(|_| None)?),
             }
         }
-        Ok(None)
     }
 }
 
@@ -158,7 +185,7 @@ fn ask_why_killed(monitor: &UnixStream) -> io::Result<Option<String>> {
     control::send(monitor, &FromInit::Killed)?;
     loop {
         match control::receive(monitor)? {
-            ToInit::Kill(reason) => return Ok(Some(reason)),
+            ToInit::Kill(reason) | ToInit::Terminate(reason) => return Ok(Some(reason)),
             ToInit::Go => return Ok(None),
             _ => {}
         }

@@ -58,7 +58,10 @@ impl Outputs {
             Some(path) if batch.error != batch.output => outputs.add(create(path)?, user)?,
             _ => output.try_clone()?,
         };
-        Ok(([File::open("/dev/null")?.into(), output, error], outputs))
+        let input = batch.input.as_deref().unwrap_or(Path::new("/dev/null"));
+        let input =
+            File::open(input).with_context(|| format!("cannot open the input file {}", input.display()))?;
+        Ok(([input.into(), output, error], outputs))
     }
 
     fn add(&mut self, file: File, user: &User) -> io::Result<OwnedFd> {

@@ -1,7 +1,7 @@
 //! A job's first process, from its `fork` to its `exec`.
 
 use std::ffi::{CString, OsStr};
-use std::io::{self, PipeReader, Read};
+use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use nix::errno::Errno;
 use rustix::process::Rlimit;
-use sk_protocol::job::Program;
+use sk_protocol::job::{Program, unseen_directory_warning};
 
 use super::privileges;
 use crate::control::Launch;
@@ -17,23 +17,41 @@ use crate::program::LIMITS;
 
 const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 
-pub fn enter_directory(program: &Program) -> anyhow::Result<()> {
+/// Returns a warning if the job has to start elsewhere.
+pub fn enter_directory(program: &Program) -> anyhow::Result<Option<String>> {
+    let directory = program.directory.display();
     match std::env::set_current_dir(&program.directory) {
-        Err(_) if !program.directory_is_required => Ok(std::env::set_current_dir("/tmp")?),
-        result => result.with_context(|| {
-            format!("cannot enter {} (jobs see the rack's files at /rack)", program.directory.display())
-        }),
+        Ok(()) => Ok(None),
+        Err(_) if !program.directory_is_required => {
+            std::env::set_current_dir("/tmp")?;
+            Ok(Some(unseen_directory_warning(&program.directory)))
+        }
+        Err(error) => Err(error)
+            .with_context(|| format!("cannot enter {directory} (jobs see the rack's files at /rack)")),
+    }
+}
+
+/// For an alias whose place is in one of the job's own folders, such as `/tmp`.
+pub fn link_files_alias(program: &Program) {
+    if let Some(alias) = program.files_alias.as_ref().filter(|alias| !alias.exists()) {
+        _ = alias.parent().map(std::fs::create_dir_all);
+        _ = std::os::unix::fs::symlink("/rack", alias);
     }
 }
 
 /// If that fails, it exits as `env` does: 125 for our own fault, 126 or 127 for the program's.
-pub fn become_program(launch: &Launch, streams: [OwnedFd; 3], go: PipeReader) -> ! {
+pub fn become_program(launch: &Launch, streams: [OwnedFd; 3], go: PipeReader, warnings: &[String]) -> ! {
     if let Err(error) = prepare(launch, streams, go) {
         eprintln!("splitkernel: the job could not start: {error:#}");
         std::process::exit(125);
     }
+    warnings.iter().for_each(|warning| _ = writeln!(io::stderr(), "splitkernel: {warning}"));
     let name = Path::new(&launch.program.arguments[0]).display();
     match execute(&launch.program) {
+        Errno::ENOENT if launch.script.is_some() => {
+            eprintln!("splitkernel: the compute node lacks the program that the script's #! line names");
+            std::process::exit(127)
+        }
         Errno::ENOENT => {
             eprintln!(
                 "splitkernel: {name}: no such program; a job sees the compute node's system image, and the \
@@ -53,7 +71,12 @@ fn prepare(launch: &Launch, [input, output, error]: [OwnedFd; 3], mut go: PipeRe
     rustix::stdio::dup2_stdout(output)?;
     rustix::stdio::dup2_stderr(error)?;
     anyhow::ensure!(!launch.program.arguments.is_empty(), "no command was given");
-    rustix::process::setpgid(None, None)?;
+    if launch.terminal.is_some() {
+        rustix::process::setsid()?;
+        rustix::process::ioctl_tiocsctty(io::stdin())?;
+    } else {
+        rustix::process::setpgid(None, None)?;
+    }
     sk_sys::cpus::confine_to(launch.cpus.iter().copied()).context("cannot move to the job's CPUs")?;
     sk_sys::launch::reset_signals(launch.program.ignored_signals);
 
@@ -106,7 +129,7 @@ fn candidates(program: &Program) -> Vec<PathBuf> {
     if name.is_empty() || name.as_bytes().contains(&b'/') {
         return vec![name.into()];
     }
-    let path = program.environment.iter().find(|(key, _)| key == "PATH").map(|(_, path)| path.as_os_str());
+    let path = program.variable("PATH");
     std::env::split_paths(path.unwrap_or(DEFAULT_PATH.as_ref())).map(|folder| folder.join(name)).collect()
 }
 

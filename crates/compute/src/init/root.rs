@@ -1,6 +1,7 @@
 //! Adds a job's own mounts to the node's image, and steps inside.
 
 use std::fs::File;
+use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 
@@ -8,11 +9,12 @@ use anyhow::Context;
 use nix::sched::CloneFlags;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::mount::MountFlags;
+use sk_protocol::compute::SCRIPT_PATH;
 
 use crate::bounds::limits;
 use crate::control::Launch;
 use crate::machine_files::{PROC_FILES, SYS_PATHS};
-use crate::sandbox::mounts::{Access, bind, bind_open};
+use crate::sandbox::mounts::{Access, bind, bind_open, make_read_only};
 use crate::sandbox::{IMAGE_DIR, in_image};
 
 /// The parts of `/proc` through which user 0 could change the machine, even with no capabilities.
@@ -42,6 +44,8 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
         c"newinstance,ptmxmode=0666,mode=0620,max=256",
     )
     .context("cannot mount /dev/pts")?;
+    launch.script.as_deref().map(add_script).transpose().context("cannot put the script in place")?;
+    add_files_alias(launch).context("cannot link to the rack's files")?;
     mount_proc(&launch.machine_files, launch.user.uid == 0)?;
     for (name, path) in SYS_PATHS.into_iter().filter(|(_, path)| in_image(path).exists()) {
         bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
@@ -51,6 +55,32 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
     // in which a job could mount a local tmpfs (user_namespaces(7)).
     rustix::process::chroot(IMAGE_DIR)?;
     Ok(rustix::process::chdir("/")?)
+}
+
+/// It is read-only, so that a script which writes beside `$0` fails, and does not lose what it wrote.
+fn add_script(script: &[u8]) -> io::Result<()> {
+    let path = in_image(SCRIPT_PATH);
+    cover(&path.with_file_name(""), || {
+        std::fs::write(&path, script)?;
+        Ok(rustix::fs::chmod(&path, Mode::from_bits_truncate(0o555))?)
+    })
+}
+
+/// For an alias in the rack's folder, where the job's user could not make it.
+fn add_files_alias(launch: &Launch) -> io::Result<()> {
+    let (alias, folder) = (launch.rack_dir.join("files"), in_image(&launch.rack_dir));
+    let is_in_image = !launch.rack_dir.starts_with("/tmp") && folder.is_dir();
+    if launch.program.files_alias.as_ref() == Some(&alias) && is_in_image {
+        cover(&folder, || std::os::unix::fs::symlink("/rack", in_image(alias)))?;
+    }
+    Ok(())
+}
+
+/// Gives this job a read-only folder of its own, with what `fill` puts there.
+fn cover(folder: &Path, fill: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    rustix::mount::mount("cover", folder, "tmpfs", MountFlags::empty(), c"mode=0755")?;
+    fill()?;
+    make_read_only(folder)
 }
 
 fn mount_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::UnixListener;
 use std::path::{Component, Path, PathBuf};
@@ -12,12 +13,13 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, ensure};
 use rustix::fs::{CWD, FileType, Mode};
 use rustix::mount::MountFlags;
-use sk_protocol::compute::{JOB_RACK_DIR, RELAY_SOCKET};
+use sk_protocol::compute::{JOB_COMMANDS_DIR, JOB_RACK_DIR, RELAY_SOCKET, SCRIPT_PATH, SLURM_COMMANDS};
 use sk_protocol::config::RackConfig;
 
-use super::mounts::{Access, bind};
+use super::mounts::{Access, attach, bind, copy_of, make_read_only};
 use super::{IMAGE_DIR, in_image};
 
+const OWN_BINARY: &str = "/proc/self/exe";
 /// Jobs get their own. The host's `/run` is full of sockets, which a read-only mount doesn't protect.
 const NOT_FROM_HOST: [&str; 6] = ["/dev", "/proc", "/rack", "/run", "/sys", "/tmp"];
 const DEVICES: [(&str, u32, u32); 6] =
@@ -31,7 +33,11 @@ const DEVICE_LINKS: [(&str, &str); 5] = [
 ];
 
 /// Returns the socket on which jobs will ask for the rack.
-pub fn build(config: &RackConfig, secrets: &[PathBuf]) -> anyhow::Result<UnixListener> {
+pub fn build(
+    config: &RackConfig,
+    secrets: &[PathBuf],
+    binary: Option<OwnedFd>,
+) -> anyhow::Result<UnixListener> {
     fs::create_dir(IMAGE_DIR)?;
     rustix::mount::mount("image", IMAGE_DIR, "tmpfs", MountFlags::NOSUID, c"mode=0755")?;
     let mut empty: BTreeSet<PathBuf> = NOT_FROM_HOST.iter().map(PathBuf::from).collect();
@@ -50,9 +56,26 @@ pub fn build(config: &RackConfig, secrets: &[PathBuf]) -> anyhow::Result<UnixLis
         rustix::mount::mount("hidden", &secret, "tmpfs", MountFlags::RDONLY, c"mode=0")?;
     }
     let relay = make_rack_dir(config)?;
-    let read_only = MountFlags::BIND | MountFlags::RDONLY | MountFlags::NOSUID;
-    rustix::mount::mount_remount(IMAGE_DIR, read_only, "")?;
+    add_commands(binary).context("cannot give jobs this binary")?;
+    make_read_only(Path::new(IMAGE_DIR))?;
     Ok(relay)
+}
+
+/// For [`build`]. It must be taken outside the sandbox's namespace, where the binary's folder may be covered.
+pub fn own_binary() -> Option<OwnedFd> {
+    copy_of(Path::new(OWN_BINARY)).ok()
+}
+
+fn add_commands(binary: Option<OwnedFd>) -> anyhow::Result<()> {
+    let folder = in_image(JOB_COMMANDS_DIR);
+    fs::create_dir(&folder)?;
+    let path = folder.join("splitkernel");
+    File::create(&path)?;
+    // A binary that an upgrade has deleted cannot be mounted.
+    if binary.is_none_or(|binary| attach(&binary, &path, Access::ReadOnly).is_err()) {
+        fs::copy(OWN_BINARY, &path)?;
+    }
+    Ok(SLURM_COMMANDS.iter().try_for_each(|name| symlink("splitkernel", folder.join(name)))?)
 }
 
 fn check_mount_point(path: &Path, taken: &BTreeSet<PathBuf>) -> anyhow::Result<()> {
@@ -119,6 +142,7 @@ fn keep_resolver() -> anyhow::Result<()> {
 fn make_rack_dir(config: &RackConfig) -> anyhow::Result<UnixListener> {
     let dir = in_image(JOB_RACK_DIR);
     fs::create_dir(&dir)?;
+    fs::create_dir(in_image(SCRIPT_PATH).with_file_name(""))?;
     fs::write(dir.join("rack.toml"), toml::to_string(config)?)?;
     let relay = UnixListener::bind(dir.join(RELAY_SOCKET))?;
     fs::set_permissions(dir.join(RELAY_SOCKET), PermissionsExt::from_mode(0o666))?;

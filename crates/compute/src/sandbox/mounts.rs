@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use rustix::fs::CWD;
-use rustix::mount::{MountAttrFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
+use rustix::mount::{MountAttrFlags, MountFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
 
 /// Set-user-id bits and device files never work, whichever it is.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,7 +31,16 @@ pub fn bind_open(source: BorrowedFd<'_>, target: &Path, access: Access) -> io::R
     attach(&open_tree(source, "", COPY | OpenTreeFlags::AT_EMPTY_PATH)?, target, access)
 }
 
-fn attach(tree: &OwnedFd, target: &Path, access: Access) -> io::Result<()> {
+/// A mount that is in no namespace yet.
+pub fn copy_of(source: &Path) -> io::Result<OwnedFd> {
+    Ok(open_tree(CWD, source, COPY)?)
+}
+
+pub fn make_read_only(mount: &Path) -> io::Result<()> {
+    Ok(rustix::mount::mount_remount(mount, MountFlags::BIND | MountFlags::RDONLY | MountFlags::NOSUID, "")?)
+}
+
+pub fn attach(tree: &OwnedFd, target: &Path, access: Access) -> io::Result<()> {
     let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID | MountAttrFlags::MOUNT_ATTR_NODEV;
     attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, access != Access::Writable);
     sk_sys::launch::restrict_mounts(tree.as_fd(), attributes.bits())?;

@@ -17,7 +17,13 @@ pub fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static 
         (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
             return Err("only the rack's administrator may drain a node");
         }
-        (Request::Submit { .. } | Request::Cancel { .. } | Request::CancelTask { .. }, Peer::Node(_)) => {
+        (
+            Request::Submit { .. }
+            | Request::Cancel { .. }
+            | Request::CancelTask { .. }
+            | Request::Requeue { .. },
+            Peer::Node(_),
+        ) => {
             return Err("a node's credential cannot submit or cancel jobs");
         }
         (Request::Submit { spec, .. }, Peer::User(user)) => spec.user = user.clone(),
@@ -25,6 +31,7 @@ pub fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static 
             Request::Watch { uid, .. }
             | Request::Cancel { uid, .. }
             | Request::CancelTask { uid, .. }
+            | Request::Requeue { uid, .. }
             | Request::Jobs { uid, .. },
             Peer::User(user),
         ) => *uid = user.uid,

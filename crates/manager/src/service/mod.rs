@@ -83,11 +83,12 @@ impl Monitor {
                     return Ok(Response::Refused(refusal));
                 }
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
-                self.command(Command::Submit { token, age, spec: spec.into(), all_nodes_known }, uid).await
+                self.command(Command::Submit { token, age, spec, all_nodes_known }, uid).await
             }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
             Request::Cancel { job, uid } => self.command(Command::Cancel { job, uid }, uid).await,
             Request::CancelTask { job, uid } => self.command(Command::CancelTask { job, uid }, uid).await,
+            Request::Requeue { attempt, uid } => self.command(Command::Requeue { attempt, uid }, uid).await,
             Request::Jobs { filter, uid } => {
                 let page = self.group.read(|replicated| replicated.state.jobs(&filter, uid)).await?;
                 Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))

@@ -1,7 +1,7 @@
 //! What the rack refuses outright, and when it holds all new work back.
 
 use sk_protocol::ids::{NodeId, Role};
-use sk_protocol::job::{JobSpec, Resources};
+use sk_protocol::job::{Dependency, JobSpec, Resources};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::DURABLE_COPIES;
@@ -23,10 +23,11 @@ pub fn encoded_bytes(spec: &JobSpec) -> usize {
 /// The part of a spec that is worth keeping once its jobs have ended.
 pub fn summary(spec: &JobSpec) -> JobSpec {
     let mut summary = spec.clone();
-    summary.after_ok = Vec::new();
+    summary.dependency = Dependency::default();
     summary.user.groups = Vec::new();
     if let Some(batch) = &mut summary.batch {
         (batch.program.arguments, batch.program.environment, batch.array) = (Vec::new(), Vec::new(), None);
+        batch.script = None;
     }
     summary
 }
@@ -40,9 +41,9 @@ pub fn check_spec(spec: &JobSpec) -> Result<(), String> {
     } else if spec.name.len() > NAME_BYTES_MAX {
         format!("a job's name may have {NAME_BYTES_MAX} bytes at most")
     } else if encoded_bytes(spec) > SPEC_BYTES_MAX {
-        "the job's arguments and environment exceed 1M; put them in a script".into()
+        "the job's script, arguments and environment exceed 1M; put the bulk in a file on the rack".into()
     } else if encoded_bytes(&summary(spec)) > SUMMARY_BYTES_MAX {
-        "the job's directory or output path is too long".into()
+        "the job's directory, output path, comment or list of nodes is too long".into()
     } else if array.is_some_and(|array| !(1..=ARRAY_TASKS_MAX).contains(&array.indexes.len())) {
         format!("an array needs from 1 to {ARRAY_TASKS_MAX} tasks")
     } else if array.is_some_and(|array| array.running_max == Some(0)) {
@@ -82,6 +83,7 @@ fn check_fits_a_compute_node(resources: &Resources, members: &Members) -> Result
         members
             .of_role(Role::Compute)
             .filter(|(node, _)| resources.node.is_none_or(|wanted| wanted == node.name))
+            .filter(|(node, _)| !resources.excluded.contains(&node.name))
     };
     if nodes().any(|(node, member)| suits(resources, node.name, member)) {
         return Ok(());
@@ -89,7 +91,10 @@ fn check_fits_a_compute_node(resources: &Resources, members: &Members) -> Result
     let which = resources.node.map_or("the largest compute node".into(), |name| name.to_string());
     let Some(cpus) = nodes().map(|(_, node)| node.cpus).max() else {
         let name = resources.node.map(|name| format!(" called {name}")).unwrap_or_default();
-        return Err(format!("the rack has no compute node{name}; `splitkernel nodes` lists the nodes"));
+        let unless = if resources.excluded.is_empty() { "" } else { " that is not excluded" };
+        return Err(format!(
+            "the rack has no compute node{name}{unless}; `splitkernel nodes` lists the nodes"
+        ));
     };
     let caches = nodes().filter(|(_, node)| node.cpus >= resources.cpus).map(|(_, node)| node.capacity_bytes);
     Err(match caches.max() {

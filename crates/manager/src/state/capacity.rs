@@ -67,5 +67,6 @@ impl Share {
 /// Whether the job could run on this node, were it empty.
 pub fn suits(resources: &Resources, name: NodeName, node: &Member) -> bool {
     resources.node.is_none_or(|wanted| wanted == name)
+        && !resources.excluded.contains(&name)
         && Share::whole(node).covers(Share::needed(resources, node))
 }

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{ArrayTask, JobInfo, JobState, Order, OutputFiles, VirtualNode};
+use sk_protocol::job::{ArrayTask, Condition, JobInfo, JobState, Order, OutputFiles, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use super::RackState;
@@ -83,6 +83,9 @@ impl RackState {
             name: spec.name.clone(),
             uid: spec.user.uid,
             resources: spec.resources.clone(),
+            time_limit_seconds: spec.time_limit_seconds,
+            tasks: spec.tasks,
+            labels: spec.labels.clone(),
             array_task: job.array_task(),
             output: spec.batch.as_ref().map(|batch| OutputFiles {
                 directory: batch.program.directory.clone(),
@@ -91,6 +94,7 @@ impl RackState {
             }),
             state: job.state,
             reason,
+            hold: submission.hold_of(id).filter(|_| job.state == JobState::Pending),
             compute: job.start.as_ref().map(|start| (start.node, address(start.node))),
             exit: end.map(|(_, outcome)| outcome.exit),
             report: end.and_then(|(_, outcome)| outcome.report.clone()),
@@ -126,8 +130,8 @@ impl RackState {
         let Self { members, queue } = self;
         let submission = &queue.submissions[&job.submission];
         let resources = &submission.spec.resources;
-        if let Some(dependency) = submission.awaited.first() {
-            return format!("it waits for job {dependency} to succeed");
+        if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
+            return format!("it waits for job {job} to {must}");
         }
         if submission.held.contains(&id) {
             return "its array already runs as many tasks as it may".into();

@@ -26,10 +26,30 @@ impl Queue {
             Job { state: JobState::Pending, .. } => {
                 self.finish(now, id, Outcome::killed(JobState::Cancelled, &reason))
             }
+            Job { stop: Some(Stop { requeue: true, .. }), .. } => {
+                let stop =
+                    self.jobs.get_mut(&id).and_then(|job| job.stop.as_mut()).expect("it was just seen");
+                (stop.requeue, stop.reason) = (false, reason);
+            }
             Job { attempt, .. } => {
                 self.stop_attempt(AttemptId { job: id, attempt }, JobState::Cancelled, &reason)
             }
         }
+        Ok(())
+    }
+
+    pub(super) fn requeue(&mut self, attempt: AttemptId, uid: u32) -> Result<(), String> {
+        let job = self.find(attempt.job, uid)?;
+        let is_done = job.attempt > attempt.attempt || job.stop.as_ref().is_some_and(|stop| stop.requeue);
+        if is_done || job.state == JobState::Pending {
+            return Ok(());
+        }
+        let is_running = job.state == JobState::Running && job.attempt == attempt.attempt;
+        if !is_running || self.spec_of(job).batch.is_none() {
+            return Err(format!("job {} is not a running batch job; submit it again", attempt.job));
+        }
+        self.stop_attempt(attempt, JobState::Cancelled, &format!("it was requeued by user {uid}"));
+        self.jobs.get_mut(&attempt.job).and_then(|job| job.stop.as_mut()).expect("it ran").requeue = true;
         Ok(())
     }
 
@@ -51,7 +71,7 @@ impl Queue {
         };
         self.last_order.0 += 1;
         job.state = JobState::Completing;
-        job.stop = Some(Stop { order: self.last_order, state, reason: reason.into() });
+        job.stop = Some(Stop { order: self.last_order, state, reason: reason.into(), requeue: false });
         self.touched.jobs.push(attempt.job);
         self.touched.nodes.extend(job.start.as_ref().map(|start| start.node.name));
     }
@@ -103,11 +123,12 @@ impl Queue {
             reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
         }
         let may_requeue = submission.spec.batch.as_ref().is_some_and(|batch| batch.requeue);
-        if outcome.state == JobState::NodeFail
-            && may_requeue
-            && job.stop.is_none()
-            && job.attempt < REQUEUES_MAX
-        {
+        job.node_failures += u32::from(outcome.state == JobState::NodeFail);
+        let goes_again = match job.stop.take() {
+            Some(stop) => stop.requeue,
+            None => outcome.state == JobState::NodeFail && may_requeue && job.node_failures <= REQUEUES_MAX,
+        };
+        if goes_again {
             (job.state, job.start, job.end) = (JobState::Pending, None, Some((now, outcome)));
             job.attempt += 1;
             self.runnable.insert((submission.priority(), id));
@@ -119,29 +140,20 @@ impl Queue {
 
     /// Ends a job that holds no resources, and with it all that can now never start.
     pub(super) fn finish(&mut self, now: Timestamp, id: JobId, outcome: Outcome) {
-        // A list, since a chain of dependencies may be longer than the stack is deep.
-        let mut ending = vec![(id, outcome)];
+        self.finish_all(now, vec![(id, outcome)]);
+    }
+
+    /// Works through a list, since a chain of dependencies may be longer than the stack is deep.
+    pub(super) fn finish_all(&mut self, now: Timestamp, mut ending: Vec<(JobId, Outcome)>) {
         while let Some((id, outcome)) = ending.pop() {
-            let Some(submission) = self.record_end(now, id, outcome) else { continue };
-            for dependency in [id, submission] {
-                let Some(succeeded) = self.has_succeeded(dependency) else { continue };
-                let pairs = (dependency, JobId(0))..=(dependency, JobId(u64::MAX));
-                for (_, dependent) in self.dependents.extract_if(pairs, |_| true).collect::<Vec<_>>() {
-                    if succeeded {
-                        self.submissions.get_mut(&dependent).expect("it waits").awaited.remove(&dependency);
-                        self.release(dependent);
-                    } else {
-                        let reason = format!("job {dependency}, which it depends on, did not succeed");
-                        let outcome = Outcome::killed(JobState::Cancelled, reason);
-                        ending.extend(self.tasks_of(dependent).map(|task| (task, outcome.clone())));
-                    }
-                }
+            if self.record_end(now, id, outcome).is_some() {
+                ending.extend(self.tell_dependents(id));
             }
         }
     }
 
-    /// Returns the job's submission, unless the job had ended already.
-    fn record_end(&mut self, now: Timestamp, id: JobId, outcome: Outcome) -> Option<JobId> {
+    /// `None` if the job had ended already.
+    fn record_end(&mut self, now: Timestamp, id: JobId, outcome: Outcome) -> Option<()> {
         let job = self.jobs.get_mut(&id).filter(|job| !job.state.has_ended())?;
         let first = job.submission;
         let submission = self.submissions.get_mut(&first).expect("only ended submissions are forgotten");
@@ -149,6 +161,9 @@ impl Queue {
         submission.unfinished -= 1;
         submission.any_failed |= outcome.state != JobState::Completed;
         submission.held.remove(&id);
+        if let Some(followed) = submission.following.remove(&id) {
+            self.followers.remove(&(followed, id));
+        }
         self.runnable.remove(&(submission.priority(), id));
         (job.state, job.stop, job.end) = (outcome.state, None, Some((now, outcome)));
         self.touched.jobs.push(id);
@@ -161,15 +176,13 @@ impl Queue {
             if usage.jobs == 0 {
                 self.usage.remove(&uid);
             }
-            for dependency in std::mem::take(&mut submission.awaited) {
-                self.dependents.remove(&(dependency, first));
-            }
             submission.spec = Arc::new(summary(&submission.spec));
             self.history.push_back(first);
             self.history_jobs += submission.tasks;
+            self.stop_waiting(first);
         }
         self.release(first);
-        Some(first)
+        Some(())
     }
 
     pub(super) fn forget_old_jobs(&mut self) {

@@ -2,6 +2,7 @@
 
 mod admission;
 mod capacity;
+mod dependencies;
 mod describe;
 mod ending;
 mod members;
@@ -48,6 +49,10 @@ pub enum Command {
     },
     CancelTask {
         job: JobId,
+        uid: u32,
+    },
+    Requeue {
+        attempt: AttemptId,
         uid: u32,
     },
     /// Queued attached jobs whose `run` command has gone.
@@ -102,6 +107,7 @@ impl RackState {
             Command::Ended { node, attempt, outcome } => queue.attempt_ended(now, node, attempt, outcome),
             Command::Cancel { job, uid } => queue.cancel(now, job, uid)?,
             Command::CancelTask { job, uid } => queue.cancel_task(now, job, uid)?,
+            Command::Requeue { attempt, uid } => queue.requeue(attempt, uid)?,
             Command::Abandoned(jobs) => jobs.into_iter().for_each(|job| queue.abandon(now, job)),
         }
         Ok(Reply::Done)

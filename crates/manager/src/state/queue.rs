@@ -11,6 +11,7 @@ use sk_protocol::manager::{OrderNumber, Token};
 
 use super::admission::encoded_bytes;
 use super::capacity::Share;
+use super::dependencies::Awaited;
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -36,6 +37,8 @@ pub struct Queue {
     pub(super) tokens: BTreeMap<Token, JobId>,
     /// Pairs of a job or array, and a submission that waits for it.
     pub(super) dependents: BTreeSet<(JobId, JobId)>,
+    /// Pairs of a task, and the task with its index in a later array that waits for it.
+    pub(super) followers: BTreeSet<(JobId, JobId)>,
     /// The submissions whose jobs have all ended, oldest first.
     pub(super) history: VecDeque<JobId>,
     pub(super) history_jobs: usize,
@@ -64,9 +67,11 @@ pub(super) struct Submission {
     pub spec: Arc<JobSpec>,
     pub submitted: Timestamp,
     pub tasks: usize,
-    pub awaited: BTreeSet<JobId>,
+    pub awaited: Awaited,
     /// The tasks that dependencies or the array's limit keep from being runnable.
     pub held: BTreeSet<JobId>,
+    /// The tasks that each wait for one task of another array. They are held only after that.
+    pub following: BTreeMap<JobId, JobId>,
     pub token: Token,
     pub unfinished: usize,
     pub any_failed: bool,
@@ -77,6 +82,7 @@ pub(super) struct Job {
     pub submission: JobId,
     pub array_index: Option<u32>,
     pub attempt: u32,
+    pub node_failures: u32,
     pub state: JobState,
     pub start: Option<Start>,
     pub stop: Option<Stop>,
@@ -97,6 +103,8 @@ pub(super) struct Stop {
     pub order: OrderNumber,
     pub state: JobState,
     pub reason: String,
+    /// Another attempt is to follow.
+    pub requeue: bool,
 }
 
 /// What runs on one compute node.
@@ -151,7 +159,7 @@ impl Queue {
             spec.batch.is_none()
                 && self.find(parent, uid).is_ok_and(|parent| parent.state == JobState::Running)
         });
-        let awaited = self.unfinished_among(&spec.after_ok, uid)?;
+        self.check_dependency(&spec.dependency, uid)?;
         let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
         let indexes: Vec<_> =
             array.map_or(vec![None], |array| array.indexes.iter().copied().map(Some).collect());
@@ -160,42 +168,36 @@ impl Queue {
         let (id, tasks) = (JobId(self.last_job.0 + 1), indexes.len());
         let held = indexes.into_iter().map(|array_index| self.add_job(id, array_index)).collect();
         self.tokens.insert(token, id);
-        self.dependents.extend(awaited.iter().map(|&dependency| (dependency, id)));
         let spec = Arc::new(spec);
         let submission = Submission {
             spec,
             submitted: now,
             tasks,
-            awaited,
+            awaited: Awaited::default(),
             held,
+            following: BTreeMap::new(),
             token,
             unfinished: tasks,
             any_failed: false,
         };
         self.submissions.insert(id, submission);
-        self.release(id);
+        let hopeless = self.begin_waiting(id);
+        self.finish_all(now, hopeless);
         Ok(id)
-    }
-
-    /// The dependencies that have yet to succeed. It is an error if one never can.
-    fn unfinished_among(&self, dependencies: &[JobId], uid: u32) -> Result<BTreeSet<JobId>, String> {
-        let mut awaited = BTreeSet::new();
-        for &dependency in dependencies {
-            self.find(dependency, uid)?;
-            match self.has_succeeded(dependency) {
-                Some(true) => {}
-                Some(false) => {
-                    return Err(format!("job {dependency} did not succeed, so this job could never start"));
-                }
-                None => drop(awaited.insert(dependency)),
-            }
-        }
-        Ok(awaited)
     }
 
     fn add_job(&mut self, submission: JobId, array_index: Option<u32>) -> JobId {
         let state = JobState::Pending;
-        let job = Job { submission, array_index, attempt: 0, state, start: None, stop: None, end: None };
+        let job = Job {
+            submission,
+            array_index,
+            attempt: 0,
+            node_failures: 0,
+            state,
+            start: None,
+            stop: None,
+            end: None,
+        };
         self.last_job.0 += 1;
         self.jobs.insert(self.last_job, job);
         self.unfinished_jobs += 1;
@@ -233,24 +235,13 @@ impl Queue {
         (id.0..).take(self.submissions.get(&id).map_or(1, |submission| submission.tasks)).map(JobId)
     }
 
-    /// `None` while that is still open.
-    pub(super) fn has_succeeded(&self, id: JobId) -> Option<bool> {
-        match self.submissions.get(&id) {
-            Some(submission) if submission.any_failed => Some(false),
-            Some(submission) => (submission.unfinished == 0).then_some(true),
-            None => Some(self.jobs[&id].state)
-                .filter(|state| state.has_ended())
-                .map(|state| state == JobState::Completed),
-        }
-    }
-
     /// Makes as many of a submission's held tasks runnable as its dependencies and its limit allow.
     pub(super) fn release(&mut self, id: JobId) {
         let submission = self.submissions.get_mut(&id).expect("only ended submissions are forgotten");
         let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
         let most = array.and_then(|array| array.running_max).map_or(usize::MAX, |most| most as usize);
         while submission.awaited.is_empty()
-            && submission.unfinished - submission.held.len() < most
+            && submission.unfinished - submission.held.len() - submission.following.len() < most
             && let Some(task) = submission.held.pop_first()
         {
             self.runnable.insert((submission.priority(), task));

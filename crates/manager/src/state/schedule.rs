@@ -56,8 +56,17 @@ impl Queue {
         if self.runnable.is_empty() || members.admission_hold().is_some() {
             return;
         }
-        for (id, node, share) in self.choose(members) {
-            self.start(id, node, share, now);
+        // A job's start may be what another waits for.
+        loop {
+            let chosen = self.choose(members);
+            chosen.iter().for_each(|&(id, node, share)| self.start(id, node, share, now));
+            let runnable = self.runnable.len();
+            let hopeless = chosen.iter().flat_map(|&(id, ..)| self.tell_dependents(id)).collect();
+            let has_released = self.runnable.len() > runnable;
+            self.finish_all(now, hopeless);
+            if !has_released {
+                break;
+            }
         }
         if let Some(child) = self.deadlocked_child(members) {
             let reason = "it cannot fit beside the jobs that are waiting for it; lower --mem or --cache, here or for its parent";

@@ -1,6 +1,7 @@
 //! The manager's logic, on a rack that is only a value.
 
 mod admission;
+mod dependencies;
 mod failures;
 mod queue;
 mod sickness;
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{
-    Array, Batch, Exit, JobInfo, JobSpec, JobState, Outcome, Program, Resources, Timestamp, User,
+    Array, Batch, Condition, Dependency, Exit, JobInfo, JobSpec, JobState, Milestone, Outcome, Program,
+    Resources, Timestamp, User,
 };
 use sk_protocol::manager::Token;
 use sk_protocol::placement::Filled;
@@ -31,22 +33,20 @@ fn name(text: &str) -> NodeName {
 }
 
 fn attached(cpus: u32, memory_gib: u64) -> JobSpec {
-    JobSpec {
-        name: "job".into(),
-        user: User { uid: UID, gid: UID, groups: Vec::new() },
-        resources: Resources { cpus, memory: ByteSize(memory_gib * GIB), cache: None, node: None },
-        time_limit_seconds: None,
-        after_ok: Vec::new(),
-        parent: None,
-        batch: None,
-    }
+    let resources = Resources { cpus, memory: ByteSize(memory_gib * GIB), ..Resources::default() };
+    JobSpec::new("job".into(), User { uid: UID, gid: UID, groups: Vec::new() }, resources)
 }
 
 fn batch(change: impl FnOnce(&mut Batch)) -> JobSpec {
     let program = Program { arguments: vec!["true".into()], ..Program::default() };
-    let mut batch = Batch { program, output: None, error: None, requeue: false, array: None };
+    let mut batch = Batch { program, ..Batch::default() };
     change(&mut batch);
     JobSpec { batch: Some(batch), ..attached(1, 1) }
+}
+
+fn after(must: Milestone, jobs: impl IntoIterator<Item = JobId>) -> Dependency {
+    let conditions = jobs.into_iter().map(|job| Condition { job, task_only: false, must }).collect();
+    Dependency { conditions, refuse_if_hopeless: true, ..Dependency::default() }
 }
 
 fn array(tasks: u32, running_max: Option<u32>) -> JobSpec {

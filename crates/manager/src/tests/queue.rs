@@ -101,8 +101,9 @@ fn an_array_keeps_to_its_limit_and_dependents_wait_for_all_of_it() {
     let mut rack = Rack::new(1, &[8, 8, 8]);
     let first = rack.submit(array(3, Some(2)));
     let tasks = [0, 1, 2].map(|index| JobId(first.0 + index));
-    let after_all = rack.submit(JobSpec { after_ok: vec![first], ..batch(|_| ()) });
-    let after_one = rack.submit(JobSpec { after_ok: vec![tasks[1]], ..batch(|_| ()) });
+    let after_all = rack.submit(JobSpec { dependency: after(Milestone::Succeed, [first]), ..batch(|_| ()) });
+    let after_one =
+        rack.submit(JobSpec { dependency: after(Milestone::Succeed, [tasks[1]]), ..batch(|_| ()) });
     rack.assert_waits(tasks[2], "its array");
     rack.end(tasks[1], Completed);
     rack.end(tasks[0], Completed);
@@ -115,11 +116,14 @@ fn an_array_keeps_to_its_limit_and_dependents_wait_for_all_of_it() {
 fn a_failure_cancels_the_whole_chain_that_depends_on_it() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let first = rack.submit(batch(|_| ()));
-    let last =
-        (0..10_000).fold(first, |before, _| rack.submit(JobSpec { after_ok: vec![before], ..batch(|_| ()) }));
+    let last = (0..10_000).fold(first, |before, _| {
+        rack.submit(JobSpec { dependency: after(Milestone::Succeed, [before]), ..batch(|_| ()) })
+    });
     rack.end(first, Failed);
     assert_eq!(rack.state_of(last), Cancelled);
-    assert!(rack.try_submit(JobSpec { after_ok: vec![first], ..batch(|_| ()) }).is_err());
+    assert!(
+        rack.try_submit(JobSpec { dependency: after(Milestone::Succeed, [first]), ..batch(|_| ()) }).is_err()
+    );
 }
 
 #[test]
@@ -161,7 +165,10 @@ fn random_histories_leak_nothing_and_survive_snapshots() {
                     _ = rack.try_submit(JobSpec { parent: id, ..attached(random.random_range(1..5), 2) })
                 }
                 (1, _) => {
-                    _ = rack.try_submit(JobSpec { after_ok: id.into_iter().collect(), ..array(3, Some(2)) })
+                    _ = rack.try_submit(JobSpec {
+                        dependency: after(Milestone::Succeed, id),
+                        ..array(3, Some(2))
+                    })
                 }
                 (2, _) => _ = rack.submit(batch(|batch| batch.requeue = true)),
                 (3, Some(job)) => _ = rack.apply(Command::Cancel { job: job.attempt.job, uid: UID }),

@@ -70,7 +70,7 @@ pub enum Request {
     Submit {
         token: Token,
         age: Duration,
-        spec: JobSpec,
+        spec: Box<JobSpec>,
     },
     /// Waits a moment for the job to differ from what was `seen`.
     Watch {
@@ -85,6 +85,11 @@ pub enum Request {
     /// Only this job, even if its id is also its array's.
     CancelTask {
         job: JobId,
+        uid: u32,
+    },
+    /// Stops this attempt of a batch job, and queues the next.
+    Requeue {
+        attempt: AttemptId,
         uid: u32,
     },
     Jobs {

@@ -18,14 +18,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.impatient();
     let mut result = Ok(());
     for name in arguments.jobs {
-        result = result.and(cancel(&queue, name).await);
+        result = result.and(queue.cancel(name).await);
     }
     result
-}
-
-async fn cancel(queue: &Queue, name: JobName) -> Result<()> {
-    match name.array_index {
-        None => Ok(queue.while_rack_is_up(queue.manager.cancel(name.id)).await??),
-        Some(_) => Ok(queue.manager.cancel_task(queue.find(name).await?[0].attempt.job).await?),
-    }
 }

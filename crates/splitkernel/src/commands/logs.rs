@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
+use sk_compute::FileNaming;
 use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::ids::{AttemptId, Role};
 use sk_protocol::job::{JobInfo, obituary};
@@ -60,8 +61,9 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
     };
     for (stream, pattern) in [("output", &files.output), ("errors", &files.error)] {
         if let Some(pattern) = pattern {
+            let node = job.compute.as_ref().map(|(node, _)| node.name);
             let path =
-                files.directory.join(sk_compute::expand_file_pattern(pattern, id, &job.name, job.array_task));
+                files.directory.join(FileNaming::of_job(id, &job.name, job.array_task, node).expand(pattern));
             output::notice(format_args!("job {name} writes its {stream} to {}", path.display()));
         }
     }
@@ -80,9 +82,7 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
                 return Ok(());
             }
             (attempt, offset) = (attempt + 1, 0);
-            output::notice(format_args!(
-                "job {name} was requeued after a node failed; attempt {attempt} follows"
-            ));
+            output::notice(format_args!("job {name} was requeued; attempt {attempt} follows"));
         } else if arguments.follow && !job.state.has_ended() {
             tokio::time::sleep(FOLLOW_INTERVAL).await;
             job = reader.queue.manager.job(id).await?;

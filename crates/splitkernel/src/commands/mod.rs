@@ -16,6 +16,7 @@ mod node;
 mod nodes;
 mod recover;
 mod run;
+mod slurm;
 mod start;
 mod status;
 mod submit;
@@ -43,7 +44,7 @@ pub enum Command {
     // Jobs.
     /// Run a command on the rack, attached to this terminal or pipeline
     Run(run::Arguments),
-    /// Queue a batch job
+    /// Queue a batch script or a command
     Submit(submit::Arguments),
     /// Wait for jobs to end, and sum them up; succeeds only if they all did
     Wait(wait::Arguments),
@@ -55,6 +56,9 @@ pub enum Command {
     Jobs(jobs::Arguments),
     /// Show a running job's address spaces, as the memory nodes have them
     Inspect(inspect::Arguments),
+
+    #[command(flatten)]
+    Slurm(slurm::Command),
 
     // State.
     /// List the nodes, their states and their load
@@ -92,12 +96,15 @@ impl Command {
 
             // Jobs.
             Self::Run(arguments) => return block_on(run::execute(rack, arguments)),
-            Self::Submit(arguments) => return block_on(submit::execute(rack, arguments)),
+            Self::Submit(arguments) => {
+                return block_on(submit::execute(rack, arguments, submit::Dialect::Submit));
+            }
             Self::Wait(arguments) => return block_on(wait::execute(rack, arguments)),
             Self::Logs(arguments) => block_on(logs::execute(rack, arguments))?,
             Self::Cancel(arguments) => block_on(cancel::execute(rack, arguments))?,
             Self::Inspect(arguments) => block_on(inspect::execute(rack, arguments))?,
             Self::Jobs(arguments) => block_on(jobs::execute(rack, arguments))?,
+            Self::Slurm(command) => return block_on(command.execute(rack)),
 
             // State.
             Self::Nodes(arguments) => block_on(nodes::execute(rack, arguments))?,

@@ -1,16 +1,18 @@
 //! `splitkernel run`
 
 use std::ffi::OsString;
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, obituary};
+use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, Program, Recipients, obituary};
 use sk_sys::launch::die_of;
 
+use crate::job::paths::Paths;
 use crate::job::signals::Signals;
 use crate::job::summary::ReportFile;
-use crate::job::{JobOptions, Queue, attached, summary};
+use crate::job::{JobOptions, Queue, TaskOptions, attached, summary};
 use crate::output;
 use crate::rack::Rack;
 
@@ -28,24 +30,41 @@ const FAREWELL_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Arguments {
     #[command(flatten)]
     options: JobOptions,
+    /// Give the job a terminal, for a shell or another interactive program
+    #[arg(long)]
+    pty: bool,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
 }
 
-pub async fn execute(rack: &Rack, Arguments { options, command }: Arguments) -> Result<ExitCode> {
-    let program = options.program(rack, command);
+pub async fn execute(rack: &Rack, Arguments { options, pty, command }: Arguments) -> Result<ExitCode> {
+    let queue = Queue::connect(rack)?;
+    let mut spec = options.spec(&queue, &TaskOptions::default(), command[0].as_ref()).await?;
+    // A plain command has no steps.
+    spec.warning.iter_mut().for_each(|warning| warning.recipients = Recipients::FirstProcess);
+    let program = options.program(&Paths::new(rack, &queue.config), command);
+    attach(queue, spec, program, pty, options.report.as_deref()).await
+}
+
+/// Runs the job, and ends as it did.
+pub async fn attach(
+    mut queue: Queue,
+    spec: JobSpec,
+    program: Program,
+    has_terminal: bool,
+    report: Option<&Path>,
+) -> Result<ExitCode> {
     let mut signals = Signals::catch(program.ignored_signals)?;
-    let mut queue = Queue::connect(rack)?;
-    let report = options.report.as_deref().map(ReportFile::create).transpose()?;
-    let job = wait_for_node(&queue, options.spec(rack, &program)?, &mut signals).await?;
+    let report = report.map(ReportFile::create).transpose()?;
+    let job = wait_for_node(&queue, spec, &mut signals).await?;
 
     let id = job.attempt.job;
     // From here on, the manager's troubles are not the job's.
     queue.manager = queue.manager.on_wait(|_| ());
     let outcome = match job.state.has_ended() {
         true => attached::outcome_of(job),
-        false => attached::follow(&queue, job, program, &mut signals).await?,
+        false => attached::follow(&queue, job, program, has_terminal, &mut signals).await?,
     };
     if let Some(Err(error)) = report.map(|file| file.write(outcome.report.as_ref())) {
         output::notice(format_args!("{error:#}"));

@@ -1,79 +1,256 @@
-//! `splitkernel submit`
+//! `splitkernel submit`, and `sbatch`, which differs only in its defaults.
 
 use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Parser;
+use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{Array, Batch, JobSpec};
+use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec, Recipients};
 
+use super::slurm::{Ignored, StreamOptions, environment};
 use super::wait;
+use crate::job::paths::Paths;
+use crate::job::script::Script;
 use crate::job::syntax::{self, JobName};
-use crate::job::{JobOptions, Queue, summary};
+use crate::job::{JobOptions, Queue, TaskOptions, summary};
 use crate::output;
 use crate::rack::Rack;
 
+/// They override a script's lines, and the command line overrides them.
+const OPTION_VARIABLES: [(&str, &str); 8] = [
+    ("SBATCH_ACCOUNT", "account"),
+    ("SBATCH_ERROR", "error"),
+    ("SBATCH_EXPORT", "export"),
+    ("SBATCH_JOB_NAME", "job-name"),
+    ("SBATCH_MEM_PER_NODE", "mem"),
+    ("SBATCH_OUTPUT", "output"),
+    ("SBATCH_PARTITION", "partition"),
+    ("SBATCH_TIMELIMIT", "time"),
+];
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Dialect {
+    Submit,
+    /// Writes `slurm-ID.out`, requeues unless told not to, and takes only scripts.
+    Sbatch,
+}
+
 #[derive(clap::Args)]
 #[command(
-    after_help = "In file names, %j is the job's id, %x its name, %A its array's id and %a its index there. \
+    args_override_self = true,
+    infer_long_args = true,
+    after_help = "A script is copied, and its #SBATCH lines count as options. To submit a command instead, put -- \
+    before it.\n\nIn file names, %j is the job's id, %x its name, %A its array's id and %a its index there. \
     A task finds its index in SPLITKERNEL_ARRAY_TASK_ID, and in SLURM_ARRAY_TASK_ID too.\n\n\
     Example: splitkernel submit --mem 8G -t 30 --array 0-9 -o /rack/out/%A_%a.txt -- python3 /rack/fit.py"
 )]
 pub struct Arguments {
     #[command(flatten)]
     options: JobOptions,
-    /// Write the job's output to this file, as the job sees it [default: the log that `logs` prints]
-    #[arg(short, long, value_name = "FILE")]
-    output: Option<PathBuf>,
-    /// Write the job's errors to this file [default: with its output]
-    #[arg(short, long, value_name = "FILE")]
-    error: Option<PathBuf>,
+    #[command(flatten)]
+    tasks: TaskOptions,
+    #[command(flatten)]
+    streams: StreamOptions,
+    #[command(flatten)]
+    ignored: Ignored,
     /// Queue a task for each index, as in 0-15, 1,3,5 or 0-99%4, where 4 may run at once
     #[arg(short, long, value_name = "INDEXES", value_parser = syntax::array)]
     array: Option<Array>,
-    /// Run the job again, a few times at most, if a node fails under it
+    /// Run the job again, a few times at most, if a node fails under it [default for sbatch]
     #[arg(long, overrides_with = "no_requeue")]
     requeue: bool,
-    #[arg(long, hide = true)]
+    /// Do not
+    #[arg(long)]
     no_requeue: bool,
     /// Print only the job's id
     #[arg(long)]
     parsable: bool,
+    /// Do not say that the job was submitted
+    #[arg(short = 'Q', long)]
+    quiet: bool,
     /// Wait for the job to end, and succeed only if it did
     #[arg(short = 'W', long)]
     wait: bool,
-    /// Run this line with `sh`, in place of a command
-    #[arg(long, value_name = "SCRIPT", conflicts_with = "command")]
+    /// Run this line with `sh`, in place of a script
+    #[arg(long, value_name = "LINE", conflicts_with = "command")]
     wrap: Option<OsString>,
-    /// The program and its arguments
-    #[arg(required_unless_present = "wrap", trailing_var_arg = true)]
+    /// The script, or after -- the program, and its arguments
+    #[arg(trailing_var_arg = true, value_name = "SCRIPT")]
     command: Vec<OsString>,
 }
 
-pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { options, requeue, array, .. } = arguments;
-    let command = arguments.wrap.map_or(arguments.command, |script| vec!["sh".into(), "-c".into(), script]);
-    let mut program = options.program(rack, command);
-    // A batch job outlives its caller, whose `nohup` or `&` means nothing to it.
-    program.ignored_signals = 0;
-    let spec = options.spec(rack, &program)?;
-    let [output, error] = [arguments.output, arguments.error].map(|path| JobOptions::job_path(rack, path));
-    let batch = Some(Batch { program, output, error, requeue, array });
-
+pub async fn execute(rack: &Rack, mut arguments: Arguments, dialect: Dialect) -> Result<ExitCode> {
     let queue = Queue::connect(rack)?;
-    let id = queue.submit(JobSpec { batch, parent: None, ..spec }).await?.attempt.job;
-    output::print(if arguments.parsable { id.to_string() } else { format!("Submitted batch job {id}") })?;
-    if arguments.wait {
-        let names = [JobName { id, array_index: None }];
-        let tell = |job: &_| {
-            eprintln!("{}", summary::describe(job));
-            Ok(())
-        };
-        return wait::for_jobs(&queue, &names, options.report.as_deref(), tell).await;
+    let paths = Paths::new(rack, &queue.config);
+    let script = arguments.script(&paths, dialect)?;
+    if let Some(script) = &script {
+        arguments = with_directives(script)?;
     }
-    options.report.map(|path| report_later(rack, id, &path)).transpose()?;
+    arguments.ignored.check()?;
+    let spec = arguments.spec(&queue, &paths, script, dialect).await?;
+    let id = queue.submit(spec).await?.attempt.job;
+    if arguments.parsable {
+        output::print(id)?;
+    } else if !arguments.quiet {
+        output::print(format_args!("Submitted batch job {id}"))?;
+    }
+    let report = arguments.options.report.as_deref();
+    if arguments.wait {
+        return wait_for(&queue, id, report, dialect).await;
+    }
+    report.map(|path| report_later(rack, id, path)).transpose()?;
     Ok(ExitCode::SUCCESS)
+}
+
+impl Arguments {
+    /// `None` for a command.
+    fn script(&self, paths: &Paths, dialect: Dialect) -> Result<Option<Script>> {
+        let words = crate::command_line();
+        let follows_dashes = words[words.len() - self.command.len() - 1] == "--";
+        let load = |path: &OsString| Script::load(&paths.as_caller_sees_it(path.as_ref()));
+        let script = match (dialect, &self.wrap, self.command.first()) {
+            (Dialect::Submit, Some(_), _) => return Ok(None),
+            (Dialect::Submit, None, None) => {
+                anyhow::bail!("name a script, or after -- a command (see --help)")
+            }
+            (Dialect::Submit, None, Some(path)) if follows_dashes => {
+                let is_file = paths.as_caller_sees_it(path.as_ref()).is_file();
+                if is_file && load(path).and_then(|it| it.directives()).is_ok_and(|words| !words.is_empty()) {
+                    output::notice(
+                        "warning: after --, a script's #SBATCH lines are ignored; leave the -- out",
+                    );
+                }
+                return Ok(None);
+            }
+            (Dialect::Submit, None, Some(path)) => {
+                load(path).map_err(|error| anyhow!("{error:#}; to submit a command, put -- before it"))?
+            }
+            (Dialect::Sbatch, Some(line), _) => {
+                Script([b"#!/bin/sh\n:\n", line.as_bytes(), b"\n"].concat().into())
+            }
+            (Dialect::Sbatch, None, Some(path)) => load(path)?,
+            (Dialect::Sbatch, None, None) => {
+                Script::read(std::io::stdin()).context("cannot take the input as a script")?
+            }
+        };
+        let names_interpreter = script.0.starts_with(b"#!") || dialect == Dialect::Submit;
+        ensure!(
+            names_interpreter,
+            "a batch script must start with #! and its interpreter, such as #!/bin/sh"
+        );
+        Ok(Some(script))
+    }
+
+    async fn spec(
+        &self,
+        queue: &Queue,
+        paths: &Paths,
+        script: Option<Script>,
+        dialect: Dialect,
+    ) -> Result<JobSpec> {
+        let (name, command) = match (&script, &self.wrap, self.command.split_first()) {
+            (None, Some(line), _) => ("sh".into(), vec!["sh".into(), "-c".into(), line.clone()]),
+            (None, None, _) => (self.command[0].clone(), self.command.clone()),
+            (Some(_), _, Some((name, rest))) => (name.clone(), [&[SCRIPT_PATH.into()], rest].concat()),
+            (Some(_), wrap, None) => {
+                (if wrap.is_some() { "wrap" } else { "sbatch" }.into(), vec![SCRIPT_PATH.into()])
+            }
+        };
+        let mut spec = self.options.spec(queue, &self.tasks, name.as_ref()).await?;
+        // Whether the other job has failed by now is a matter of timing, which must not stop a script that submits.
+        spec.dependency.refuse_if_hopeless = dialect == Dialect::Submit;
+        let mut program = self.options.program(paths, command);
+        // A batch job outlives its caller, whose `nohup` or `&` means nothing to it.
+        program.ignored_signals = 0;
+        self.streams.export(&mut program);
+        if script.is_some() {
+            environment::describe_submission(&mut program, paths, &self.options, &self.tasks, &self.streams);
+        } else {
+            // A plain command has no steps.
+            spec.warning.iter_mut().for_each(|warning| warning.recipients = Recipients::FirstProcess);
+        }
+
+        let default_output = (dialect == Dialect::Sbatch && self.streams.output.is_none())
+            .then(|| self.default_output(paths, &program.directory));
+        let [output, error] =
+            [self.streams.output.clone().or(default_output.flatten()), self.streams.error.clone()]
+                .map(|pattern| pattern.map(|it| paths.output_file(&program.directory, &it)).transpose());
+        let (output, error) = (output?, error?);
+        // In `/tmp` instead, these would vanish.
+        program.directory_is_required |= output.iter().chain(&error).any(|path| path.is_relative());
+        let batch = Batch {
+            program,
+            script: script.map(|script| script.0),
+            output,
+            error,
+            input: self.streams.input.as_deref().map(|path| paths.as_jobs_see_it(path)),
+            append: self.streams.appends().unwrap_or(false),
+            requeue: self.requeue || (dialect == Dialect::Sbatch && !self.no_requeue),
+            array: self.array.clone(),
+        };
+        Ok(JobSpec { batch: Some(batch), parent: None, ..spec })
+    }
+
+    fn default_output(&self, paths: &Paths, directory: &Path) -> Option<PathBuf> {
+        if !paths.is_on_rack(directory) {
+            let directory = directory.display();
+            output::notice(format_args!(
+                "warning: {directory} is not among the rack's files, so the output goes to `splitkernel logs ID`"
+            ));
+            return None;
+        }
+        Some(if self.array.is_some() { "slurm-%A_%a.out" } else { "slurm-%j.out" }.into())
+    }
+}
+
+/// Reads the command line again, with the script's options before its own.
+fn with_directives(script: &Script) -> Result<Arguments> {
+    #[derive(Parser)]
+    struct Alone {
+        #[command(flatten)]
+        arguments: Arguments,
+        #[arg(long)]
+        rack: Option<PathBuf>,
+    }
+    let parse = |words: Vec<OsString>| {
+        let parsed = Alone::try_parse_from(["sbatch".into()].into_iter().chain(words));
+        parsed.map(|alone| alone.arguments).map_err(|error| anyhow!(crate::complaint_of(&error)))
+    };
+    let mut words: Vec<OsString> = script.directives()?.into_iter().map(Into::into).collect();
+    let own = parse(words.clone()).context("in the script's #SBATCH lines")?;
+    if let Some(word) = own.command.first().or(own.wrap.as_ref()) {
+        anyhow::bail!("in the script's #SBATCH lines, `{}` is no option", word.display());
+    }
+    if let Some(line) = script.stray_directive() {
+        output::notice(format_args!(
+            "warning: `{line}` is ignored, as it comes after the script's first command"
+        ));
+    }
+    for (variable, option) in OPTION_VARIABLES {
+        words.extend(std::env::var(variable).map(|value| format!("--{option}={value}").into()));
+    }
+    let given = crate::command_line();
+    let is_command = |pair: &[OsString]| pair[0] != "--rack" && (pair[1] == "submit" || pair[1] == "sbatch");
+    words.extend_from_slice(&given[given.windows(2).position(is_command).expect("it is running") + 2..]);
+    parse(words)
+}
+
+async fn wait_for(queue: &Queue, id: JobId, report: Option<&Path>, dialect: Dialect) -> Result<ExitCode> {
+    let mut highest_code = 0;
+    let tell = |job: &JobInfo| {
+        if dialect == Dialect::Submit {
+            eprintln!("{}", summary::describe(job));
+        } else if let Some(Exit::Code(code)) = job.exit {
+            highest_code = highest_code.max(code as u8);
+        }
+        Ok(())
+    };
+    let code = wait::for_jobs(queue, &[JobName { id, array_index: None }], report, tell).await?;
+    Ok(if highest_code > 0 { highest_code.into() } else { code })
 }
 
 /// The file is on this machine, so something here must stay behind to write it.

@@ -15,7 +15,7 @@ use sk_transport::AsyncLink;
 
 use super::conversation::converse;
 use super::signals::Signals;
-use super::{Queue, stdio};
+use super::{Queue, stdio, terminal};
 
 /// How many ticks a job that is known to be over may keep us waiting without any progress.
 const LAST_WORDS_TICKS: u64 = 3;
@@ -23,7 +23,13 @@ const LAST_WORDS_TICKS: u64 = 3;
 const FENCE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Follows a job that has been given a node to its end. Fails only if the whole rack has gone.
-pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut Signals) -> Result<Outcome> {
+pub async fn follow(
+    queue: &Queue,
+    job: JobInfo,
+    program: Program,
+    has_terminal: bool,
+    signals: &mut Signals,
+) -> Result<Outcome> {
     let manager_said_ended = Cell::new(false);
     let verdict = async {
         let ended = queue.until_ended(job.clone(), |_| ()).await;
@@ -39,7 +45,8 @@ pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut
         }
     };
     let over_the_link = async {
-        let link = connect(queue, &job, program).await.ok()?;
+        let link = connect(queue, &job, program, has_terminal).await.ok()?;
+        let _raw = has_terminal.then(terminal::Raw::enter);
         let silence_ticks = || {
             if manager_said_ended.get() {
                 LAST_WORDS_TICKS
@@ -47,7 +54,7 @@ pub async fn follow(queue: &Queue, job: JobInfo, program: Program, signals: &mut
                 queue.config.grace_seconds.max(LAST_WORDS_TICKS)
             }
         };
-        converse(link, signals, silence_ticks).await
+        converse(link, signals, has_terminal, silence_ticks).await
     };
     tokio::select! {
         outcome = node_will_not_tell => return Ok(outcome),
@@ -95,9 +102,16 @@ pub fn outcome_of(job: JobInfo) -> Outcome {
     }
 }
 
-async fn connect(queue: &Queue, job: &JobInfo, program: Program) -> io::Result<AsyncLink> {
+async fn connect(
+    queue: &Queue,
+    job: &JobInfo,
+    program: Program,
+    has_terminal: bool,
+) -> io::Result<AsyncLink> {
     let (node, address) = job.compute.as_ref().ok_or(io::ErrorKind::NotFound)?;
     let mut link = queue.endpoint.connect(node.name, address, ATTACH_SERVICE).await?.into_async()?;
-    link.send(&Attach { attempt: job.attempt, program, merge_output: stdio::outputs_are_one() }).await?;
+    let (merge_output, terminal) =
+        (has_terminal || stdio::outputs_are_one(), has_terminal.then(terminal::size));
+    link.send(&Attach { attempt: job.attempt, program, merge_output, terminal }).await?;
     Ok(link)
 }

@@ -15,13 +15,14 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::signals::Signals;
-use super::stdio;
+use super::{stdio, terminal};
 
 const TICK: Duration = Duration::from_secs(1);
 
 /// One link's streams, and what its two directions need to know of each other.
 struct Conversation {
     streams: Arc<Streams>,
+    has_terminal: bool,
     outcome: RefCell<Option<Outcome>>,
     last_signal: Cell<Option<i32>>,
     /// Counted in ticks and not by the clock, so that a `run` which was itself stopped draws no conclusions.
@@ -32,12 +33,14 @@ struct Conversation {
 pub async fn converse(
     link: AsyncLink,
     signals: &mut Signals,
+    has_terminal: bool,
     silence_ticks: impl Fn() -> u64,
 ) -> Option<Outcome> {
     let (streams, outbox) = Streams::new();
     let (reader, writer) = link.split();
     let this = Conversation {
         streams,
+        has_terminal,
         outcome: None.into(),
         last_signal: None.into(),
         ticks_without_output: 0.into(),
@@ -76,7 +79,11 @@ impl Conversation {
                 Some((stream, flow)) = outbox.recv() => drop(link.send(&ToJob::Stream(stream, flow)).await),
                 signal = signals.next() => {
                     if self.outcome.borrow().is_some() && signals.is_fatal(signal) {
-                        sk_sys::launch::die_of(signal);
+                        terminal::die_of(signal);
+                    }
+                    if self.has_terminal && signal == libc::SIGWINCH {
+                        _ = link.send(&ToJob::Resize(terminal::size())).await;
+                        continue;
                     }
                     self.last_signal.set(Some(signal));
                     _ = link.send(&ToJob::Signal(signal)).await;

@@ -2,16 +2,20 @@
 
 pub mod attached;
 mod conversation;
+mod dependency;
 mod options;
+pub mod paths;
+pub mod script;
 pub mod signals;
 mod stdio;
 pub mod summary;
 pub mod syntax;
+pub mod terminal;
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-pub use options::JobOptions;
+pub use options::{JobOptions, TaskOptions};
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobInfo, JobSpec, User};
@@ -42,6 +46,7 @@ pub struct Queue {
     pub endpoint: Endpoint,
     /// Waits for a leader for as long as it takes, and says why.
     pub manager: ManagerClient,
+    is_seen_from_a_job: bool,
 }
 
 impl Queue {
@@ -50,7 +55,7 @@ impl Queue {
         let manager = ManagerClient::new(&endpoint, &config)
             .acting_as(caller()?.uid)
             .on_wait(|reason| output::notice(format_args!("waiting: {reason}")));
-        Ok(Self { config, endpoint, manager })
+        Ok(Self { config, endpoint, manager, is_seen_from_a_job: rack.is_seen_from_a_job() })
     }
 
     /// Gives up in the end, and says why only then.
@@ -103,6 +108,14 @@ impl Queue {
             "you have no job {name}; `splitkernel jobs` lists those that the rack remembers"
         );
         Ok(jobs)
+    }
+
+    /// An array's id stands for all its tasks.
+    pub async fn cancel(&self, name: JobName) -> Result<()> {
+        match name.array_index {
+            None => Ok(self.while_rack_is_up(self.manager.cancel(name.id)).await??),
+            Some(_) => Ok(self.manager.cancel_task(self.find(name).await?[0].attempt.job).await?),
+        }
     }
 
     pub async fn until_ended(&self, mut job: JobInfo, mut on_news: impl FnMut(&JobInfo)) -> Result<JobInfo> {

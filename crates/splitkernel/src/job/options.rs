@@ -1,97 +1,195 @@
-//! The options that `run` and `submit` share.
+//! The options that say what a job needs. `run`, `submit`, `sbatch` and `srun` share them.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use sk_protocol::ids::{JobId, NodeName};
-use sk_protocol::job::{JobSpec, Program, Resources};
-use sk_protocol::size::ByteSize;
+use anyhow::{Context, Result, ensure};
+use clap::value_parser;
+use sk_protocol::ids::{JobId, NodeName, Role};
+use sk_protocol::job::{DEFAULT_PARTITION, Dependency, JobSpec, Labels, Program, Resources, Tasks, Warning};
+use sk_protocol::manager::NodeInfo;
+use sk_protocol::size::{ByteSize, GIB};
 
-use super::syntax::{self, Dependencies};
-use crate::rack::Rack;
+use super::Queue;
+use super::dependency::Dependencies;
+use super::paths::{FILES_VARIABLE, Paths};
+use super::syntax::{self, NodeList};
+use crate::output;
+
+const DEFAULT_TASK_MEMORY: u64 = GIB;
 
 #[derive(clap::Args)]
 pub struct JobOptions {
-    /// The CPUs that the job gets and sees
-    #[arg(short, long = "cpus-per-task", alias = "cpus", value_name = "CPUS", default_value_t = 1)]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    cpus: u32,
-    /// The job's reservation, and the RAM that it sees; it is killed if it outgrows this
-    #[arg(long, value_name = "SIZE", default_value = "1G", value_parser = syntax::size)]
-    mem: ByteSize,
+    /// The CPUs that the job, or each of its tasks, gets and sees [default: 1]
+    #[arg(short, long = "cpus-per-task", alias = "cpus", value_name = "CPUS")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub cpus: Option<u32>,
+    /// The job's reservation, and the RAM that it sees; it is killed if it outgrows this [default: 1G]
+    #[arg(long, value_name = "SIZE", value_parser = syntax::size, overrides_with = "mem_per_cpu")]
+    pub mem: Option<ByteSize>,
+    /// The same, for each of its CPUs
+    #[arg(long, value_name = "SIZE", value_parser = syntax::size)]
+    pub mem_per_cpu: Option<ByteSize>,
     /// The most of the job's memory that its compute node holds [default: the node decides]
     #[arg(long, value_name = "SIZE", value_parser = syntax::size)]
     cache: Option<ByteSize>,
     /// The directory to start in [default: this one if the job can see it, else /tmp]
-    #[arg(short = 'D', long, value_name = "DIR")]
-    chdir: Option<PathBuf>,
+    #[arg(short = 'D', long, alias = "workdir", value_name = "DIR")]
+    pub chdir: Option<PathBuf>,
     /// Run on this compute node
     #[arg(short = 'w', long, value_name = "NODE")]
-    nodelist: Option<NodeName>,
+    pub nodelist: Option<NodeList>,
+    /// Keep off these compute nodes, such as compute-[0-3,7]
+    #[arg(short = 'x', long, value_name = "NODES")]
+    pub exclude: Option<NodeList>,
     /// The name under which the job is listed [default: the program's]
     #[arg(short = 'J', long, value_name = "NAME")]
-    job_name: Option<String>,
-    /// Kill the job after MINUTES, MINUTES:SECONDS, HOURS:MINUTES:SECONDS or DAYS-HOURS[:MINUTES[:SECONDS]]
+    pub job_name: Option<String>,
+    /// End the job after MINUTES, MINUTES:SECONDS, HOURS:MINUTES:SECONDS or DAYS-HOURS[:MINUTES[:SECONDS]]
     #[arg(short, long, value_name = "TIME", value_parser = syntax::seconds)]
     time: Option<u64>,
-    /// Start only after these jobs have succeeded
-    #[arg(short, long, value_name = "afterok:ID[:ID…]")]
+    /// Send this signal so long before the time limit: to the tasks of srun, or with B: to the first process
+    #[arg(long, value_name = "[B:]SIGNAL[@SECONDS]", value_parser = syntax::warning)]
+    signal: Option<Warning>,
+    /// Wait for other jobs: after, afterany, afterok, afternotok, aftercorr or singleton
+    #[arg(short, long, value_name = "KIND:ID[:ID…][,…]")]
     dependency: Option<Dependencies>,
     /// When the job ends, write what its memory cost to this file, as JSON
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    #[arg(short, long, hide = true)]
+    partition: Option<String>,
+    #[arg(short = 'A', long, hide = true)]
+    account: Option<String>,
+    /// Words to keep with the job
+    #[arg(long, value_name = "TEXT")]
+    comment: Option<String>,
+}
+
+/// How many tasks `srun` is to start, and where.
+#[derive(Default, clap::Args)]
+pub struct TaskOptions {
+    /// The number of tasks that srun starts
+    #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub ntasks: Option<u32>,
+    /// Spread them over this many compute nodes [default: as few as hold them]
+    #[arg(short = 'N', long, value_name = "N", value_parser = syntax::least_nodes)]
+    pub nodes: Option<u32>,
+    /// Put this many on each
+    #[arg(long, alias = "tasks-per-node", value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub ntasks_per_node: Option<u32>,
+    /// Take all the CPUs of a compute node
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "node", value_name = "HOW")]
+    pub exclusive: Option<String>,
+}
+
+impl TaskOptions {
+    /// `listed` is the number of nodes that were named, and `fit` the most tasks that one node holds.
+    pub fn lay_out(&self, cpus_each: u32, listed: Option<u32>, fit: u32) -> Tasks {
+        let nodes = self.nodes.or(listed);
+        let count =
+            self.ntasks.unwrap_or(nodes.unwrap_or(1).saturating_mul(self.ntasks_per_node.unwrap_or(1)));
+        let nodes = nodes.unwrap_or(count.div_ceil(self.ntasks_per_node.unwrap_or(fit).max(1)));
+        Tasks { count, nodes: nodes.clamp(1, count), cpus_each }
+    }
 }
 
 impl JobOptions {
-    pub fn spec(&self, rack: &Rack, program: &Program) -> Result<JobSpec> {
-        let command = Path::new(&program.arguments[0]);
-        let program_name = || command.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    pub fn time_limit_seconds(&self) -> Option<u64> {
+        self.time.filter(|&seconds| seconds > 0)
+    }
+
+    pub fn listed_nodes(&self) -> &[NodeName] {
+        self.nodelist.as_ref().map_or(&[], |list| &list.0)
+    }
+
+    pub fn memory_for(&self, cpus: u32) -> Option<ByteSize> {
+        self.mem.or(self.mem_per_cpu.map(|each| ByteSize(each.0.saturating_mul(cpus.into()))))
+    }
+
+    /// An attached job, named after `program` unless it is given a name.
+    pub async fn spec(&self, queue: &Queue, tasks: &TaskOptions, program: &Path) -> Result<JobSpec> {
+        let name = || program.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let (tasks, resources) = self.resources(queue, tasks).await?;
         let parent = std::env::var("SPLITKERNEL_JOB_ID").ok().and_then(|id| id.parse().ok()).map(JobId);
+        let dependency = match &self.dependency {
+            Some(written) => written.resolve(queue).await?,
+            None => Dependency::default(),
+        };
+        if self.signal.is_some() && self.time_limit_seconds().is_none() {
+            output::notice("warning: --signal does nothing without --time");
+        }
+        if let Some(partition) = self.partition.as_ref().filter(|name| *name != DEFAULT_PARTITION) {
+            output::notice(format_args!(
+                "warning: --partition={partition} is ignored: the rack is one partition"
+            ));
+        }
+        let [partition, account, comment] = [&self.partition, &self.account, &self.comment].map(Clone::clone);
         Ok(JobSpec {
-            name: self.job_name.clone().unwrap_or_else(program_name),
-            user: super::caller()?,
-            resources: Resources {
-                cpus: self.cpus,
-                memory: self.mem,
-                cache: self.cache,
-                node: self.nodelist,
-            },
-            time_limit_seconds: self.time.filter(|&seconds| seconds > 0),
-            after_ok: self.dependency.clone().map(|after| after.0).unwrap_or_default(),
-            parent: parent.filter(|_| rack.is_seen_from_a_job()),
-            batch: None,
+            time_limit_seconds: self.time_limit_seconds(),
+            warning: self.signal,
+            dependency,
+            tasks: Some(tasks),
+            labels: Labels { partition, account, comment },
+            parent: parent.filter(|_| queue.is_seen_from_a_job),
+            ..JobSpec::new(self.job_name.clone().unwrap_or_else(name), super::caller()?, resources)
         })
     }
 
-    pub fn program(&self, rack: &Rack, arguments: Vec<OsString>) -> Program {
-        let here = std::env::current_dir().unwrap_or_default();
-        let directory = match &self.chdir {
-            Some(chosen) => as_jobs_see_it(rack, &here.join(chosen)),
-            None if is_hidden_from_jobs(rack, &here) => "/tmp".into(),
-            None => as_jobs_see_it(rack, &here),
-        };
-        let mut program = sk_compute::inherit_from_caller();
-        for (_, value) in program.environment.iter_mut().filter(|(key, _)| key == "PWD") {
-            *value = directory.clone().into();
+    /// The resources are those of the job's first node.
+    async fn resources(&self, queue: &Queue, options: &TaskOptions) -> Result<(Tasks, Resources)> {
+        let (cpus_each, listed) = (self.cpus.unwrap_or(1), self.listed_nodes());
+        let mut excluded = self.exclude.clone().map(|list| list.0).unwrap_or_default();
+        let lay_out = |fit| options.lay_out(cpus_each, Some(listed.len() as u32).filter(|&n| n > 0), fit);
+        let mut tasks = lay_out(1);
+        let mut whole_node = 0;
+        // Most jobs are one task, and need not ask what the rack is like.
+        if tasks.count > 1 || options.exclusive.is_some() {
+            let mut nodes = queue.compute_nodes().await?;
+            if listed.len() > 1 {
+                excluded.extend(nodes.iter().map(|node| node.name).filter(|name| !listed.contains(name)));
+            }
+            nodes.retain(|node| !excluded.contains(&node.name));
+            let may_be_first = |node: &&NodeInfo| listed.first().is_none_or(|first| *first == node.name);
+            let largest = nodes.iter().filter(may_be_first).map(|node| node.cpus).max().unwrap_or(0);
+            tasks = lay_out(largest / cpus_each);
+            ensure!(
+                tasks.nodes as usize <= nodes.len().max(1),
+                "{} tasks on {} nodes can never fit: the job may use {} compute nodes; ask for fewer",
+                tasks.count,
+                tasks.nodes,
+                nodes.len()
+            );
+            whole_node = if options.exclusive.is_some() { largest } else { 0 };
         }
+        let on_first_node = tasks.count.div_ceil(tasks.nodes);
+        let cpus = on_first_node.checked_mul(cpus_each).context("that is too many CPUs")?.max(whole_node);
+        let memory =
+            self.memory_for(cpus).unwrap_or(ByteSize(DEFAULT_TASK_MEMORY * u64::from(on_first_node)));
+        Ok((tasks, Resources { cpus, memory, cache: self.cache, node: listed.first().copied(), excluded }))
+    }
+
+    /// Warns if the job cannot start where its caller is.
+    pub fn program(&self, paths: &Paths, arguments: Vec<OsString>) -> Program {
+        let directory = paths.starting_directory(self.chdir.as_deref());
+        let mut program = sk_compute::inherit_from_caller();
+        for (key, value) in &mut program.environment {
+            if key == "PWD" {
+                *value = directory.clone().into();
+            } else if key == "HOME" {
+                *value = paths.as_jobs_see_it(Path::new(value)).into();
+            }
+        }
+        // The paths that a job holds stay good in the jobs that it starts.
+        program.files_alias = program.variable(FILES_VARIABLE).map(Into::into);
         Program { arguments, directory, directory_is_required: self.chdir.is_some(), ..program }
     }
-
-    /// For paths that the caller gives and the job opens.
-    pub fn job_path(rack: &Rack, path: Option<PathBuf>) -> Option<PathBuf> {
-        path.map(|path| as_jobs_see_it(rack, &path))
-    }
 }
 
-/// What is `$SPLITKERNEL_RACK/files` on the rack's host is `/rack` to a job.
-fn as_jobs_see_it(rack: &Rack, path: &Path) -> PathBuf {
-    match path.strip_prefix(rack.files_dir()) {
-        Ok(below) => Path::new("/rack").iter().chain(below).collect(),
-        Err(_) => path.into(),
+impl Queue {
+    pub async fn compute_nodes(&self) -> Result<Vec<NodeInfo>> {
+        let mut nodes = self.while_rack_is_up(self.manager.status()).await??.nodes;
+        nodes.retain(|node| node.name.role == Role::Compute);
+        Ok(nodes)
     }
-}
-
-fn is_hidden_from_jobs(rack: &Rack, path: &Path) -> bool {
-    path.starts_with(rack.dir()) && !path.starts_with(rack.files_dir())
 }

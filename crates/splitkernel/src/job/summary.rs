@@ -100,7 +100,7 @@ mod tests {
     use super::*;
 
     fn advice(state: JobState, stall_seconds: f64) -> String {
-        let asked = Resources { cpus: 1, memory: ByteSize(4096 * MIB), cache: None, node: None };
+        let asked = Resources { cpus: 1, memory: ByteSize(4096 * MIB), ..Resources::default() };
         let report = JobReport {
             wall_seconds: 10.0,
             peak_memory_bytes: 1000 * MIB,

@@ -4,8 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use sk_protocol::ids::JobId;
-use sk_protocol::job::{Array, JobInfo};
+use nix::sys::signal::Signal;
+use sk_protocol::ids::{JobId, NodeName};
+use sk_protocol::job::{Array, JobInfo, Recipients, Warning};
 use sk_protocol::size::{ByteSize, MIB};
 
 /// Only so that a slip of the finger fills no memory. The manager has its own, lower bound.
@@ -60,25 +61,82 @@ pub fn array(text: &str) -> Result<Array> {
     Ok(Array { indexes, running_max })
 }
 
-/// The jobs that must succeed first.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Dependencies(pub Vec<JobId>);
+/// A name with or without `SIG`, or a number.
+pub fn signal(text: &str) -> Result<i32> {
+    let name = format!("SIG{}", text.to_uppercase().trim_start_matches("SIG"));
+    let number = name.parse::<Signal>().map(|signal| signal as i32).ok().or(text.parse().ok());
+    number
+        .filter(|number| (1..=libc::SIGRTMAX()).contains(number))
+        .context("write a signal such as USR1 or 10")
+}
 
-impl FromStr for Dependencies {
+/// Such as `B:USR1@120`.
+pub fn warning(text: &str) -> Result<Warning> {
+    let (flags, text) = text.split_once(':').unwrap_or(("", text));
+    ensure!(flags.chars().all(|flag| "BR".contains(flag)), "only B: may come before the signal");
+    let (name, seconds) = text.split_once('@').unwrap_or((text, "60"));
+    Ok(Warning {
+        signal: signal(name)?,
+        recipients: if flags.contains('B') { Recipients::FirstProcess } else { Recipients::Steps },
+        seconds_before: seconds.parse().ok().context("write the seconds after the @ as a number")?,
+    })
+}
+
+/// Of a range such as `2-4`, a job gets the least.
+pub fn least_nodes(text: &str) -> Result<u32> {
+    let least = text.split_once('-').map_or(text, |(least, _)| least);
+    least.parse().ok().filter(|&nodes| nodes > 0).context("write a number of nodes")
+}
+
+/// Such as `compute-1,compute-[4-7,9]`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeList(pub Vec<NodeName>);
+
+impl FromStr for NodeList {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut jobs = Vec::new();
-        for condition in text.split(',') {
-            let Some(ids) = condition.strip_prefix("afterok:") else {
-                bail!("only afterok:ID[:ID…] is supported")
-            };
-            for id in ids.split(':') {
-                jobs.push(JobId(id.parse().ok().with_context(|| format!("`{id}` is not a job's id"))?));
+        let (mut nodes, mut rest) = (Vec::new(), text);
+        while !rest.is_empty() {
+            let (name, after) = rest.split_at(rest.find([',', '[']).unwrap_or(rest.len()));
+            rest = match after.strip_prefix('[') {
+                Some(after) => {
+                    let (ranges, after) = after.split_once(']').context("a ] is missing")?;
+                    for index in array(ranges)?.indexes {
+                        nodes.push(format!("{name}{index}").parse()?);
+                    }
+                    after
+                }
+                None => {
+                    nodes.push(name.parse()?);
+                    after
+                }
             }
+            .trim_start_matches(',');
         }
-        Ok(Self(jobs))
+        Ok(Self(nodes))
     }
+}
+
+/// For compute nodes, in their order.
+impl fmt::Display for NodeList {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0[..] {
+            [] => Ok(()),
+            [only] => write!(f, "{only}"),
+            all => write!(f, "{}-[{}]", all[0].role, ranges(all.iter().map(|node| node.index.into()))),
+        }
+    }
+}
+
+/// Such as `0-3,7`.
+pub fn ranges(numbers: impl IntoIterator<Item = u32>) -> String {
+    let numbers: Vec<_> = numbers.into_iter().collect();
+    let runs = numbers.chunk_by(|a, b| a.checked_add(1) == Some(*b)).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    });
+    runs.collect::<Vec<_>>().join(",")
 }
 
 /// A job's id, or as in `40_3` an array's id and the index of one of its tasks.
@@ -139,8 +197,17 @@ mod tests {
     }
 
     #[test]
-    fn only_dependencies_on_success_are_taken() {
-        assert_eq!("afterok:1:2,afterok:5".parse::<Dependencies>().unwrap().0, [1, 2, 5].map(JobId));
-        assert!("afterany:1".parse::<Dependencies>().is_err());
+    fn lists_of_nodes_read_and_print_as_under_slurm() {
+        let list: NodeList = "compute-1,compute-[2-4,9],compute-0".parse().unwrap();
+        assert_eq!(list.to_string(), "compute-[1-4,9,0]");
+        assert!(["node7", "compute-[1", "compute-[x]"].iter().all(|text| text.parse::<NodeList>().is_err()));
+    }
+
+    #[test]
+    fn a_warning_goes_to_the_steps_a_minute_early_unless_it_says_otherwise() {
+        let read = |text| warning(text).map(|it| (it.signal, it.recipients, it.seconds_before)).ok();
+        assert_eq!(read("usr1"), Some((libc::SIGUSR1, Recipients::Steps, 60)));
+        assert_eq!(read("B:SIGTERM@5"), Some((libc::SIGTERM, Recipients::FirstProcess, 5)));
+        assert!(["0", "LOUD", "X:10", "10@soon"].iter().all(|text| read(text).is_none()));
     }
 }

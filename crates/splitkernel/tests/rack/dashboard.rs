@@ -60,6 +60,39 @@ fn the_page_shows_nodes_repair_the_queue_and_a_jobs_history() {
 }
 
 #[test]
+fn a_large_rack_is_a_map_and_thousands_of_jobs_can_be_filtered() {
+    let rack = Rack::up("--compute 9");
+    rack.cli("submit -J early --wait -- true").succeeded();
+    let (_server, address) = serve(&rack, "");
+    rack.cli("submit -J long -t 90 -w compute-0 -- sleep 1000").succeeded();
+    rack.cli("submit -J sweep --array 0-2999 --dependency afterok:2 -- true").succeeded();
+    // Debian calls this user `nobody`.
+    rack.account(65534).cli("submit -J broken --wait -- false");
+    rack.kill("compute-7");
+
+    let page_with = |query: &str, awaited: &str| {
+        wait_for(awaited, || {
+            Some(in_browser(&format!("http://{address}/?{query}"))).filter(|page| page.contains(awaited))
+        })
+    };
+    page_with("", "1 failed");
+    let page = page_with("", ">down<");
+    for expected in
+        ["8 of 9 up", "the first 200 of 3,003", "3,000 waiting", "1 completed", ">root<", "s of 1 h 30 min<"]
+    {
+        assert!(page.contains(expected), "no {expected} in {page}");
+    }
+    assert!(page.contains(">compute-7<") && !page.contains(">compute-8<"), "{page}");
+    for (query, only) in [
+        ("words=NOBODY", "exited with code 1"),
+        ("group=completed", ">early<"),
+        ("words=sweep+_2999", ">3_2999<"),
+    ] {
+        assert_eq!(page_with(query, only).matches("<a href").count(), 1, "{query}");
+    }
+}
+
+#[test]
 fn one_scrape_gives_prometheus_every_node() {
     let rack = Rack::up("");
     let (_server, address) = serve(&rack, "");

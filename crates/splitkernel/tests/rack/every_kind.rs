@@ -2,7 +2,7 @@
 
 use sk_testkit::{Rack, Running, wait_until};
 
-use crate::storage::{names_leader, stored_inodes};
+use crate::storage::{HOME_INODES, names_leader, stored_inodes};
 
 /// Has the job add to its `/tmp` and check all that it holds.
 #[track_caller]
@@ -15,7 +15,7 @@ fn grow_and_check(job: &mut Running) {
 fn shared_sealed_mapped_and_scratch_data_outlive_a_memory_node_and_then_a_storage_node() {
     let rack = Rack::up("");
     wait_until("the inodes are counted", || stored_inodes(&rack) > 0);
-    let before = stored_inodes(&rack);
+    let before = stored_inodes(&rack) + HOME_INODES;
     let mut job = rack.spawn("-c 2 --cache 32M", &["python3", "-u", "-c", include_str!("every_kind.py")]);
     grow_and_check(&mut job);
     // Its three mappings have 72 MiB, of which 64 are not also in a file.

@@ -174,9 +174,9 @@ fn submission(fuzzer: &mut Fuzzer) -> manager::Request {
     if fuzzer.value() {
         spec.resources.cpus = 1;
         spec.resources.memory.0 = 64 << 20;
-        (spec.resources.cache, spec.resources.node, spec.after_ok) = (None, None, Vec::new());
+        (spec.resources.cache, spec.resources.node, spec.dependency) = Default::default();
     }
-    manager::Request::Submit { token: fuzzer.value(), age: Duration::ZERO, spec }
+    manager::Request::Submit { token: fuzzer.value(), age: Duration::ZERO, spec: spec.into() }
 }
 
 fn fuzz_decoder<T: Serialize + DeserializeOwned>(fuzzer: &mut Fuzzer) {

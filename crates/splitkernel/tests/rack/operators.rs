@@ -176,6 +176,7 @@ fn the_debian_package_holds_a_working_binary_units_and_completions() {
     let check = r#"
         dpkg-deb --extract "$("$0/scripts/package" .)" root
         root/usr/bin/splitkernel --version
+        root/usr/lib/splitkernel/slurm/sbatch --help | grep -q -- --array
         sed -i "s|=/usr/bin/|=$PWD/root/usr/bin/|" root/lib/systemd/system/*
         systemd-analyze verify root/lib/systemd/system/* 2>&1
         . root/usr/share/bash-completion/completions/splitkernel

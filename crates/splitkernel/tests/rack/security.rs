@@ -20,9 +20,8 @@ const COMPUTE: NodeName = NodeName::new(Role::Compute, 0);
 
 /// A job that waits for its `run` command to attach.
 fn attached_job_of(user: User) -> JobSpec {
-    let resources = Resources { cpus: 1, memory: ByteSize(64 << 20), cache: None, node: None };
-    let (after_ok, parent, batch) = (Vec::new(), None, None);
-    JobSpec { name: "claim".into(), user, resources, time_limit_seconds: None, after_ok, parent, batch }
+    let resources = Resources { cpus: 1, memory: ByteSize(64 << 20), ..Resources::default() };
+    JobSpec::new("claim".into(), user, resources)
 }
 
 fn root() -> User {

@@ -148,7 +148,6 @@ promises! {
         sysinfo_shows_the_reservation,
         signals_to_everyone_spare_the_agents,
         a_program_cannot_choose_cpus_outside_its_job,
-        no_core_file_shows_zeros_for_evicted_pages,
         no_call_changes_memory_unseen,
         a_segment_may_exceed_the_nodes_ram,
         reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted,

@@ -119,6 +119,9 @@ fn is_intact(rack: &Rack, node: &str) -> bool {
     fs::read(only_large_chunk(rack, node)).unwrap().starts_with(&contents(0))
 }
 
+/// A rack's first job makes the folder of homes, and its user's.
+pub const HOME_INODES: u64 = 2;
+
 pub fn stored_inodes(rack: &Rack) -> u64 {
     let nodes = rack.json("nodes");
     let counts = nodes.as_array().unwrap().iter().filter_map(|node| node["details"]["inodes"].as_u64());

@@ -72,6 +72,25 @@ impl Paged {
         self.agent.kill_and_wait();
     }
 
+    /// What we have mapped in the space, and the program knows nothing of.
+    pub fn own_ranges(&self) -> [Range<u64>; 2] {
+        [self.area().range(), self.anchor.clone()]
+    }
+
+    /// As `MADV_DONTNEED` on the paged parts of `range`. No thread may be running.
+    pub fn discard(&self, range: &Range<u64>) -> io::Result<()> {
+        for part in self.space.paged_within(range) {
+            let mut change = self.change(&part);
+            if self
+                .call(libc::SYS_madvise, &[part.start, part.end - part.start, libc::MADV_DONTNEED as u64])?
+                == 0
+            {
+                change.discarded(part);
+            }
+        }
+        Ok(())
+    }
+
     fn area(&self) -> Area {
         self.agent.area()
     }

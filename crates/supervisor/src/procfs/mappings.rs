@@ -110,6 +110,30 @@ pub fn locked_ranges(pid: i32) -> io::Result<Vec<Range<u64>>> {
     Ok(locked)
 }
 
+/// What decides whether a core file holds a mapping.
+#[derive(Default)]
+pub struct DumpTraits {
+    /// By `MADV_DONTDUMP`, or as a device's memory.
+    pub is_excluded: bool,
+    pub has_private_pages: bool,
+}
+
+pub fn mappings_for_dump(pid: i32) -> io::Result<Vec<(Mapping, DumpTraits)>> {
+    let mut all: Vec<(Mapping, DumpTraits)> = Vec::new();
+    for line in read(pid, "smaps")?.lines() {
+        match (line.split_once(':'), all.last_mut()) {
+            (Some(("Anonymous", size)), Some((_, traits))) => {
+                traits.has_private_pages = size.trim() != "0 kB"
+            }
+            (Some(("VmFlags", flags)), Some((_, traits))) => {
+                traits.is_excluded = [" dd", " io", " pf"].iter().any(|flag| flags.contains(flag));
+            }
+            _ => all.extend(Mapping::parse(line).map(|mapping| (mapping, DumpTraits::default()))),
+        }
+    }
+    Ok(all)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -84,7 +84,7 @@ impl Limits {
 }
 
 /// What follows `label` in the task's status.
-fn status_field(pid: i32, label: &str) -> io::Result<String> {
+pub fn status_field(pid: i32, label: &str) -> io::Result<String> {
     let text = read(pid, "status")?;
     text.lines().find_map(|line| Some(line.strip_prefix(label)?.trim().to_owned())).ok_or_else(malformed)
 }

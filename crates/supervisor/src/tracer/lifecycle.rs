@@ -123,12 +123,18 @@ impl Tracer {
             ExitWords::hold(&self.reach(tracee), tid_address)
         };
         self.task(tracee).exit_words = Some(words);
+        if self.hold_if_crashed(tracee)? {
+            return Ok(());
+        }
         self.retire_if_ending(self.tasks[&tracee].space);
         tracee.resume(Resume::Freely, 0)
     }
 
     /// Takes a space from the pager once all its threads are exiting.
-    fn retire_if_ending(&mut self, key: SpaceKey) {
+    pub(super) fn retire_if_ending(&mut self, key: SpaceKey) {
+        if self.is_held_by_crash(key) {
+            return;
+        }
         let space = self.spaces.get_mut(&key).expect("a space outlives its users");
         if space.users.iter().all(|user| self.tasks[user].exit_words.is_some())
             && let Memory::Paged(paged) = std::mem::replace(&mut space.memory, Memory::Ending)

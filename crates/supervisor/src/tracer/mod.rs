@@ -4,6 +4,7 @@
 
 mod adoption;
 mod charges;
+mod crashes;
 mod direct_io;
 mod file_mappings;
 mod layout_calls;
@@ -27,6 +28,7 @@ use std::time::Instant;
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use self::charges::Charges;
+use self::crashes::Crash;
 use self::lifecycle::Unclaimed;
 use self::light::Light;
 use self::patrol::Patrol;
@@ -54,6 +56,8 @@ pub struct Tracer {
     remote_writers: VecDeque<Tracee>,
     /// Spaces whose threads are gone, and that other processes may still be reading.
     remains: Vec<Remains>,
+    /// By their processes.
+    crashes: HashMap<Tracee, Crash>,
     charges: Charges,
     patrol: Patrol,
     /// The pager has missed a change, which is fatal even if the thread that made it is dead.
@@ -74,6 +78,7 @@ impl Tracer {
             is_out_of_step: false,
             remote_writers: VecDeque::new(),
             remains: Vec::new(),
+            crashes: HashMap::new(),
             unclaimed: HashMap::new(),
         };
         let first = Tracee::seize(pid)?;
@@ -94,7 +99,9 @@ impl Tracer {
     fn serve(&mut self) -> io::Result<()> {
         let mut handled = 0;
         loop {
-            match self.stops.next(self.patrol.due()) {
+            let next =
+                if self.write_core_files() { self.stops.ready() } else { self.stops.next(self.patrol.due()) };
+            match next {
                 Ok(Some((tracee, stop))) => {
                     self.handle_with_followers(tracee, stop)?;
                     handled += 1;
@@ -163,9 +170,7 @@ impl Tracer {
             Stop::Signal(libc::SIGBUS) if self.correct_bus_error(tracee)? => self.resume(tracee),
             Stop::Signal(signal) => {
                 self.hide_interruption(tracee, Some(signal))?;
-                if self.space_of(tracee).paged().is_some() {
-                    signals::forbid_core_dump(tracee, signal)?;
-                }
+                self.prepare_for_crash(tracee, signal)?;
                 self.resume_with(tracee, signal)
             }
         }

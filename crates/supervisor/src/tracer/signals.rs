@@ -1,9 +1,6 @@
 //! Signals that would do harm here that they do not do on Linux.
 
-use std::io;
-
-use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
-use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use rustix::process::Signal;
 use sk_sys::ptrace::Tracee;
 
 use super::Tracer;
@@ -33,19 +30,4 @@ impl Tracer {
         let mut agents = self.spaces.values().filter_map(|space| space.paged()).map(|it| it.agent().pid());
         agents.any(|agent| agent == target).then_some(NOBODY)
     }
-}
-
-/// A paged process's core file would show zeros for its evicted pages, so it gets none.
-pub(super) fn forbid_core_dump(tracee: Tracee, signal: i32) -> io::Result<()> {
-    let dumps = [SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS];
-    if !dumps.contains(&signal) {
-        return Ok(());
-    }
-    let limit = procfs::Limits::of(tracee.0)?.get("Max core file size")?;
-    if limit.current != Some(0) && !procfs::catches(tracee.0, signal)? && !procfs::ignores(tracee.0, signal)?
-    {
-        // For another user's process this takes a privilege that we may lack.
-        let _ = prlimit(Pid::from_raw(tracee.0), Resource::Core, Rlimit { current: Some(0), ..limit });
-    }
-    Ok(())
 }

@@ -1,6 +1,6 @@
 //! What the page shows. The rack keeps no time series, so the dashboard samples it and remembers.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,23 +10,26 @@ use serde::Serialize;
 use sk_membership::ManagerClient;
 use sk_protocol::compute::{ComputeRpc, LiveJob, Request, Response};
 use sk_protocol::ids::{JobId, Role};
-use sk_protocol::job::{JobInfo, JobState};
+use sk_protocol::job::Timestamp;
 use sk_protocol::manager::{JobFilter, RackStatus};
 use sk_transport::Endpoint;
 
 use super::clients::Clients;
+use super::jobs::{Filter, Jobs, Selection};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A longer job's samples are thinned out, so that they always span all of it.
 const SAMPLES_A_JOB: usize = 512;
-const WAITING_JOBS_SHOWN: usize = 100;
-const ENDED_JOBS_KEPT: usize = 20;
+/// Older jobs are listed, but have no charts.
+const ENDED_JOBS_SAMPLED: usize = 100;
 
-#[derive(Clone, Default, Serialize)]
+#[derive(Serialize)]
 pub struct Overview {
     status: Option<RackStatus>,
-    jobs: Vec<JobInfo>,
-    ended_jobs: VecDeque<JobInfo>,
+    #[serde(flatten)]
+    jobs: Selection,
+    /// The browser's clock may differ from the rack's.
+    now: Timestamp,
     /// Why the rest is out of date.
     error: Option<String>,
 }
@@ -42,7 +45,9 @@ pub struct Sample {
 
 #[derive(Default)]
 pub struct History {
-    overview: Mutex<Overview>,
+    status: Mutex<Option<RackStatus>>,
+    jobs: Mutex<Jobs>,
+    error: Mutex<Option<String>>,
     samples: Mutex<BTreeMap<JobId, Vec<Sample>>>,
 }
 
@@ -53,15 +58,16 @@ impl History {
         tokio::spawn(async move {
             loop {
                 let error = sampled.sample(&manager, &compute).await.err();
-                sampled.overview.lock().error = error.map(|error| error.to_string());
+                *sampled.error.lock() = error.map(|error| error.to_string());
                 tokio::time::sleep(INTERVAL).await;
             }
         });
         history
     }
 
-    pub fn overview(&self) -> Overview {
-        self.overview.lock().clone()
+    pub fn overview(&self, filter: &Filter) -> Overview {
+        let (status, error) = (self.status.lock().clone(), self.error.lock().clone());
+        Overview { status, jobs: self.jobs.lock().select(filter), now: Timestamp::now(), error }
     }
 
     pub fn samples(&self, job: JobId) -> Vec<Sample> {
@@ -70,7 +76,7 @@ impl History {
 
     async fn sample(&self, manager: &ManagerClient, compute: &Clients<ComputeRpc>) -> Result<()> {
         let status = manager.status().await?;
-        self.overview.lock().status = Some(status.clone());
+        *self.status.lock() = Some(status.clone());
         let busy = status.nodes.iter().filter(|node| node.name.role == Role::Compute && node.jobs > 0);
         for answer in compute.ask_all(busy.collect(), Request::LiveJobs).await {
             if let Ok(Response::LiveJobs(jobs)) = answer {
@@ -79,22 +85,12 @@ impl History {
         }
 
         let active = manager.jobs(JobFilter { active_only: true, ..JobFilter::default() }).await?;
-        let mut kept: BTreeSet<_> = active.iter().map(|job| job.attempt.job).collect();
-        let Overview { jobs: before, mut ended_jobs, .. } = self.overview();
-        let gone = before.iter().map(|job| job.attempt.job).filter(|id| !kept.contains(id));
-        for id in gone.take(ENDED_JOBS_KEPT).collect::<Vec<_>>() {
-            if let Ok(job) = manager.job(id).await {
-                ended_jobs.push_front(job);
-            }
-        }
-        ended_jobs.truncate(ENDED_JOBS_KEPT);
-        kept.extend(ended_jobs.iter().map(|job| job.attempt.job));
+        let after = self.jobs.lock().settled_up_to(&active);
+        let changed = manager.jobs(JobFilter { after, ..JobFilter::default() }).await?;
+        let mut jobs = self.jobs.lock();
+        jobs.update(active.into_iter().chain(changed));
+        let kept = jobs.recent(ENDED_JOBS_SAMPLED);
         self.samples.lock().retain(|id, _| kept.contains(id));
-
-        let (waiting, mut jobs): (Vec<_>, Vec<_>) =
-            active.into_iter().partition(|job| job.state == JobState::Pending);
-        jobs.extend(waiting.into_iter().take(WAITING_JOBS_SHOWN));
-        *self.overview.lock() = Overview { status: Some(status), jobs, ended_jobs, error: None };
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 mod access;
 mod clients;
 mod history;
+mod jobs;
 mod metrics;
 
 use std::net::SocketAddr;
@@ -10,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
@@ -19,6 +20,7 @@ use sk_protocol::ids::JobId;
 
 use self::access::Access;
 use self::history::History;
+use self::jobs::Filter;
 use self::metrics::Scraper;
 use crate::output;
 use crate::rack::{Rack, observer};
@@ -60,8 +62,8 @@ pub async fn execute(rack: &Rack, Arguments { listen, token_file }: Arguments) -
     Ok(axum::serve(port, routes).await?)
 }
 
-async fn rack_state(State(sources): State<Sources>) -> impl IntoResponse {
-    Json(sources.history.overview())
+async fn rack_state(State(sources): State<Sources>, Query(filter): Query<Filter>) -> impl IntoResponse {
+    Json(sources.history.overview(&filter))
 }
 
 async fn job_samples(State(sources): State<Sources>, Path(id): Path<u64>) -> impl IntoResponse {

@@ -3,7 +3,7 @@
 use sk_testkit::{Rack, wait_until};
 
 use super::Puppet;
-use crate::storage::stored_inodes;
+use crate::storage::{HOME_INODES, stored_inodes};
 
 #[test]
 fn names_in_tmp_do_not_wait_for_storage_nodes() {
@@ -29,7 +29,7 @@ fn names_in_tmp_do_not_wait_for_storage_nodes() {
 fn a_large_tmp_moves_to_storage_nodes_unnoticed_and_is_reclaimed() {
     let rack = Rack::up("");
     wait_until("the inodes are counted", || stored_inodes(&rack) > 0);
-    let before = stored_inodes(&rack);
+    let before = stored_inodes(&rack) + HOME_INODES;
     let mut job = rack.spawn("-c 2", &["python3", "-u", "-c", include_str!("scratch.py")]);
     let made: u64 = job.read_line().parse().unwrap();
     wait_until("the storage nodes have every name", || stored_inodes(&rack) == before + made);

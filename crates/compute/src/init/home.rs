@@ -1,0 +1,49 @@
+//! Gives a job a `$HOME` that it can write to, and that lasts: a folder of the rack's.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use sk_protocol::job::User;
+
+use super::privileges::create_for;
+use crate::control::Launch;
+
+/// Unless the rack has a folder at `/home`. The dot keeps it out of `/rack/*`.
+const DEFAULT_HOMES: &str = "/rack/.home";
+
+/// The caller's own home if that is on the rack. Otherwise the user's folder among the homes, which is made if need be.
+pub fn find(launch: &Launch) -> anyhow::Result<PathBuf> {
+    let is_on_rack =
+        |path: &Path| path.starts_with("/rack") || launch.mounts.keys().any(|at| path.starts_with(at));
+    let inherited = launch.program.variable("HOME").map(Path::new);
+    if let Some(home) = inherited.filter(|home| is_on_rack(home) && is_folder_of(home, launch.user.uid)) {
+        return Ok(home.into());
+    }
+    let homes =
+        Path::new(if launch.mounts.contains_key(Path::new("/home")) { "/home" } else { DEFAULT_HOMES });
+    let home = homes.join(name_of(&launch.user));
+    if !is_folder_of(&home, launch.user.uid) {
+        rustix::process::umask(rustix::fs::Mode::empty());
+        // Another job may have been quicker.
+        _ = DirBuilder::new().mode(0o755).create(homes);
+        if is_folder_of(homes, 0) {
+            _ = create_for(&launch.user, || DirBuilder::new().mode(0o700).create(&home));
+        }
+    }
+    // Anybody may make folders in `/rack`, and whoever owned these could plant a `.bashrc`.
+    ensure!(is_folder_of(homes, 0), "{} must be a folder of root's", homes.display());
+    ensure!(is_folder_of(&home, launch.user.uid), "{} must be a folder of yours", home.display());
+    Ok(home)
+}
+
+/// From this node's accounts, since a name that the caller gave could be another's.
+fn name_of(user: &User) -> String {
+    let account = nix::unistd::User::from_uid(user.uid.into()).ok().flatten();
+    account.map_or(user.uid.to_string(), |account| account.name)
+}
+
+fn is_folder_of(path: &Path, uid: u32) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|found| found.is_dir() && found.uid() == uid)
+}

@@ -1,0 +1,54 @@
+//! Sends signals to a job's processes.
+
+use std::fs;
+
+use sk_protocol::job::Recipients;
+use sk_sys::launch::send_signal;
+
+/// What a terminal sends to its whole foreground group.
+const GROUP_SIGNALS: [i32; 6] =
+    [libc::SIGINT, libc::SIGQUIT, libc::SIGHUP, libc::SIGTSTP, libc::SIGCONT, libc::SIGWINCH];
+
+/// Passes on a signal that `run` has caught, to whoever would have got it without us.
+pub fn pass_on(first_process: i32, signal: i32) {
+    if !GROUP_SIGNALS.contains(&signal) || send_signal(-first_process, signal).is_err() {
+        _ = send_signal(first_process, signal);
+    }
+}
+
+pub fn send(first_process: i32, recipients: Recipients, signal: i32) {
+    let pids = match recipients {
+        Recipients::FirstProcess => vec![first_process],
+        Recipients::Steps | Recipients::All => choose(&processes(), recipients),
+    };
+    pids.into_iter().for_each(|pid| _ = send_signal(pid, signal));
+}
+
+struct Process {
+    pid: i32,
+    name: String,
+    parent: i32,
+}
+
+/// An `srun` that has tasks is left out. It would pass the signal on, and they would get it twice.
+fn choose(processes: &[Process], recipients: Recipients) -> Vec<i32> {
+    let sruns: Vec<_> = processes.iter().filter(|it| it.name == "srun").map(|it| it.pid).collect();
+    let has_tasks = |pid| sruns.contains(&pid) && processes.iter().any(|other| other.parent == pid);
+    let is_wanted = |process: &&Process| {
+        let is_agent = process.parent == 1 && process.name == "sk-agent";
+        let is_jobs = process.pid != 1 && !is_agent && !has_tasks(process.pid);
+        is_jobs && (recipients == Recipients::All || sruns.contains(&process.parent))
+    };
+    processes.iter().filter(is_wanted).map(|process| process.pid).collect()
+}
+
+fn processes() -> Vec<Process> {
+    let describe = |entry: fs::DirEntry| {
+        let pid = entry.file_name().to_str()?.parse().ok()?;
+        let stat = fs::read(entry.path().join("stat")).ok()?;
+        let stat = String::from_utf8_lossy(&stat);
+        let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
+        Some(Process { pid, name: name.into(), parent: rest.split_whitespace().nth(1)?.parse().ok()? })
+    };
+    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(describe).collect()
+}

@@ -1,0 +1,118 @@
+use JobState::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+fn waiting(dependency: Dependency) -> JobSpec {
+    JobSpec { dependency, ..batch(|_| ()) }
+}
+
+#[test]
+fn each_kind_of_dependency_waits_for_its_own_milestone() {
+    let milestones = [Milestone::Start, Milestone::End, Milestone::Succeed, Milestone::Fail];
+    for (end, expected) in [
+        (Completed, [Running, Running, Running, Cancelled]),
+        (Timeout, [Running, Running, Cancelled, Running]),
+    ] {
+        let mut rack = Rack::new(1, &[8, 8, 8]);
+        let blocker = rack.submit(attached(4, 1));
+        let first = rack.submit(batch(|_| ()));
+        let jobs = milestones.map(|must| rack.submit(waiting(after(must, [first]))));
+        rack.assert_waits(jobs[0], "to start");
+        rack.end(blocker, Completed);
+        assert_eq!(jobs.map(|job| rack.state_of(job)), [Running, Pending, Pending, Pending]);
+        rack.end(first, end);
+        assert_eq!(jobs.map(|job| rack.state_of(job)), expected);
+    }
+}
+
+#[test]
+fn one_of_several_alternatives_is_enough_and_none_is_hopeless() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let [a, b, c] = [(); 3].map(|()| rack.submit(batch(|_| ())));
+    let [lucky, unlucky] = [[a, c], [a, b]]
+        .map(|jobs| rack.submit(waiting(Dependency { any: true, ..after(Milestone::Succeed, jobs) })));
+    rack.end(a, Failed);
+    assert_eq!([lucky, unlucky].map(|job| rack.state_of(job)), [Pending, Pending]);
+    rack.end(b, Failed);
+    rack.end(c, Completed);
+    assert_eq!([lucky, unlucky].map(|job| rack.state_of(job)), [Running, Cancelled]);
+    let late =
+        rack.submit(waiting(Dependency { refuse_if_hopeless: false, ..after(Milestone::Succeed, [a]) }));
+    assert_eq!(rack.state_of(late), Cancelled);
+}
+
+#[test]
+fn singletons_run_one_at_a_time_even_if_one_between_them_is_cancelled() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let [a, b, c] =
+        [(); 3].map(|()| rack.submit(waiting(Dependency { singleton: true, ..Dependency::default() })));
+    rack.apply(Command::Cancel { job: b, uid: UID });
+    rack.assert_waits(c, &format!("job {a} to end"));
+    rack.end(a, Failed);
+    assert_eq!(rack.state_of(c), Running);
+}
+
+#[test]
+fn a_task_can_follow_the_task_with_its_index_in_another_array() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let first = rack.submit(array(3, None));
+    let dependency = Dependency { corresponding: Some(first), ..Dependency::default() };
+    let second = rack.submit(JobSpec { dependency, ..array(3, None) });
+    rack.end(JobId(first.0 + 1), Completed);
+    rack.end(first, Failed);
+    assert_eq!([0, 1, 2].map(|index| rack.state_of(JobId(second.0 + index))), [Cancelled, Running, Pending]);
+}
+
+#[test]
+fn a_requeue_takes_effect_once_and_a_cancel_overrides_it() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let job = rack.submit(batch(|_| ()));
+    let requeue = |attempt| Command::Requeue { attempt: AttemptId { job, attempt }, uid: UID };
+    rack.apply(requeue(0));
+    rack.end(job, Cancelled);
+    rack.apply(requeue(0));
+    assert_eq!((rack.state_of(job), rack.job(job).attempt.attempt), (Running, 1));
+    rack.apply(requeue(1));
+    rack.apply(Command::Cancel { job, uid: UID });
+    rack.end(job, Cancelled);
+    assert_eq!(rack.state_of(job), Cancelled);
+}
+
+#[test]
+fn whatever_jobs_depend_on_none_is_left_waiting_for_ever() {
+    for seed in 0..300 {
+        let (mut rack, random) = (Rack::new(1, &[8, 8, 8]), &mut StdRng::seed_from_u64(seed));
+        let mut last = rack.submit(batch(|_| ())).0;
+        for _ in 0..40 {
+            let some_job = |random: &mut StdRng| JobId(random.random_range(1..=last));
+            let job = some_job(random);
+            match random.random_range(0..4) {
+                0 => drop(rack.apply(Command::CancelTask { job, uid: UID })),
+                1 if rack.state_of(job) == Running => rack.end(job, [Completed, Failed][seed as usize % 2]),
+                _ => {
+                    let kinds = [Milestone::Start, Milestone::End, Milestone::Succeed, Milestone::Fail];
+                    let conditions = (0..random.random_range(0..4)).map(|_| Condition {
+                        job: some_job(random),
+                        task_only: random.random(),
+                        must: kinds[random.random_range(0..4)],
+                    });
+                    let dependency = Dependency {
+                        conditions: conditions.collect(),
+                        any: random.random(),
+                        singleton: random.random_ratio(1, 4),
+                        corresponding: random.random_ratio(1, 4).then_some(job),
+                        refuse_if_hopeless: false,
+                    };
+                    last = rack.submit(JobSpec { dependency, ..array(3, Some(2)) }).0 + 2;
+                }
+            }
+        }
+        let is_active = |state| [Running, Completing].contains(&state);
+        while let Some(job) = (1..=last).map(JobId).find(|&job| is_active(rack.state_of(job))) {
+            rack.end(job, Completed);
+        }
+        assert_eq!(rack.state.queue.pending_jobs(), 0, "seed {seed}");
+    }
+}

@@ -1,0 +1,191 @@
+//! What `squeue` and `sacct` can show of a job, in Slurm's words.
+
+use chrono::{DateTime, Local};
+use sk_protocol::job::{DEFAULT_PARTITION, Exit, Hold, JobInfo, JobState, Tasks, Timestamp};
+use sk_protocol::size::ByteSize;
+
+use super::columns::Field;
+use crate::job::summary;
+use crate::job::syntax::JobName;
+use crate::users;
+
+pub const STATE_CODES: [(JobState, &str); 9] = [
+    (JobState::Pending, "PD"),
+    (JobState::Running, "R"),
+    (JobState::Completing, "CG"),
+    (JobState::Completed, "CD"),
+    (JobState::Failed, "F"),
+    (JobState::Cancelled, "CA"),
+    (JobState::Timeout, "TO"),
+    (JobState::NodeFail, "NF"),
+    (JobState::OutOfMemory, "OOM"),
+];
+
+pub struct Row {
+    pub job: JobInfo,
+    /// Such as `40`, `40_3`, or for the waiting tasks of an array `40_[4-9]`.
+    pub id: String,
+    /// `sacct` writes `00:01:05` and nothing, where `squeue` writes `1:05` and `(null)`.
+    pub is_for_accounting: bool,
+}
+
+const fn field(
+    letter: char,
+    names: &'static [&'static str],
+    title: &'static str,
+    value: fn(&Row) -> String,
+) -> Field<Row> {
+    Field { letter, names, title, value }
+}
+
+pub const FIELDS: &[Field<Row>] = &[
+    field('i', &["JobID", "JobArrayID"], "JOBID", |row| row.id.clone()),
+    field('A', &["JobIDRaw"], "JOBID", |row| row.job.attempt.job.to_string()),
+    field('F', &["ArrayJobID"], "ARRAY_JOB_ID", |row| JobName::of(&row.job).id.to_string()),
+    field('K', &["ArrayTaskID"], "ARRAY_TASK_ID", |row| {
+        row.id.split_once('_').map_or("N/A", |(_, indexes)| indexes.trim_matches(['[', ']'])).into()
+    }),
+    field('j', &["JobName", "Name"], "NAME", |row| row.job.name.clone()),
+    field('u', &["User", "UserName"], "USER", |row| users::name_of(row.job.uid)),
+    field('U', &["UID", "UserID"], "UID", |row| row.job.uid.to_string()),
+    field('P', &["Partition"], "PARTITION", |row| partition_of(&row.job).into()),
+    field('a', &["Account"], "ACCOUNT", |row| row.or_null(row.job.labels.account.clone())),
+    field('k', &["Comment"], "COMMENT", |row| row.or_null(row.job.labels.comment.clone())),
+    field('q', &["QOS"], "QOS", |_| "normal".into()),
+    field('Q', &["Priority"], "PRIORITY", |_| "1".into()),
+    field(' ', &["Cluster"], "CLUSTER", |_| "splitkernel".into()),
+    field('b', &["Gres", "tres-per-node"], "TRES_PER_NODE", |_| "N/A".into()),
+    field('T', &["State"], "STATE", |row| row.job.state.to_string()),
+    field('t', &["StateCompact"], "ST", |row| {
+        STATE_CODES.iter().find(|(state, _)| *state == row.job.state).map_or("", |(_, code)| code).into()
+    }),
+    field('r', &["Reason"], "REASON", |row| reason(&row.job).into()),
+    field(' ', &["Explanation", "AdminComment"], "EXPLANATION", |row| {
+        row.or_null(summary::explanation(&row.job))
+    }),
+    field('R', &["ReasonList"], "NODELIST(REASON)", |row| match row.job.state {
+        JobState::Pending => format!("({})", reason(&row.job)),
+        _ => row.node(),
+    }),
+    field('N', &["NodeList"], "NODELIST", Row::node),
+    field('B', &["BatchHost"], "EXEC_HOST", Row::node),
+    field(' ', &["ExitCode", "DerivedExitCode", "exit_code"], "EXIT_CODE", |row| match row.job.exit {
+        Some(Exit::Code(code)) => format!("{code}:0"),
+        Some(Exit::Signal(signal)) => format!("0:{signal}"),
+        None => "0:0".into(),
+    }),
+    field(' ', &["Restarts", "RestartCnt"], "RESTART_COUNT", |row| row.job.attempt.attempt.to_string()),
+    field('D', &["NNodes", "NumNodes", "AllocNodes", "ReqNodes"], "NODES", |row| {
+        row.tasks().nodes.to_string()
+    }),
+    field(' ', &["NTasks", "NumTasks"], "TASKS", |row| row.tasks().count.to_string()),
+    field('C', &["NCPUS", "NumCPUs", "AllocCPUS", "ReqCPUS"], "CPUS", |row| row.cpus().to_string()),
+    field('c', &["MinCpus", "cpus-per-task"], "MIN_CPUS", |row| row.tasks().cpus_each.to_string()),
+    field('m', &["ReqMem", "MinMemory"], "MIN_MEMORY", |row| exact(row.job.resources.memory)),
+    field(' ', &["AllocTRES", "ReqTRES", "tres-alloc"], "TRES_ALLOC", |row| {
+        format!("cpu={},mem={},node={}", row.cpus(), exact(row.job.resources.memory), row.tasks().nodes)
+    }),
+    field(' ', &["MaxRSS"], "MAX_RSS", |row| {
+        row.job.report.as_ref().map_or(String::new(), |report| format!("{}K", report.peak_memory_bytes >> 10))
+    }),
+    field('M', &["Elapsed", "TimeUsed"], "TIME", |row| row.duration(Some(row.elapsed()))),
+    field(' ', &["ElapsedRaw"], "TIME", |row| row.elapsed().to_string()),
+    field(' ', &["CPUTime"], "CPU_TIME", |row| row.duration(Some(row.elapsed() * row.cpus()))),
+    field(' ', &["CPUTimeRAW"], "CPU_TIME", |row| (row.elapsed() * row.cpus()).to_string()),
+    field('l', &["Timelimit"], "TIME_LIMIT", |row| row.duration(row.job.time_limit_seconds)),
+    field('L', &["TimeLeft"], "TIME_LEFT", |row| {
+        row.duration(row.job.time_limit_seconds.map(|limit| limit.saturating_sub(row.elapsed())))
+    }),
+    field('V', &["Submit", "SubmitTime", "Eligible"], "SUBMIT_TIME", |row| {
+        row.moment(Some(row.job.submitted))
+    }),
+    field('S', &["Start", "StartTime"], "START_TIME", |row| row.moment(row.job.started)),
+    field('e', &["End", "EndTime"], "END_TIME", |row| {
+        let limit = row.job.started.zip(row.job.time_limit_seconds).filter(|_| !row.is_for_accounting);
+        let deadline =
+            limit.map(|(start, limit)| Timestamp(start.0.saturating_add(limit.saturating_mul(1000))));
+        row.moment(row.job.ended.or(deadline))
+    }),
+    field('Z', &["WorkDir"], "WORK_DIR", |row| {
+        row.or_null(row.job.output.as_ref().map(|files| files.directory.display().to_string()))
+    }),
+    // The rack does not measure these.
+    field(
+        ' ',
+        &["TotalCPU", "UserCPU", "SystemCPU", "AveCPU", "AveRSS", "MaxVMSize", "MaxDiskRead", "MaxDiskWrite"],
+        "",
+        |_| String::new(),
+    ),
+];
+
+impl Row {
+    pub fn new(job: JobInfo, is_for_accounting: bool) -> Self {
+        Self { id: JobName::of(&job).to_string(), job, is_for_accounting }
+    }
+
+    fn or_null(&self, text: Option<String>) -> String {
+        text.unwrap_or(if self.is_for_accounting { "" } else { "(null)" }.into())
+    }
+
+    fn node(&self) -> String {
+        let none = if self.is_for_accounting { "None assigned" } else { "" };
+        self.job.compute.as_ref().map_or(none.into(), |(node, _)| node.name.to_string())
+    }
+
+    fn tasks(&self) -> Tasks {
+        self.job.tasks.unwrap_or(Tasks::one(self.job.resources.cpus))
+    }
+
+    fn cpus(&self) -> u64 {
+        self.tasks().count.saturating_mul(self.tasks().cpus_each).max(self.job.resources.cpus).into()
+    }
+
+    fn elapsed(&self) -> u64 {
+        let until = self.job.ended.unwrap_or_else(Timestamp::now);
+        self.job.started.map_or(0, |started| until.0.saturating_sub(started.0) / 1000)
+    }
+
+    fn duration(&self, seconds: Option<u64>) -> String {
+        let Some(all) = seconds else { return "UNLIMITED".into() };
+        match (all / 86_400, all / 3600 % 24, all / 60 % 60, all % 60) {
+            (0, hours, minutes, seconds) if self.is_for_accounting => {
+                format!("{hours:02}:{minutes:02}:{seconds:02}")
+            }
+            (0, 0, minutes, seconds) => format!("{minutes}:{seconds:02}"),
+            (0, hours, minutes, seconds) => format!("{hours}:{minutes:02}:{seconds:02}"),
+            (days, hours, minutes, seconds) => format!("{days}-{hours:02}:{minutes:02}:{seconds:02}"),
+        }
+    }
+
+    fn moment(&self, at: Option<Timestamp>) -> String {
+        match at.and_then(|at| DateTime::from_timestamp_millis(at.0.try_into().ok()?)) {
+            Some(at) => at.with_timezone(&Local).format("%Y-%m-%dT%H:%M:%S").to_string(),
+            None => if self.is_for_accounting { "Unknown" } else { "N/A" }.into(),
+        }
+    }
+}
+
+pub fn partition_of(job: &JobInfo) -> &str {
+    job.labels.partition.as_deref().unwrap_or(DEFAULT_PARTITION)
+}
+
+fn reason(job: &JobInfo) -> &'static str {
+    match (job.state, job.hold) {
+        (_, Some(Hold::Dependency)) => "Dependency",
+        (_, Some(Hold::ArrayLimit)) => "JobArrayTaskLimit",
+        (JobState::Pending, None) => "Resources",
+        (JobState::Failed, _) => "NonZeroExitCode",
+        (JobState::Timeout, _) => "TimeLimit",
+        (JobState::NodeFail, _) => "NodeDown",
+        (JobState::OutOfMemory, _) => "OutOfMemory",
+        _ => "None",
+    }
+}
+
+fn exact(ByteSize(bytes): ByteSize) -> String {
+    if bytes.is_multiple_of(1 << 30) {
+        format!("{}G", bytes >> 30)
+    } else {
+        format!("{}M", bytes.div_ceil(1 << 20))
+    }
+}

@@ -1,0 +1,110 @@
+//! `scancel`
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use sk_protocol::compute::{ComputeRpc, Request};
+use sk_protocol::job::{JobInfo, JobState, Recipients};
+
+use super::selection::Selection;
+use crate::job::Queue;
+use crate::job::syntax::{self, JobName, NodeList};
+use crate::rack::Rack;
+
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+#[command(args_override_self = true, infer_long_args = true)]
+#[command(group(clap::ArgGroup::new("which").required(true).multiple(true)))]
+pub struct Arguments {
+    /// An array's id stands for all its tasks, and 40_3 or 40_[1-5] for some
+    #[arg(value_name = "ID", group = "which")]
+    jobs: Vec<String>,
+    /// Only the jobs of this user
+    #[arg(short, long, group = "which")]
+    user: Option<String>,
+    /// Only yours
+    #[arg(long, group = "which")]
+    me: bool,
+    /// Only those with this name
+    #[arg(short, long, alias = "jobname", group = "which")]
+    name: Option<String>,
+    /// Only those in this state: PENDING or RUNNING
+    #[arg(short = 't', long, group = "which")]
+    state: Option<String>,
+    /// Only those that named this partition
+    #[arg(short, long, group = "which")]
+    partition: Option<String>,
+    /// Only those that named this account
+    #[arg(short = 'A', long, group = "which")]
+    account: Option<String>,
+    /// Only those on these nodes
+    #[arg(short = 'w', long, value_name = "NODES", group = "which")]
+    nodelist: Option<NodeList>,
+    /// Send this signal to the tasks of srun, instead of cancelling
+    #[arg(short, long, value_parser = syntax::signal)]
+    signal: Option<i32>,
+    /// Send it to the script instead
+    #[arg(short, long)]
+    batch: bool,
+    /// Send it to every process
+    #[arg(short, long)]
+    full: bool,
+    /// Do not complain of unknown jobs
+    #[arg(short = 'Q', long)]
+    quiet: bool,
+    #[arg(short = 'M', long, hide = true)]
+    clusters: Option<String>,
+}
+
+/// One bad id does not save the other jobs.
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let Arguments { user, name, state, partition, account, nodelist: nodes, .. } = arguments;
+    let [users, names, states, partitions, accounts] =
+        [user, name, state, partition, account].map(Vec::from_iter);
+    // Commas part ids, but not inside brackets.
+    let split =
+        |ids: &String| ids.split(|it| it == ',' && !ids.contains('[')).map(String::from).collect::<Vec<_>>();
+    let jobs = arguments.jobs.iter().flat_map(split).collect();
+    let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only: true };
+    let queue = Queue::connect(rack)?.impatient();
+    let found = selection.and_me(arguments.me).find(&queue).await?;
+    let recipients = match (arguments.full, arguments.batch) {
+        (true, _) => Recipients::All,
+        (_, true) => Recipients::FirstProcess,
+        _ => Recipients::Steps,
+    };
+
+    let mut result = Ok(());
+    // The latest first, so that none starts in the room that an earlier one leaves.
+    for job in found.jobs.iter().rev() {
+        let outcome = match arguments.signal {
+            None => cancel(&queue, job).await,
+            Some(libc::SIGKILL) => {
+                // It may end of the cancellation before the signal comes.
+                let cancelled = cancel(&queue, job).await;
+                _ = signal(&queue, job, libc::SIGKILL, Recipients::All).await;
+                cancelled
+            }
+            Some(number) => signal(&queue, job, number, recipients).await,
+        };
+        result = result.and(outcome);
+    }
+    ensure!(found.unknown.is_empty() || arguments.quiet, "you have no job {}", found.unknown.join(" or "));
+    result
+}
+
+async fn cancel(queue: &Queue, job: &JobInfo) -> Result<()> {
+    Ok(queue.while_rack_is_up(queue.manager.cancel_task(job.attempt.job)).await??)
+}
+
+async fn signal(queue: &Queue, job: &JobInfo, signal: i32, recipients: Recipients) -> Result<()> {
+    let running = job.compute.clone().filter(|_| job.state != JobState::Pending);
+    let (node, address) = running.with_context(|| format!("job {} has not started", JobName::of(job)))?;
+    let request = Request::Signal { attempt: job.attempt, signal, recipients };
+    let answer = queue.endpoint.client::<ComputeRpc>(node.name, address).call(request, SIGNAL_TIMEOUT).await;
+    answer
+        .with_context(|| format!("{} does not answer", node.name))?
+        .map(drop)
+        .map_err(|refusal| anyhow!(refusal))
+}

@@ -1,0 +1,156 @@
+//! `sinfo`
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use clap::ArgAction;
+use sk_protocol::ids::Role;
+use sk_protocol::job::DEFAULT_PARTITION;
+use sk_protocol::manager::{NodeInfo, NodeState};
+
+use super::columns::{self, Field};
+use crate::job::syntax::NodeList;
+use crate::rack::{Rack, observer};
+
+const USUAL_FORMAT: &str = "%9P %.5a %.10l %.6D %.6t %N";
+const SUMMARY_FORMAT: &str = "%9P %.5a %.10l %.16F %N";
+const NODE_FORMAT: &str = "%12N %.6D %9P %6t";
+const LONG_FORMAT: &str = "%12N %.6D %9P %11T %.4c %.8m %E";
+/// These describe a line's nodes together. Nodes share a line if they agree in all other columns.
+const SUMS: &str = "NDCF";
+
+#[derive(clap::Args)]
+#[command(disable_help_flag = true, args_override_self = true, infer_long_args = true)]
+pub struct Arguments {
+    /// Give each node a line
+    #[arg(short = 'N', long = "Node")]
+    each: bool,
+    /// Only these nodes
+    #[arg(short, long)]
+    nodes: Option<NodeList>,
+    /// Only nodes in these states, such as idle,mix
+    #[arg(short = 't', long, value_delimiter = ',')]
+    states: Vec<String>,
+    /// The columns, such as "%P %D %C"
+    #[arg(short = 'o', long, env = "SINFO_FORMAT")]
+    format: Option<String>,
+    /// The columns by name, such as NodeList,CPUsState
+    #[arg(short = 'O', long = "Format", value_name = "FIELDS")]
+    fields: Option<String>,
+    /// Show one line
+    #[arg(short, long)]
+    summarize: bool,
+    /// Show more
+    #[arg(short, long)]
+    long: bool,
+    /// Print no header
+    #[arg(short = 'h', long)]
+    noheader: bool,
+    /// Every name stands for the whole rack.
+    #[arg(short, long, hide = true)]
+    partition: Option<String>,
+    #[arg(short, long, short_alias = 'e', alias = "exact", hide = true)]
+    all: bool,
+    /// Print help
+    #[arg(long, action = ArgAction::Help)]
+    help: (),
+}
+
+struct Row {
+    nodes: Vec<NodeInfo>,
+    /// Memory is the rack's, so a job on any node may have all of it.
+    memory_bytes: u64,
+    free_bytes: u64,
+}
+
+const fn field(
+    letter: char,
+    names: &'static [&'static str],
+    title: &'static str,
+    value: fn(&Row) -> String,
+) -> Field<Row> {
+    Field { letter, names, title, value }
+}
+
+const FIELDS: &[Field<Row>] = &[
+    field('P', &["Partition"], "PARTITION", |_| format!("{DEFAULT_PARTITION}*")),
+    field('R', &["PartitionName"], "PARTITION", |_| DEFAULT_PARTITION.into()),
+    field('a', &["Available"], "AVAIL", |_| "up".into()),
+    field('l', &["Time"], "TIMELIMIT", |_| "infinite".into()),
+    field('f', &["Features"], "AVAIL_FEATURES", |_| "(null)".into()),
+    field('G', &["Gres"], "GRES", |_| "(null)".into()),
+    field('N', &["NodeList"], "NODELIST", |row| {
+        NodeList(row.nodes.iter().map(|node| node.name).collect()).to_string()
+    }),
+    field('n', &["NodeHost"], "HOSTNAMES", |row| row.nodes[0].name.to_string()),
+    field('o', &["NodeAddr"], "NODE_ADDR", |row| {
+        row.nodes[0].address.rsplit_once(':').unwrap_or_default().0.into()
+    }),
+    field('D', &["Nodes"], "NODES", |row| row.nodes.len().to_string()),
+    field('t', &["StateCompact"], "STATE", |row| states_of(&row.nodes[0])[0].into()),
+    field('T', &["StateLong"], "STATE", |row| states_of(&row.nodes[0])[1].into()),
+    field('E', &["Reason"], "REASON", |row| row.nodes[0].note.clone().unwrap_or("none".into())),
+    field('c', &["CPUs"], "CPUS", |row| row.nodes[0].cpus.to_string()),
+    field('C', &["CPUsState"], "CPUS(A/I/O/T)", |row| tally(row, |node| (node.allocated_cpus, node.cpus))),
+    field('F', &["NodeAIOT"], "NODES(A/I/O/T)", |row| tally(row, |node| (node.jobs, 1))),
+    field('m', &["Memory"], "MEMORY", |row| (row.memory_bytes >> 20).to_string()),
+    field('e', &["FreeMem"], "FREE_MEM", |row| (row.free_bytes >> 20).to_string()),
+];
+
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let usual = match (arguments.long, arguments.each, arguments.summarize) {
+        (true, ..) => LONG_FORMAT,
+        (_, true, _) => NODE_FORMAT,
+        (.., true) => SUMMARY_FORMAT,
+        _ => USUAL_FORMAT,
+    };
+    let columns = match &arguments.fields {
+        Some(fields) => columns::by_names(FIELDS, fields)?,
+        None => columns::by_letters(FIELDS, arguments.format.as_deref().unwrap_or(usual))?,
+    };
+    let (config, endpoint) = rack.connect()?;
+    let status = observer(&config, &endpoint).status().await?;
+    let (memory_bytes, free_bytes) =
+        (status.reservable_bytes, status.reservable_bytes.saturating_sub(status.reserved_bytes));
+    let is_wanted = |node: &NodeInfo| {
+        let is_in = |state: &String| states_of(node).contains(&&*state.to_lowercase());
+        node.name.role == Role::Compute
+            && arguments.nodes.as_ref().is_none_or(|list| list.0.contains(&node.name))
+            && (arguments.states.is_empty() || arguments.states.iter().any(is_in))
+    };
+
+    let mut lines = BTreeMap::new();
+    for node in status.nodes.into_iter().filter(is_wanted) {
+        let alone = Row { nodes: vec![node.clone()], memory_bytes, free_bytes };
+        let own = columns.iter().filter(|column| !SUMS.contains(column.field.letter));
+        let key =
+            (arguments.each.then_some(node.name), own.map(|it| (it.field.value)(&alone)).collect::<Vec<_>>());
+        lines.entry(key).or_insert(Row { nodes: Vec::new(), ..alone }).nodes.push(node);
+    }
+    let mut rows: Vec<_> = lines.into_values().collect();
+    rows.sort_by_key(|row| row.nodes[0].name);
+    columns::print(&columns, &rows, !arguments.noheader)
+}
+
+/// Short and long.
+fn states_of(node: &NodeInfo) -> [&'static str; 2] {
+    match node.state {
+        NodeState::Up if node.allocated_cpus == 0 => ["idle", "idle"],
+        NodeState::Up if node.allocated_cpus < node.cpus => ["mix", "mixed"],
+        NodeState::Up => ["alloc", "allocated"],
+        NodeState::Draining => ["drng", "draining"],
+        NodeState::Drained => ["drain", "drained"],
+        NodeState::Joining | NodeState::Sick | NodeState::Down => ["down", "down"],
+    }
+}
+
+/// Allocated, idle, other and total. `count` gives a node's allocated and total.
+fn tally(row: &Row, count: fn(&NodeInfo) -> (u32, u32)) -> String {
+    let [mut allocated, mut idle, mut other] = [0; 3];
+    for node in &row.nodes {
+        let (taken, total) = count(node);
+        allocated += taken.min(total);
+        *if node.state == NodeState::Up { &mut idle } else { &mut other } += total.saturating_sub(taken);
+    }
+    format!("{allocated}/{idle}/{other}/{}", allocated + idle + other)
+}

@@ -1,0 +1,108 @@
+//! `squeue`
+
+use anyhow::{Result, ensure};
+use clap::ArgAction;
+use sk_protocol::job::{JobInfo, JobState};
+
+use super::columns;
+use super::fields::{FIELDS, Row};
+use super::selection::Selection;
+use crate::job::Queue;
+use crate::job::syntax::{self, NodeList};
+use crate::rack::Rack;
+
+const USUAL_FORMAT: &str = "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R";
+const LONG_FORMAT: &str = "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R";
+
+#[derive(clap::Args)]
+#[command(disable_help_flag = true, args_override_self = true, infer_long_args = true)]
+pub struct Arguments {
+    /// Only these jobs
+    #[arg(short, long, value_delimiter = ',', num_args = 0..=1, value_name = "IDS")]
+    jobs: Vec<String>,
+    /// Only those of these users; only root sees other users' jobs
+    #[arg(short, long = "user", alias = "users", value_delimiter = ',')]
+    users: Vec<String>,
+    /// Only yours
+    #[arg(long)]
+    me: bool,
+    /// Only those with these names
+    #[arg(short, long = "name", value_delimiter = ',')]
+    names: Vec<String>,
+    /// Only those in these states, such as PD,R or all [default: those that have not ended]
+    #[arg(short = 't', long, value_delimiter = ',')]
+    states: Vec<String>,
+    /// Only those that named these partitions
+    #[arg(short, long = "partition", value_delimiter = ',')]
+    partitions: Vec<String>,
+    /// Only those that named these accounts
+    #[arg(short = 'A', long = "account", value_delimiter = ',')]
+    accounts: Vec<String>,
+    /// Only those on these nodes
+    #[arg(short = 'w', long, value_name = "NODES")]
+    nodelist: Option<NodeList>,
+    /// The columns, such as "%.10i %j %T"
+    #[arg(short = 'o', long, env = "SQUEUE_FORMAT")]
+    format: Option<String>,
+    /// The columns by name, such as JobID:10,State,Explanation:80
+    #[arg(short = 'O', long = "Format", value_name = "FIELDS")]
+    fields: Option<String>,
+    /// Sort by these letters of the format, such as u,-i [default: waiting jobs first]
+    #[arg(short = 'S', long, value_delimiter = ',', allow_hyphen_values = true, value_name = "LETTERS")]
+    sort: Vec<String>,
+    /// Show more
+    #[arg(short, long)]
+    long: bool,
+    /// Give each waiting task of an array a line
+    #[arg(short = 'r', long)]
+    array: bool,
+    /// Print no header
+    #[arg(short = 'h', long)]
+    noheader: bool,
+    #[arg(short, long, hide = true)]
+    all: bool,
+    #[arg(short = 'M', long, hide = true)]
+    clusters: Option<String>,
+    /// Print help
+    #[arg(long, action = ArgAction::Help)]
+    help: (),
+}
+
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let Arguments { jobs, users, names, states, partitions, accounts, nodelist: nodes, .. } = arguments;
+    let usual = if arguments.long { LONG_FORMAT } else { USUAL_FORMAT };
+    let columns = match &arguments.fields {
+        Some(fields) => columns::by_names(FIELDS, fields)?,
+        None => columns::by_letters(FIELDS, arguments.format.as_deref().unwrap_or(usual))?,
+    };
+    let (active_only, named) = (states.is_empty(), jobs.len());
+    let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only };
+    let mut found = selection.and_me(arguments.me).find(&Queue::connect(rack)?.impatient()).await?;
+    ensure!(named != 1 || found.unknown.is_empty(), "Invalid job id specified");
+
+    found.jobs.sort_by_key(|job| job.state != JobState::Pending);
+    let shares_line = |a: &JobInfo, b: &JobInfo| {
+        let waiting_array =
+            |job: &JobInfo| job.array_task.filter(|_| job.state == JobState::Pending).map(|it| it.array);
+        !arguments.array && waiting_array(a).is_some() && waiting_array(a) == waiting_array(b)
+    };
+    let mut rows: Vec<_> = found.jobs.chunk_by(shares_line).map(row_of).collect();
+    for key in arguments.sort.iter().rev() {
+        let value =
+            columns::by_letters(FIELDS, &format!("%{}", key.trim_start_matches(['+', '-'])))?[0].field.value;
+        let order =
+            |row: &Row| (value(row).split('_').next().and_then(|it| it.parse::<u64>().ok()), value(row));
+        match key.starts_with('-') {
+            true => rows.sort_by_cached_key(|row| std::cmp::Reverse(order(row))),
+            false => rows.sort_by_cached_key(order),
+        }
+    }
+    columns::print(&columns, &rows, !arguments.noheader)
+}
+
+fn row_of(jobs: &[JobInfo]) -> Row {
+    let row = Row::new(jobs[0].clone(), false);
+    let Some(first) = jobs[0].array_task.filter(|_| jobs.len() > 1) else { return row };
+    let indexes = jobs.iter().filter_map(|job| job.array_task).map(|task| task.index);
+    Row { id: format!("{}_[{}]", first.array, syntax::ranges(indexes)), ..row }
+}

@@ -1,0 +1,169 @@
+//! `srun`
+//!
+//! Outside a job it starts one, whose program is `srun` again. Inside a job it runs a *step*: some tasks as its own
+//! children, and for each further node a child job, whose program is `srun` once more. They tell each other what to do
+//! in a [`Step`].
+
+mod cpus;
+mod step;
+mod streams;
+mod tasks;
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_protocol::job::{Program, Recipients, Tasks};
+
+use self::step::{Step, ThisJob};
+use super::{Ignored, StreamOptions, environment};
+use crate::commands::run;
+use crate::job::paths::{self, Paths};
+use crate::job::{JobOptions, Queue, TaskOptions};
+use crate::rack::Rack;
+
+#[derive(clap::Args)]
+#[command(args_override_self = true, infer_long_args = true)]
+pub struct Arguments {
+    #[command(flatten)]
+    options: JobOptions,
+    #[command(flatten)]
+    tasks: TaskOptions,
+    #[command(flatten)]
+    streams: StreamOptions,
+    #[command(flatten)]
+    ignored: Ignored,
+    /// Give the task a terminal
+    #[arg(long)]
+    pty: bool,
+    /// Start each line with its task's number
+    #[arg(short, long)]
+    label: bool,
+    /// Pass output on without waiting for whole lines
+    #[arg(short, long)]
+    unbuffered: bool,
+    /// End the other tasks when one fails
+    #[arg(short = 'K', long, num_args = 0..=1, require_equals = true, default_missing_value = "1", value_name = "0|1")]
+    kill_on_bad_exit: Option<u8>,
+    /// Share CPUs with the job's other steps, instead of waiting for them
+    #[arg(long, short_alias = 'O', alias = "overcommit")]
+    overlap: bool,
+    /// These ask for what is so anyway.
+    #[arg(long, short_alias = 'Q', alias = "quiet", hide = true)]
+    exact: bool,
+    #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<Step>(text))]
+    planned_step: Option<Step>,
+    /// The program and its arguments
+    #[arg(required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> {
+    arguments.ignored.check()?;
+    if !rack.is_seen_from_a_job() {
+        return start_job(rack, arguments).await;
+    }
+    // The job's pid 1 knows steps by this name.
+    rustix::thread::set_name(c"srun")?;
+    if let Some(directory) = &arguments.options.chdir {
+        std::env::set_current_dir(directory)
+            .with_context(|| format!("cannot enter {}", directory.display()))?;
+    }
+    if arguments.pty {
+        let error = std::process::Command::new(&arguments.command[0]).args(&arguments.command[1..]).exec();
+        return Err(error).with_context(|| format!("cannot run {}", arguments.command[0].display()));
+    }
+    let mut program = Program { arguments: arguments.command.clone(), ..sk_compute::inherit_from_caller() };
+    arguments.streams.export(&mut program);
+    let job = ThisJob::from_environment().context("the job's SPLITKERNEL_ variables are gone")?;
+    let step = match arguments.planned_step.take() {
+        Some(step) => step,
+        None => arguments.step_within(&job)?,
+    };
+    step.run(rack, &job, program).await
+}
+
+async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
+    let Arguments { options, streams, pty, command, .. } = &arguments;
+    let queue = Queue::connect(rack)?;
+    let paths = Paths::new(rack, &queue.config);
+    let mut spec = options.spec(&queue, &arguments.tasks, command[0].as_ref()).await?;
+    let mut program = options.program(&paths, command.clone());
+    streams.export(&mut program);
+    environment::describe_submission(&mut program, &paths, options, &arguments.tasks, streams);
+    if *pty {
+        spec.warning.iter_mut().for_each(|warning| warning.recipients = Recipients::FirstProcess);
+    } else {
+        let mut step = arguments.step(spec.tasks.expect("it was laid out"));
+        for pattern in [&mut step.output, &mut step.error].into_iter().flatten() {
+            *pattern = paths.output_file(&program.directory, pattern)?;
+            program.directory_is_required |= pattern.is_relative();
+        }
+        program.arguments = command_for(&Step { seconds: None, ..step }, command)?;
+    }
+    run::attach(queue, spec, program, *pty, options.report.as_deref()).await
+}
+
+fn command_for(step: &Step, command: &[OsString]) -> Result<Vec<OsString>> {
+    let srun = [
+        format!("{JOB_COMMANDS_DIR}/srun"),
+        format!("--planned-step={}", serde_json::to_string(step)?),
+        "--".into(),
+    ];
+    Ok(srun.into_iter().map(OsString::from).chain(command.iter().cloned()).collect())
+}
+
+impl Arguments {
+    /// What the options leave open is as in the job.
+    fn step_within(&self, job: &ThisJob) -> Result<Step> {
+        let cpus_each = self.options.cpus.unwrap_or(job.tasks.cpus_each);
+        ensure!(cpus_each <= job.cpus, "a task cannot have {cpus_each} CPUs in a job that has {}", job.cpus);
+        let TaskOptions { ntasks, nodes, ntasks_per_node, .. } = self.tasks;
+        let listed = Some(self.options.listed_nodes().len() as u32).filter(|&listed| listed > 0);
+        let as_in_job = nodes.or(listed).is_none_or(|nodes| nodes == job.tasks.nodes);
+        let ntasks = ntasks.or((as_in_job && ntasks_per_node.is_none()).then_some(job.tasks.count));
+        let fills_job = as_in_job && ntasks.is_none_or(|count| count == job.tasks.count);
+        let nodes = nodes.or(fills_job.then_some(job.tasks.nodes));
+        let options = TaskOptions { ntasks, nodes, ntasks_per_node, exclusive: None };
+        let mut step = self.step(options.lay_out(cpus_each, listed, job.cpus / cpus_each));
+        step.may_crowd = nodes.or(listed).or(ntasks_per_node).is_none();
+        step.binds_tasks |= self.options.cpus.is_some() || self.exact || self.tasks.exclusive.is_some();
+        step.overlaps |= std::env::var_os("SLURM_STEP_ID").is_some();
+        Ok(step)
+    }
+
+    fn step(&self, tasks: Tasks) -> Step {
+        let file = |pattern: &Option<PathBuf>| {
+            pattern.as_deref().map(|it| {
+                if it.as_os_str() == "none" { "/dev/null".into() } else { paths::with_user_name(it) }
+            })
+        };
+        let appends_by_default = || {
+            std::env::var("SLURM_OPEN_MODE")
+                .map_or(std::env::var_os("SLURM_RESTART_COUNT").is_some(), |mode| mode == "a")
+        };
+        Step {
+            tasks,
+            listed_nodes: self.options.listed_nodes().into(),
+            excluded_nodes: self.options.exclude.clone().map(|list| list.0).unwrap_or_default(),
+            may_crowd: false,
+            memory: self
+                .options
+                .memory_for(tasks.count.div_ceil(tasks.nodes).saturating_mul(tasks.cpus_each)),
+            binds_tasks: tasks.count > 1,
+            overlaps: self.overlap,
+            seconds: self.options.time_limit_seconds(),
+            input: file(&self.streams.input).filter(|path| path.as_os_str() != "all"),
+            output: file(&self.streams.output),
+            error: file(&self.streams.error),
+            appends: self.streams.appends().unwrap_or_else(appends_by_default),
+            labels_lines: self.label,
+            is_unbuffered: self.unbuffered,
+            ends_on_failure: self.kill_on_bad_exit.is_some_and(|on| on > 0),
+            part: None,
+        }
+    }
+}

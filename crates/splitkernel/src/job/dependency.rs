@@ -1,0 +1,84 @@
+//! `--dependency`, written as `sbatch` takes it.
+
+use std::str::FromStr;
+
+use anyhow::{Error, Result, bail, ensure};
+use sk_protocol::job::{Condition, Dependency, Milestone};
+
+use super::Queue;
+use super::syntax::JobName;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Dependencies {
+    conditions: Vec<(Milestone, JobName)>,
+    /// All but the conditions, whose array tasks have yet to be looked up.
+    rest: Dependency,
+}
+
+impl FromStr for Dependencies {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut all = Self::default();
+        all.rest.any = text.contains('?');
+        ensure!(
+            !(all.rest.any && text.contains(',')),
+            "join conditions with `,` for all or `?` for any, not both"
+        );
+        for condition in text.split([',', '?']).filter(|condition| !condition.is_empty()) {
+            let (kind, ids) = condition.split_once(':').unwrap_or(("", condition));
+            ensure!(!ids.contains('+'), "a delay after another job's start is not supported");
+            let jobs = || ids.split(':').map(JobName::from_str).collect::<Result<Vec<_>>>();
+            let must = match kind {
+                "" if ids == "singleton" && !all.rest.any => {
+                    all.rest.singleton = true;
+                    continue;
+                }
+                "aftercorr" => {
+                    let is_alone = !all.rest.any && !ids.contains(':') && all.rest.corresponding.is_none();
+                    ensure!(is_alone, "aftercorr takes one array, and no `?`");
+                    all.rest.corresponding = Some(jobs()?[0].id);
+                    continue;
+                }
+                "after" => Milestone::Start,
+                "afterany" | "" => Milestone::End,
+                "afterok" => Milestone::Succeed,
+                "afternotok" => Milestone::Fail,
+                _ => bail!("write after, afterany, afterok, afternotok or aftercorr with :ID, or singleton"),
+            };
+            let jobs = jobs()?;
+            ensure!(!all.rest.any || jobs.len() == 1, "with `?`, give each job a condition of its own");
+            all.conditions.extend(jobs.into_iter().map(|job| (must, job)));
+        }
+        Ok(all)
+    }
+}
+
+impl Dependencies {
+    pub async fn resolve(&self, queue: &Queue) -> Result<Dependency> {
+        let mut conditions = Vec::new();
+        for &(must, name) in &self.conditions {
+            let task_only = name.array_index.is_some();
+            let job = if task_only { queue.find(name).await?[0].attempt.job } else { name.id };
+            conditions.push(Condition { job, task_only, must });
+        }
+        Ok(Dependency { conditions, refuse_if_hopeless: true, ..self.rest.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dependencies_read_as_under_slurm() {
+        let all: Dependencies = "afterok:1:2,afterany:5_3,singleton,7".parse().unwrap();
+        let conditions: Vec<_> = all.conditions.iter().map(|(must, job)| format!("{job} {must}")).collect();
+        assert_eq!(conditions, ["1 succeed", "2 succeed", "5_3 end", "7 end"]);
+        assert!(all.rest.singleton && !all.rest.any);
+        assert!("afterok:1?afternotok:2".parse::<Dependencies>().unwrap().rest.any);
+        for text in ["afterok:", "afterok:x", "before:1", "after:1+5", "afterok:1?afterok:2,after:3"] {
+            assert!(text.parse::<Dependencies>().is_err(), "{text}");
+        }
+    }
+}

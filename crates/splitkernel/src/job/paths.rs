@@ -1,0 +1,98 @@
+//! How the caller's paths look to a job.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use sk_protocol::config::RackConfig;
+use sk_protocol::job::unseen_directory_warning;
+
+use crate::output;
+use crate::rack::Rack;
+
+/// Tells commands inside a job where its submitter has the rack's files.
+pub const FILES_VARIABLE: &str = "SPLITKERNEL_FILES";
+/// A job has its own of these.
+const PRIVATE_FOLDERS: [&str; 3] = ["/tmp", "/dev/shm", "/run"];
+
+pub struct Paths {
+    here: PathBuf,
+    rack_dir: PathBuf,
+    /// Where a rack on this host has what jobs see at `/rack`.
+    pub files: Option<PathBuf>,
+    mount_points: Vec<PathBuf>,
+}
+
+impl Paths {
+    pub fn new(rack: &Rack, config: &RackConfig) -> Self {
+        let files = match rack.is_seen_from_a_job() {
+            true => std::env::var_os(FILES_VARIABLE).map(PathBuf::from),
+            // Looking inside could hang, if the mount's process is stopped.
+            false => Some(rack.files_dir()).filter(|_| crate::host::Host::was_used(rack)),
+        };
+        let mount_points = config.mounts.keys().cloned().chain(["/rack".into()]).collect();
+        Self {
+            here: std::env::current_dir().unwrap_or_default(),
+            rack_dir: rack.dir().into(),
+            files,
+            mount_points,
+        }
+    }
+
+    pub fn as_jobs_see_it(&self, path: &Path) -> PathBuf {
+        match self.files.as_ref().and_then(|files| path.strip_prefix(files).ok()) {
+            Some(below) => Path::new("/rack").iter().chain(below).collect(),
+            None => path.into(),
+        }
+    }
+
+    /// The other way round.
+    pub fn as_caller_sees_it(&self, path: &Path) -> PathBuf {
+        match self.files.as_ref().zip(path.strip_prefix("/rack").ok()) {
+            Some((files, below)) if !path.exists() => files.join(below),
+            _ => path.into(),
+        }
+    }
+
+    pub fn here(&self) -> PathBuf {
+        self.as_jobs_see_it(&self.here)
+    }
+
+    /// The compute node warns in the same way of a directory that only it can know to be missing.
+    pub fn starting_directory(&self, chosen: Option<&Path>) -> PathBuf {
+        let directory = self.as_jobs_see_it(&self.here.join(chosen.unwrap_or(Path::new(""))));
+        if chosen.is_none() && (is_private(&directory) || directory.starts_with(&self.rack_dir)) {
+            output::notice(unseen_directory_warning(&self.here));
+            return "/tmp".into();
+        }
+        directory.components().collect()
+    }
+
+    /// Whether a job can write there, and what it writes lasts.
+    pub fn is_on_rack(&self, path: &Path) -> bool {
+        self.mount_points.iter().any(|point| path.starts_with(point))
+    }
+
+    /// An output file's pattern as a job in `directory` sees it. Refuses one that would vanish with the job.
+    pub fn output_file(&self, directory: &Path, pattern: &Path) -> Result<PathBuf> {
+        let pattern = self.as_jobs_see_it(&with_user_name(pattern));
+        let path = directory.join(&pattern);
+        ensure!(
+            !is_private(&path),
+            "{} is private to the job, so the output would be lost; name a file among the rack's, at {}",
+            path.display(),
+            self.files.as_deref().unwrap_or(Path::new("/rack")).display()
+        );
+        Ok(pattern)
+    }
+}
+
+fn is_private(path: &Path) -> bool {
+    PRIVATE_FOLDERS.iter().any(|folder| path.starts_with(folder))
+}
+
+/// Fills in `%u`. The other letters are for the compute node.
+pub fn with_user_name(pattern: &Path) -> PathBuf {
+    let Some(text) = pattern.to_str().filter(|text| text.contains("%u")) else { return pattern.into() };
+    let name = crate::users::name_of(rustix::process::getuid().as_raw());
+    text.split("%%").map(|part| part.replace("%u", &name)).collect::<Vec<_>>().join("%%").into()
+}

@@ -1,0 +1,64 @@
+use sk_testkit::{Rack, wait_until};
+
+use super::{Login, sorted};
+
+const WHO: &str =
+    "sh -c 'echo $SLURM_JOB_ID.$SLURM_STEP_ID $SLURM_PROCID/$SLURM_NTASKS $SLURM_NODEID $SLURMD_NODENAME'";
+
+#[test]
+fn a_step_shares_its_jobs_tmp_and_gives_each_task_its_own_cpus() {
+    let login = Login::up("");
+    let script = format!(
+        "echo staged > /tmp/x; srun -n1 cat /tmp/x; srun {WHO} | sort
+        srun grep Cpus_allowed_list /proc/self/status | sort -u | wc -l
+        echo in | srun -l cat | sort
+        srun -o task-%t sh -c 'echo $SLURM_LOCALID; exit $((SLURM_PROCID + 2))' 2>/dev/null || echo code $?
+        srun -K sh -c '[ $SLURM_PROCID = 0 ] && exit 1; sleep 1000' 2>/dev/null || echo ended
+        srun -t 0:01 sleep 1000 2>/dev/null || echo timed out"
+    );
+    assert_eq!(
+        login.output_of("-n 2", &script),
+        "staged\n1.1 0/2 0 compute-0\n1.1 1/2 0 compute-0\n2\n0: in\n1: in\ncode 3\nended\ntimed out\n"
+    );
+    assert_eq!([login.read("task-0"), login.read("task-1")], ["0\n", "1\n"]);
+}
+
+#[test]
+fn steps_in_the_background_wait_for_free_cpus() {
+    let login = Login::up("");
+    let script = "for i in $(seq 6); do srun -n1 --exclusive sh -c 'echo 1; sleep 0.5; echo -1' & done; wait";
+    let changes: Vec<i32> =
+        login.output_of("-n 2", script).lines().map(|line| line.parse().unwrap()).collect();
+    let running = (0..=changes.len()).map(|count| changes[..count].iter().sum::<i32>());
+    assert!(changes.len() == 12 && running.max() <= Some(2), "{changes:?}");
+}
+
+#[test]
+fn tasks_run_on_several_compute_nodes_inside_a_job_and_outside() {
+    let login = Login::up("--compute 3");
+    let output =
+        login.output_of("-N 2 -n 3 -w compute-1 -x compute-0", &format!("srun -o all {WHO}; sort all"));
+    assert_eq!(output, "1.0 0/3 0 compute-1\n1.0 1/3 0 compute-1\n1.0 2/3 1 compute-2\n");
+
+    let outside = login.shell("echo hello | srun -N 3 sh -c 'echo $SLURMD_NODENAME $(cat)'");
+    assert_eq!(sorted(&outside), ["compute-0 hello", "compute-1 hello", "compute-2 hello"]);
+    assert_eq!(login.try_shell("srun -N 2 sh -c 'exit $((SLURM_PROCID * 5))'").status.code(), Some(5));
+
+    // A job of one task has room for no more, so they go elsewhere.
+    let spread = login.output_of("", "srun -n 3 printenv SLURMD_NODENAME");
+    assert_eq!(sorted(&spread), ["compute-0", "compute-1", "compute-2"]);
+}
+
+#[test]
+fn a_step_fails_when_one_of_its_nodes_dies_and_leaves_nothing_when_its_job_dies() {
+    let login = Login::on(Rack::up("--compute 2"));
+    let script = "srun sh -c 'touch $SLURM_JOB_ID-$SLURM_PROCID; sleep 1000'";
+    for (victim, state) in [("compute-1", "FAILED"), ("compute-0", "NODE_FAIL")] {
+        let id = login.sbatch("-N 2 -w compute-0 --no-requeue", script);
+        (0..2).for_each(|rank| login.wait_for_file(&format!("{id}-{rank}")));
+        login.rack.kill(victim);
+        assert_eq!(login.end_of(&id), state);
+        wait_until("no job is left", || login.shell("squeue -h").is_empty());
+        login.rack.cli(&format!("start {victim}")).succeeded();
+    }
+}

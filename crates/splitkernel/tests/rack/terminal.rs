@@ -1,0 +1,21 @@
+//! `run --pty`, driven from a real terminal.
+
+use std::process::Command;
+
+use sk_testkit::{Rack, binary, finish};
+
+#[test]
+fn a_shell_on_a_pty_has_a_prompt_job_control_a_window_size_top_and_python() {
+    let rack = Rack::up("");
+    let mut typist = Command::new("/usr/bin/python3");
+    typist.args(["-c", include_str!("terminal.py")]).arg(binary()).env("SPLITKERNEL_RACK", rack.dir());
+    finish(typist.current_dir("/")).succeeded();
+}
+
+#[test]
+fn a_pty_loses_no_output_and_passes_on_the_end_of_its_input() {
+    let rack = Rack::up("");
+    let output = rack.run("--pty", &["sh", "-c", "cat; tty; seq 200000"]).succeeded();
+    assert!(output.starts_with("/dev/pts/0\r\n") && output.ends_with("\n200000\r\n"));
+    assert_eq!(output.lines().count(), 200_001);
+}
