@@ -88,9 +88,10 @@ impl MemoryClient {
 
     /// Frees the memory of such a job, whose process must have been killed.
     pub fn close_delegated(&self, attempt: AttemptId, may_have_sent: bool) {
-        self.0.change(|log| match may_have_sent {
-            true => log.close_everywhere(attempt),
-            false => log.record(attempt, Edit::Close, None),
+        self.0.change(|log| {
+            // The job's process may have heard of a view before our own thread has.
+            log.follow(self.0.connector.membership.view());
+            if may_have_sent { log.close_everywhere(attempt) } else { log.record(attempt, Edit::Close, None) }
         });
     }
 

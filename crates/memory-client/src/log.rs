@@ -128,7 +128,10 @@ impl<D> ChangeLog<D> {
                 self.resend(|id| groups.contains(&id) && view.placement.group(id).head() == Some(from));
             }
             Upstream::OverReservation { job } | Upstream::Damaged { job } | Upstream::NoRoom { job, .. } => {
-                self.record(job.attempt, Edit::Close, None)
+                // A job that has a writer of its own must stay open here, to be closed everywhere later.
+                if self.jobs.get(&job.attempt).is_some_and(|job| !job.groups.is_empty()) {
+                    self.record(job.attempt, Edit::Close, None);
+                }
             }
             Upstream::Pong => {}
         }

@@ -120,7 +120,7 @@ impl World {
             ),
             (self.memory.values().all(is_whole), "a node wants pages"),
             (view.placement.fully_replicated() && view.placement.is_settled(), "a group is being copied"),
-            (self.compute.values().all(|machine| machine.log.is_idle()), "a change is unacknowledged"),
+            (self.compute.values().all(|machine| machine.is_idle()), "a change is unacknowledged"),
             (self.started().into_iter().all(|name| self.view_of(name).epoch == view.epoch), "a view is old"),
             (self.manager.is_idle() && self.network.is_empty(), "messages are under way"),
         ];

@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use sk_memory_client::log::{ChangeLog, Outgoing};
 use sk_memory_client::search::{Next, Search};
 use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
-use sk_protocol::memory::{Downstream, Edit, JobKey};
+use sk_protocol::memory::{Downstream, Edit, JobKey, Writer};
 use sk_protocol::page::SpaceId;
 use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
@@ -24,13 +24,21 @@ const WINDOW: usize = 24;
 pub struct ComputeMachine {
     pub id: NodeId,
     pub view: Arc<RackView>,
-    pub log: ChangeLog<Ticket>,
+    /// The monitor's, which only frees memory.
+    log: ChangeLog<Ticket>,
+    shims: BTreeMap<AttemptId, Shim>,
     pub jobs: BTreeMap<AttemptId, Job>,
     /// The writes that the log has let go of, which have yet to be checked.
     pub released: Rc<RefCell<Vec<Write>>>,
     read: Option<Read>,
     /// When each write that the log still has was made.
     under_way: Vec<(u64, Weak<()>)>,
+}
+
+/// Sends one job's changes on links of its own, and hears of views later than its monitor.
+struct Shim {
+    log: ChangeLog<Ticket>,
+    map_epoch: Epoch,
 }
 
 pub struct Write {
@@ -65,6 +73,7 @@ impl ComputeMachine {
             id,
             view,
             log,
+            shims: BTreeMap::new(),
             jobs: BTreeMap::new(),
             released: Rc::default(),
             read: None,
@@ -76,6 +85,10 @@ impl ComputeMachine {
         self.under_way.iter().find(|(_, life)| life.strong_count() > 0).map(|&(tick, _)| tick)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.log.is_idle() && self.shims.values().all(|shim| shim.log.is_idle())
+    }
+
     /// A page that has been changed since would be in the cache.
     fn still_needs(&self, read: &Read) -> bool {
         let space = self.jobs.get(&read.attempt).and_then(|job| job.spaces.get(&read.space));
@@ -85,25 +98,31 @@ impl ComputeMachine {
 }
 
 impl World {
-    /// Does nothing if there is no such compute machine.
-    pub fn act_on_log(&mut self, name: NodeName, act: impl FnOnce(&mut ChangeLog<Ticket>)) {
-        let Some(machine) = self.compute.get_mut(&name) else { return };
-        act(&mut machine.log);
-        for Outgoing { to, change, entry, pages, .. } in machine.log.take_outgoing() {
+    /// Does nothing if there is no such process on a compute machine.
+    pub fn act_on_log(&mut self, writer: Writer, act: impl FnOnce(&mut ChangeLog<Ticket>)) {
+        let Some(machine) = self.compute.get_mut(&writer.node.name) else { return };
+        let log = match writer.job {
+            Some(attempt) => machine.shims.get_mut(&attempt).map(|shim| &mut shim.log),
+            None => Some(&mut machine.log),
+        };
+        let Some(log) = log else { return };
+        act(log);
+        for Outgoing { to, change, entry, pages, .. } in log.take_outgoing() {
             let all = entry.data.as_ref().and_then(|ticket| ticket.write.as_ref());
             let frames =
                 pages.iter().map(|&index| all.expect("a write has data").pages[index].contents.clone());
-            self.network.forward(machine.id, to, Downstream::Change(change), frames.collect());
+            self.network.forward(writer, to, Downstream::Change(change), frames.collect());
         }
     }
 
     pub fn step_compute(&mut self, name: NodeName, takes_work: bool) -> Checked {
+        self.pass_view_to_a_shim(name);
         match self.rng.random_range(0..6) {
             0 => match self.view_for(name) {
                 Some(view) if view.is_fenced(self.compute[&name].id) => self.stop(name),
                 Some(view) => {
                     self.machine(name).view = view.clone();
-                    self.act_on_log(name, |log| log.follow(view));
+                    self.act_on_log(self.compute[&name].id.into(), |log| log.follow(view));
                 }
                 None => {}
             },
@@ -114,32 +133,49 @@ impl World {
         Ok(())
     }
 
+    pub fn end_job(&mut self, job: JobKey) {
+        let machine = self.machine(job.owner.name);
+        machine.jobs.remove(&job.attempt);
+        machine.shims.remove(&job.attempt);
+        self.note("changes", format_args!("{} {:?} {:?}", job.owner.name, job.attempt, Edit::Close));
+        self.end_links_of(job.into());
+        self.act_on_log(job.owner.into(), |log| log.close_everywhere(job.attempt));
+    }
+
+    fn pass_view_to_a_shim(&mut self, name: NodeName) {
+        let machine = self.compute.get_mut(&name).expect("it is running");
+        let Some((&attempt, shim)) = machine.shims.iter_mut().choose(&mut self.rng) else { return };
+        let (job, view) = (JobKey { attempt, owner: machine.id }, machine.view.clone());
+        shim.map_epoch = view.placement.epoch;
+        self.act_on_log(job.into(), |log| log.follow(view));
+    }
+
     fn change_memory(&mut self, name: NodeName) {
         let machine = self.compute.get_mut(&name).expect("it is running");
         if machine.jobs.len() < MAX_JOBS {
             let attempt = AttemptId { job: JobId(self.rng.random()), attempt: 0 };
             machine.jobs.insert(attempt, Job::default());
-            return machine.log.open(attempt, DIGEST_KEY, u64::MAX);
+            let mut log = ChangeLog::for_one_job(machine.id, machine.view.clone());
+            log.open(attempt, DIGEST_KEY, u64::MAX);
+            machine.shims.insert(attempt, Shim { log, map_epoch: machine.view.placement.epoch });
+            return machine.log.open(attempt, DIGEST_KEY, 0);
         }
         let (&attempt, job) = machine.jobs.iter_mut().choose(&mut self.rng).expect("there are jobs");
-        let (edit, pages) = if self.rng.random_ratio(1, 40) {
-            machine.jobs.remove(&attempt);
-            (Edit::Close, Vec::new())
-        } else if machine.log.unacknowledged(attempt) < WINDOW {
-            job.change(&mut self.rng)
-        } else {
+        let key = JobKey { attempt, owner: machine.id };
+        if self.rng.random_ratio(1, 40) {
+            return self.end_job(key);
+        }
+        let shim = &machine.shims[&attempt];
+        if shim.log.unacknowledged(attempt) >= WINDOW {
             return;
-        };
-        let write = Write {
-            job: JobKey { attempt, owner: machine.id },
-            pages,
-            map_epoch: machine.view.placement.epoch,
-        };
+        }
+        let (edit, pages) = job.change(&mut self.rng);
+        let write = Write { job: key, pages, map_epoch: shim.map_epoch };
         let ticket = Ticket { write: Some(write), life: Rc::default(), released: machine.released.clone() };
         machine.under_way.retain(|(_, life)| life.strong_count() > 0);
         machine.under_way.push((self.tick, Rc::downgrade(&ticket.life)));
         self.note("changes", format_args!("{name} {attempt:?} {edit:?}"));
-        self.act_on_log(name, |log| log.record(attempt, edit, Some(ticket)));
+        self.act_on_log(key.into(), |log| log.record(attempt, edit, Some(ticket)));
     }
 
     /// Asks one node, so that a search may outlast maps, repairs and faults.

@@ -53,9 +53,9 @@ impl World {
         for action in node.take_actions() {
             match action {
                 Action::Forward { to, message, frames } => {
-                    self.network.forward(node.id(), to, message, frames)
+                    self.network.forward(node.id().into(), to, message, frames)
                 }
-                Action::Reply { to, message } => self.network.reply(node.id(), to.node, message),
+                Action::Reply { to, message } => self.network.reply(node.id(), to, message),
             }
         }
         Some(result)

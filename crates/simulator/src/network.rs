@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::Rng;
 use sk_protocol::ids::NodeId;
-use sk_protocol::memory::{Change, Downstream, Hello, Session, Upstream};
+use sk_protocol::memory::{Change, Downstream, Hello, Session, Upstream, Writer};
 use sk_protocol::page::PageVersion;
 use sk_protocol::view::MemberState;
 
@@ -18,7 +18,7 @@ const PATIENCE_TICKS: u64 = 6;
 pub struct Network {
     connections: Vec<Connection>,
     /// For each pair that has ever talked, its latest session.
-    sessions: BTreeMap<(NodeId, NodeId), Session>,
+    sessions: BTreeMap<(Writer, NodeId), Session>,
     damaged: BTreeSet<[u8; 12]>,
 }
 
@@ -35,7 +35,7 @@ struct Connection {
 }
 
 impl Network {
-    pub fn forward(&mut self, from: NodeId, to: NodeId, message: Downstream, frames: Vec<Frame>) {
+    pub fn forward(&mut self, from: Writer, to: NodeId, message: Downstream, frames: Vec<Frame>) {
         if !self.sessions.contains_key(&(from, to)) {
             self.dial(from, to);
         }
@@ -44,7 +44,7 @@ impl Network {
         }
     }
 
-    pub fn reply(&mut self, from: NodeId, to: NodeId, message: Upstream) {
+    pub fn reply(&mut self, from: NodeId, to: Writer, message: Upstream) {
         if let Some(connection) = self.open(to, from).filter(|connection| connection.is_greeted) {
             connection.up.push_back(message);
         }
@@ -54,15 +54,15 @@ impl Network {
         self.connections.iter().all(|connection| connection.down.is_empty() && connection.up.is_empty())
     }
 
-    fn open(&mut self, from: NodeId, to: NodeId) -> Option<&mut Connection> {
-        self.connections.iter_mut().find(|one| one.is_open && (one.hello.node, one.to) == (from, to))
+    fn open(&mut self, from: Writer, to: NodeId) -> Option<&mut Connection> {
+        self.connections.iter_mut().find(|one| one.is_open && (one.hello.writer(), one.to) == (from, to))
     }
 
-    fn dial(&mut self, from: NodeId, to: NodeId) {
+    fn dial(&mut self, from: Writer, to: NodeId) {
         let session = self.sessions.entry((from, to)).or_default();
         session.0 += 1;
         self.connections.push(Connection {
-            hello: Hello { node: from, job: None, session: *session },
+            hello: Hello { node: from.node, job: from.job, session: *session },
             to,
             is_greeted: false,
             is_open: true,
@@ -83,7 +83,8 @@ impl World {
         let Some((index, _)) = ready.clone().nth(self.rng.random_range(0..ready.count().max(1))) else {
             return;
         };
-        let Connection { hello: Hello { node: from, .. }, to, ref up, .. } = self.network.connections[index];
+        let Connection { hello, to, ref up, .. } = self.network.connections[index];
+        let from = hello.node;
         if up.is_empty() || self.rng.random() {
             self.deliver_down(index, from, to);
         } else if self.faults.delivers(to.name, from.name) {
@@ -91,7 +92,7 @@ impl World {
             self.trace(format_args!("{} <- {}: {message:?}", from.name, to.name));
             self.act_on_memory(from.name, |node| node.handle_reply(to, message.clone()));
             self.end_job_without_room(from.name, &message);
-            self.act_on_log(from.name, |log| log.handle(to, message));
+            self.act_on_log(hello.writer(), |log| log.handle(to, message));
         }
     }
 
@@ -135,9 +136,17 @@ impl World {
     }
 
     pub fn break_links(&mut self, is_broken: impl Fn(NodeId, NodeId) -> bool) {
-        for one in
-            self.network.connections.iter_mut().filter(|one| one.is_open && is_broken(one.hello.node, one.to))
-        {
+        self.break_connections(|one| is_broken(one.hello.node, one.to));
+    }
+
+    /// Its process is gone, so nobody dials again.
+    pub fn end_links_of(&mut self, writer: Writer) {
+        self.break_connections(|one| one.hello.writer() == writer);
+        self.network.sessions.retain(|&(from, _), _| from != writer);
+    }
+
+    fn break_connections(&mut self, is_broken: impl Fn(&Connection) -> bool) {
+        for one in self.network.connections.iter_mut().filter(|one| one.is_open && is_broken(one)) {
             one.is_open = false;
             one.up.clear();
             one.down.truncate(self.rng.random_range(0..=one.down.len()));
@@ -158,7 +167,7 @@ impl World {
             one.stuck_ticks = if self.connects(one.hello.node, one.to) { 0 } else { one.stuck_ticks + 1 };
             if one.is_open && one.stuck_ticks > PATIENCE_TICKS && self.faults.is_running(one.hello.node.name)
             {
-                stuck.push((one.hello.node, one.to));
+                stuck.push((one.hello.writer(), one.to));
             }
             // A slow link opens for one tick at a time.
             if let Some(sickness) = self.faults.sickness.as_ref().filter(|_| one.held_until < self.tick) {
@@ -167,24 +176,28 @@ impl World {
             one.is_open || (self.is_alive(one.to) && !one.down.is_empty())
         });
         self.network.connections = connections;
-        self.break_links(|from, to| stuck.contains(&(from, to)));
+        self.break_connections(|one| stuck.contains(&(one.hello.writer(), one.to)));
 
-        for (from, to) in self.closed_pairs() {
+        for (writer, to) in self.closed_pairs() {
+            let from = writer.node;
             if self.connects(from, to) && self.seems_to_serve(from, to) {
                 self.note("reconnections", format_args!("{} to {}", from.name, to.name));
-                self.network.dial(from, to);
+                self.network.dial(writer, to);
                 self.act_on_memory(from.name, |node| node.link_was_reset(to));
-                self.act_on_log(from.name, |log| log.link_was_reset(to));
+                self.act_on_log(writer, |log| log.link_was_reset(to));
             }
         }
     }
 
     /// The pairs of living nodes that had a connection and have none now.
-    fn closed_pairs(&self) -> Vec<(NodeId, NodeId)> {
-        let is_open =
-            |pair| self.network.connections.iter().any(|one| one.is_open && (one.hello.node, one.to) == pair);
+    fn closed_pairs(&self) -> Vec<(Writer, NodeId)> {
+        let is_open = |pair| {
+            self.network.connections.iter().any(|one| one.is_open && (one.hello.writer(), one.to) == pair)
+        };
         let pairs = self.network.sessions.keys().copied();
-        pairs.filter(|&(from, to)| self.is_alive(from) && self.is_alive(to) && !is_open((from, to))).collect()
+        pairs
+            .filter(|&(from, to)| self.is_alive(from.node) && self.is_alive(to) && !is_open((from, to)))
+            .collect()
     }
 
     /// Whether a request and its answer would both get through.

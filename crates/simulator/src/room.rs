@@ -131,10 +131,11 @@ impl World {
 
     /// A job that has been refused room for too long is ended by its compute node.
     pub fn end_job_without_room(&mut self, name: NodeName, message: &Upstream) {
-        if let (Upstream::NoRoom { job, .. }, Some(machine)) = (message, self.compute.get_mut(&name))
-            && machine.jobs.remove(&job.attempt).is_some()
+        if let (Upstream::NoRoom { job, .. }, Some(machine)) = (message, self.compute.get(&name))
+            && machine.jobs.contains_key(&job.attempt)
         {
             self.note("jobs ended for want of room", format_args!("{job:?}"));
+            self.end_job(*job);
         }
     }
 
@@ -195,7 +196,7 @@ impl World {
         if self.sizes.values().all(|size| size.slots == PLENTY) {
             return Ok(());
         }
-        let is_idle = |world: &Self| world.compute.values().all(|machine| machine.log.is_idle());
+        let is_idle = |world: &Self| world.compute.values().all(|machine| machine.is_idle());
         if !self.run_calmly_until(STARVING_TICKS, is_idle)? {
             return Err("a job hangs for want of room".into());
         }

@@ -25,7 +25,10 @@ impl<F: Page> Node<F> {
         match &mut change.edit {
             Edit::Close => self.writers.close(change.job),
             // A job that began after this was sent has a link of its own, on which its changes may have come first.
-            Edit::KeepOnly { jobs } if from == change.job.owner => jobs.extend(self.writers.jobs_of(from)),
+            Edit::KeepOnly { jobs } if from == change.job.owner => {
+                jobs.extend(self.writers.jobs_since(from, change.epoch))
+            }
+            _ if writer.job.is_some() => self.writers.note_change(change.job, change.epoch),
             _ => {}
         }
         let runs = self.runs_by_group(&change, &frames);

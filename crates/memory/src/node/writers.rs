@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use sk_protocol::ids::{AttemptId, NodeId, Role};
+use sk_protocol::ids::{AttemptId, Epoch, NodeId, Role};
 use sk_protocol::memory::{Hello, JobKey, Session, Writer};
 
 /// A dead writer's connection that is later than this many other jobs' ends could leave garbage, but no wrong page.
@@ -12,6 +12,8 @@ const MAX_CLOSED: usize = 1 << 14;
 pub struct Writers {
     /// The latest connection of each.
     sessions: BTreeMap<Writer, Session>,
+    /// The latest map that each job's own writer has sent a change under.
+    epochs: BTreeMap<JobKey, Epoch>,
     /// Those of jobs that have ended. What they sent may still be on its way.
     closed: BTreeSet<Writer>,
     closed_in_order: VecDeque<Writer>,
@@ -33,7 +35,12 @@ impl Writers {
         self.sessions.get(&hello.writer()) == Some(&hello.session)
     }
 
+    pub fn note_change(&mut self, job: JobKey, epoch: Epoch) {
+        self.epochs.insert(job, epoch);
+    }
+
     pub fn close(&mut self, job: JobKey) {
+        self.epochs.remove(&job);
         self.sessions.remove(&job.into());
         if self.closed.insert(job.into()) {
             self.closed_in_order.push_back(job.into());
@@ -45,6 +52,7 @@ impl Writers {
 
     pub fn forget(&mut self, is_gone: impl Fn(NodeId) -> bool) {
         self.sessions.retain(|writer, _| !is_gone(writer.node));
+        self.epochs.retain(|job, _| !is_gone(job.owner));
     }
 
     /// Who waits for answers about this job.
@@ -56,9 +64,12 @@ impl Writers {
         self.sessions.keys().copied().filter(|writer| writer.node.name.role == Role::Compute)
     }
 
-    /// The jobs of this node that have a writer of their own here.
-    pub fn jobs_of(&self, node: NodeId) -> impl Iterator<Item = AttemptId> {
-        let from_node = self.sessions.range(Writer::from(node)..).map(|(writer, _)| writer);
-        from_node.take_while(move |writer| writer.node == node).filter_map(|writer| writer.job)
+    /// The jobs that may have begun since their monitor listed its jobs, under the map `epoch`.
+    ///
+    /// If one of them has ended instead, it is closed under that map or a later one, so we have not missed that.
+    pub fn jobs_since(&self, monitor: NodeId, epoch: Epoch) -> impl Iterator<Item = AttemptId> {
+        let recent =
+            self.epochs.iter().filter(move |&(job, &latest)| job.owner == monitor && latest >= epoch);
+        recent.map(|(job, _)| job.attempt)
     }
 }
