@@ -29,6 +29,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 ## Running unchanged programs
 
 - [supervising-calls](supervising-calls.md): how the pager learns of `munmap`, `fork` and their kin, and what a stop costs
+- [following-the-kernel](following-the-kernel.md): calls that fail halfway or race, and a fuzzer that needs no model
 - [the-agent](the-agent.md): acting inside an address space unseen, and keeping its userfaultfd open
 - [when-paging-starts](when-paging-starts.md): why small processes are not paged
 - [shared-memory-through-fuse](shared-memory-through-fuse.md): why `/dev/shm` is a file system of our own

@@ -26,12 +26,15 @@ static void map(const char *what, int flags, int file, long offset) {
     int protection = random_protection();
     flags |= ONE_OF(MAP_FIXED, MAP_FIXED, MAP_FIXED, MAP_FIXED_NOREPLACE, 0);
     flags |= ONE_OF(0, 0, 0, MAP_POPULATE, MAP_NORESERVE, MAP_STACK);
+    // The rack does not lock such a mapping, so it is unlocked at once.
+    if (span.pages < 64 && below(16) == 0) munlockall(), flags |= MAP_LOCKED;
     // Whether a hint is taken depends on gaps and on huge pages.
     bool is_anywhere = !(flags & (MAP_FIXED | MAP_FIXED_NOREPLACE));
     race_over(span, span);
     char *start = mmap(is_anywhere ? NULL : start_of(span), bytes_of(span), protection, flags, file, offset);
     trace("mmap %s %ld+%ld protection %d flags %#x offset %ld: %s", what, span.first, span.pages, protection, flags,
           offset / PAGE, outcome((long)start));
+    if (flags & MAP_LOCKED) munlockall();
     if (start != MAP_FAILED) is_anywhere ? move_into_arena(start, span) : note_mapped(span);
     end_race();
     trace_samples(span);

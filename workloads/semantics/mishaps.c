@@ -3,6 +3,7 @@
 
 #include <alloca.h>
 #include <sys/shm.h>
+#include <sys/uio.h>
 
 static long watched_bytes;
 
@@ -202,4 +203,27 @@ PROMISE(a_memfd_needs_a_name_that_can_be_read_and_is_short) {
     FAILS(memfd_create(name + 1, 0), EFAULT);
     name[249] = 0;
     CHECK(memfd_create(name, 0) >= 0 && memfd_create(name + 249, 0) >= 0);
+}
+
+// The rack may refuse the reader for a moment.
+PROMISE(another_process_reads_no_wrong_byte_while_a_file_mapping_becomes_paged) {
+    int file = filled_file(4 * MIB, 1);
+    volatile long *round = (long *)map(PAGE, MAP_SHARED);
+    char *views = mmap(NULL, 40 * 4 * MIB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    pid_t mapper = IN_CHILD(for (long i = 0; i < 40; i++) {
+        char *a = mmap(views + i * 4 * MIB, 4 * MIB, PROT_READ, MAP_PRIVATE | MAP_FIXED, file, 0);
+        CHECK(mprotect(a, MIB, READ_WRITE) == 0);
+        fill(a, MIB, 2);
+        *round = i + 1;
+        CHECK(mprotect(a, MIB, PROT_READ) == 0 && mprotect(a, 4 * MIB, READ_WRITE) == 0);
+        CHECK(holds(a, MIB, 2) && holds_at(a + MIB, 3 * MIB, 1, MIB));
+    });
+    int status;
+    while (waitpid(mapper, &status, WNOHANG) == 0) {
+        long word, at = rand() % (4 * MIB / PAGE) * PAGE;
+        struct iovec local = {&word, 8}, remote = {views + (*round - 1) * 4 * MIB + at, 8};
+        if (remote.iov_base >= (void *)views && process_vm_readv(mapper, &local, 1, &remote, 1, 0) == 8)
+            CHECK(holds_at(&word, 8, at < MIB ? 2 : 1, at));
+    }
+    CHECK(status == 0);
 }

@@ -21,6 +21,8 @@ const AFTER_A_CHANGE: Duration = Duration::from_millis(100);
 pub const SETTLING: Duration = Duration::from_secs(1);
 /// A measurement may take at most this share of the time.
 const TIME_SHARE: u32 = 2000;
+/// And those of all a job's processes together, this share.
+const TIME_SHARE_OF_ALL: u32 = 20;
 /// A larger mapping is measured no further than this.
 const LONGEST_SCAN: u64 = 1 << 30;
 
@@ -113,13 +115,14 @@ impl Paged {
     }
 
     /// Does nothing until a measurement is due.
-    pub fn measure_unpaged(&mut self, now: Instant) {
+    pub fn measure_unpaged(&mut self, now: Instant, processes: usize) {
         let unpaged = &mut self.unpaged;
         if now >= unpaged.due {
             let started = Instant::now();
             unpaged.bytes = unpaged.measure(self.agent.pid()).unwrap_or(unpaged.bytes);
-            unpaged.due =
-                now + (started.elapsed() * TIME_SHARE).clamp(AFTER_A_CHANGE, Duration::from_secs(5));
+            unpaged.due = now
+                + (started.elapsed() * TIME_SHARE.max(TIME_SHARE_OF_ALL * processes as u32))
+                    .clamp(AFTER_A_CHANGE, Duration::from_secs(5));
             if started >= unpaged.expected_until {
                 unpaged.expected_bytes = 0;
             } else {

@@ -86,7 +86,7 @@ impl Tracer {
         }
         if !self.job.has_cache_to_spare() {
             // Or others would take the room of its libraries' data before the next patrol.
-            paged.measure_unpaged(Instant::now());
+            paged.measure_unpaged(Instant::now(), self.tasks.len());
         }
         space.memory = Memory::Paged(paged);
         let missed_job_control = thread.give_back()?;

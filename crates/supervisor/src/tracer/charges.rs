@@ -63,7 +63,7 @@ impl Tracer {
                     light.note_measurement(sizes.unwrap_or_default().anonymous_resident_bytes);
                 }
                 Memory::Paged(paged) => {
-                    paged.measure_unpaged(now);
+                    paged.measure_unpaged(now, self.tasks.len());
                     to_page.extend(paged.take_candidates(least_bytes).into_iter().map(|range| (key, range)));
                 }
                 Memory::Bequeathed(_) | Memory::Ending => {}

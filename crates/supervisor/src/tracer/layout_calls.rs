@@ -46,8 +46,13 @@ impl Tracer {
         entry: &Registers,
         call: LayoutCall,
     ) -> io::Result<Option<i64>> {
-        if let LayoutCall::Attach(_) = call {
-            self.job.segments.borrow_mut().refresh(tracee)?;
+        if let LayoutCall::Attach(attach) = &call {
+            let mut segments = self.job.segments.borrow_mut();
+            segments.refresh(tracee)?;
+            // By the time that the kernel looked, there could be a segment that we would not cover.
+            if segments.bytes(attach.id) == 0 {
+                return Ok(Some(failure(libc::EINVAL)));
+            }
         }
         if let LayoutCall::CreateMemfd { name, .. } = call
             && let Some(errno) = objection_to_memfd_name(&self.reach(tracee), name)
@@ -106,6 +111,19 @@ impl Tracer {
 
     pub(super) fn is_in_layout_call(&mut self, tracee: Tracee) -> bool {
         self.space_of(tracee).layout_call.as_ref().is_some_and(|call| call.tracee == tracee)
+    }
+
+    /// For a thread that is gone with no stop at its exit, as after a second `SIGKILL`. Nobody can say whether its call
+    /// ran, which matters only if another process shares its memory.
+    pub(super) fn abandon_layout_call(&mut self, tracee: Tracee) -> io::Result<()> {
+        let (task, space) = (&self.tasks[&tracee], &self.spaces[&self.tasks[&tracee].space]);
+        let has_effect =
+            space.layout_call.as_ref().is_some_and(|it| it.tracee == tracee && it.effect.is_some());
+        if has_effect && space.users.iter().any(|user| self.tasks[user].process != task.process) {
+            self.is_out_of_step = true;
+            return Err(io::Error::other("a process was killed while it changed memory that another shares"));
+        }
+        self.end_layout_call(tracee, None).map(drop)
     }
 
     /// Ends the thread's layout call, if it has one. Returns the registers that it is to go on with, if it was paged.

@@ -167,7 +167,7 @@ impl Tracer {
     }
 
     pub(super) fn remove_task(&mut self, tracee: Tracee) -> io::Result<()> {
-        let ended = self.end_layout_call(tracee, None);
+        let ended = self.abandon_layout_call(tracee);
         self.remote_writers.retain(|other| *other != tracee);
         let space = self.space_of(tracee);
         space.users.retain(|other| *other != tracee);
@@ -180,7 +180,7 @@ impl Tracer {
         } else {
             self.retire_if_ending(key);
         }
-        ended.map(drop)
+        ended
     }
 
     pub(super) fn kill_all_and_wait(&mut self) {

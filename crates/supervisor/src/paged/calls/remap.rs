@@ -41,7 +41,7 @@ impl Paged {
     /// And where nothing is mapped now, a stack could be by the time that it runs the call.
     fn would_move_paged_memory_unseen(&self, remap: &Remap) -> io::Result<bool> {
         let from = remap.from.start;
-        if self.layout.at(from).is_some() {
+        if self.layout.at(from).is_some() || remap.from.is_empty() {
             return Ok(false);
         }
         let moves = remap.onto.is_some() || remap.keeps_source;
