@@ -6,6 +6,7 @@ mod calls;
 mod churn;
 mod day;
 mod differential;
+mod distant;
 mod failover;
 mod files;
 mod fuzz;
@@ -51,6 +52,8 @@ enum Benchmark {
     Suites(suites::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
     Transfer(transfer::Options),
+    /// Runs a command, such as another benchmark, with a real network's delay on 127.0.0.1
+    Distant(distant::Options),
     /// A job's longest stall when a memory node crashes or goes silent, and the speed of the repair
     Failover(failover::Options),
     /// One compute node missing at random as fast as it can
@@ -86,6 +89,7 @@ fn main() -> ExitCode {
         Benchmark::Differential(options) => differential::run(options),
         Benchmark::Ltp(options) => ltp::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
+        Benchmark::Distant(options) => distant::run(options),
         Benchmark::Failover(options) => failover::run(options),
         Benchmark::Storm(options) => storm::run(options),
         Benchmark::Storms(options) => storm::many::run(options),

@@ -1,7 +1,9 @@
 //! The links that carry changes from a compute node to a memory node, and from there to the next.
 //!
 //! Pages are sent from where they lie, by whichever thread has them, and received straight into frames.
+//! [`datagram`] has what both ends need for reads that go without a link.
 
+pub mod datagram;
 mod dialer;
 mod outbox;
 mod receiver;

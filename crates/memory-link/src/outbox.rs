@@ -13,8 +13,8 @@ use sk_transport::SyncWriter;
 
 /// The kernel's limit for one call.
 const MAX_SLICES: usize = 1024;
-/// TLS takes 64 KiB at a time.
-const MAX_ENCRYPTED_SLICES: usize = 32;
+/// More than an encrypted link takes at a time.
+const MAX_ENCRYPTED_SLICES: usize = 72;
 /// Lending takes two more system calls than copying.
 const MIN_LENT_PAGES: usize = 8;
 /// As many as a splicer's pipe holds.

@@ -17,7 +17,7 @@ pub struct WakeThreshold(usize);
 impl WakeThreshold {
     /// Call it before waiting, with the bytes that are sure to come, after a read that found none.
     pub fn expect(&mut self, reader: &SyncReader, bytes: usize) -> io::Result<()> {
-        // TLS may have taken in part of a record already.
+        // An encrypted link may have taken in part of a record already.
         let bytes = if reader.is_encrypted() { bytes.saturating_sub(MIN_BYTES) } else { bytes };
         let bytes = if bytes > MIN_BYTES { bytes.min(MAX_BYTES) } else { 0 };
         if std::mem::replace(&mut self.0, bytes) == bytes {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use sk_membership::Membership;
 use sk_memory_link::{Dialer, LinkOwner, Parcel, Sender};
 use sk_protocol::ids::{Epoch, NodeId, Role};
-use sk_protocol::memory::{CHANGES, DEMAND_READS, MemoryRpc, PREFETCH_READS, Upstream, Writer};
+use sk_protocol::memory::{CHANGES, MemoryRpc, Upstream, Writer};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::placement::Room;
 use sk_transport::{Counter, Endpoint, NodeContext};
@@ -73,8 +73,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let disk = open_disk(&context, capacity.0)?;
     let pool = Pool::start(Budget::new(capacity.0, disk.as_ref().map_or(0, |disk| disk.size_bytes)))
         .with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
-    let [changes, demand, prefetch] =
-        [CHANGES, DEMAND_READS, PREFETCH_READS].map(|service| context.listener.accept(service));
+    let (changes, reads) = (context.listener.accept(CHANGES), reads::Offered::on(&context.listener));
     let membership = Membership::join(&context, capacity.0, 0).await?;
     let monitor = Monitor::new(&context, membership, Hardware { pool, disk });
     tiering::review_room(&monitor);
@@ -82,8 +81,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let answering = monitor.clone();
     context.listener.serve::<MemoryRpc, _>(move |peer, query| queries::serve(answering.clone(), peer, query));
     tokio::spawn(changes::accept(monitor.clone(), changes));
-    tokio::spawn(reads::serve(monitor.clone(), "demand-reads", demand)?);
-    tokio::spawn(reads::serve(monitor.clone(), "prefetch-reads", prefetch)?);
+    reads.serve(&monitor).context("cannot serve reads")?;
     tokio::spawn(repair::hand_over_tables(monitor.clone()));
     tokio::spawn(repair::pull_pages(monitor.clone(), context.config.repair_rate));
     tokio::spawn(status::keep_reporting(monitor.clone()));

@@ -1,5 +1,6 @@
 //! Page-aligned memory that goes back to the kernel when it is dropped.
 
+use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::ops::{Deref, DerefMut};
 use std::ptr::{self, NonNull};
 
@@ -47,5 +48,13 @@ impl Drop for PageBuffer {
     fn drop(&mut self) {
         // SAFETY: the mapping is ours, and no reference to it outlives `self`.
         unsafe { libc::munmap(self.start.as_ptr().cast(), self.length) };
+    }
+}
+
+/// Has the CPU begin to load these bytes into its cache.
+pub fn prefetch(bytes: &[u8]) {
+    for line in bytes.chunks(64) {
+        // SAFETY: it is only a hint, and every x86-64 CPU has it.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
     }
 }

@@ -25,5 +25,6 @@ pub mod seccomp;
 pub mod socket;
 pub mod splice;
 pub mod tap;
+pub mod tunnel;
 pub mod userfaultfd;
 pub mod write_back;

@@ -6,6 +6,7 @@ mod account;
 mod arbitrary;
 mod job;
 mod link;
+pub mod network;
 pub mod procfs;
 mod rack;
 pub mod stand_in;

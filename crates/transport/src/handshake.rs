@@ -5,11 +5,13 @@
 //!   <-------------- mutual TLS 1.3 -------------->
 //!   version, Hello { service, in_clear } -------->
 //!   <-------- version, Answer
-//!   one byte outside TLS ------------------------>   only if both agreed to go on in the clear
+//!   one byte outside TLS ------------------------>   only on a bulk link, which goes on in the clear or in [`records`]
 //! ```
 //!
-//! The last byte keeps the server from sending clear data that the client's TLS layer would swallow.
+//! The last byte keeps the server from sending data that the client's TLS layer would swallow.
 //! The version comes first and raw, so that builds which agree on nothing else can still say so.
+//!
+//! [`records`]: crate::records
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
@@ -23,6 +25,8 @@ use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::job::User;
 
 use crate::async_link::readiness;
+use crate::link::Protection;
+use crate::records::Secrets;
 use crate::{CallError, Endpoint, Link, Peer};
 
 const GREETING_BYTES: usize = 1024;
@@ -39,8 +43,16 @@ pub(crate) struct Hello {
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    Welcome { in_clear: bool },
+    Welcome(Mode),
     Rejected(String),
+}
+
+/// How a link goes on after its handshake.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Mode {
+    Tls,
+    Clear,
+    Records,
 }
 
 /// A non-blocking TLS session that exchanges greetings of a fixed size.
@@ -113,6 +125,15 @@ impl Greeter {
         }
     }
 
+    fn into_link(self, mode: Mode) -> io::Result<Link> {
+        let protection = match mode {
+            Mode::Tls => Protection::Tls(Box::new(self.tls)),
+            Mode::Clear => Protection::None,
+            Mode::Records => Protection::Records(Secrets::export(&self.tls)?),
+        };
+        Ok(Link::new(self.socket, protection))
+    }
+
     async fn readable(&self) -> io::Result<()> {
         readiness(&self.socket)?.readable().await.map(drop)
     }
@@ -162,19 +183,21 @@ impl Dial {
         }
     }
 
-    fn conclude(self, (version, answer): (u32, Vec<u8>)) -> Result<Link, CallError> {
-        let Greeter { mut socket, tls, version: ours, .. } = self.greeter;
-        if version != ours {
-            return Err(incompatible(self.server, version, ours));
+    fn conclude(mut self, (version, answer): (u32, Vec<u8>)) -> Result<Link, CallError> {
+        if version != self.greeter.version {
+            return Err(incompatible(self.server, version, self.greeter.version));
         }
         match decode(&answer)? {
             Answer::Rejected(reason) => Err(CallError::Rejected(format!("{} {reason}", self.server))),
-            Answer::Welcome { in_clear: false } => Ok(Link::new(socket, Some(tls))),
-            Answer::Welcome { in_clear: true } if self.offered_clear => {
-                socket.write_all(&[0])?;
-                Ok(Link::new(socket, None))
+            Answer::Welcome(Mode::Clear) if !self.offered_clear => {
+                Err(CallError::Malformed("the server dropped encryption".into()))
             }
-            Answer::Welcome { .. } => Err(CallError::Malformed("the server dropped encryption".into())),
+            Answer::Welcome(mode) => {
+                if mode != Mode::Tls {
+                    self.greeter.socket.write_all(&[0])?;
+                }
+                Ok(self.greeter.into_link(mode)?)
+            }
         }
     }
 }
@@ -213,17 +236,17 @@ impl Caller {
         self.greeter.flush()
     }
 
-    pub async fn welcome(mut self, in_clear: bool) -> io::Result<(Peer, Link)> {
-        self.greeter.queue(&Answer::Welcome { in_clear })?;
+    pub async fn welcome(mut self, mode: Mode) -> io::Result<(Peer, Link)> {
+        self.greeter.queue(&Answer::Welcome(mode))?;
         self.greeter.flush()?;
-        if !in_clear {
-            return Ok((self.peer, Link::new(self.greeter.socket, Some(self.greeter.tls))));
-        }
-        loop {
-            match self.greeter.socket.read_exact(&mut [0]) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.greeter.readable().await?,
-                result => return result.map(|()| (self.peer, Link::new(self.greeter.socket, None))),
+        while mode != Mode::Tls
+            && let Err(error) = self.greeter.socket.read_exact(&mut [0])
+        {
+            if error.kind() != ErrorKind::WouldBlock {
+                return Err(error);
             }
+            self.greeter.readable().await?;
         }
+        Ok((self.peer, self.greeter.into_link(mode)?))
     }
 }

@@ -16,6 +16,7 @@ mod handshake;
 mod link;
 mod listener;
 mod metrics;
+mod records;
 mod relay;
 mod server;
 mod tls;

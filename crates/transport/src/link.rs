@@ -13,18 +13,46 @@ use crate::AsyncLink;
 use crate::allowance::Allowance;
 use crate::encryption::{Decrypt, Encrypt};
 use crate::frame::FrameReader;
+use crate::records::{RecordReader, RecordWriter, Secrets};
+
+pub(crate) enum Protection {
+    None,
+    Tls(Box<Connection>),
+    Records(Secrets),
+}
+
+enum ReadCipher {
+    Tls(Decrypt),
+    Records(Box<RecordReader>),
+}
+
+enum WriteCipher {
+    Tls(Encrypt),
+    Records(Box<RecordWriter>),
+}
 
 /// A connection that has finished its handshake.
 pub struct Link {
     socket: Arc<TcpStream>,
-    tls: Option<Arc<Mutex<Connection>>>,
+    ciphers: Option<(ReadCipher, WriteCipher)>,
     /// Set on links that a user has made to this node.
     pub(crate) allowance: Option<Allowance>,
 }
 
 impl Link {
-    pub(crate) fn new(socket: TcpStream, tls: Option<Connection>) -> Self {
-        Self { socket: Arc::new(socket), tls: tls.map(|tls| Arc::new(Mutex::new(tls))), allowance: None }
+    pub(crate) fn new(socket: TcpStream, protection: Protection) -> Self {
+        let ciphers = match protection {
+            Protection::None => None,
+            Protection::Tls(tls) => {
+                let tls = Arc::new(Mutex::new(*tls));
+                Some((ReadCipher::Tls(Decrypt::new(tls.clone())), WriteCipher::Tls(Encrypt::new(tls))))
+            }
+            Protection::Records(secrets) => {
+                let (reader, writer) = secrets.into_halves();
+                Some((ReadCipher::Records(reader.into()), WriteCipher::Records(writer.into())))
+            }
+        };
+        Self { socket: Arc::new(socket), ciphers, allowance: None }
     }
 
     /// Breaks the link once bytes have gone unacknowledged for this long. After an outage a new link works at once,
@@ -46,8 +74,7 @@ impl Link {
     }
 
     fn into_halves(self) -> SyncLink {
-        let decrypt = self.tls.clone().map(Decrypt::new);
-        let encrypt = self.tls.map(Encrypt::new);
+        let (decrypt, encrypt) = self.ciphers.unzip();
         SyncLink {
             reader: SyncReader { socket: self.socket.clone(), decrypt },
             writer: SyncWriter { socket: self.socket, encrypt },
@@ -71,54 +98,78 @@ impl SyncLink {
 
 pub struct SyncReader {
     socket: Arc<TcpStream>,
-    decrypt: Option<Decrypt>,
+    decrypt: Option<ReadCipher>,
 }
 
 pub struct SyncWriter {
     socket: Arc<TcpStream>,
-    encrypt: Option<Encrypt>,
+    encrypt: Option<WriteCipher>,
 }
 
 impl SyncWriter {
     /// Whether bytes that `write` took have yet to reach the socket. Never so in the clear.
     pub fn needs_flush(&self) -> bool {
-        self.encrypt.as_ref().is_some_and(Encrypt::needs_flush)
+        match &self.encrypt {
+            None => false,
+            Some(WriteCipher::Tls(tls)) => tls.needs_flush(),
+            Some(WriteCipher::Records(records)) => records.needs_flush(),
+        }
+    }
+}
+
+impl SyncReader {
+    /// Whether a read may give something although the socket has nothing. Never so in the clear.
+    pub fn may_have_buffered(&self) -> bool {
+        match &self.decrypt {
+            None => false,
+            Some(ReadCipher::Tls(_)) => true,
+            Some(ReadCipher::Records(records)) => records.has_buffered(),
+        }
     }
 }
 
 impl Read for SyncReader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        match &mut self.decrypt {
+        match &self.decrypt {
             None => (&*self.socket).read(into),
-            Some(decrypt) => decrypt.read(&self.socket, into),
+            Some(_) => self.read_vectored(&mut [IoSliceMut::new(into)]),
         }
     }
 
     fn read_vectored(&mut self, slices: &mut [IoSliceMut]) -> io::Result<usize> {
-        if self.decrypt.is_none() {
-            return (&*self.socket).read_vectored(slices);
+        match &mut self.decrypt {
+            None => (&*self.socket).read_vectored(slices),
+            Some(ReadCipher::Tls(tls)) => slices
+                .iter_mut()
+                .find(|slice| !slice.is_empty())
+                .map_or(Ok(0), |slice| tls.read(&self.socket, slice)),
+            Some(ReadCipher::Records(records)) => records.read(&*self.socket, slices),
         }
-        slices.iter_mut().find(|slice| !slice.is_empty()).map_or(Ok(0), |slice| self.read(slice))
     }
 }
 
 impl Write for SyncWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match &mut self.encrypt {
+        match &self.encrypt {
             None => (&*self.socket).write(bytes),
-            Some(encrypt) => encrypt.write(&self.socket, &[IoSlice::new(bytes)]),
+            Some(_) => self.write_vectored(&[IoSlice::new(bytes)]),
         }
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
         match &mut self.encrypt {
             None => (&*self.socket).write_vectored(slices),
-            Some(encrypt) => encrypt.write(&self.socket, slices),
+            Some(WriteCipher::Tls(tls)) => tls.write(&self.socket, slices),
+            Some(WriteCipher::Records(records)) => records.write(&*self.socket, slices),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.encrypt.as_mut().map_or(Ok(()), |encrypt| encrypt.flush(&self.socket))
+        match &mut self.encrypt {
+            None => Ok(()),
+            Some(WriteCipher::Tls(tls)) => tls.flush(&self.socket),
+            Some(WriteCipher::Records(records)) => records.flush(&*self.socket),
+        }
     }
 }
 
@@ -174,7 +225,7 @@ macro_rules! expose_socket {
     };
 }
 
-expose_socket!(Link, socket, tls);
+expose_socket!(Link, socket, ciphers);
 expose_socket!(SyncLink, reader.socket, reader.decrypt);
 expose_socket!(SyncReader, socket, decrypt);
 expose_socket!(SyncWriter, socket, encrypt);

@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 
 use crate::allowance::Allowances;
 use crate::endpoint::CONNECT_TIMEOUT;
-use crate::handshake::Caller;
+use crate::handshake::{Caller, Mode};
 use crate::{CallError, Endpoint, Link, Peer, server};
 
 const BACKLOG: u32 = 4096;
@@ -147,8 +147,12 @@ impl Door {
             },
             Peer::Node(_) | Peer::Admin => None,
         };
-        let in_clear = caller.hello.in_clear && service.bulk && self.endpoint.trusted_network;
-        let (peer, mut link) = caller.welcome(in_clear).await?;
+        let mode = match (service.bulk, caller.hello.in_clear && self.endpoint.trusted_network) {
+            (false, _) => Mode::Tls,
+            (true, false) => Mode::Records,
+            (true, true) => Mode::Clear,
+        };
+        let (peer, mut link) = caller.welcome(mode).await?;
         link.allowance = allowance;
         let _ = links.send((peer, link)).await;
         Ok(())

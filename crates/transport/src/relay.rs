@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::endpoint::CONNECT_TIMEOUT;
 use crate::handshake::decode;
+use crate::link::Protection;
 use crate::{CallError, Endpoint, Link};
 
 /// The request and its answer each have this size. After them the socket carries the link's own bytes.
@@ -41,7 +42,7 @@ pub(crate) fn connect(relay: &Path, request: &Request, timeout: Duration) -> Res
     socket.set_read_timeout(None)?;
     socket.set_nonblocking(true)?;
     // A link makes only the calls that every stream socket takes.
-    Ok(Link::new(TcpStream::from(OwnedFd::from(socket)), None))
+    Ok(Link::new(TcpStream::from(OwnedFd::from(socket)), Protection::None))
 }
 
 impl Endpoint {

@@ -1,24 +1,28 @@
 //! The slow work of reading, which all of a client's threads leave to one that does nothing else.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use sk_membership::Observer;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::NodeId;
-use sk_protocol::memory::{JobKey, MemoryRpc, Query};
+use sk_protocol::memory::{JobKey, MemoryRpc, Query, READ_SESSIONS};
 use sk_protocol::rpc::Service;
 use sk_transport::{CallError, Endpoint, SyncLink};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 
 use super::reads::Complaint;
+use super::session::Session;
 
 const MAX_CHECKS: usize = 16;
-const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Connector {
     pub membership: Observer,
@@ -28,9 +32,18 @@ pub struct Connector {
     runtime: Handle,
     /// Bounds the requests to check a copy that are under way.
     checks: Arc<Semaphore>,
+    sessions: Mutex<BTreeMap<NodeId, SessionSlot>>,
 }
 
-pub type Connecting = oneshot::Receiver<Result<SyncLink, CallError>>;
+enum SessionSlot {
+    /// With the threads that wait for it.
+    Opening(Vec<(Promise<Arc<Session>>, Arc<Waker>)>),
+    Open(Arc<Session>),
+}
+
+/// Its thread is woken when there is an outcome.
+pub type Pending<T> = oneshot::Receiver<Result<T, CallError>>;
+type Promise<T> = oneshot::Sender<Result<T, CallError>>;
 
 impl Connector {
     pub fn start(endpoint: Endpoint, membership: Observer, config: &RackConfig) -> Arc<Self> {
@@ -43,6 +56,7 @@ impl Connector {
             endpoint,
             runtime: runtime.handle().clone(),
             checks: Arc::new(Semaphore::new(MAX_CHECKS)),
+            sessions: Mutex::default(),
         });
         let thread = std::thread::Builder::new().name("read-connector".into());
         let run = move || runtime.block_on(std::future::pending::<()>());
@@ -50,8 +64,7 @@ impl Connector {
         connector
     }
 
-    /// Wakes the caller when there is an outcome.
-    pub fn connect(&self, node: NodeId, service: Service, waker: Arc<Waker>) -> Connecting {
+    pub fn connect(&self, node: NodeId, service: Service, waker: Arc<Waker>) -> Pending<SyncLink> {
         let (endpoint, address) = (self.endpoint.clone(), self.address_of(node));
         let (mut done, connecting) = oneshot::channel();
         self.runtime.spawn(async move {
@@ -65,12 +78,61 @@ impl Connector {
         connecting
     }
 
+    pub fn session(
+        self: &Arc<Self>,
+        node: NodeId,
+        waker: &Arc<Waker>,
+    ) -> Result<Arc<Session>, Pending<Arc<Session>>> {
+        let (done, pending) = oneshot::channel();
+        let mut sessions = self.sessions.lock();
+        match sessions.get_mut(&node) {
+            Some(SessionSlot::Open(session)) if !session.is_over() => return Ok(session.clone()),
+            Some(SessionSlot::Opening(waiting)) => waiting.push((done, waker.clone())),
+            _ => {
+                sessions.insert(node, SessionSlot::Opening(vec![(done, waker.clone())]));
+                self.runtime.spawn(self.clone().keep_session(node));
+            }
+        }
+        Err(pending)
+    }
+
+    async fn keep_session(self: Arc<Self>, node: NodeId) {
+        let open = async {
+            let link = self.endpoint.connect(node.name, &self.address_of(node), READ_SESSIONS).await?;
+            Session::open(self.me, link).await
+        };
+        let (outcome, link) = match timeout(CALL_TIMEOUT, open).await.unwrap_or(Err(CallError::TimedOut)) {
+            Ok((session, link)) => (Ok(session), Some(link)),
+            Err(error) => (Err(error), None),
+        };
+        self.publish(node, outcome);
+        if let Some(link) = link
+            && let Err(error) = link.hold().await
+        {
+            self.membership.unreachable(node, &error);
+            self.sessions
+                .lock()
+                .retain(|_, slot| !matches!(slot, SessionSlot::Open(session) if session.is_over()));
+        }
+    }
+
+    fn publish(&self, node: NodeId, outcome: Result<Arc<Session>, CallError>) {
+        let mut sessions = self.sessions.lock();
+        let Some(SessionSlot::Opening(waiting)) = sessions.remove(&node) else { return };
+        sessions.extend(outcome.iter().map(|session| (node, SessionSlot::Open(session.clone()))));
+        drop(sessions);
+        for (done, waker) in waiting {
+            let _ = done.send(outcome.clone());
+            waker.wake();
+        }
+    }
+
     /// The node repairs a corrupt copy from the other one, in its own time.
     pub fn ask_to_check(&self, Complaint { job, node, pages }: Complaint) {
         let Ok(permit) = self.checks.clone().try_acquire_owned() else { return };
         let peer = self.endpoint.client::<MemoryRpc>(node.name, self.address_of(node));
         let query = Query::Check { job: JobKey { attempt: job.0.attempt, owner: self.me }, pages };
-        self.runtime.spawn(async move { (peer.call(query, CHECK_TIMEOUT).await, permit) });
+        self.runtime.spawn(async move { (peer.call(query, CALL_TIMEOUT).await, permit) });
     }
 
     /// Empty, and so unreachable, if the node has just been removed from the rack.

@@ -10,7 +10,7 @@ use crate::Urgency;
 pub const MIN_TIMEOUT: Duration = Duration::from_micros(600);
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 const USUAL_WAITS: u32 = 6;
-/// For a connection, and for a node that has the only copy.
+/// For a node that has the only copy.
 pub const MIN_LONG_TIMEOUT: Duration = Duration::from_millis(100);
 /// Smaller answers say more of the round trip than of the bandwidth.
 const MAX_ROUND_TRIP_PAGES: usize = 4;

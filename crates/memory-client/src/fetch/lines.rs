@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use sk_protocol::ids::NodeId;
 use sk_protocol::memory::{DEMAND_READS, PREFETCH_READS};
 use sk_protocol::view::RackView;
-use sk_transport::CallError;
+use sk_transport::{CallError, SyncLink};
 
-use super::connector::{Connecting, Connector, Waker};
-use super::estimate::{MAX_TIMEOUT, MIN_LONG_TIMEOUT, back_off};
+use super::connector::{Connector, Pending, Waker};
+use super::estimate::MAX_TIMEOUT;
 use super::line::Line;
-use super::reads::{Reads, Request};
+use super::reads::{Reads, Request, Waiting};
 use super::selector::{Selector, Source};
 use super::{Buffers, Context};
 use crate::Urgency;
@@ -36,16 +36,8 @@ struct Slot {
 }
 
 enum State {
-    /// It `is_late` once a request has given up waiting for it.
-    Connecting {
-        link: Connecting,
-        waiting: Vec<(Instant, Request)>,
-        is_late: bool,
-    },
-    Open {
-        line: Box<Line>,
-        is_full: bool,
-    },
+    Connecting { link: Pending<SyncLink>, waiting: Waiting },
+    Open { line: Box<Line>, is_full: bool },
 }
 
 impl Lines {
@@ -56,14 +48,14 @@ impl Lines {
     /// Returns a time that is no later than the request's deadline.
     pub fn ask(&mut self, context: &mut Context, request: Request) -> Instant {
         let (node, urgency) = (request.node, context.reads.get(request.read).urgency);
-        let (key, timeout) = ((node.name.index, urgency), timeout(context.reads, &request));
+        let (key, timeout) = ((node.name.index, urgency), context.reads.timeout(&request));
         let slot = self.slots.entry(key).or_insert_with(|| {
             let service = if urgency == Urgency::Demand { DEMAND_READS } else { PREFETCH_READS };
             let link = self.connector.connect(node, service, self.waker.clone());
-            Slot { node, state: State::Connecting { link, waiting: Vec::new(), is_late: false } }
+            Slot { node, state: State::Connecting { link, waiting: Waiting::default() } }
         });
         match &mut slot.state {
-            State::Connecting { waiting, .. } => waiting.push((context.now, request)),
+            State::Connecting { waiting, .. } => waiting.add(context.now, request),
             State::Open { line, .. } => {
                 line.ask(context.now, context.reads, request, timeout);
                 if let Err(error) = slot.flush(key, context.selector) {
@@ -71,7 +63,7 @@ impl Lines {
                 }
             }
         }
-        context.now + timeout.min(MIN_LONG_TIMEOUT)
+        context.now + timeout
     }
 
     /// Takes up the connections that have been made, or have failed.
@@ -83,8 +75,8 @@ impl Lines {
             let outcome = link.map(|link| Box::new(Line::new(context.now, self.connector.me, link)));
             let outcome = outcome.and_then(|mut line| {
                 context.selector.add(&line.reader, Source::Line(key.0, key.1))?;
-                for (_, request) in waiting.drain(..) {
-                    let timeout = timeout(context.reads, &request);
+                for request in waiting.take() {
+                    let timeout = context.reads.timeout(&request);
                     line.ask(context.now, context.reads, request, timeout);
                 }
                 Ok(line)
@@ -104,7 +96,7 @@ impl Lines {
         let outcome = slot.flush(key, context.selector).and_then(|()| {
             let State::Open { line, .. } = &mut slot.state else { return Ok(()) };
             line.receive(context.now, context.reads, buffers)?;
-            if line.reader.is_encrypted() {
+            if line.reader.may_have_buffered() {
                 context.selector.mark_ready(Source::Line(key.0, key.1));
             }
             Ok(())
@@ -148,7 +140,7 @@ impl Lines {
     pub fn owes_late_answers(&self, node: NodeId) -> bool {
         let slots = Urgency::ALL.iter().filter_map(|&urgency| self.slots.get(&(node.name.index, urgency)));
         slots.filter(|slot| slot.node == node).any(|slot| match &slot.state {
-            State::Connecting { is_late, .. } => *is_late,
+            State::Connecting { waiting, .. } => waiting.is_late(),
             State::Open { line, .. } => line.owes_late_answers(),
         })
     }
@@ -180,9 +172,7 @@ impl Slot {
 
     fn deadline(&self, reads: &Reads) -> Option<Instant> {
         match &self.state {
-            State::Connecting { waiting, .. } => {
-                waiting.iter().map(|(since, request)| *since + connect_timeout(reads, request)).min()
-            }
+            State::Connecting { waiting, .. } => waiting.deadline(reads),
             State::Open { line, .. } => line.deadline(),
         }
     }
@@ -192,26 +182,7 @@ impl Slot {
         let Context { now, reads, .. } = context;
         match &mut self.state {
             State::Open { line, .. } => line.give_up(*now, reads, all),
-            State::Connecting { waiting, is_late, .. } => {
-                let is_over =
-                    |(since, request): &mut _| all || *since + connect_timeout(reads, request) <= *now;
-                let over: Vec<(Instant, Request)> = waiting.extract_if(.., is_over).collect();
-                let longest = over.first().map(|(since, _)| now.saturating_duration_since(*since));
-                for (since, request) in over {
-                    *is_late = true;
-                    reads.give_up(*now, request, now.saturating_duration_since(since));
-                }
-                longest
-            }
+            State::Connecting { waiting, .. } => waiting.give_up(*now, reads, all),
         }
     }
-}
-
-fn timeout(reads: &Reads, request: &Request) -> Duration {
-    let usual = reads.estimator.timeout(reads.get(request.read).urgency, request.strikes);
-    if request.has_other_copy { usual } else { usual.max(back_off(MIN_LONG_TIMEOUT, request.strikes)) }
-}
-
-fn connect_timeout(reads: &Reads, request: &Request) -> Duration {
-    (timeout(reads, request) * 4).max(MIN_LONG_TIMEOUT)
 }

@@ -2,11 +2,14 @@
 
 mod avoidance;
 mod connector;
+mod datagrams;
 mod estimate;
 mod line;
 mod lines;
+mod port;
 mod reads;
 mod selector;
+mod session;
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
@@ -19,12 +22,16 @@ use tokio::sync::watch;
 
 pub(crate) use self::connector::Connector;
 use self::connector::Waker;
+use self::datagrams::Datagrams;
 pub use self::estimate::LinkEstimate;
 use self::lines::Lines;
 pub(crate) use self::reads::ReadId;
-use self::reads::Reads;
+use self::reads::{Reads, Request};
 use self::selector::{Selector, Source};
 use crate::{JobPages, MemoryLost};
+
+/// While only demand datagrams are awaited, the other sockets are looked at once in this many polls.
+const DIRECT_POLLS: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
@@ -57,10 +64,12 @@ pub(crate) struct Driver {
     view: Arc<RackView>,
     reads: Reads,
     selector: Selector,
+    datagrams: Datagrams,
     lines: Lines,
     /// No request's time is up before this.
     next_expiry: Option<Instant>,
     last_activity: Instant,
+    direct_polls: u32,
 }
 
 impl Driver {
@@ -77,11 +86,13 @@ impl Driver {
             view,
             reads: Reads::new(connector.grace),
             selector,
+            datagrams: Datagrams::new(connector.clone(), waker.clone()),
             lines: Lines::new(connector.clone(), waker.clone()),
             connector,
             waker,
             next_expiry: None,
             last_activity: Instant::now(),
+            direct_polls: 0,
         }
     }
 
@@ -138,34 +149,57 @@ impl Driver {
         let context = &mut Context { now, reads: &mut self.reads, selector: &mut self.selector };
         if self.views.has_changed().unwrap_or(false) {
             self.view = self.views.borrow_and_update().clone();
+            self.datagrams.forget_fenced(context, &self.view);
             self.lines.forget_fenced(context, &self.view);
         }
         context.reads.reconsider_avoided(now, |node| self.lines.owes_late_answers(node));
         for request in context.reads.plan(now, &self.view, read) {
-            let expiry = self.lines.ask(context, request);
-            self.next_expiry = Some(self.next_expiry.map_or(expiry, |next| next.min(expiry)));
+            self.ask(now, request);
         }
         self.last_activity = now;
     }
 
+    fn ask(&mut self, now: Instant, request: Request) {
+        let context = &mut Context { now, reads: &mut self.reads, selector: &mut self.selector };
+        let expiry =
+            self.datagrams.ask(context, request).unwrap_or_else(|request| self.lines.ask(context, request));
+        self.next_expiry = Some(self.next_expiry.map_or(expiry, |next| next.min(expiry)));
+    }
+
     fn receive(&mut self, now: Instant, buffers: &mut dyn Buffers) {
-        let Some(source) = self.selector.next() else { return };
+        let Some(source) = self.next_source() else { return };
         let context = &mut Context { now, reads: &mut self.reads, selector: &mut self.selector };
         match source {
             Source::Connector => {
                 self.waker.reset();
                 self.lines.finish_connecting(context);
+                self.datagrams.finish_opening(now).into_iter().for_each(|request| self.ask(now, request));
                 self.next_expiry = Some(now);
             }
+            Source::Port(urgency) if !self.datagrams.receive(context, urgency, buffers) => return,
+            Source::Port(_) => {}
             Source::Line(index, urgency) => self.lines.attend(context, (index, urgency), buffers),
         }
         self.last_activity = now;
     }
 
+    /// A lone miss is spared a system call, since asking its socket is as cheap as asking which socket.
+    fn next_source(&mut self) -> Option<Source> {
+        let due = self.datagrams.requests_due(Urgency::Demand);
+        self.direct_polls = (self.direct_polls + 1) % DIRECT_POLLS;
+        if due > 0 && due == self.reads.open_requests() && self.direct_polls > 0 {
+            Some(Source::Port(Urgency::Demand))
+        } else {
+            self.selector.next()
+        }
+    }
+
     fn expire(&mut self, now: Instant, buffers: &mut dyn Buffers) {
         let context = &mut Context { now, reads: &mut self.reads, selector: &mut self.selector };
         self.lines.expire(context, buffers);
-        self.next_expiry = self.lines.deadline(&self.reads);
+        self.datagrams.expire(context, buffers);
+        let deadlines = [self.lines.deadline(&self.reads), self.datagrams.deadline(&self.reads)];
+        self.next_expiry = deadlines.into_iter().flatten().min();
     }
 }
 

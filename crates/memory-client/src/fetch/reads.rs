@@ -13,11 +13,13 @@ use sk_protocol::view::RackView;
 use slab::Slab;
 
 use super::avoidance::Avoidance;
-use super::estimate::{Estimator, MIN_TIMEOUT};
+use super::estimate::{Estimator, MIN_LONG_TIMEOUT, MIN_TIMEOUT, back_off};
 use crate::search::{Next, Search};
 use crate::{JobPages, MemoryLost, Urgency};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// A request costs as much as several pages, so a read of this many goes to as few nodes as it easily can.
+const FEW_PAGES: usize = 32;
 
 /// Small, and used again once the read has come back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +60,8 @@ pub struct Complaint {
 
 pub struct Reads {
     reads: Slab<Read>,
+    /// Of all reads.
+    open_requests: usize,
     grace: Duration,
     avoided: BTreeMap<NodeId, Avoidance>,
     /// Those that wait for their next round, and until when.
@@ -72,6 +76,7 @@ impl Reads {
     pub fn new(grace: Duration) -> Self {
         Self {
             reads: Slab::new(),
+            open_requests: 0,
             grace,
             avoided: BTreeMap::new(),
             between_rounds: Vec::new(),
@@ -96,6 +101,16 @@ impl Reads {
         self.reads.is_empty()
     }
 
+    pub fn open_requests(&self) -> usize {
+        self.open_requests
+    }
+
+    /// How long the node may be silent on a connection.
+    pub fn timeout(&self, request: &Request) -> Duration {
+        let usual = self.estimator.timeout(self.get(request.read).urgency, request.strikes);
+        if request.has_other_copy { usual } else { usual.max(back_off(MIN_LONG_TIMEOUT, request.strikes)) }
+    }
+
     /// A node is tried again once its time is up and its late answers have come.
     pub fn reconsider_avoided(&mut self, now: Instant, owes_answers: impl Fn(NodeId) -> bool) {
         self.avoided.retain(|&node, avoidance| avoidance.outlasts_read(now) || owes_answers(node));
@@ -111,10 +126,20 @@ impl Reads {
         } else {
             read.plan(id, view, |node| self.avoided.contains_key(&node))
         };
+        self.open_requests += requests.as_ref().map_or(0, Vec::len);
         requests.unwrap_or_else(|loss| {
             let loss = read.job.0.failure.get().cloned().unwrap_or(loss);
             self.finished[read.urgency as usize].push_back((id, Err(loss)));
             Vec::new()
+        })
+    }
+
+    /// Makes another request of the pages beyond the first few, if there are any.
+    pub fn split(&mut self, request: &mut Request, pages: usize) -> Option<Request> {
+        (request.places.len() > pages).then(|| {
+            self.reads[request.read.0].open_requests += 1;
+            self.open_requests += 1;
+            Request { places: request.places.split_off(pages), wrong: Vec::new(), ..*request }
         })
     }
 
@@ -133,7 +158,10 @@ impl Reads {
     pub fn give_up(&mut self, now: Instant, request: Request, waited: Duration) {
         let read = &mut self.reads[request.read.0];
         read.missing.extend(&request.places);
-        read.search.silent(request.node);
+        // Several requests that fail together are one strike.
+        if read.search.strikes(request.node) == request.strikes {
+            read.search.silent(request.node);
+        }
         read.is_futile &= waited < MIN_TIMEOUT;
         self.avoided.insert(request.node, Avoidance::new(now, waited.max(MIN_TIMEOUT)));
         self.close(now, request);
@@ -145,6 +173,7 @@ impl Reads {
             self.complaints.push(Complaint { job: read.job.clone(), node, pages: wrong });
         }
         read.open_requests -= 1;
+        self.open_requests -= 1;
         match (read.open_requests, read.missing.is_empty()) {
             (0, true) => self.finished[read.urgency as usize].push_back((id, Ok(()))),
             (0, false) => {
@@ -175,6 +204,49 @@ impl Reads {
     }
 }
 
+/// Requests that wait for a handshake.
+#[derive(Default)]
+pub struct Waiting {
+    requests: Vec<(Instant, Request)>,
+    is_late: bool,
+}
+
+impl Waiting {
+    /// A handshake's round trips.
+    const TIMEOUTS: u32 = 4;
+
+    pub fn add(&mut self, now: Instant, request: Request) {
+        self.requests.push((now, request));
+    }
+
+    pub fn take(&mut self) -> impl Iterator<Item = Request> {
+        self.requests.drain(..).map(|(_, request)| request)
+    }
+
+    /// Whether some request has stopped waiting.
+    pub fn is_late(&self) -> bool {
+        self.is_late
+    }
+
+    pub fn deadline(&self, reads: &Reads) -> Option<Instant> {
+        self.requests.iter().map(|(since, request)| *since + reads.timeout(request) * Self::TIMEOUTS).min()
+    }
+
+    /// Gives up the requests whose time is up, or all of them, and returns the longest wait among those.
+    pub fn give_up(&mut self, now: Instant, reads: &mut Reads, all: bool) -> Option<Duration> {
+        let is_over =
+            |(since, request): &mut _| all || *since + reads.timeout(request) * Self::TIMEOUTS <= now;
+        let over: Vec<(Instant, Request)> = self.requests.extract_if(.., is_over).collect();
+        self.is_late |= !over.is_empty();
+        let give_up = |(since, request)| {
+            let waited = now.saturating_duration_since(since);
+            reads.give_up(now, request, waited);
+            waited
+        };
+        over.into_iter().map(give_up).max()
+    }
+}
+
 impl Read {
     fn plan(
         &mut self,
@@ -190,7 +262,10 @@ impl Read {
             |&a: &usize, &b: &usize| is_first_try && wanted[a].number.region() == wanted[b].number.region();
         for run in places.chunk_by(go_together) {
             let (group, number) = (self.group_of(view, run[0]), wanted[run[0]].number);
-            let node = match self.search.next(&view.placement, group, run[0], number, &is_slow) {
+            let is_asked = |node| requests.iter().any(|request| request.node == node) && !is_slow(node);
+            let joins = places.len() <= FEW_PAGES && group.holders.iter().copied().any(is_asked);
+            let costs_more = |node| if joins { !is_asked(node) } else { is_slow(node) };
+            let node = match self.search.next(&view.placement, group, run[0], number, costs_more) {
                 Next::Ask(node) => node,
                 Next::GiveUp(loss) => return Err(loss),
             };

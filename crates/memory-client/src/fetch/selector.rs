@@ -15,6 +15,7 @@ const EVENTS_AT_ONCE: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     Connector,
+    Port(Urgency),
     /// To the memory node with this index.
     Line(u16, Urgency),
 }
@@ -23,14 +24,15 @@ impl Source {
     fn urgency(self) -> Urgency {
         match self {
             Self::Connector => Urgency::Demand,
-            Self::Line(_, urgency) => urgency,
+            Self::Port(urgency) | Self::Line(_, urgency) => urgency,
         }
     }
 
     fn encode(self) -> EventData {
         let (kind, index) = match self {
             Self::Connector => (0, 0),
-            Self::Line(index, _) => (1, index),
+            Self::Port(_) => (1, 0),
+            Self::Line(index, _) => (2, index),
         };
         EventData::new_u64(u64::from(index) << 8 | kind << 1 | self.urgency() as u64)
     }
@@ -39,6 +41,7 @@ impl Source {
         let urgency = Urgency::ALL[data.u64() as usize & 1];
         match data.u64() as u8 >> 1 {
             0 => Self::Connector,
+            1 => Self::Port(urgency),
             _ => Self::Line((data.u64() >> 8) as u16, urgency),
         }
     }

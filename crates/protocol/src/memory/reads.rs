@@ -1,5 +1,6 @@
 //! Reads of pages, in fixed layouts, so that the pages can land where they are wanted.
 
+use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -55,4 +56,19 @@ impl From<ReadEntry> for PageVersion {
     fn from(entry: ReadEntry) -> Self {
         Self { number: PageNumber(entry.number.get()), digest: Digest(entry.digest) }
     }
+}
+
+/// The reader sends its [`Incarnation`](crate::ids::Incarnation), and gets a [`ReadGrant`] that lasts as long as
+/// the link. It carries a key, so it is never in the clear.
+pub const READ_SESSIONS: Service = Service::new("memory-sessions");
+
+/// Lets all threads of one process read by datagram.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadGrant {
+    pub session: u64,
+    pub key: [u8; 16],
+    /// The largest payload that fits in one packet between the two.
+    pub datagram_bytes: u16,
+    /// For demand reads, then for prefetches.
+    pub ports: [u16; 2],
 }

@@ -1,16 +1,21 @@
 //! Many reads at once from real memory nodes, by a caller that sleeps whenever it may.
 
+use std::net::UdpSocket;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sk_memory_client::{Fetcher, JobPages, Urgency};
+use sk_memory_link::datagram::SessionKey;
+use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
+use sk_protocol::memory::{READ_SESSIONS, ReadGrant};
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
-use sk_testkit::Rack;
 use sk_testkit::stand_in::{Pages, StandIn};
+use sk_testkit::{Fuzzer, PATIENCE, Rack, network, wait_until};
 
 const PAGES: usize = 2048;
 
@@ -39,7 +44,7 @@ struct Caller {
     job: JobPages,
     pages: Arc<Pages>,
     random: StdRng,
-    _compute: StandIn,
+    compute: StandIn,
 }
 
 impl Caller {
@@ -48,13 +53,7 @@ impl Caller {
         let compute = StandIn::join(rack.dir(), "compute-0");
         let (job, pages) = (compute.open_job(1, 1 << 40), Pages::new((0..PAGES as u64).map(|n| n * 32), 1));
         pages.write(&job, SpaceId(1)).recv().unwrap().unwrap();
-        Self {
-            fetcher: compute.client.fetcher(),
-            job,
-            pages,
-            random: StdRng::seed_from_u64(1),
-            _compute: compute,
-        }
+        Self { fetcher: compute.client.fetcher(), job, pages, random: StdRng::seed_from_u64(1), compute }
     }
 
     fn submit(&mut self, urgency: Urgency, count: usize) {
@@ -115,4 +114,107 @@ fn reads_in_flight_outlive_a_frozen_node_and_a_dead_one() {
             caller.finish();
         }
     }
+}
+
+const UDP: u8 = 17;
+
+/// Of an IPv4 packet.
+fn is_datagram(packet: &[u8]) -> bool {
+    packet[9] == UDP
+}
+
+#[test]
+fn reads_are_right_when_small_packets_are_lost_and_repeated_and_none_shows_a_page() {
+    let (mut random, page) = (StdRng::seed_from_u64(2), Pages::new([0], 1));
+    let [answers, fragments, leaks] = [(); 3].map(|()| Arc::new(AtomicUsize::new(0)));
+    let counts = [&answers, &fragments, &leaks].map(Arc::clone);
+    network::enter_faulty(1500, move |packet| {
+        let is_fragment = packet[0] >> 4 == 4 && packet[6] & 0x20 != 0;
+        let shows_page = packet.windows(16).any(|bytes| bytes == &page.contents[..16]);
+        for (count, is) in
+            counts.iter().zip([is_datagram(packet) && packet.len() > 1400, is_fragment, shows_page])
+        {
+            count.fetch_add(is.into(), Relaxed);
+        }
+        match random.random_range(0..100) {
+            0..3 if is_datagram(packet) => 0,
+            3..10 => 2,
+            _ => 1,
+        }
+    });
+    let rack = Rack::up("--memory 3 --encrypt");
+    let mut caller = Caller::new(&rack);
+    caller.submit_every_size();
+    caller.finish();
+    while answers.load(Relaxed) < 10_000 {
+        [1, 2, 20].into_iter().for_each(|count| caller.submit(Urgency::Demand, count));
+        caller.finish();
+    }
+    assert_eq!([fragments.load(Relaxed), leaks.load(Relaxed)], [0, 0]);
+}
+
+#[test]
+fn reads_go_by_tcp_while_datagrams_are_blocked_and_return_to_them_afterwards() {
+    let (is_blocked, datagrams) = (Arc::new(AtomicBool::new(true)), Arc::new(AtomicUsize::new(0)));
+    let seen = (is_blocked.clone(), datagrams.clone());
+    network::enter_faulty(9000, move |packet| {
+        seen.1.fetch_add(is_datagram(packet).into(), Relaxed);
+        usize::from(!is_datagram(packet) || !seen.0.load(Relaxed))
+    });
+    let rack = Rack::up("--memory 2");
+    let mut caller = Caller::new(&rack);
+    let mut datagrams_for_many_reads = || {
+        for _ in 0..1000 {
+            caller.submit(Urgency::Demand, 1);
+            caller.finish();
+        }
+        datagrams.swap(0, Relaxed)
+    };
+    wait_until("few reads try a datagram first", || datagrams_for_many_reads() < 100);
+    is_blocked.store(false, Relaxed);
+    wait_until("reads go by datagram", || datagrams_for_many_reads() > 1000);
+}
+
+#[test]
+fn a_datagram_is_answered_once_and_only_at_its_readers_address_and_not_after_a_fence() {
+    let rack = Rack::up("--memory 2");
+    let Caller { compute, pages, job: _job, .. } = Caller::new(&rack);
+    let node = NodeName::new(Role::Memory, 0);
+    let address = rack.node("memory-0").address;
+    let (link, grant) = compute.runtime.block_on(async {
+        let link = compute.endpoint.connect(node, &address, READ_SESSIONS).await.unwrap();
+        let mut link = link.into_async().unwrap();
+        link.send(&compute.membership.id().incarnation).await.unwrap();
+        let grant: ReadGrant = link.receive().await.unwrap().unwrap();
+        (link, grant)
+    });
+    let (key, mut sequences) = (SessionKey::new(&grant).unwrap(), 0..);
+    let mut request = || {
+        let (attempt, mut datagram) = (AttemptId { job: JobId(1), attempt: 0 }, Vec::new());
+        key.seal_request(sequences.next().unwrap(), attempt, [pages.versions[0]].into_iter(), &mut datagram);
+        datagram
+    };
+    let host = address.rsplit_once(':').unwrap().0;
+    let [reader, victim] = ["127.0.0.1:0", "127.0.0.99:0"].map(|address| UdpSocket::bind(address).unwrap());
+    let is_answered = |socket: &UdpSocket, datagram: &[u8], timeout| {
+        socket.send_to(datagram, (host, grant.ports[0])).unwrap();
+        socket.set_read_timeout(Some(timeout)).unwrap();
+        socket.recv(&mut [0; 2 * PAGE_BYTES]).is_ok()
+    };
+    let (briefly, mut fuzzer) = (Duration::from_millis(200), Fuzzer::from_environment());
+
+    let first = request();
+    for length in 0..first.len() {
+        reader
+            .send_to(&[&first[..length], &fuzzer.noise(20 * length)].concat(), (host, grant.ports[0]))
+            .unwrap();
+    }
+    assert!(!is_answered(&victim, &first, briefly));
+    assert!(is_answered(&reader, &first, PATIENCE));
+    assert!(!is_answered(&reader, &first, briefly));
+    assert!(is_answered(&reader, &request(), PATIENCE));
+    let _successor = compute.runtime.block_on(compute.membership.rejoin()).unwrap();
+    wait_until("the fenced node's memory is reclaimed", || rack.used_bytes("memory") == 0);
+    assert!(!is_answered(&reader, &request(), briefly));
+    drop(link);
 }

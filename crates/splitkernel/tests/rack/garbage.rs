@@ -23,7 +23,13 @@ pub fn services_of(role: Role) -> Vec<Service> {
         Role::Manager => vec![Service::of::<ManagerRpc>(), manager::HEARTBEATS, consensus],
         Role::Compute => vec![Service::of::<ComputeRpc>(), ATTACH_SERVICE],
         Role::Memory => {
-            vec![Service::of::<MemoryRpc>(), memory::CHANGES, memory::DEMAND_READS, memory::PREFETCH_READS]
+            vec![
+                Service::of::<MemoryRpc>(),
+                memory::CHANGES,
+                memory::DEMAND_READS,
+                memory::PREFETCH_READS,
+                memory::READ_SESSIONS,
+            ]
         }
         Role::Storage => vec![Service::of::<NamesRpc>(), Service::of::<ChunksRpc>(), consensus],
     };

@@ -5,28 +5,36 @@
 //! another take over the polling. Under a flood more threads poll beside it, for as long as they are kept busy.
 
 mod connection;
+mod datagrams;
 mod pace;
 mod seats;
+mod sessions;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
+use std::mem::MaybeUninit;
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sk_memory_link::Parcel;
-use sk_protocol::ids::{NodeName, Role};
-use sk_protocol::memory::JobKey;
+use sk_memory_link::datagram::{DatagramSocket, MAX_BATCH_BYTES};
+use sk_protocol::ids::{Epoch, NodeName, Role};
+use sk_protocol::memory::{DEMAND_READS, JobKey, PREFETCH_READS, READ_SESSIONS};
 use sk_protocol::page::{PAGE_BYTES, PageVersion};
-use sk_transport::{Link, Peer};
+use sk_transport::{Link, Listener, Peer};
 use tokio::sync::mpsc;
 
 use self::connection::{Connection, MAX_REQUEST_BYTES};
+use self::datagrams::Asked;
 use self::pace::Pace;
 use self::seats::{Seat, Seats};
-use crate::frames::Frames;
+use self::sessions::Sessions;
+use crate::frames::{Frames, SharedFrame};
 use crate::monitor::Monitor;
 use crate::store::Ready;
 
@@ -36,10 +44,70 @@ const MAX_THREADS: usize = 4;
 const SLICE: Duration = Duration::from_micros(100);
 /// Sending this many takes about as long as waking another thread to poll.
 const SMALL_PAGES: usize = 128;
-const SMALL_ENCRYPTED_PAGES: usize = 8;
+const SMALL_ENCRYPTED_PAGES: usize = 64;
+/// Under a flood of datagrams, connections are looked at first once in this many turns.
+const CONNECTIONS_TURN: u32 = 8;
 
+type Links = mpsc::Receiver<(Peer, Link)>;
+
+/// Offered before the node joins the rack, so that no reader is turned away.
+pub struct Offered {
+    address: SocketAddr,
+    demand: Links,
+    prefetch: Links,
+    sessions: Links,
+}
+
+impl Offered {
+    pub fn on(listener: &Listener) -> Self {
+        let [demand, prefetch, sessions] =
+            [DEMAND_READS, PREFETCH_READS, READ_SESSIONS].map(|service| listener.accept(service));
+        Self { address: listener.local_address(), demand, prefetch, sessions }
+    }
+
+    pub fn serve(mut self, monitor: &Arc<Monitor>) -> io::Result<()> {
+        // Demand reads have the number of the node's TCP port if it is free, which a firewall can know.
+        let any_port = || DatagramSocket::bind(SocketAddr::new(self.address.ip(), 0));
+        let (demand, prefetch) = (DatagramSocket::bind(self.address).or_else(|_| any_port())?, any_port()?);
+        let (ports, sessions) = ([demand.port()?, prefetch.port()?], Arc::<Sessions>::default());
+        tokio::spawn(Server::start(monitor, &sessions, "demand-reads", demand)?.admit_all(self.demand));
+        tokio::spawn(Server::start(monitor, &sessions, "prefetch-reads", prefetch)?.admit_all(self.prefetch));
+        tokio::spawn(async move {
+            while let Some((name, link)) = next_reader(&mut self.sessions).await {
+                let sessions = sessions.clone();
+                tokio::spawn(async move { sessions.grant(name, link, ports).await });
+            }
+        });
+        Ok(())
+    }
+}
+
+async fn next_reader(links: &mut Links) -> Option<(NodeName, Link)> {
+    loop {
+        let (peer, link) = links.recv().await?;
+        if let Some(name) = peer.node().filter(|name| name.role == Role::Compute) {
+            return Some((name, link));
+        }
+    }
+}
+
+enum Work {
+    /// It is in the thread's buffer.
+    Datagram {
+        length: usize,
+        from: SocketAddr,
+    },
+    Connection {
+        token: u64,
+    },
+}
+
+/// For reads of one urgency.
 struct Server {
     monitor: Arc<Monitor>,
+    sessions: Arc<Sessions>,
+    /// Not in the epoll set, since every sender would then pay for telling that.
+    socket: DatagramSocket,
     epoll: OwnedFd,
     spin: Duration,
     /// A thread needs one to poll.
@@ -48,39 +116,44 @@ struct Server {
     idle: Mutex<BTreeMap<u64, Box<Connection>>>,
 }
 
-pub fn serve(
-    monitor: Arc<Monitor>,
-    name: &'static str,
-    mut links: mpsc::Receiver<(Peer, Link)>,
-) -> io::Result<impl Future<Output = ()>> {
-    let cpus = std::thread::available_parallelism()?.get();
-    let spin = if cpus > 1 { SPIN } else { Duration::ZERO };
-    let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-    let threads = cpus.clamp(2, MAX_THREADS);
-    let seats = Seats::new(threads.min(cpus / 2));
-    let server = Arc::new(Server { monitor, epoll, spin, seats, idle: Mutex::default() });
-    for _ in 0..threads {
-        let server = server.clone();
-        std::thread::Builder::new().name(name.into()).spawn(move || server.work())?;
+impl Server {
+    fn start(
+        monitor: &Arc<Monitor>,
+        sessions: &Arc<Sessions>,
+        name: &str,
+        socket: DatagramSocket,
+    ) -> io::Result<Arc<Self>> {
+        let cpus = std::thread::available_parallelism()?.get();
+        let threads = cpus.clamp(2, MAX_THREADS);
+        let server = Arc::new(Self {
+            monitor: monitor.clone(),
+            sessions: sessions.clone(),
+            socket,
+            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            spin: if cpus > 1 { SPIN } else { Duration::ZERO },
+            seats: Seats::new(threads.min(cpus / 2)),
+            idle: Mutex::default(),
+        });
+        for _ in 0..threads {
+            let server = server.clone();
+            std::thread::Builder::new().name(name.into()).spawn(move || server.work())?;
+        }
+        Ok(server)
     }
-    Ok(async move {
+
+    async fn admit_all(self: Arc<Self>, mut links: Links) {
         for token in 0.. {
-            let Some((peer, link)) = links.recv().await else { return };
-            if let Some(name) = peer.node().filter(|name| name.role == Role::Compute)
-                && let Err(error) = server.admit(token, name, link)
-            {
-                tracing::warn!(%peer, %error, "cannot serve reads");
+            let Some((name, link)) = next_reader(&mut links).await else { return };
+            if let Err(error) = self.admit(token, name, link) {
+                tracing::warn!(peer = %name, %error, "cannot serve reads");
             }
         }
-    })
-}
+    }
 
-impl Server {
     fn admit(&self, token: u64, name: NodeName, link: Link) -> io::Result<()> {
         let connection = Connection::new(name, link)?;
         let mut idle = self.idle.lock();
-        // It is writable at once, so it gets a turn in case TLS already holds its first request.
-        let interest = EventFlags::OUT | EventFlags::ONESHOT;
+        let interest = EventFlags::IN | EventFlags::ONESHOT;
         epoll::add(&self.epoll, &connection.reader, EventData::new_u64(token), interest)?;
         idle.insert(token, Box::new(connection));
         Ok(())
@@ -89,25 +162,58 @@ impl Server {
     fn work(&self) {
         let _ = sk_sys::scheduling::set_slice(0, SLICE);
         let (mut seat, mut pace) = (None, Pace::new(self.spin));
-        let mut buffer = vec![0; MAX_REQUEST_BYTES];
-        loop {
+        let mut buffer = vec![0; MAX_REQUEST_BYTES.max(MAX_BATCH_BYTES)];
+        for turn in (0..CONNECTIONS_TURN).cycle() {
             seat.get_or_insert_with(|| self.seats.take());
-            let token = pace.next_event(&self.epoll);
+            let work = pace.next(|| self.poll(turn == 0, &mut buffer), || self.sleep());
             let began = Instant::now();
             if pace.take_flood() {
                 self.seats.add();
             }
-            let mut connection = self.idle.lock().remove(&token).expect("an event is for an idle connection");
-            let Ok(interest) = self.take_turn(&mut connection, &mut buffer, &mut seat) else { continue };
-            let mut idle = self.idle.lock();
-            let data = EventData::new_u64(token);
-            if epoll::modify(&self.epoll, &connection.reader, data, interest | EventFlags::ONESHOT).is_ok() {
-                idle.insert(token, connection);
+            match work {
+                Work::Datagram { length, from } => self.serve_datagram(&mut buffer, length, from, &mut seat),
+                Work::Connection { token } => self.serve_connection(token, &mut buffer, &mut seat),
             }
-            drop(idle);
             let busy = began.elapsed();
             self.monitor.read_nanoseconds.inc_by(busy.as_nanos() as u64);
             seat = seat.and_then(|seat| seat.keep_if_needed(began, busy));
+        }
+    }
+
+    fn poll(&self, connections_first: bool, buffer: &mut [u8]) -> Option<Work> {
+        let mut datagram =
+            || self.socket.receive_from(buffer).map(|(length, from)| Work::Datagram { length, from });
+        let connection = || {
+            let mut room = [MaybeUninit::uninit()];
+            let (events, _) = epoll::wait(&self.epoll, &mut room, Some(&Timespec::default())).ok()?;
+            events.first().map(|event| Work::Connection { token: event.data.u64() })
+        };
+        if connections_first { connection().or_else(datagram) } else { datagram().or_else(connection) }
+    }
+
+    fn sleep(&self) {
+        // Whatever ends the wait, the next poll finds out where things stand.
+        let _ = poll(
+            &mut [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.epoll, PollFlags::IN)],
+            None,
+        );
+    }
+
+    fn serve_datagram(&self, buffer: &mut [u8], length: usize, from: SocketAddr, seat: &mut Option<Seat>) {
+        if let Some(asked) = Asked::open(&self.sessions, &mut buffer[..length], from)
+            && let Ok((map_epoch, ready)) = self.look_up(asked.job, &asked.pages, seat)
+        {
+            // The reader takes a failure for a loss.
+            let _ = asked.answer(&self.socket, map_epoch, &Frames(ready.frames), buffer);
+        }
+    }
+
+    fn serve_connection(&self, token: u64, buffer: &mut [u8], seat: &mut Option<Seat>) {
+        let mut connection = self.idle.lock().remove(&token).expect("an event is for an idle connection");
+        let Ok(interest) = self.take_turn(&mut connection, buffer, seat) else { return };
+        let (mut idle, data) = (self.idle.lock(), EventData::new_u64(token));
+        if epoll::modify(&self.epoll, &connection.reader, data, interest | EventFlags::ONESHOT).is_ok() {
+            idle.insert(token, connection);
         }
     }
 
@@ -118,7 +224,7 @@ impl Server {
         buffer: &mut [u8],
         seat: &mut Option<Seat>,
     ) -> io::Result<EventFlags> {
-        // In the clear, the socket's readiness tells of anything more, which saves a system call.
+        // The socket's readiness tells of anything more, which saves a system call.
         let mut may_read = true;
         let small_pages = if connection.writer.is_encrypted() { SMALL_ENCRYPTED_PAGES } else { SMALL_PAGES };
         loop {
@@ -130,7 +236,10 @@ impl Server {
                 outcome => outcome?,
             }
             if let Some((job, pages)) = connection.next_request()? {
-                connection.outbox.push(self.answer(job, &pages, seat)?);
+                let (map_epoch, Ready { frames, may_lend }) = self.look_up(job, &pages, seat)?;
+                let parcel =
+                    Parcel::raw(map_epoch.0.to_le_bytes().into()).with_pages(pages.len(), Frames(frames));
+                connection.outbox.push(if may_lend { parcel.lent() } else { parcel });
                 continue;
             }
             if !may_read {
@@ -142,13 +251,18 @@ impl Server {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(EventFlags::IN),
                 Err(error) => return Err(error),
             }
-            may_read = connection.reader.is_encrypted();
+            may_read = connection.reader.may_have_buffered();
         }
     }
 
-    fn answer(&self, job: JobKey, pages: &[PageVersion], seat: &mut Option<Seat>) -> io::Result<Parcel> {
+    fn look_up(
+        &self,
+        job: JobKey,
+        pages: &[PageVersion],
+        seat: &mut Option<Seat>,
+    ) -> io::Result<(Epoch, Ready<SharedFrame>)> {
         let store = &self.monitor.store;
-        let Ready { frames, may_lend } = store.try_read(job, pages).unwrap_or_else(|| {
+        let ready = store.try_read(job, pages).unwrap_or_else(|| {
             *seat = None;
             Ready { frames: store.read(job, pages), may_lend: false }
         });
@@ -158,8 +272,6 @@ impl Server {
             return Err(ErrorKind::PermissionDenied.into());
         }
         self.monitor.read_bytes.inc_by((pages.len() * PAGE_BYTES) as u64);
-        let parcel =
-            Parcel::raw(view.placement.epoch.0.to_le_bytes().into()).with_pages(pages.len(), Frames(frames));
-        Ok(if may_lend { parcel.lent() } else { parcel })
+        Ok((view.placement.epoch, ready))
     }
 }

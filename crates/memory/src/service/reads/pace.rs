@@ -1,10 +1,6 @@
 //! Whether a thread that waits for the next request spins or sleeps.
 
-use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
-
-use rustix::event::{Timespec, epoll};
 
 /// If giving way to other threads takes this long, they need the CPU more.
 const CROWDED: Duration = Duration::from_micros(500);
@@ -35,17 +31,11 @@ impl Pace {
         is_flood
     }
 
-    /// Returns the token of a connection that is ready.
-    pub fn next_event(&mut self, epoll: &OwnedFd) -> u64 {
-        let poll = |timeout: Option<&Timespec>| {
-            let mut room = [MaybeUninit::uninit()];
-            let (events, _) = epoll::wait(epoll, &mut room, timeout).ok()?;
-            events.first().map(|event| event.data.u64())
-        };
-        let at_once = Some(&Timespec { tv_sec: 0, tv_nsec: 0 });
-        if let Some(token) = poll(at_once) {
+    /// Calls `poll` until it gives something. `sleep` returns when it may.
+    pub fn next<T>(&mut self, mut poll: impl FnMut() -> Option<T>, sleep: impl Fn()) -> T {
+        if let Some(work) = poll() {
             self.flood += 1;
-            return token;
+            return work;
         }
         self.flood = 0;
         let began = Instant::now();
@@ -55,12 +45,15 @@ impl Pace {
             if now - last > CROWDED {
                 self.crowded_until = now + ((now - last) * BACKOFF).min(MAX_BACKOFF);
             }
-            let keeps_spinning = now - began < self.spin && now >= self.crowded_until;
             last = now;
-            if let Some(token) = poll(at_once.filter(|_| keeps_spinning)) {
-                return token;
+            if now - began < self.spin && now >= self.crowded_until {
+                std::thread::yield_now();
+            } else {
+                sleep();
             }
-            std::thread::yield_now();
+            if let Some(work) = poll() {
+                return work;
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What moving pages costs the compute node, with no pager or program in the way.
 
+mod scattered;
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,11 +12,13 @@ use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use rustix::time::{ClockId, clock_gettime};
 use sk_memory_client::{JobPages, Reader, Urgency};
+use sk_protocol::ids::Role;
 use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_PAGES, SpaceId};
 use sk_protocol::size::ByteSize;
 use sk_sys::buffer::PageBuffer;
 use sk_testkit::stand_in::{Pages, StandIn};
 
+use self::scattered::Scattered;
 use crate::harness::rack::{Rack, RackOptions};
 use crate::harness::stats::{median, percentile};
 
@@ -98,6 +102,9 @@ pub fn run(options: Options) -> Result<()> {
         Ok(began.elapsed().as_secs_f64() * 1e6)
     });
     print_latencies("write 2 MiB, one by one", &acknowledged.collect::<Result<Vec<_>>>()?);
+    let memory_nodes = rack.nodes()?.into_iter().filter(|node| node.name.role == Role::Memory);
+    let memory_pids = memory_nodes.map(|node| node.pid()).collect::<Result<_>>()?;
+    Scattered { client: &compute.client, job: &job, pages: &versions, memory_pids }.run()?;
     for (name, urgency, pages) in [
         ("prefetch 2 MiB", Urgency::Prefetch, REGION_PAGES),
         ("prefetch 256 KiB", Urgency::Prefetch, 64),

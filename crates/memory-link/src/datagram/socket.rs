@@ -1,0 +1,86 @@
+//! A UDP socket that never blocks, and moves many packets in one call (GSO and GRO).
+
+use std::io::{self, IoSlice};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+use nix::errno::Errno;
+use nix::sys::socket::sockopt::UdpGroSegment;
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg, setsockopt};
+use rustix::net::{RecvFlags, SendFlags, sockopt};
+
+/// The most that one call sends or receives.
+pub const MAX_BATCH_BYTES: usize = 1 << 16;
+/// Only a limit: it costs nothing until packets wait.
+const BUFFER_BYTES: usize = 4 << 20;
+/// IPv6 and UDP.
+const HEADER_BYTES: u32 = 48;
+
+pub struct DatagramSocket(UdpSocket);
+
+impl DatagramSocket {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        socket.set_nonblocking(true)?;
+        // Only root may exceed the machine's limits.
+        sockopt::set_socket_recv_buffer_size_force(&socket, BUFFER_BYTES)
+            .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES))?;
+        sockopt::set_socket_send_buffer_size_force(&socket, BUFFER_BYTES)
+            .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES))?;
+        Ok(Self(socket))
+    }
+
+    /// From now on, one call may receive several datagrams of one sender, joined.
+    pub fn join_datagrams(&self) {
+        // Without it they come one by one.
+        let _ = setsockopt(&self.0, UdpGroSegment, &true);
+    }
+
+    pub fn port(&self) -> io::Result<u16> {
+        Ok(self.0.local_addr()?.port())
+    }
+
+    /// What may wait to be received, as the kernel counts it.
+    pub fn buffer_bytes(&self) -> io::Result<usize> {
+        Ok(sockopt::socket_recv_buffer_size(&self.0)?)
+    }
+
+    pub fn send(&self, datagram: &[u8], to: SocketAddr) -> io::Result<()> {
+        Ok(rustix::net::sendto(&self.0, datagram, SendFlags::empty(), &to).map(drop)?)
+    }
+
+    /// Sends `batch` as datagrams of `each_bytes`.
+    pub fn send_batch(&self, batch: &[u8], each_bytes: usize, to: SocketAddr) -> io::Result<()> {
+        if batch.len() > each_bytes {
+            let segments = [ControlMessage::UdpGsoSegments(&(each_bytes as u16))];
+            let (socket, to) = (self.0.as_raw_fd(), SockaddrStorage::from(to));
+            match sendmsg(socket, &[IoSlice::new(batch)], &segments, MsgFlags::empty(), Some(&to)) {
+                // Older kernels refuse it on a device that computes no checksums (udp(7), `UDP_SEGMENT`).
+                Err(Errno::EIO) => {}
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+        batch.chunks(each_bytes).try_for_each(|datagram| self.send(datagram, to))
+    }
+
+    pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (length, _) = rustix::net::recv(&self.0, &mut *buffer, RecvFlags::empty()).ok()?;
+        Some(&buffer[..length])
+    }
+
+    pub fn receive_from(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        self.0.recv_from(buffer).ok()
+    }
+}
+
+impl AsFd for DatagramSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// The largest payload that reaches the link's peer in one packet, as far as either end knows.
+pub fn datagram_bytes(link: &TcpStream) -> io::Result<u16> {
+    let mtu = if link.peer_addr()?.is_ipv4() { sockopt::ip_mtu(link)? } else { sockopt::ipv6_mtu(link)? };
+    Ok(mtu.saturating_sub(HEADER_BYTES).try_into().unwrap_or(u16::MAX))
+}
