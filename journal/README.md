@@ -45,6 +45,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [cold-pages](cold-pages.md): holding two copies in less than twice the DRAM
 - [full-memory-nodes](full-memory-nodes.md): what a node does when it has no room at all
 - [page-digests](page-digests.md): knowing that a fetched page is the right one
+- [reading-by-datagram](reading-by-datagram.md): many reads in flight, UDP against TCP, and a slower network to measure on
 - [moving-pages](moving-pages.md): what it costs to send and receive a page
 
 ## Files

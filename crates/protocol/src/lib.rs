@@ -19,4 +19,5 @@ pub mod view;
 /// 2. The names in a job's `/tmp` reach the names group in batches.
 /// 3. Page digests are GMAC, under a key of 128 bits.
 /// 4. Jobs have scripts, tasks, terminals and more kinds of dependency.
-pub const VERSION: u32 = 4;
+/// 5. Pages can be read by datagram, and encrypted bulk links leave TLS for records of their own.
+pub const VERSION: u32 = 5;

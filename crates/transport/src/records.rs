@@ -11,6 +11,7 @@ use std::ops::Range;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Prk};
 use rustls::Connection;
+use sk_sys::buffer::prefetch;
 
 const RECORD_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 2;
@@ -161,11 +162,14 @@ impl RecordWriter {
     pub fn write(&mut self, mut socket: impl Write, slices: &[IoSlice]) -> io::Result<usize> {
         self.flush(&mut socket)?;
         let mut taken = 0;
-        for plain in slices.iter().flat_map(|slice| slice.chunks(RECORD_BYTES)) {
+        let mut records = slices.iter().flat_map(|slice| slice.chunks(RECORD_BYTES)).peekable();
+        while let Some(plain) = records.next() {
             let end = self.unsent.end + HEADER_BYTES + plain.len();
             if end > BUFFER_BYTES {
                 break;
             }
+            // Memory is slower than the cipher, so the next page loads while this one is encrypted.
+            prefetch(records.peek().copied().unwrap_or_default());
             self.buffer.resize(end.max(self.buffer.len()), 0);
             let (header, body) = self.buffer[self.unsent.end..end].split_at_mut(HEADER_BYTES);
             let (length, tag) = header.split_at_mut(LENGTH_BYTES);

@@ -56,9 +56,9 @@ impl Datagrams {
     }
 
     /// Returns a time that is no later than the request's deadline.
-    pub fn ask(&mut self, context: &mut Context, mut request: Request) -> Result<Instant, Request> {
+    pub fn ask(&mut self, context: &mut Context, request: Request) -> Result<Instant, Request> {
         let urgency = context.reads.get(request.read).urgency;
-        if request.places.len() > trial_limit() {
+        if request.places.len() > MAX_PAGES {
             return Err(request);
         }
         let timeout = context.reads.estimator.timeout(urgency, request.strikes);
@@ -90,19 +90,15 @@ impl Datagrams {
             health.probe(context.now, session, port, urgency);
             return Err(request);
         }
-        loop {
-            let Some(sequence) = session.take_sequence() else { return Err(request) };
-            let read = context.reads.get(request.read);
-            let pages = request.places.iter().take(MAX_PAGES).map(|&place| read.wanted[place]);
-            let id = session.key.seal_request(sequence, read.job.0.attempt, pages, &mut self.outgoing);
-            if port.socket.send(&self.outgoing, address).is_err() {
-                return Err(request);
-            }
-            let rest = context.reads.split(&mut request, MAX_PAGES);
-            port.expect(context.now, id, session.clone(), request, timeout);
-            let Some(rest) = rest else { return Ok(context.now + timeout) };
-            request = rest;
+        let Some(sequence) = session.take_sequence() else { return Err(request) };
+        let read = context.reads.get(request.read);
+        let pages = request.places.iter().map(|&place| read.wanted[place]);
+        let id = session.key.seal_request(sequence, read.job.0.attempt, pages, &mut self.outgoing);
+        if port.socket.send(&self.outgoing, address).is_err() {
+            return Err(request);
         }
+        port.expect(context.now, id, session.clone(), request, timeout);
+        Ok(context.now + timeout)
     }
 
     /// Takes up the sessions that have been granted or refused, and returns the requests that waited for them.
@@ -183,13 +179,6 @@ impl Datagrams {
             }
         }
     }
-}
-
-fn trial_limit() -> usize {
-    static LIMIT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        std::env::var("SPLITKERNEL_TRIAL").map_or(45, |limit| limit.parse().unwrap())
-    });
-    *LIMIT
 }
 
 impl Path {

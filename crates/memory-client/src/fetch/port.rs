@@ -15,7 +15,7 @@ use super::session::Session;
 use super::{Buffers, Context};
 
 /// The pages that may be on their way. A loss halves it, and what does not fit goes by TCP.
-const WINDOW_PAGES: RangeInclusive<usize> = 16..=1024;
+const WINDOW_PAGES: RangeInclusive<usize> = 16..=256;
 /// A page in small packets takes about this much of a socket's buffer.
 const BUFFER_BYTES_PER_PAGE: usize = 3 * PAGE_BYTES;
 

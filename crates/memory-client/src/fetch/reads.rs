@@ -134,15 +134,6 @@ impl Reads {
         })
     }
 
-    /// Makes another request of the pages beyond the first few, if there are any.
-    pub fn split(&mut self, request: &mut Request, pages: usize) -> Option<Request> {
-        (request.places.len() > pages).then(|| {
-            self.reads[request.read.0].open_requests += 1;
-            self.open_requests += 1;
-            Request { places: request.places.split_off(pages), wrong: Vec::new(), ..*request }
-        })
-    }
-
     /// Call it as soon as a page has landed in `into`, while it is in the CPU's cache.
     pub fn check(&mut self, request: &mut Request, place: usize, its_map: Epoch, into: &[u8]) {
         let read = &mut self.reads[request.read.0];
@@ -158,10 +149,7 @@ impl Reads {
     pub fn give_up(&mut self, now: Instant, request: Request, waited: Duration) {
         let read = &mut self.reads[request.read.0];
         read.missing.extend(&request.places);
-        // Several requests that fail together are one strike.
-        if read.search.strikes(request.node) == request.strikes {
-            read.search.silent(request.node);
-        }
+        read.search.silent(request.node);
         read.is_futile &= waited < MIN_TIMEOUT;
         self.avoided.insert(request.node, Avoidance::new(now, waited.max(MIN_TIMEOUT)));
         self.close(now, request);

@@ -13,9 +13,6 @@ use sk_sys::buffer::prefetch;
 
 use super::sessions::{Session, Sessions};
 
-static PREFETCH: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("SPLITKERNEL_TRIAL_COLD").is_err());
-
 /// A request that is authentic and new.
 pub struct Asked {
     pub job: JobKey,
@@ -45,7 +42,7 @@ impl Asked {
         for first in (0..self.pages.len().max(1)).step_by(BATCH_PAGES) {
             let pages = (first..self.pages.len()).take(BATCH_PAGES).map(|index| {
                 // Memory is slower than the cipher, so the next page loads while this one is encrypted.
-                if index + 1 < self.pages.len() && *PREFETCH {
+                if index + 1 < self.pages.len() {
                     prefetch(frames.page(index + 1));
                 }
                 (index, frames.page(index))
