@@ -113,6 +113,7 @@ impl Driver {
         buffers: &mut dyn Buffers,
     ) -> Option<(ReadId, Result<(), MemoryLost>)> {
         if !self.reads.has_finished() {
+            self.follow_view(now);
             self.receive(now, buffers);
             if self.next_expiry.is_some_and(|expiry| expiry <= now) {
                 self.expire(now, buffers);
@@ -145,15 +146,19 @@ impl Driver {
         self.last_activity
     }
 
-    fn begin_round(&mut self, now: Instant, read: ReadId) {
-        let context = &mut Context { now, reads: &mut self.reads, selector: &mut self.selector };
+    fn follow_view(&mut self, now: Instant) {
         if self.views.has_changed().unwrap_or(false) {
             self.view = self.views.borrow_and_update().clone();
+            let context = &mut Context { now, reads: &mut self.reads, selector: &mut self.selector };
             self.datagrams.forget_fenced(context, &self.view);
             self.lines.forget_fenced(context, &self.view);
         }
-        context.reads.reconsider_avoided(now, |node| self.lines.owes_late_answers(node));
-        for request in context.reads.plan(now, &self.view, read) {
+    }
+
+    fn begin_round(&mut self, now: Instant, read: ReadId) {
+        self.follow_view(now);
+        self.reads.reconsider_avoided(now, |node| self.lines.owes_late_answers(node));
+        for request in self.reads.plan(now, &self.view, read) {
             self.ask(now, request);
         }
         self.last_activity = now;

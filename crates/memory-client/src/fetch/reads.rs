@@ -13,7 +13,7 @@ use sk_protocol::view::RackView;
 use slab::Slab;
 
 use super::avoidance::Avoidance;
-use super::estimate::{Estimator, MIN_LONG_TIMEOUT, MIN_TIMEOUT, back_off};
+use super::estimate::{Estimator, MAX_TIMEOUT, MIN_LONG_TIMEOUT, MIN_TIMEOUT, back_off};
 use crate::search::{Next, Search};
 use crate::{JobPages, MemoryLost, Urgency};
 
@@ -119,8 +119,9 @@ impl Reads {
     /// Begins a round. Each request must come back to [`Self::close`]. If there are none, the read has failed.
     pub fn plan(&mut self, now: Instant, view: &RackView, id: ReadId) -> Vec<Request> {
         let read = &mut self.reads[id.0];
-        let requests = if now > read.began + self.grace {
-            let group = read.group_of(view, read.missing[0]);
+        // If no node can have the page any more, the search knows which were lost.
+        let late_group = (now > read.began + self.grace).then(|| read.group_of(view, read.missing[0]));
+        let requests = if let Some(group) = late_group.filter(|group| group.keepers().next().is_some()) {
             let nodes = group.failed.iter().copied().chain(group.holders.iter().map(|node| node.name));
             Err(MemoryLost::OutOfReach { nodes: nodes.collect(), seconds: self.grace.as_secs() })
         } else {
@@ -200,8 +201,10 @@ pub struct Waiting {
 }
 
 impl Waiting {
-    /// A handshake's round trips.
-    const TIMEOUTS: u32 = 4;
+    /// A handshake takes several round trips.
+    fn timeout(reads: &Reads, request: &Request) -> Duration {
+        (reads.timeout(request) * 4).min(MAX_TIMEOUT)
+    }
 
     pub fn add(&mut self, now: Instant, request: Request) {
         self.requests.push((now, request));
@@ -217,13 +220,12 @@ impl Waiting {
     }
 
     pub fn deadline(&self, reads: &Reads) -> Option<Instant> {
-        self.requests.iter().map(|(since, request)| *since + reads.timeout(request) * Self::TIMEOUTS).min()
+        self.requests.iter().map(|(since, request)| *since + Self::timeout(reads, request)).min()
     }
 
     /// Gives up the requests whose time is up, or all of them, and returns the longest wait among those.
     pub fn give_up(&mut self, now: Instant, reads: &mut Reads, all: bool) -> Option<Duration> {
-        let is_over =
-            |(since, request): &mut _| all || *since + reads.timeout(request) * Self::TIMEOUTS <= now;
+        let is_over = |(since, request): &mut _| all || *since + Self::timeout(reads, request) <= now;
         let over: Vec<(Instant, Request)> = self.requests.extract_if(.., is_over).collect();
         self.is_late |= !over.is_empty();
         let give_up = |(since, request)| {
