@@ -1,3 +1,57 @@
 # Many reads in flight, and small ones by datagram
 
+A reader used to serve one read at a time, over a TCP connection for each thread and node. A CPU that waited could do no other
+paging, and with [a process for each job](a-process-for-each-job.md) every job would begin with a TLS handshake for each
+thread and node. What counts is the compute node's CPU time, since it shares its cores with the job, and then the wait for one page.
+
+**Every figure here is from one host (AMD EPYC, virtual) that was shared with builds and other racks,** at a load of 80 to 200
+on 24 CPUs. Medians of many reads bear that; rates and tails do not.
+
+## TCP against UDP
+
+`sk-bench transfer`, three interleaved runs, three memory nodes. TCP is in the clear, with pages lent to the socket. Datagrams are
+encrypted, and use GSO and GRO. Compute time is that of the calls which had something to do, with the loopback's softirq work.
+
+| Pages of a read | Compute µs, TCP | UDP | Median wait in µs, TCP | UDP |
+|---|---|---|---|---|
+| 1 | 12.4, 8.6, 10.5 | 8.1, 8.7, 8.2 | 54, 21, 21 | 21, 21, 18 |
+| 8 scattered | 37, 29, 30 | 28, 31, 31 | 124, 38, 41 | 46, 63, 40 |
+| 64 scattered | 166, 100, 101 | 93, 147, 116 | 469, 125, 145 | 217, 170, 153 |
+| 512 scattered | 937, 644, 749 | 778, 1,015, 936 | 1,271, 887, 1,052 | 1,576, 1,212, 1,054 |
+| 512 adjacent | 548, 373, 463 | 404, 694, 629 | 846, 567, 763 | 751, 918, 817 |
+
+Over encrypted TCP one page cost 12.4, 13.4 and 13.7 µs, and eight cost 43, 47 and 30. The blocking reader's median for one page was
+26.8, 24.5 and 23.0 µs by TCP, and 19.2, 19.9 and 19.0 by datagram.
+
+So datagrams win for one page, and for a few when links are encrypted. For hundreds they gain nothing, and would need real
+congestion control. We kept them for what fits in one request packet, 45 pages to a node, because that also spares most threads
+their connections. A first, noisier pair of runs had UDP a third cheaper at 512 pages. It did not repeat.
+
+A request costs as much as several pages, so a read of up to 32 pages now prefers holders that it is asking anyway. We did not
+measure that by itself.
+
+Not built: `sendmmsg` and io_uring. An empty system call costs 0.3 µs here, and a read's time is in the kernel's network stack and in
+copying, which neither shortens.
+
+## Choices in the protocol
+
+| Question | Options | Chosen |
+|---|---|---|
+| A page at an MTU of 1,500 | IP fragments are simplest, but a lost one ties up the kernel's reassembly memory for 30 s | Pieces that are each encrypted by themselves, straight into place. All have one size, so GSO and GRO move 15 pages in one call |
+| Encrypt on a trusted network? | Any local user can send to a UDP port, and a forged wrong page counts against a copy, so answers need a tag anyway | Always encrypt. The cipher replaces a copy, and there is one path to test |
+| Replays | Reads are idempotent, but a request of 64 bytes draws 4 KiB, and a second answer could reuse a nonce | A window of numbers, and answers only to the address that made the TLS connection |
+| Loss | Sending again needs a timer of its own | A loss is silence, which already means asking the other copy. It costs 0.6 ms |
+| A session's life | Stateless tickets need no link, but then nothing remembers what was answered | It lasts as long as its TLS link, whose end also tells the reader that the node has died |
+
+Two mistakes of ours. A frozen node now has no open connection to time out on, so a read waited up to four seconds for a handshake, well past
+the fence, and then named no node in its error. A fault test caught it. And the tests cut a link with a TCP proxy, which
+datagrams went round, so that a test of a cut passed without cutting reads. A reader that finds a proxy in the way now keeps to TCP.
+
 ## A slower network without netem
+
+Our kernels have no netem. A delay inside the memory node would be a knob in the product, and could not be applied to an older build.
+So `sk-bench distant` runs any command in a network namespace in which packets for 127.0.0.1 leave by a TUN device, and spinning
+threads put them back 15 µs later. The median read of one page went from 19 µs to 58.
+
+It is harsher than asked, by those 9 µs, and jobs' own loopback traffic is delayed too. It is kinder in one way: the receiving half of the network
+stack runs on its CPUs, not the sender's. The tests use the same device to lose and repeat packets.

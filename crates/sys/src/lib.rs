@@ -24,7 +24,6 @@ pub mod scheduling;
 pub mod seccomp;
 pub mod socket;
 pub mod splice;
-pub mod tap;
 pub mod tunnel;
 pub mod userfaultfd;
 pub mod write_back;

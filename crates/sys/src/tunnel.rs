@@ -1,10 +1,10 @@
-//! A network of one's own, and a TUN device in it, whose packets a program reads and writes.
+//! A network of one's own, and devices whose other end is a file. See the kernel's `networking/tuntap.rst`.
 
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 
-/// Comes before each packet, and says what is left to do of its checksum and segmentation (`virtio_net_hdr`).
+/// Comes before each packet in a queue, and says what is left to do of its checksum and segmentation (`virtio_net_hdr`).
 pub const HEADER_BYTES: usize = 10;
 
 /// `TUN_F_CSUM`, `TUN_F_TSO4`, `TUN_F_USO4` and `TUN_F_USO6`.
@@ -16,22 +16,35 @@ pub fn unshare_network() -> io::Result<()> {
     check(unsafe { libc::unshare(libc::CLONE_NEWNET) })
 }
 
-/// Adds a queue to the device, which is made if need be. With `offload`, it takes packets beyond its MTU whole, as
+/// Makes an Ethernet port, which lasts as long as the file. Each read and write is one frame.
+pub fn open_tap(device: &str) -> io::Result<File> {
+    open(device, libc::IFF_TAP)
+}
+
+/// Adds a queue to a device for IP packets, which is made if need be. With `offload`, it takes packets beyond its MTU whole, as
 /// a network card does.
 pub fn open_queue(device: &str, offload: bool) -> io::Result<File> {
-    let queue = File::options().read(true).write(true).open("/dev/net/tun")?;
-    // An `ifreq`: the name, then the flags.
-    let mut request = [0u8; size_of::<libc::ifreq>()];
-    request[..libc::IFNAMSIZ - 1][..device.len()].copy_from_slice(device.as_bytes());
-    let flags = libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR | libc::IFF_MULTI_QUEUE;
-    request[libc::IFNAMSIZ..][..2].copy_from_slice(&(flags as u16).to_ne_bytes());
-    // SAFETY: the kernel reads and writes one `ifreq`, and `request` has that size.
-    check(unsafe { libc::ioctl(queue.as_raw_fd(), libc::TUNSETIFF, request.as_mut_ptr()) })?;
+    let queue = open(device, libc::IFF_TUN | libc::IFF_VNET_HDR | libc::IFF_MULTI_QUEUE)?;
     // SAFETY: the argument is a number.
     check(unsafe {
         libc::ioctl(queue.as_raw_fd(), libc::TUNSETOFFLOAD, if offload { OFFLOADS } else { 0 })
     })?;
     Ok(queue)
+}
+
+fn open(device: &str, flags: libc::c_int) -> io::Result<File> {
+    if device.len() >= libc::IFNAMSIZ {
+        return Err(io::ErrorKind::InvalidInput.into());
+    }
+    let file = File::options().read(true).write(true).open("/dev/net/tun")?;
+    let mut request = libc::ifreq {
+        ifr_name: [0; libc::IFNAMSIZ],
+        ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_flags: (flags | libc::IFF_NO_PI) as i16 },
+    };
+    request.ifr_name.iter_mut().zip(device.bytes()).for_each(|(slot, byte)| *slot = byte as libc::c_char);
+    // SAFETY: `TUNSETIFF` takes an `ifreq`, of which it uses the name, which ends in a zero, and the flags.
+    check(unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &raw mut request) })?;
+    Ok(file)
 }
 
 fn check(outcome: libc::c_int) -> io::Result<()> {

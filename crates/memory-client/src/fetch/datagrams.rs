@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use sk_memory_link::datagram::{MAX_BATCH_BYTES, MAX_PAGES, Piece, RequestId};
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
 use sk_protocol::view::RackView;
+use sk_transport::CallError;
 
 use super::connector::{Connector, Pending, Waker};
 use super::port::Port;
@@ -19,8 +20,9 @@ use crate::Urgency;
 /// After this many timeouts in a row a node is asked by TCP, until it has answered a probe.
 const MAX_MISSES: u32 = 2;
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// After a session was refused.
+/// Before asking again for a session, of a node that was out of reach and of one that cannot give one.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
+const REJECTION_DELAY: Duration = Duration::from_secs(60);
 /// A thread that was away takes in up to this many batches before it calls an answer late.
 const MAX_BACKLOG: usize = 1024;
 
@@ -110,6 +112,7 @@ impl Datagrams {
             requests.extend(waiting.take());
             *path = match outcome {
                 Ok(session) => Path::Open(session, Default::default()),
+                Err(CallError::Rejected(_)) => Path::Refused { until: now + REJECTION_DELAY },
                 Err(_) => Path::Refused { until: now + REOPEN_DELAY },
             };
         }

@@ -30,14 +30,17 @@ pub struct SessionLink {
 
 impl Session {
     pub async fn open(me: NodeId, link: Link) -> Result<(Arc<Self>, SessionLink), CallError> {
-        let address = link.socket().peer_addr()?.ip();
+        let address = link.socket().peer_addr()?;
         let mut link = link.into_async()?;
         link.send(&me.incarnation).await?;
         let grant: ReadGrant = link.receive().await?.ok_or(CallError::Reset)?;
+        if grant.link_port != address.port() {
+            return Err(CallError::Rejected("it is behind a proxy".into()));
+        }
         let key =
             SessionKey::new(&grant).ok_or_else(|| CallError::Rejected("its packets are too small".into()))?;
         let (_ends_link, is_unused) = oneshot::channel();
-        let addresses = grant.ports.map(|port| SocketAddr::new(address, port));
+        let addresses = grant.ports.map(|port| SocketAddr::new(address.ip(), port));
         let session = Arc::new(Self { key, addresses, next_sequence: AtomicU32::new(0), _ends_link });
         let link = SessionLink { link, session: Arc::downgrade(&session), is_unused };
         Ok((session, link))

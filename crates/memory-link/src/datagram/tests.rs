@@ -9,7 +9,7 @@ use super::*;
 const ATTEMPT: AttemptId = AttemptId { job: JobId(7), attempt: 1 };
 
 fn key(datagram_bytes: u16) -> Option<SessionKey> {
-    SessionKey::new(&ReadGrant { session: 1, key: [9; 16], datagram_bytes, ports: [0; 2] })
+    SessionKey::new(&ReadGrant { session: 1, key: [9; 16], datagram_bytes, link_port: 0, ports: [0; 2] })
 }
 
 fn request(key: &SessionKey, pages: usize) -> (RequestId, Vec<u8>) {

@@ -69,6 +69,8 @@ pub struct ReadGrant {
     pub key: [u8; 16],
     /// The largest payload that fits in one packet between the two.
     pub datagram_bytes: u16,
+    /// The node's own TCP port. A reader that reached it at another is behind a proxy, and must keep to TCP.
+    pub link_port: u16,
     /// For demand reads, then for prefetches.
     pub ports: [u16; 2],
 }

@@ -30,9 +30,11 @@ impl Sessions {
     /// Returns when the link ends.
     pub async fn grant(&self, name: NodeName, link: Link, ports: [u16; 2]) -> io::Result<()> {
         let (address, datagram_bytes) = (link.socket().peer_addr()?.ip(), datagram_bytes(link.socket())?);
+        let link_port = link.socket().local_addr()?.port();
         let mut link = link.into_async()?;
         let Some(incarnation) = link.receive().await? else { return Ok(()) };
-        let grant = ReadGrant { session: rand::random(), key: rand::random(), datagram_bytes, ports };
+        let grant =
+            ReadGrant { session: rand::random(), key: rand::random(), datagram_bytes, link_port, ports };
         if let Some(key) = SessionKey::new(&grant) {
             let session =
                 Session { owner: NodeId { name, incarnation }, address, key, answered: Mutex::default() };
