@@ -5,7 +5,7 @@ in a batch costs about 7. No history predicts those addresses, but the program h
 arrays that are cached. [An earlier try](unit-of-transfer.md) searched memory for such arrays, and lost.
 
 Processors have the same problem with their caches, and one answer there is *runahead*: go on executing past the miss with
-its result marked unknown. We do that in software. [How it works](../docs/internals/scouts.md) has a page of its own.
+its result marked unknown. We do that in software. [How it works](../docs/internals/runahead.md) has a page of its own.
 
 Figures are single runs at 25% on a busy Xeon host unless marked, so trust the counts more than the seconds.
 

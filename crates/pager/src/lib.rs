@@ -1,62 +1,44 @@
-//! The compute node's write-back cache of job memory.
+//! Drives a job's page cache on Linux. The cache's logic is in `sk-cache`; the threads, the clock, userfaultfd, the
+//! agent and the sockets are here.
 //!
-//! Each job has one lock over plain data ([`state`]), and every operation has the same three steps: *plan*
-//! under the lock and mark the pages busy, *do* the slow part without it, then *finish* under it. A fault that
-//! meets a busy page is never waited for. It is noted, and its thread is later woken to fault again.
+//! From the bottom up:
 //!
-//! - `job` and `space` are what the supervisor calls, and `process` is how we reach into an address space.
-//! - `handler` has the threads that take faults, and `worker` those that work in the background.
-//! - `fill` brings pages in and `evict` takes them out, as `policy` advises. `table` records where each one is.
-//! - `turns` holds threads back when they do not all fit, and `sharing` counts the pages of forked processes once.
+//! - `process` and `store` are the kernel and the memory nodes, as the cache sees them.
+//! - `poller` and `signals` are how threads wake and rescue each other, and `job` is what they all share.
+//! - `lanes` and `runahead` do the work of `event_loop`, of which each CPU has one. `housekeeping` controls load.
+//! - `memory`, `space` and `account` are what the supervisor and the monitor call.
 
 mod account;
-mod buffers;
-mod chores;
-mod evict;
-mod fill;
-mod handler;
+mod event_loop;
+mod housekeeping;
 mod job;
 mod kill;
-mod policy;
+mod lanes;
+mod memory;
+mod poller;
 mod process;
-mod rescue;
-mod sharing;
+mod runahead;
+mod signals;
 mod space;
-mod state;
 mod statistics;
-mod table;
-mod turns;
-mod worker;
+mod store;
 
-use std::sync::Arc;
-
-pub use account::{Account, Usage};
-pub use job::{Demand, JobMemory};
+pub use account::Account;
 pub use kill::KillReason;
-use parking_lot::Mutex;
-use sk_memory_client::{MemoryClient, Reader, Urgency};
+pub use memory::{Demand, JobMemory};
+pub use sk_cache::Usage;
+pub use sk_cache::table::{Inheritance, Origin};
+use sk_memory_client::MemoryClient;
 use sk_protocol::job::VirtualNode;
 pub use space::{Change, Fork, Pin, Space};
-pub use table::{Inheritance, Origin};
-
-use crate::fill::Scouts;
 
 /// One process's pager.
 #[derive(Clone)]
-pub struct Pager(Arc<Node>);
-
-struct Node {
-    client: MemoryClient,
-    scouts: Scouts,
-    /// Readers outlive threads, so that a new one finds its links to the memory nodes already made.
-    idle_readers: Mutex<Vec<(Urgency, Reader)>>,
-}
-
-const MOST_IDLE_READERS: usize = 64;
+pub struct Pager(MemoryClient);
 
 impl Pager {
     pub fn start(client: MemoryClient) -> Self {
-        Self(Arc::new(Node { client, scouts: Scouts::new(), idle_readers: Mutex::default() }))
+        Self(client)
     }
 
     /// Opens a job's memory. `kill` is called at most once, from any thread, and must not block.
@@ -66,22 +48,6 @@ impl Pager {
         cache_bytes: u64,
         kill: Box<dyn Fn(KillReason) + Send + Sync>,
     ) -> JobMemory {
-        let memory = JobMemory::open(self.0.clone(), node, kill);
-        memory.set_cache_bytes(cache_bytes);
-        memory
-    }
-}
-
-impl Node {
-    fn with_reader(&self, urgency: Urgency, work: impl FnOnce(&mut Reader)) {
-        let mut idle = self.idle_readers.lock();
-        let found = idle.iter().rposition(|(kind, _)| *kind == urgency).map(|index| idle.remove(index).1);
-        drop(idle);
-        let mut reader = found.unwrap_or_else(|| self.client.reader(urgency));
-        work(&mut reader);
-        let mut idle = self.idle_readers.lock();
-        if idle.len() < MOST_IDLE_READERS {
-            idle.push((urgency, reader));
-        }
+        JobMemory::open(self.0.clone(), node, cache_bytes, kill)
     }
 }

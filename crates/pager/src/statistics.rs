@@ -1,90 +1,90 @@
-//! What a job's memory has cost so far.
+//! How long a job's threads have waited for its memory.
 
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use parking_lot::{Mutex, MutexGuard};
+use rustix::thread::sched_getcpu;
 use sk_protocol::job::JobReport;
 
-use crate::table::PAGE;
+/// Each CPU mostly writes to a part of its own.
+pub struct Statistics(Box<[Part]>);
 
 #[derive(Default)]
-pub struct Statistics {
-    pub peak_total_pages: u64,
-    pub peak_cached_pages: u64,
-    pub peak_unpaged_pages: u64,
-    pub faults: u64,
-    pub misses: u64,
-    pub fetched_pages: u64,
-    pub written_pages: u64,
-    pub stalled: Duration,
-    delay: Delay,
+#[repr(align(128))]
+struct Part(Mutex<Times>);
+
+#[derive(Default)]
+struct Times {
+    stalled: Duration,
     /// Microseconds. Made at the first fault, which most short jobs never take.
     latencies: Option<Histogram<u64>>,
-}
-
-/// What a short cache has cost since it was last asked.
-#[derive(Default)]
-struct Delay {
-    stalled: Duration,
-    /// A bit for each thread that stalled, by its id.
-    threads: u64,
+    /// What a short cache has cost since it was last asked: stalls, a bit for each thread that had one, and other work.
+    delayed: Duration,
+    delayed_threads: u64,
     background: Duration,
 }
 
 impl Statistics {
-    /// A thread waited for something that a larger cache would have spared it.
-    pub fn record_delay(&mut self, thread: u32, stall: Duration) {
-        self.delay.stalled += stall;
-        self.delay.threads |= 1 << (thread % 64);
+    pub fn new(cpus: usize) -> Self {
+        Self((0..cpus.max(1)).map(|_| Part::default()).collect())
     }
 
-    pub fn record_background_work(&mut self, time: Duration) {
-        self.delay.background += time;
+    /// A thread waited this long, from when we saw its fault until we woke it. `is_delay` says that a larger cache would
+    /// have spared it that.
+    pub fn record_stall(&self, thread: u32, stall: Duration, is_delay: bool) {
+        let mut times = self.here();
+        times.stalled += stall;
+        times
+            .latencies
+            .get_or_insert_with(histogram)
+            .record(stall.as_micros() as u64)
+            .expect("the histogram grows to fit");
+        if is_delay {
+            times.delayed += stall;
+            times.delayed_threads |= 1 << (thread % 64);
+        }
+    }
+
+    pub fn record_background_work(&self, time: Duration) {
+        self.here().background += time;
     }
 
     /// Estimates how much later the job will end because of the paging since the last call.
-    pub fn take_delay(&mut self, cpus: u32) -> Duration {
-        let delay = std::mem::take(&mut self.delay);
-        delay.stalled / delay.threads.count_ones().clamp(1, cpus.max(1)) + delay.background / cpus.max(1)
-    }
-
-    /// A thread waited this long, from when the pager read its fault until it was woken.
-    /// `thread` is the one that waited for these pages, if any did.
-    pub fn record_fetch(&mut self, pages: u64, thread: Option<u32>, took: Duration) {
-        self.fetched_pages += pages;
-        match thread {
-            _ if pages == 0 => {}
-            Some(thread) => {
-                self.misses += 1;
-                self.record_delay(thread, took);
-            }
-            None => self.record_background_work(took),
+    pub fn take_delay(&self) -> Duration {
+        let (mut delayed, mut threads, mut background) = (Duration::ZERO, 0u64, Duration::ZERO);
+        for mut times in self.0.iter().map(|part| part.0.lock()) {
+            delayed += std::mem::take(&mut times.delayed);
+            threads |= std::mem::take(&mut times.delayed_threads);
+            background += std::mem::take(&mut times.background);
         }
-    }
-
-    pub fn record_stall(&mut self, stall: Duration) {
-        self.stalled += stall;
-        let latencies =
-            self.latencies.get_or_insert_with(|| Histogram::new(2).expect("2 digits are allowed"));
-        latencies.record(stall.as_micros() as u64).expect("the histogram grows to fit");
+        let cpus = self.0.len() as u32;
+        delayed / threads.count_ones().clamp(1, cpus) + background / cpus
     }
 
     pub fn report(&self) -> JobReport {
-        let quantile =
-            |share| self.latencies.as_ref().map_or(0, |latencies| latencies.value_at_quantile(share));
+        let (mut stalled, mut latencies) = (Duration::ZERO, histogram());
+        for times in self.0.iter().map(|part| part.0.lock()) {
+            stalled += times.stalled;
+            times.latencies.iter().for_each(|part| latencies.add(part).expect("the histogram grows to fit"));
+        }
         JobReport {
-            peak_memory_bytes: self.peak_total_pages * PAGE,
-            peak_cache_bytes: self.peak_cached_pages * PAGE,
-            peak_unpaged_bytes: self.peak_unpaged_pages * PAGE,
-            faults: self.faults,
-            misses: self.misses,
-            fetched_bytes: self.fetched_pages * PAGE,
-            written_back_bytes: self.written_pages * PAGE,
-            fault_p50_us: quantile(0.5),
-            fault_p99_us: quantile(0.99),
-            fault_max_us: quantile(1.0),
-            stall_seconds: self.stalled.as_secs_f64(),
+            fault_p50_us: latencies.value_at_quantile(0.5),
+            fault_p99_us: latencies.value_at_quantile(0.99),
+            fault_max_us: latencies.value_at_quantile(1.0),
+            stall_seconds: stalled.as_secs_f64(),
             ..JobReport::default()
         }
     }
+
+    /// Passes over parts that are taken, since their holders may have been preempted.
+    fn here(&self) -> MutexGuard<'_, Times> {
+        let first = sched_getcpu() % self.0.len();
+        let free = self.0[first..].iter().chain(&self.0[..first]).find_map(|part| part.0.try_lock());
+        free.unwrap_or_else(|| self.0[first].0.lock())
+    }
+}
+
+fn histogram() -> Histogram<u64> {
+    Histogram::new(2).expect("2 digits are allowed")
 }

@@ -4,7 +4,6 @@
 //! writes them to a ring as the fault begins, and the program cannot tell.
 
 use std::io;
-use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::ptr::{self, NonNull};
 use std::sync::atomic::AtomicU64;
@@ -98,21 +97,34 @@ impl FaultLog {
         Ok(Self { words: NonNull::new(start.cast()).expect("mmap does not return null") })
     }
 
-    /// The registers of the fault before the last `age`, if it was within `addresses`.
-    pub fn registers(&self, age: usize, addresses: &Range<u64>) -> Option<Registers> {
-        // SAFETY: the mapping is this long and lives as long as `self`. Relaxed loads work on read-only memory.
-        let words = unsafe { std::slice::from_raw_parts(self.words.as_ptr(), MAPPED_BYTES / 8) };
-        let start = (words[HEAD_WORD].load(Relaxed) as usize / 8).checked_sub((age + 1) * RECORD_WORDS)?;
+    /// Where the next fault will be logged.
+    pub fn head(&self) -> u64 {
+        self.words()[HEAD_WORD].load(Relaxed) / 8
+    }
+
+    /// The faults that were logged between two heads, the latest first.
+    pub fn between(&self, older: u64, newer: u64) -> impl Iterator<Item = Registers> {
+        let starts = (1..).map_while(move |back| {
+            newer.checked_sub(back * RECORD_WORDS as u64).filter(|&start| start >= older)
+        });
+        starts.map_while(|start| self.registers(start as usize))
+    }
+
+    fn registers(&self, start: usize) -> Option<Registers> {
+        let words = self.words();
         std::sync::atomic::fence(Acquire);
         let word = |index: usize| words[HEADER_WORDS + (start + index) % RING_WORDS].load(Relaxed);
-        (addresses.contains(&word(2)) && word(0) as u32 == RECORD_SAMPLE && word(3) == ABI_64).then(|| {
-            Registers {
-                thread: (word(1) >> 32) as i32,
-                address: word(2),
-                instruction: word(4 + INSTRUCTION_PLACE),
-                general: PLACES.map(|place| word(4 + place)),
-            }
+        (word(0) as u32 == RECORD_SAMPLE && word(3) == ABI_64).then(|| Registers {
+            thread: (word(1) >> 32) as i32,
+            address: word(2),
+            instruction: word(4 + INSTRUCTION_PLACE),
+            general: PLACES.map(|place| word(4 + place)),
         })
+    }
+
+    fn words(&self) -> &[AtomicU64] {
+        // SAFETY: the mapping is this long and lives as long as `self`. Relaxed loads work on read-only memory.
+        unsafe { std::slice::from_raw_parts(self.words.as_ptr(), MAPPED_BYTES / 8) }
     }
 }
 

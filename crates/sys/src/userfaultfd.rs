@@ -27,6 +27,8 @@ const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_MOVE: u64 = 1 << 16;
 const COPY_WITHOUT_WAKING: u64 = 1;
+const COPY_PROTECTED: u64 = 2;
+const UNPROTECT_WITHOUT_WAKING: u64 = 2;
 const MODE_MISSING: u64 = 1;
 const MODE_WRITE_PROTECT: u64 = 2;
 
@@ -101,8 +103,9 @@ impl Userfaultfd {
     }
 
     /// Installs copies of `pages` at `address`, which must be missing and within one mapping. Wakes nobody.
-    pub fn install(&self, address: u64, pages: &[u8]) -> Result<(), Incomplete> {
-        let mut copy = [address, pages.as_ptr() as u64, pages.len() as u64, COPY_WITHOUT_WAKING, 0];
+    pub fn install(&self, address: u64, pages: &[u8], is_protected: bool) -> Result<(), Incomplete> {
+        let mode = COPY_WITHOUT_WAKING | if is_protected { COPY_PROTECTED } else { 0 };
+        let mut copy = [address, pages.as_ptr() as u64, pages.len() as u64, mode, 0];
         self.control(COPY, &mut copy)
             .map_err(|error| Incomplete { bytes: (copy[4] as i64).max(0) as usize, error })
     }
@@ -112,9 +115,9 @@ impl Userfaultfd {
         self.control(WRITE_PROTECT, &mut [range.start, range.end - range.start, 1])
     }
 
-    /// Allows stores again, and wakes every thread that waits in `range`.
+    /// Allows stores again, and wakes nobody.
     pub fn unprotect(&self, range: Range<u64>) -> io::Result<()> {
-        self.control(WRITE_PROTECT, &mut [range.start, range.end - range.start, 0])
+        self.control(WRITE_PROTECT, &mut [range.start, range.end - range.start, UNPROTECT_WITHOUT_WAKING])
     }
 
     /// Makes every access to these missing pages fail, and wakes those that wait. Needs Linux 6.6.

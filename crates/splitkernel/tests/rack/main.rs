@@ -22,7 +22,7 @@ mod memory_room;
 mod memory_service;
 mod operators;
 mod outside_programs;
-mod scouts;
+mod runahead;
 mod security;
 mod semantics;
 mod shared_memory;

@@ -85,7 +85,7 @@ fn forbid_perf_events() {
     assert_eq!(FaultLog::open(0).err().and_then(|error| error.raw_os_error()), Some(libc::EPERM));
 }
 
-/// Scouts get their registers from perf events, and a sort is where they would be sent most.
+/// Runahead gets its registers from perf events, and a sort is where it would be used most.
 #[test]
 fn a_job_pages_to_the_native_output_where_perf_events_are_forbidden() {
     let rack = Rack::empty();

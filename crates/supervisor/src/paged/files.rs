@@ -105,7 +105,7 @@ impl Paged {
             advise(libc::MADV_DONTFORK)?;
         }
         for (&address, page) in kept.iter().zip(&pages) {
-            userfaultfd.install(address, page).map_err(|stop| stop.error)?;
+            userfaultfd.install(address, page, false).map_err(|stop| stop.error)?;
         }
         self.add(&mut change, range, traits)
     }

@@ -1,0 +1,83 @@
+//! What the cache asks of its driver, and of the memory nodes.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use sk_protocol::page::{Mapping, PageNumber, SpaceId};
+
+use crate::outgoing::Outgoing;
+use crate::space::Waiter;
+
+/// The driver.
+pub trait Host: Send + Sync {
+    /// Wakes a thread whose fault was put off.
+    fn resume(&self, waiter: Waiter);
+
+    /// There is something to prefetch or to reclaim.
+    fn has_work(&self);
+
+    /// An operation has ended, which somebody in [`crate::control`] may be waiting for.
+    fn progressed(&self);
+
+    /// A lock has been held for far longer than any step takes, so its holder must have lost its CPU.
+    fn contended(&self);
+
+    fn kill(&self, reason: Fatal);
+
+    fn is_killed(&self) -> bool;
+}
+
+/// Why a job's memory can no longer be guaranteed.
+#[derive(Debug)]
+pub enum Fatal {
+    OutOfMemory,
+    /// The kernel lost a page that the table calls cached.
+    DroppedUnseen {
+        address: u64,
+    },
+    NotEvicted(io::Error),
+    FileNotRead(io::Error),
+}
+
+/// The memory nodes' copy of a job's address spaces. Calls only queue, and take effect in their order.
+pub trait PageStore: Send + Sync {
+    /// Keeps `pages` until two nodes hold them, and for ever if that fails. Then it calls [`Cache::settle`](crate::Cache::settle).
+    fn write(&self, space: SpaceId, pages: Arc<Outgoing>);
+
+    fn discard(&self, space: SpaceId, pages: Range<PageNumber>);
+
+    fn fork(&self, parent: SpaceId, child: SpaceId);
+
+    fn set_layout(&self, space: SpaceId, layout: Vec<Mapping>);
+
+    fn drop_space(&self, space: SpaceId);
+}
+
+/// A lock that is held so briefly that sleeping for it would cost more than spinning.
+///
+/// Nobody queues for it either: it would be handed to a thread of the idle class, which might not run for long.
+#[derive(Default)]
+pub(crate) struct SpinLock<T>(Mutex<T>);
+
+/// About 50 µs.
+const SPINS: u32 = 2000;
+
+impl<T> SpinLock<T> {
+    pub fn new(value: T) -> Self {
+        Self(Mutex::new(value))
+    }
+
+    pub fn lock(&self, host: &dyn Host) -> MutexGuard<'_, T> {
+        loop {
+            for _ in 0..SPINS {
+                if let Some(guard) = self.0.try_lock() {
+                    return guard;
+                }
+                std::hint::spin_loop();
+            }
+            host.contended();
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Measures how much work threads get done.
+
+use std::time::Duration;
+
+/// What a fault costs its own thread in CPU time, cold caches included.
+const FAULT_CPU: Duration = Duration::from_micros(5);
+/// As hosts differ in that, at least this share of CPU time is taken to be work.
+const LEAST_WORK: f64 = 0.2;
+/// Runahead fetches this many pages in the time of one miss.
+const PREDICTED_PER_MISS: u64 = 4;
+/// Changing the whole cache in bulk costs about as much as missing one in this many of its pages.
+pub const BULK_DISCOUNT: u64 = 16;
+/// Fewer moves than this say nothing.
+const FEW_MOVES: u64 = 16;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Faults {
+    pub all: u64,
+    /// Those in another region than their thread's last.
+    pub moves: u64,
+    /// Moves to a region where another thread was the last to fault.
+    pub shared_moves: u64,
+    /// The pages that runahead fetched besides.
+    pub predicted: u64,
+}
+
+impl Faults {
+    /// In misses.
+    pub fn cost(&self) -> u64 {
+        self.all + self.predicted / PREDICTED_PER_MISS
+    }
+}
+
+/// What some threads did over some time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Effort {
+    pub time: Duration,
+    /// How many of them could run at once.
+    pub threads: usize,
+    pub cpu: Duration,
+    pub faults: Faults,
+}
+
+impl Effort {
+    pub fn add(&mut self, cpu: Duration, faults: Faults) {
+        self.threads += 1;
+        self.cpu += cpu;
+        self.faults.all += faults.all;
+        self.faults.predicted += faults.predicted;
+        self.faults.moves += faults.moves;
+        self.faults.shared_moves += faults.shared_moves;
+    }
+
+    /// How many CPUs' worth of work was done.
+    pub fn progress(&self) -> f64 {
+        let work = self.cpu.saturating_sub(FAULT_CPU * self.faults.all as u32);
+        work.max(self.cpu.mul_f64(LEAST_WORK)).div_duration_f64(self.time)
+    }
+
+    /// Near 0 when each thread has memory of its own, and near 1 when many share theirs.
+    pub fn sharing(&self) -> f64 {
+        self.faults.shared_moves as f64 / self.faults.moves.max(FEW_MOVES) as f64
+    }
+}

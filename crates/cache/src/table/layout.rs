@@ -1,0 +1,203 @@
+//! Which addresses are paged, and the lasting numbers of their pages.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::Range;
+use std::sync::Arc;
+
+use sk_protocol::page::{Mapping, PageNumber};
+
+use super::{PAGE, Page, overlap};
+
+/// A page's number is its first address, in the lowest generation where that is free. Addresses have 47 bits.
+const GENERATION: u64 = 1 << 36;
+
+/// What a mapping's pages hold until the program writes them.
+#[derive(Clone, Debug)]
+pub enum Origin {
+    Zero,
+    /// `offset` is that of the mapping's first byte.
+    File {
+        file: Arc<File>,
+        offset: u64,
+    },
+}
+
+/// What a forked child gets of a mapping (`madvise(2)`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Inheritance {
+    Copy,
+    Wipe,
+    Omit,
+}
+
+#[derive(Clone, Debug)]
+pub struct Extent {
+    pub pages: Range<Page>,
+    first: u64,
+    pub origin: Origin,
+    pub inheritance: Inheritance,
+}
+
+impl Extent {
+    pub fn number(&self, page: Page) -> PageNumber {
+        PageNumber(self.first + (page - self.pages.start))
+    }
+
+    pub fn numbers(&self) -> Range<PageNumber> {
+        PageNumber(self.first)..self.number(self.pages.end)
+    }
+
+    pub fn part(&self, pages: Range<Page>) -> Extent {
+        let mut origin = self.origin.clone();
+        if let Origin::File { offset, .. } = &mut origin {
+            *offset += (pages.start - self.pages.start) * PAGE;
+        }
+        Extent { first: self.number(pages.start).0, pages, origin, inheritance: self.inheritance }
+    }
+
+    fn is_continued_by(&self, next: &Extent) -> bool {
+        self.pages.end == next.pages.start
+            && self.numbers().end.0 == next.first
+            && self.inheritance == next.inheritance
+            && matches!((&self.origin, &next.origin), (Origin::Zero, Origin::Zero))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Layout {
+    by_start: BTreeMap<Page, Extent>,
+    /// The start and end of each extent's numbers.
+    numbers: BTreeMap<u64, u64>,
+}
+
+impl Layout {
+    pub fn at(&self, page: Page) -> Option<&Extent> {
+        self.by_start
+            .range(..=page)
+            .next_back()
+            .map(|(_, extent)| extent)
+            .filter(|extent| page < extent.pages.end)
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = &Extent> {
+        self.by_start.values()
+    }
+
+    /// The parts of the layout that lie within `pages`.
+    pub fn within(&self, pages: &Range<Page>) -> Vec<Extent> {
+        if pages.is_empty() {
+            return Vec::new();
+        }
+        let from = self.at(pages.start).map_or(pages.start, |extent| extent.pages.start);
+        self.by_start
+            .range(from..pages.end)
+            .map(|(_, extent)| extent.part(overlap(&extent.pages, pages)))
+            .collect()
+    }
+
+    /// Adds a mapping where there is none.
+    pub fn add(&mut self, pages: Range<Page>, origin: Origin, inheritance: Inheritance) {
+        let length = pages.end - pages.start;
+        let is_free = |first: &u64| {
+            self.numbers.range(..first + length).next_back().is_none_or(|(_, end)| end <= first)
+        };
+        let first = (0..).map(|generation| generation * GENERATION + pages.start).find(is_free);
+        self.insert(Extent { pages, first: first.expect("generations do not run out"), origin, inheritance });
+    }
+
+    /// Puts back an extent that `remove` returned, perhaps at another address.
+    pub fn insert(&mut self, mut extent: Extent) {
+        assert!(self.within(&extent.pages).is_empty(), "mappings overlap");
+        let before = extent.pages.start.checked_sub(1).and_then(|page| self.at(page));
+        if let Some(start) =
+            before.filter(|before| before.is_continued_by(&extent)).map(|before| before.pages.start)
+        {
+            let before = self.take(start);
+            extent = Extent { pages: start..extent.pages.end, ..before };
+        }
+        if self.by_start.get(&extent.pages.end).is_some_and(|next| extent.is_continued_by(next)) {
+            extent.pages.end = self.take(extent.pages.end).pages.end;
+        }
+        self.put(extent);
+    }
+
+    pub fn remove(&mut self, pages: &Range<Page>) -> Vec<Extent> {
+        let removed = self.within(pages);
+        for part in &removed {
+            let start = self.at(part.pages.start).expect("it was just found").pages.start;
+            let whole = self.take(start);
+            for rest in [whole.pages.start..part.pages.start, part.pages.end..whole.pages.end] {
+                if !rest.is_empty() {
+                    self.put(whole.part(rest));
+                }
+            }
+        }
+        removed
+    }
+
+    /// Follows an `mremap` to unmapped addresses. The pages keep their numbers, so no data moves.
+    pub fn relocate(&mut self, from: &Range<Page>, to: Page) {
+        let target = |page: Page| to + (page - from.start);
+        for mut extent in self.remove(from) {
+            extent.pages = target(extent.pages.start)..target(extent.pages.end);
+            self.insert(extent);
+        }
+    }
+
+    pub fn set_inheritance(&mut self, pages: &Range<Page>, inheritance: Inheritance) {
+        for mut extent in self.remove(pages) {
+            extent.inheritance = inheritance;
+            self.insert(extent);
+        }
+    }
+
+    /// The layout as the memory nodes keep it.
+    pub fn mappings(&self) -> Vec<Mapping> {
+        self.extents()
+            .map(|extent| Mapping {
+                address: extent.pages.start * PAGE,
+                pages: extent.pages.end - extent.pages.start,
+                first: extent.numbers().start,
+            })
+            .collect()
+    }
+
+    fn put(&mut self, extent: Extent) {
+        self.numbers.insert(extent.first, extent.numbers().end.0);
+        self.by_start.insert(extent.pages.start, extent);
+    }
+
+    fn take(&mut self, start: Page) -> Extent {
+        let extent = self.by_start.remove(&start).expect("an extent starts here");
+        self.numbers.remove(&extent.first);
+        extent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_moved_page_keeps_its_number_and_no_new_page_takes_it() {
+        let mut layout = Layout::default();
+        layout.add(100..200, Origin::Zero, Inheritance::Copy);
+        let number = layout.at(150).unwrap().number(150);
+        let mut moved = layout.remove(&(140..160)).remove(0);
+        moved.pages = 1000..1020;
+        layout.insert(moved);
+        layout.add(140..160, Origin::Zero, Inheritance::Copy);
+        assert_eq!(layout.at(1010).unwrap().number(1010), number);
+        assert_ne!(layout.at(150).unwrap().number(150), number);
+    }
+
+    #[test]
+    fn a_growing_heap_stays_one_extent() {
+        let mut layout = Layout::default();
+        for start in [10, 30, 20, 0] {
+            layout.add(start..start + 10, Origin::Zero, Inheritance::Copy);
+        }
+        assert_eq!(layout.mappings(), [Mapping { address: 0, pages: 40, first: PageNumber(0) }]);
+    }
+}

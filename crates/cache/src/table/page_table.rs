@@ -1,0 +1,85 @@
+//! The page records that one shard has of one address space.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::{Entry, Ledger, Page, REGION, Region, overlap, region_pages, regions_of};
+
+#[derive(Default)]
+pub struct PageTable {
+    /// Only regions that have been touched, by their index.
+    pub regions: BTreeMap<u64, Region>,
+}
+
+impl PageTable {
+    pub fn region(&self, page: Page) -> Option<&Region> {
+        self.regions.get(&(page / REGION))
+    }
+
+    pub fn entry(&self, page: Page) -> Entry {
+        self.region(page).map_or(Entry::default(), |region| region.entry(page))
+    }
+
+    /// The region that holds `page`, made if need be.
+    pub fn region_mut(&mut self, page: Page, ledger: &mut Ledger) -> &mut Region {
+        self.regions.entry(page / REGION).or_insert_with(|| {
+            ledger.regions += 1;
+            Region::default()
+        })
+    }
+
+    /// Changes the entries of ascending `pages`.
+    pub fn update(&mut self, pages: &[Page], ledger: &mut Ledger, mut change: impl FnMut(Entry) -> Entry) {
+        for group in pages.chunk_by(|a, b| a / REGION == b / REGION) {
+            let region = self.region_mut(group[0], ledger);
+            group.iter().for_each(|&page| region.set(page, change(region.entry(page)), ledger));
+        }
+    }
+
+    /// The pages within `pages` whose entries are `wanted`, which an empty entry must not be.
+    pub fn select(&self, pages: &Range<Page>, wanted: impl Fn(Entry) -> bool) -> Vec<Page> {
+        let mut found = Vec::new();
+        for (&index, region) in self.regions.range(regions_of(pages)) {
+            found.extend(overlap(&region_pages(index), pages).filter(|&page| wanted(region.entry(page))));
+        }
+        found
+    }
+
+    pub fn has_busy_pages(&self, pages: &Range<Page>) -> bool {
+        self.regions.range(regions_of(pages)).any(|(&index, region)| {
+            region.has_busy_pages()
+                && overlap(&region_pages(index), pages).any(|page| region.entry(page).has(Entry::BUSY))
+        })
+    }
+
+    /// Sends `pages` back to their origin. Says whether any of them was stored.
+    pub fn forget(&mut self, pages: &Range<Page>, ledger: &mut Ledger) -> bool {
+        let stored_before = ledger.stored();
+        let touched: Vec<u64> = self.regions.range(regions_of(pages)).map(|(&index, _)| index).collect();
+        for index in touched {
+            let part = overlap(&region_pages(index), pages);
+            let region = self.regions.get_mut(&index).expect("it was just listed");
+            if part != region_pages(index) {
+                part.for_each(|page| region.clear(page, ledger));
+                if !region.is_empty() {
+                    continue;
+                }
+            }
+            self.regions.remove(&index).expect("it was just listed").release(ledger);
+            ledger.regions -= 1;
+        }
+        ledger.stored() < stored_before
+    }
+
+    /// The child's table.
+    pub fn fork(&mut self, ledger: &mut Ledger) -> PageTable {
+        ledger.regions += self.regions.len() as u64;
+        let regions = self.regions.iter_mut().map(|(&index, region)| (index, region.fork(ledger)));
+        PageTable { regions: regions.collect() }
+    }
+
+    pub fn release(self, ledger: &mut Ledger) {
+        ledger.regions -= self.regions.len() as u64;
+        self.regions.into_values().for_each(|region| region.release(ledger));
+    }
+}

@@ -1,0 +1,244 @@
+//! An event loop that takes the place of its CPU's idle loop. [`crate::poller`] says why.
+//!
+//! It runs only while no thread of the job wants its CPU. So what it leaves undone when it wakes a thread waits until
+//! that faults again. Unless another poller has nothing to do, it therefore keeps the thread asleep a little longer.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use super::EventLoop;
+use crate::lanes;
+use crate::poller::Poller;
+use crate::runahead::Context;
+
+/// A gap this long between two steps means that another thread had the CPU, and it has probably just faulted.
+const PREEMPTED: Duration = Duration::from_micros(3);
+/// How often the userfaultfds are read for what the logs missed: by a poller that has nothing to do, and by any.
+const IDLE_SWEEP: Duration = Duration::from_micros(100);
+const BUSY_SWEEP: Duration = Duration::from_millis(1);
+/// How often a poller with nothing to do looks at what others write.
+const IDLE_LOOK: Duration = Duration::from_micros(5);
+/// A poller that had nothing to do this recently will take what is left undone.
+const LATELY: Duration = Duration::from_micros(25);
+/// The longest that a thread is kept asleep for work that has to be done anyway.
+const LONGEST_HOLD: Duration = Duration::from_micros(1500);
+/// And for the fetches of other threads on this CPU.
+const HOLD_FOR_DEMANDS: Duration = Duration::from_micros(60);
+const FAILED_RECLAIM_PAUSE: Duration = Duration::from_micros(50);
+/// A poller that has had nothing to do for this long sleeps until it is roused.
+const REST_AFTER: Duration = Duration::from_millis(4);
+
+struct Times {
+    /// The end of the last step.
+    clock: Instant,
+    swept: Instant,
+    looked: Instant,
+    worked: Instant,
+    /// Since when some thread has been ready.
+    holding: Option<Instant>,
+}
+
+impl EventLoop {
+    pub(super) fn poll(&mut self, cpu: usize) {
+        let all = self.all.clone();
+        let (signals, now) = (&all.job.signals, Instant::now());
+        let me = &signals.pollers[self.index];
+        let _ = sk_sys::cpus::confine_to([cpu]);
+        me.enter();
+        let mut times =
+            Times { clock: now - IDLE_SWEEP, swept: now, looked: now, worked: now, holding: None };
+        while signals.is_polling() {
+            let now = Instant::now();
+            let was_preempted = now - times.clock > PREEMPTED;
+            let is_due = now - times.looked >= IDLE_LOOK;
+            if !(was_preempted || is_due || self.is_busy() || self.faults.has_news()) {
+                times.clock = now;
+                std::hint::spin_loop();
+                continue;
+            }
+            me.beat();
+            let may_wake = self.step(me, now, was_preempted, &mut times);
+            me.beat();
+            self.faults.open_log_if_due(cpu);
+            if may_wake {
+                self.leave_cpu(me, &mut times);
+            } else {
+                times.clock = Instant::now();
+            }
+        }
+        me.leave();
+        self.faults.forget();
+        self.wake_ready();
+        all.job.use_any_cpu();
+    }
+
+    fn is_busy(&self) -> bool {
+        !self.ready.is_empty() || !self.all.lanes.is_idle(self.index)
+    }
+
+    /// Does a little of what is most urgent. Says whether the job's threads may have the CPU now.
+    fn step(&mut self, me: &Poller, now: Instant, was_preempted: bool, times: &mut Times) -> bool {
+        let had_news = self.faults.has_news();
+        let is_explained = had_news && self.serve_logged(now);
+        let interval = if self.is_busy() {
+            BUSY_SWEEP
+        } else if self.faults.has_log() {
+            IDLE_SWEEP
+        } else {
+            LATELY
+        };
+        let is_ours = (had_news || was_preempted) && !is_explained;
+        if is_ours || (now - times.swept > interval && !is_explained) || now - times.swept > 2 * BUSY_SWEEP {
+            let served = self.serve_reported(Some(Duration::ZERO));
+            self.all.sweeps.fetch_add(1, Relaxed);
+            times.swept = now;
+            if served > 0 && !is_ours {
+                me.late.fetch_add(served as u64, Relaxed);
+                self.all
+                    .job
+                    .signals
+                    .pollers
+                    .iter()
+                    .filter(|other| other.is_resting())
+                    .for_each(Poller::rouse);
+            }
+        }
+        if self.all.lanes.is_idle(self.index) {
+            self.load = lanes::Load::default();
+        } else {
+            self.with_lane(|lane| lane.poll(now));
+        }
+        if self.load.demands == 0 && self.ready.is_empty() {
+            self.faults.plan = None;
+            return self.work_unasked(me, now, times);
+        }
+        times.worked = now;
+        self.work_for_threads(me, now, times)
+    }
+
+    /// Some thread waits for us.
+    fn work_for_threads(&mut self, me: &Poller, now: Instant, times: &mut Times) -> bool {
+        let all = self.all.clone();
+        let job = &all.job;
+        if let Some(waiter) = self.ready.first().filter(|_| times.holding.is_none()) {
+            times.holding = Some(now);
+            self.hold(waiter);
+        }
+        let held = times.holding.map_or(Duration::ZERO, |since| now - since);
+        if let Some(plan) =
+            self.faults.plan.take_if(|plan| self.ready.iter().any(|waiter| plan.is_for(waiter)))
+        {
+            self.at_length(me);
+            plan.carry_out(&mut Context {
+                job,
+                lanes: &all.lanes,
+                lane: self.index,
+                engine: &mut self.engine,
+                all: &all.runahead,
+            });
+            times.holding = Some(Instant::now());
+            return false;
+        }
+        let is_alone = || all.last_idle.load(Relaxed) + (LATELY.as_nanos() as u64) < all.lanes.stamp(now);
+        if held < LONGEST_HOLD {
+            if job.cache.has_prefetches() && is_alone() && self.with_lane(lanes::prefetch) {
+                return false;
+            }
+            if job.reclaimer.is_urgent(&job.cache) && is_alone() && self.reclaim(me, now) {
+                return false;
+            }
+            if self.load.prefetches > 0 && is_alone() {
+                return false;
+            }
+        }
+        !self.ready.is_empty() && (self.load.demands == 0 || held > HOLD_FOR_DEMANDS)
+    }
+
+    /// No thread waits for us, so whatever we do is for the others.
+    fn work_unasked(&mut self, me: &Poller, now: Instant, times: &mut Times) -> bool {
+        let all = self.all.clone();
+        let job = &all.job;
+        times.looked = now;
+        let has_worked = (job.reclaimer.is_urgent(&job.cache) && self.reclaim(me, now))
+            || (job.cache.has_prefetches() && self.with_lane(lanes::prefetch))
+            || self.load.prefetches > 0
+            || all.lanes.take_over(now, &mut self.ready)
+            || (job.reclaimer.is_due(&job.cache) && self.reclaim(me, now))
+            || (all.runahead.has_work() && {
+                self.at_length(me);
+                Context {
+                    job,
+                    lanes: &all.lanes,
+                    lane: self.index,
+                    engine: &mut self.engine,
+                    all: &all.runahead,
+                }
+                .help()
+            });
+        if has_worked {
+            (times.worked, times.looked) = (now, now - IDLE_LOOK);
+            me.served.fetch_add(1, Relaxed);
+            return !self.ready.is_empty();
+        }
+        all.last_idle.store(all.lanes.stamp(now), Relaxed);
+        true
+    }
+
+    fn reclaim(&mut self, me: &Poller, now: Instant) -> bool {
+        let stamp = self.all.lanes.stamp(now);
+        if stamp < self.all.next_reclaim.load(Relaxed) {
+            return false;
+        }
+        self.at_length(me);
+        let has_worked = self.all.reclaim();
+        if !has_worked {
+            self.all.next_reclaim.store(self.all.lanes.stamp(Instant::now() + FAILED_RECLAIM_PAUSE), Relaxed);
+        }
+        has_worked
+    }
+
+    /// For something long. Every thread that wakes meanwhile would choose this CPU if it looked idle.
+    fn at_length(&self, me: &Poller) {
+        if !me.is_promoted() {
+            me.promote();
+        }
+        let pollers = &self.all.job.signals.pollers;
+        pollers.iter().find(|other| other.is_resting()).inspect(|other| other.rouse());
+    }
+
+    /// Wakes the threads that are ready, one of which will most likely take this CPU.
+    fn leave_cpu(&mut self, me: &Poller, times: &mut Times) {
+        let all = self.all.clone();
+        // The scheduler would leave two threads on one CPU for good, as they sleep in turn and the other CPUs look no
+        // idler. But it sends a thread elsewhere if its own CPU has load, which a promoted poller gives it.
+        let [last, before] = self.faults.last_threads;
+        let is_crowded = last != before
+            && before != 0
+            && !self.ready.is_empty()
+            && all.last_idle.load(Relaxed) + (LATELY.as_nanos() as u64) > all.lanes.stamp(Instant::now());
+        if is_crowded {
+            self.faults.last_threads = [0; 2];
+            me.promote();
+            let last = self.ready.pop();
+            me.will_wake.store(0, std::sync::atomic::Ordering::SeqCst);
+            last.into_iter().for_each(|waiter| sk_cache::Host::resume(&*all.job.signals, waiter));
+        }
+        if me.is_promoted() {
+            me.demote();
+            // If polling has just ended, whoever ended it may have missed that.
+            if !all.job.signals.is_polling() {
+                me.promote();
+            }
+        }
+        (times.holding, times.clock) = (None, Instant::now());
+        if !self.ready.is_empty() {
+            self.wake_ready();
+        } else if times.clock - times.worked > REST_AFTER && all.job.signals.is_polling() {
+            me.rest();
+            times.worked = Instant::now();
+        } else {
+            // A thread that has had more than its share does not preempt even us, until the next tick.
+            std::thread::yield_now();
+        }
+    }
+}

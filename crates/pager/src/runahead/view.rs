@@ -1,0 +1,78 @@
+//! Shows an interpreter the address space, and notes the pages that it touches.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
+use sk_cache::Reading;
+use sk_cache::table::{PAGE, Page, addresses_of};
+use sk_runahead::Program;
+
+use super::tally::Tally;
+use crate::job::{Job, Paged};
+
+/// No program has a page beyond this.
+const LAST_PAGE: Page = (1 << 35) - 1;
+
+pub struct View<'a> {
+    pub job: &'a Job,
+    pub paged: Paged,
+    reading: Reading,
+    /// Pages that we do not page, such as code, and that the process was seen to have.
+    present: &'a mut FxHashSet<Page>,
+    /// Extents that we page. A read there fails at once if the page is absent.
+    extents: Vec<Range<Page>>,
+    /// Not yet looked up, since that takes locks.
+    pub touched: Vec<Page>,
+    pub tally: Tally,
+}
+
+impl Program for View<'_> {
+    fn touch(&mut self, page: Page) {
+        self.touched.push(page);
+    }
+
+    fn read(&mut self, address: u64, into: &mut [u8]) -> bool {
+        if !self.is_safe(address / PAGE) {
+            return false;
+        }
+        self.tally.reads += 1;
+        self.reading.peek(address, into)
+    }
+}
+
+impl<'a> View<'a> {
+    /// There is none while the space changes.
+    pub fn open(
+        job: &'a Job,
+        space: sk_protocol::page::SpaceId,
+        present: &'a mut FxHashSet<Page>,
+    ) -> Option<Self> {
+        let (extents, touched, tally) = Default::default();
+        Some(Self {
+            job,
+            paged: job.find(space)?,
+            reading: job.cache.begin_reading(space)?,
+            present,
+            extents,
+            touched,
+            tally,
+        })
+    }
+
+    /// Reading a file's page that the process does not have would fetch it, and we would wait.
+    fn is_safe(&mut self, page: Page) -> bool {
+        if self.extents.iter().rev().any(|pages| pages.contains(&page)) || self.present.contains(&page) {
+            return true;
+        }
+        let Some(inside) = self.paged.process.inside().ok().filter(|_| (1..LAST_PAGE).contains(&page)) else {
+            return false;
+        };
+        if let Some(extent) = self.job.cache.extent_at(self.paged.space.id, page) {
+            self.extents.push(extent);
+            return true;
+        }
+        self.tally.reads += 1;
+        inside.pagemap.entries(addresses_of(&(page..page + 1))).is_ok_and(|entries| entries[0].is_held())
+            && self.present.insert(page)
+    }
+}
