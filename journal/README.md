@@ -18,6 +18,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [sharing-a-trip](sharing-a-trip.md): using the CPUs that a scout leaves idle
 - [looking-far-ahead](looking-far-ahead.md): following a long loop, so that the cache keeps just what it will want
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
+- [rebuilding-the-pager](rebuilding-the-pager.md): shards, event loops, and what a miss must cost
 - [who-evicts](who-evicts.md): keeping evictions out of the way of faults
 - [replacement](replacement.md): which pages leave
 - [load-control](load-control.md): letting threads that thrash take turns

@@ -13,10 +13,11 @@ use crate::buffers::{Bytes, Pool};
 use crate::host::{Fatal, Host, PageStore, SpinLock};
 use crate::policy::Policies;
 use crate::policy::load::ActiveSet;
+use crate::policy::prefetch::Prefetcher;
 use crate::shard::Traffic;
 use crate::shards::Shards;
 use crate::space::{AddressSpace, Reading, Waiter};
-use crate::table::{Entry, Page, REGION, STRIPE, Tick};
+use crate::table::{Entry, Page, REGION, Region, STRIPE, Tick};
 use crate::threads::Threads;
 
 const MOST_PREFETCHES: usize = 256;
@@ -193,6 +194,36 @@ impl Cache {
             .unwrap_or_default()
     }
 
+    /// Which of `pages` the kernel has, with no operation under way on them.
+    pub fn are_settled(&self, space: SpaceId, pages: &[Page]) -> Vec<bool> {
+        let mut are_settled = vec![false; pages.len()];
+        self.visit(space, pages, |_, region, group| {
+            group.iter().for_each(|&(page, index)| are_settled[index] = region.entry(page).is_settled());
+        });
+        are_settled
+    }
+
+    /// Visits each known region that has some of `pages`, with those and their places.
+    fn visit(
+        &self,
+        space: SpaceId,
+        pages: &[Page],
+        mut visit: impl FnMut(&[Box<dyn Prefetcher>], &mut Region, &[(Page, usize)]),
+    ) {
+        let mut order: Vec<(Page, usize)> = pages.iter().copied().zip(0..).collect();
+        order.sort_unstable_by_key(|(page, _)| page / REGION);
+        for stripe in order.chunk_by(|a, b| a.0 / STRIPE == b.0 / STRIPE) {
+            self.shards.with(stripe[0].0, |locked| {
+                let Some(part) = locked.shard.parts.get_mut(&space) else { return };
+                for group in stripe.chunk_by(|a, b| a.0 / REGION == b.0 / REGION) {
+                    if let Some(region) = part.table.regions.get_mut(&(group[0].0 / REGION)) {
+                        visit(&part.prefetchers, region, group);
+                    }
+                }
+            });
+        }
+    }
+
     /// Takes word that a thread will use `pages` after `lead` more fills, and reports what the cache has of each.
     ///
     /// We seldom get to know that a cached page is in use, so these count as used, and with a lead they leave last.
@@ -205,35 +236,26 @@ impl Cache {
     ) {
         let (now, geometry) = (self.budget.now(), self.budget.geometry());
         let (used, horizon) = (Tick(now.0 + lead.min(Entry::FARTHEST_USE)), self.stream_horizon());
-        let mut order: Vec<(Page, usize)> = pages.iter().copied().zip(0..).collect();
-        order.sort_unstable();
-        for stripe in order.chunk_by(|a, b| a.0 / STRIPE == b.0 / STRIPE) {
-            self.shards.with(stripe[0].0, |locked| {
-                let Some(part) = locked.shard.parts.get_mut(&space) else { return };
-                for group in stripe.chunk_by(|a, b| a.0 / REGION == b.0 / REGION) {
-                    let Some(region) = part.table.regions.get_mut(&(group[0].0 / REGION)) else { continue };
-                    for &(page, index) in group {
-                        let entry = region.entry(page);
-                        let presence = match entry.has(Entry::CACHED) {
-                            true if entry.has(Entry::BUSY) => Presence::Busy,
-                            true if region.whole && lead == 0 => Presence::Other,
-                            true => Presence::Cached { is_recent: entry.age(now) < geometry.grace() },
-                            false if !entry.has_been_cached() => Presence::Other,
-                            false if part.prefetchers.iter().any(|it| it.expects_batch_at(page, horizon)) => {
-                                Presence::Other
-                            }
-                            false => Presence::Absent,
-                        };
-                        let is_used_now =
-                            matches!(presence, Presence::Cached { .. }) && !entry.is_awaited(now);
-                        if presence != Presence::Other && (lead > 0 || is_used_now) {
-                            region.stamp(page, used);
-                        }
-                        report(index, presence);
+        self.visit(space, pages, |prefetchers, region, group| {
+            for &(page, index) in group {
+                let entry = region.entry(page);
+                let presence = match entry.has(Entry::CACHED) {
+                    true if entry.has(Entry::BUSY) => Presence::Busy,
+                    true if region.whole && lead == 0 => Presence::Other,
+                    true => Presence::Cached { is_recent: entry.age(now) < geometry.grace() },
+                    false if !entry.has_been_cached() => Presence::Other,
+                    false if prefetchers.iter().any(|it| it.expects_batch_at(page, horizon)) => {
+                        Presence::Other
                     }
+                    false => Presence::Absent,
+                };
+                let is_used_now = matches!(presence, Presence::Cached { .. }) && !entry.is_awaited(now);
+                if presence != Presence::Other && (lead > 0 || is_used_now) {
+                    region.stamp(page, used);
                 }
-            });
-        }
+                report(index, presence);
+            }
+        });
     }
 
     /// Counts pages that were fetched on a thread's behalf, for load control.

@@ -9,7 +9,7 @@ use crate::buffers::Bytes;
 use crate::cache::{Cache, Prefetch};
 use crate::fill::{self, Fill, Storage};
 use crate::host::Fatal;
-use crate::miss::{self, Fault, NoRoom, Plan, Planner, SMALL_FILL, Sequel};
+use crate::miss::{self, Fault, FaultKind, NoRoom, Plan, Planner, SMALL_FILL, Sequel};
 use crate::shard::Protection;
 use crate::space::{Reading, Space, Waiter};
 use crate::table::{Inheritance, Origin, PAGE, Page, STRIPE};
@@ -81,7 +81,10 @@ impl<F: Fetcher> Lane<F> {
             Plan::Unprotect(protection) => self.ready.extend(unprotect(cache, waiter, &protection)),
             Plan::Wait => {}
             Plan::WaitForRoom(pages) => {
-                cache.budget.ran_out(pages.max(cache.budget.geometry().scattered_batch()));
+                // Room for a copy comes from a census, and more headroom would only have pages evicted that fit.
+                if fault.kind != FaultKind::Protected {
+                    cache.budget.ran_out(pages.max(cache.budget.geometry().scattered_batch()));
+                }
                 cache.wait_for_room(fault.waiter);
             }
             Plan::Wake => {

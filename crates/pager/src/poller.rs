@@ -24,6 +24,8 @@ pub struct Poller {
     beats: AtomicU64,
     is_promoted: AtomicBool,
     is_resting: AtomicBool,
+    /// No thread has faulted on its CPU lately.
+    is_spare: AtomicBool,
     /// Faults that it has served, and those of them that waited because no poller ran on their CPU.
     pub served: AtomicU64,
     pub late: AtomicU64,
@@ -79,6 +81,14 @@ impl Poller {
 
     pub fn is_resting(&self) -> bool {
         self.is_resting.load(Relaxed)
+    }
+
+    pub fn set_spare(&self, is_spare: bool) {
+        self.is_spare.store(is_spare, Relaxed);
+    }
+
+    pub fn is_spare_and_awake(&self) -> bool {
+        self.is_spare.load(Relaxed) && !self.is_resting()
     }
 
     /// Sleeps until it is roused.

@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use rustix::process::{Pid, setpriority_process};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use sk_cache::table::{PAGE, Page, addresses_of, pages_of, runs};
 use sk_cache::{Frame, Moved, Piece, Slot, Stop, Stopped};
 use sk_protocol::page::{PAGE_BYTES, REGION_BYTES};
-use sk_sys::agent::{Agent, Syscall, checked};
+use sk_sys::agent::{Agent, MAX_WORDS, Syscall, checked};
 use sk_sys::pagemap::Pagemap;
 use sk_sys::process_memory::ProcessMemory;
 use sk_sys::scheduling;
@@ -47,8 +47,8 @@ pub struct Inside {
     /// Readers on different CPUs would contend for one descriptor's count.
     memory_files: [OnceLock<Option<File>>; 4],
     /// Held while the end of the staging area receives evicted pages.
-    move_target: Mutex<()>,
-    /// The CPU that the agent is kept on.
+    move_target: RwLock<()>,
+    /// The CPU that the agent is kept on. No page leaves the process while this is held.
     agent_cpu: Mutex<Option<usize>>,
     staging: Mutex<Staging>,
     has_huge_slots: OnceLock<bool>,
@@ -74,7 +74,7 @@ impl Process {
             pagemap: agent.by_pid(Pagemap::open)?,
             agent,
             memory_files: Default::default(),
-            move_target: Mutex::new(()),
+            move_target: RwLock::new(()),
             agent_cpu: Mutex::new(None),
             staging: Mutex::new(Staging { free: (0..SLOTS).map(Slot).collect(), failures: 0 }),
             has_huge_slots: OnceLock::new(),
@@ -168,7 +168,7 @@ impl sk_cache::Process for Process {
 
     fn move_out(&self, pages: &[Page], into: &mut [u8]) -> io::Result<Vec<Moved>> {
         let inside = self.inside()?;
-        let (_target, agent) = (inside.move_target.lock(), &inside.agent);
+        let (_target, agent) = (inside.move_target.write(), &inside.agent);
         let area = agent.staging().end - REGION_BYTES as u64..agent.staging().end;
         let runs: Vec<_> = runs(pages.iter().copied()).iter().map(addresses_of).collect();
         let unprotected = runs.iter().try_for_each(|run| self.uffd.unprotect(run.clone()));
@@ -257,8 +257,38 @@ fn advise(range: &Range<u64>, advice: i32) -> Syscall {
 }
 
 impl Inside {
-    /// Has the agent make calls on the caller's CPU. Left to the scheduler, it would preempt some other poller.
+    /// Reads a word at each of those `addresses` whose pages `are_resident` names. It is asked when none can leave.
+    pub fn read_words(
+        &self,
+        addresses: &[u64],
+        are_resident: impl Fn(&[Page]) -> Vec<bool>,
+    ) -> Vec<Option<u64>> {
+        let mut words = vec![None; addresses.len()];
+        for (addresses, words) in addresses.chunks(MAX_WORDS).zip(words.chunks_mut(MAX_WORDS)) {
+            let pages: Vec<Page> = addresses.iter().map(|address| address / PAGE).collect();
+            // A move takes pages with this lock in place of the agent's.
+            let (_no_move, _no_drop) = (self.move_target.read(), self.call_agent_here());
+            let resident = are_resident(&pages);
+            let places: Vec<usize> =
+                (0..pages.len()).filter(|&at| resident[at] && addresses[at] % PAGE <= PAGE - 8).collect();
+            if places.len() >= 2 {
+                let read = self.agent.read_words(&places.iter().map(|&at| addresses[at]).collect::<Vec<_>>());
+                places
+                    .into_iter()
+                    .zip(read.unwrap_or_default())
+                    .for_each(|(at, word)| words[at] = Some(word));
+            }
+        }
+        words
+    }
+
     fn run_here(&self, calls: &[Syscall], data: &[u8]) -> io::Result<Vec<i64>> {
+        let _turn = self.call_agent_here();
+        self.agent.run(calls, data)
+    }
+
+    /// Keeps the agent on the caller's CPU. Left to the scheduler, it would preempt some other poller.
+    fn call_agent_here(&self) -> MutexGuard<'_, Option<usize>> {
         let began = Instant::now();
         let mut cpu = loop {
             match self.agent_cpu.try_lock() {
@@ -273,7 +303,7 @@ impl Inside {
             set.set(here);
             let _ = sched_setaffinity(Pid::from_raw(self.agent.pid()), &set);
         }
-        self.agent.run(calls, data)
+        cpu
     }
 
     /// Returns the runs that the kernel refused.
@@ -296,7 +326,7 @@ impl Inside {
             .map_while(|[_, length]| bytes.checked_sub(*length).map(|rest| bytes = rest))
             .count();
         let singly: Vec<_> = runs[done..].iter().map(|run| advise(run, libc::MADV_DONTNEED)).collect();
-        let results = self.agent.run(&singly, &[])?;
+        let results = if singly.is_empty() { Vec::new() } else { self.run_here(&singly, &[])? };
         Ok(runs[done..]
             .iter()
             .zip(results)

@@ -26,7 +26,7 @@ mod step;
 mod translate;
 
 pub use interpreter::{Interpreter, Mode};
-pub use slice_runner::SliceRunner;
+pub use slice_runner::{Chunk, SliceRunner};
 
 /// The size of the pages that [`Program::touch`] counts in.
 pub const PAGE_BYTES: u64 = 4096;

@@ -172,16 +172,26 @@ fn with_runner(check: impl FnOnce(SliceRunner, ThisProcess, Vec<u64>)) {
 }
 
 #[test]
-fn two_runners_that_share_a_long_loop_find_all_its_pages_and_stop_at_its_end() {
-    with_runner(|runner, mut process, wanted| {
-        let mut both = [runner.clone(), runner];
-        let _ = (0..).find(|&chunk| both[chunk as usize % 2].run_chunk(&mut process, chunk).is_none());
-        assert!(process.reads < LONG_LOOP as u32 * 9 / 8, "{} reads", process.reads);
+fn chunks_that_are_split_off_a_long_loop_find_all_its_pages_and_stop_at_its_end() {
+    with_runner(|mut runner, mut process, wanted| {
+        let mut run_chunk = || {
+            let (chunk, mut word) = (runner.split_chunk(&mut process), [0; 8]);
+            let reads = process.reads;
+            let words = chunk
+                .loads
+                .iter()
+                .map(|&at| process.read(at, &mut word).then(|| u64::from_le_bytes(word)))
+                .collect();
+            process.reads = reads;
+            chunk.run(&mut process, words)
+        };
+        while run_chunk().is_some() {}
+        assert!(process.reads < LONG_LOOP as u32 / 8, "{} reads", process.reads);
         assert!(BTreeSet::from_iter(process.table_pages).is_superset(&wanted.into_iter().collect()));
     });
 }
 
-/// A panic would take the whole compute node down.
+/// A panic would end the job.
 #[test]
 fn no_code_and_no_registers_can_make_an_interpreter_panic() {
     struct Noise(StdRng);
@@ -206,7 +216,9 @@ fn no_code_and_no_registers_can_make_an_interpreter_panic() {
         let (registers, instruction) = (std::array::from_fn(|_| word()), word());
         interpreter.begin(&mut noise, instruction, &registers, [Mode::Full, Mode::Slice][round % 2]);
         (0..8).all(|_| interpreter.advance(&mut noise, 128).is_some());
-        interpreter.runner().and_then(|mut runner| runner.run_chunk(&mut noise, 1));
+        interpreter.runner().and_then(|mut runner| {
+            runner.split_chunk(&mut noise).run(&mut noise, vec![Some(round as u64); 4])
+        });
     }
 }
 

@@ -6,8 +6,8 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
@@ -35,11 +35,24 @@ const MOST_EVENTS: usize = 64;
 /// An id may come to be another's, whose registers must not be run on this job's memory.
 const IDS_LAST: Duration = Duration::from_millis(500);
 
+/// One for each of the job's CPUs. If the kernel allows none, the job does without runahead.
+#[derive(Default)]
+pub struct Logs(OnceLock<Vec<Arc<FaultLog>>>);
+
+impl Logs {
+    /// For a loop that does not know which CPU a fault came from.
+    fn latest_at(&self, page: Page) -> Option<Registers> {
+        let mut recent =
+            self.0.get()?.iter().flat_map(|log| log.between(0, log.head()).take(MOST_LOGGED / 2));
+        recent.find(|registers| registers.address / PAGE == page)
+    }
+}
+
 #[derive(Default)]
 pub struct Faults {
     misses: u64,
-    /// `None` inside if the kernel allows none. The job then does without runahead.
-    log: Option<Option<FaultLog>>,
+    /// Its own CPU's, while it polls.
+    log: Option<Arc<FaultLog>>,
     head: u64,
     /// By their ids in our own pid namespace.
     threads: FxHashMap<i32, Thread>,
@@ -62,21 +75,29 @@ struct Thread {
 
 impl Faults {
     pub fn has_log(&self) -> bool {
-        matches!(self.log, Some(Some(_)))
+        self.log.is_some()
     }
 
     pub fn has_news(&self) -> bool {
-        self.log.iter().flatten().any(|log| log.head() != self.head)
+        self.log.iter().any(|log| log.head() != self.head)
     }
 
-    pub fn open_log_if_due(&mut self, cpu: usize) {
-        if self.misses >= MISSES_BEFORE_LOG {
-            self.log.get_or_insert_with(|| FaultLog::open(cpu).ok());
+    pub fn follow_log(&mut self, logs: &Logs, index: usize) {
+        if self.log.is_none() {
+            self.log = logs.0.get().and_then(|logs| logs.get(index).cloned());
+        }
+    }
+
+    fn expire_ids(&mut self, now: Instant) {
+        if self.threads_since.is_none_or(|since| now - since > IDS_LAST) {
+            self.threads.clear();
+            self.threads_since = Some(now);
         }
     }
 
     /// For when polling ends. Threads are forgotten too, as they keep their processes' descriptors open.
     pub fn forget(&mut self) {
+        self.log = None;
         self.threads.clear();
         self.unexplained.clear();
         self.plan = None;
@@ -92,17 +113,14 @@ impl EventLoop {
     /// Serves the faults that this CPU has logged. Says whether there were some, and it could serve them all.
     pub(super) fn serve_logged(&mut self, now: Instant) -> bool {
         let faults = &mut self.faults;
-        let Some(Some(log)) = &faults.log else { return false };
+        let Some(log) = &faults.log else { return false };
         let (old, mut latest) = (std::mem::replace(&mut faults.head, log.head()), Vec::<Registers>::new());
         for registers in log.between(old, faults.head).take(MOST_LOGGED) {
             if !latest.iter().any(|later| later.thread == registers.thread) {
                 latest.push(registers);
             }
         }
-        if faults.threads_since.is_none_or(|since| now - since > IDS_LAST) {
-            faults.threads.clear();
-            faults.threads_since = Some(now);
-        }
+        faults.expire_ids(now);
         faults.unexplained.clear();
         for &registers in latest.iter().rev() {
             let place = (registers.thread, registers.address / PAGE);
@@ -140,7 +158,7 @@ impl EventLoop {
                 }
                 // A sleeper's thread need not wait for the others', since it will run on another CPU.
                 if !all.job.signals.is_polling() {
-                    self.wake_ready();
+                    self.run_ahead_and_wake();
                 }
             }
         }
@@ -182,20 +200,26 @@ impl EventLoop {
             return false;
         }
         let kind = if fault.protected { FaultKind::Protected } else { FaultKind::Missing };
-        let logged = self.faults.unexplained.iter().find(|registers| registers.address / PAGE == page);
-        let missed =
-            match logged.copied().filter(|registers| job.resolve(fault.thread) == Some(registers.thread)) {
-                Some(registers) => {
-                    let thread = Thread {
-                        id: fault.thread,
-                        paged: paged.clone(),
-                        runahead: self.all.runahead.of(paged, fault.thread),
-                    };
-                    self.faults.threads.insert(registers.thread, thread.clone());
-                    self.serve_own(&thread, kind, registers, now)
-                }
-                None => self.serve(paged, fault.thread, page, kind, None, now).0,
-            };
+        let own = self.faults.unexplained.iter().find(|registers| registers.address / PAGE == page).copied();
+        let logged = if job.signals.is_polling() { own } else { self.all.logs.latest_at(page) };
+        self.faults.expire_ids(now);
+        let is_known = |registers: &Registers| {
+            self.faults.threads.get(&registers.thread).is_some_and(|it| it.id == fault.thread)
+        };
+        let missed = match logged
+            .filter(|registers| is_known(registers) || job.resolve(fault.thread) == Some(registers.thread))
+        {
+            Some(registers) => {
+                let thread = Thread {
+                    id: fault.thread,
+                    paged: paged.clone(),
+                    runahead: self.all.runahead.of(paged, fault.thread),
+                };
+                self.faults.threads.insert(registers.thread, thread.clone());
+                self.serve_own(&thread, kind, registers, now)
+            }
+            None => self.serve(paged, fault.thread, page, kind, None, now).0,
+        };
         if missed == Missed::Other && !fault.protected && paged.process.fail_own_read(page) {
             job.signals.kill(KillReason::dropped_unseen(fault.address));
         }
@@ -228,6 +252,11 @@ impl EventLoop {
         let waiter = Waiter { space: paged.space.clone(), page, thread, since, is_delayed: false };
         let missed = self.with_lane(|lane| lane.fault(Fault { waiter: waiter.clone(), kind, site }));
         self.faults.misses += u64::from(matches!(missed, Missed::Fill { fetched: 1.., .. }));
+        if let Some(cpus) = self.all.job.cpus.get().filter(|_| self.faults.misses == MISSES_BEFORE_LOG) {
+            self.all.logs.0.get_or_init(|| {
+                cpus.iter().map_while(|&cpu| FaultLog::open(cpu).ok().map(Arc::new)).collect()
+            });
+        }
         (missed, waiter)
     }
 

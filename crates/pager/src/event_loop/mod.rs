@@ -17,12 +17,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sk_cache::{Host, Waiter};
 
-use self::faults::Faults;
+use self::faults::{Faults, Logs};
 use self::watchdog::Watchdog;
 use crate::housekeeping::Housekeeping;
 use crate::job::{Job, Paged};
 use crate::lanes::{Lanes, Load};
-use crate::runahead::{Engine, Runahead};
+use crate::runahead::{Context, Engine, Plan, Runahead};
 
 /// One of them may wait for the kernel, which may wait for another to read an event.
 const LEAST_LOOPS: usize = 2;
@@ -33,6 +33,7 @@ pub struct EventLoops {
     pub job: Arc<Job>,
     pub housekeeping: Arc<Housekeeping>,
     lanes: Lanes,
+    logs: Logs,
     runahead: Runahead,
     watchdog: Watchdog,
     started: Mutex<usize>,
@@ -67,6 +68,7 @@ impl EventLoops {
             job,
             housekeeping,
             lanes,
+            logs: Logs::default(),
             runahead,
             watchdog: Watchdog::new(),
             started,
@@ -137,6 +139,16 @@ impl EventLoop {
             me.served.fetch_add(self.ready.len() as u64, Relaxed);
         }
         self.ready.drain(..).for_each(|waiter| signals.resume(waiter));
+    }
+
+    /// What is to be done for a thread before it is woken, once its page is in.
+    fn take_due_plan(&mut self) -> Option<Plan> {
+        self.faults.plan.take_if(|plan| self.ready.iter().any(|waiter| plan.is_for(waiter)))
+    }
+
+    fn with_runahead<T>(&mut self, work: impl FnOnce(&mut Context) -> T) -> T {
+        let EventLoops { job, lanes, runahead, .. } = &*self.all;
+        work(&mut Context { job, lanes, lane: self.index, engine: &mut self.engine, all: runahead })
     }
 
     fn with_lane<T>(&mut self, work: impl FnOnce(&mut crate::lanes::Lane) -> T) -> T {

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use super::EventLoop;
 use crate::lanes;
 use crate::poller::Poller;
-use crate::runahead::Context;
 
 /// A gap this long between two steps means that another thread had the CPU, and it has probably just faulted.
 const PREEMPTED: Duration = Duration::from_micros(3);
@@ -17,7 +16,8 @@ const PREEMPTED: Duration = Duration::from_micros(3);
 const IDLE_SWEEP: Duration = Duration::from_micros(100);
 const BUSY_SWEEP: Duration = Duration::from_millis(1);
 /// How often a poller with nothing to do looks at what others write.
-const IDLE_LOOK: Duration = Duration::from_micros(5);
+const IDLE_LOOK: Duration = Duration::from_micros(8);
+const PAUSES_PER_LOOK: u32 = 32;
 /// A poller that had nothing to do this recently will take what is left undone.
 const LATELY: Duration = Duration::from_micros(25);
 /// The longest that a thread is kept asleep for work that has to be done anyway.
@@ -27,6 +27,8 @@ const HOLD_FOR_DEMANDS: Duration = Duration::from_micros(60);
 const FAILED_RECLAIM_PAUSE: Duration = Duration::from_micros(50);
 /// A poller that has had nothing to do for this long sleeps until it is roused.
 const REST_AFTER: Duration = Duration::from_millis(4);
+/// And after this long, if no thread lives on its CPU and another like it is awake.
+const SPARE_REST_AFTER: Duration = Duration::from_micros(300);
 
 struct Times {
     /// The end of the last step.
@@ -34,6 +36,8 @@ struct Times {
     swept: Instant,
     looked: Instant,
     worked: Instant,
+    /// When a thread last waited for it.
+    served: Instant,
     /// Since when some thread has been ready.
     holding: Option<Instant>,
 }
@@ -45,21 +49,30 @@ impl EventLoop {
         let me = &signals.pollers[self.index];
         let _ = sk_sys::cpus::confine_to([cpu]);
         me.enter();
-        let mut times =
-            Times { clock: now - IDLE_SWEEP, swept: now, looked: now, worked: now, holding: None };
+        let mut times = Times {
+            clock: now - IDLE_SWEEP,
+            swept: now,
+            looked: now,
+            worked: now,
+            served: now,
+            holding: None,
+        };
         while signals.is_polling() {
             let now = Instant::now();
             let was_preempted = now - times.clock > PREEMPTED;
             let is_due = now - times.looked >= IDLE_LOOK;
             if !(was_preempted || is_due || self.is_busy() || self.faults.has_news()) {
                 times.clock = now;
-                std::hint::spin_loop();
+                // Reading the clock is work, which a hyperthread beside us would feel.
+                (0..PAUSES_PER_LOOK)
+                    .take_while(|_| !self.faults.has_news())
+                    .for_each(|_| std::hint::spin_loop());
                 continue;
             }
             me.beat();
             let may_wake = self.step(me, now, was_preempted, &mut times);
             me.beat();
-            self.faults.open_log_if_due(cpu);
+            self.faults.follow_log(&all.logs, self.index);
             if may_wake {
                 self.leave_cpu(me, &mut times);
             } else {
@@ -112,7 +125,7 @@ impl EventLoop {
             self.faults.plan = None;
             return self.work_unasked(me, now, times);
         }
-        times.worked = now;
+        (times.worked, times.served) = (now, now);
         self.work_for_threads(me, now, times)
     }
 
@@ -122,20 +135,18 @@ impl EventLoop {
         let job = &all.job;
         if let Some(waiter) = self.ready.first().filter(|_| times.holding.is_none()) {
             times.holding = Some(now);
+            me.set_spare(false);
             self.hold(waiter);
         }
         let held = times.holding.map_or(Duration::ZERO, |since| now - since);
-        if let Some(plan) =
-            self.faults.plan.take_if(|plan| self.ready.iter().any(|waiter| plan.is_for(waiter)))
-        {
+        if let Some(plan) = self.take_due_plan() {
             self.at_length(me);
-            plan.carry_out(&mut Context {
-                job,
-                lanes: &all.lanes,
-                lane: self.index,
-                engine: &mut self.engine,
-                all: &all.runahead,
-            });
+            job.signals
+                .pollers
+                .iter()
+                .filter(|other| other.is_resting() && plan.is_long())
+                .for_each(Poller::rouse);
+            self.with_runahead(|context| plan.carry_out(context));
             times.holding = Some(Instant::now());
             return false;
         }
@@ -166,14 +177,7 @@ impl EventLoop {
             || (job.reclaimer.is_due(&job.cache) && self.reclaim(me, now))
             || (all.runahead.has_work() && {
                 self.at_length(me);
-                Context {
-                    job,
-                    lanes: &all.lanes,
-                    lane: self.index,
-                    engine: &mut self.engine,
-                    all: &all.runahead,
-                }
-                .help()
+                self.with_runahead(|context| context.help())
             });
         if has_worked {
             (times.worked, times.looked) = (now, now - IDLE_LOOK);
@@ -202,8 +206,18 @@ impl EventLoop {
         if !me.is_promoted() {
             me.promote();
         }
-        let pollers = &self.all.job.signals.pollers;
-        pollers.iter().find(|other| other.is_resting()).inspect(|other| other.rouse());
+        let job = &self.all.job;
+        if job.cache.has_prefetches() || self.all.runahead.has_work() || job.reclaimer.is_urgent(&job.cache) {
+            job.signals.pollers.iter().find(|other| other.is_resting()).inspect(|other| other.rouse());
+        }
+    }
+
+    fn may_rest(&self, me: &Poller, times: &Times) -> bool {
+        let (idle, is_spare) = (times.clock - times.worked, times.clock - times.served > REST_AFTER);
+        me.set_spare(is_spare);
+        let earlier = &self.all.job.signals.pollers[..self.index];
+        idle > REST_AFTER
+            || (is_spare && idle > SPARE_REST_AFTER && earlier.iter().any(Poller::is_spare_and_awake))
     }
 
     /// Wakes the threads that are ready, one of which will most likely take this CPU.
@@ -233,7 +247,7 @@ impl EventLoop {
         (times.holding, times.clock) = (None, Instant::now());
         if !self.ready.is_empty() {
             self.wake_ready();
-        } else if times.clock - times.worked > REST_AFTER && all.job.signals.is_polling() {
+        } else if self.may_rest(me, times) && all.job.signals.is_polling() {
             me.rest();
             times.worked = Instant::now();
         } else {

@@ -27,10 +27,19 @@ impl EventLoop {
             is_behind.then_some(RETRY)
         };
         let served = self.serve_reported(patience);
-        self.wake_ready();
+        self.run_ahead_and_wake();
         if served > 0 && all.watchdog.count_faults(served) {
             all.watchdog.call(&all);
         }
+    }
+
+    pub(super) fn run_ahead_and_wake(&mut self) {
+        if let Some(plan) = self.take_due_plan() {
+            self.with_runahead(|context| plan.carry_out(context));
+        } else if self.all.lanes.is_idle(self.index) {
+            self.faults.plan = None;
+        }
+        self.wake_ready();
     }
 
     /// Says whether a fill was completed.
@@ -39,22 +48,24 @@ impl EventLoop {
         while !self.all.lanes.is_idle(self.index) && !has_completed && began.elapsed() < SPIN {
             has_completed = self.with_lane(|lane| lane.poll(Instant::now()));
         }
-        self.wake_ready();
+        self.run_ahead_and_wake();
         has_completed
     }
 
     fn work_in_background(&mut self) -> bool {
         let all = self.all.clone();
         if all.job.cache.has_prefetches() && self.with_lane(lanes::prefetch) {
-            self.wake_ready();
+            self.run_ahead_and_wake();
             return true;
         }
         // A fetch must not wait for an eviction, and one loop must be left to read what an eviction may wait for.
-        if !all.lanes.is_idle(self.index) || !all.job.reclaimer.is_due(&all.job.cache) {
+        let is_due = all.job.reclaimer.is_due(&all.job.cache);
+        if !all.lanes.is_idle(self.index) || !(is_due || all.runahead.has_work()) {
             return false;
         }
         let is_allowed = all.evicting.fetch_add(1, SeqCst) + 1 < *all.started.lock();
-        let has_worked = is_allowed && all.reclaim();
+        let has_worked =
+            is_allowed && ((is_due && all.reclaim()) || self.with_runahead(|context| context.help()));
         all.evicting.fetch_sub(1, SeqCst);
         has_worked
     }

@@ -76,9 +76,10 @@ fn run(all: &EventLoops) {
         signals.start_polling();
         let has_died_down = watch(all);
         signals.stop_polling();
-        all.runahead.end_all();
         all.job.cache.settle();
-        if !has_died_down {
+        if has_died_down {
+            all.runahead.end_all();
+        } else {
             pause = if began.elapsed() > 10 * SHORTEST_PAUSE {
                 SHORTEST_PAUSE
             } else {
@@ -115,7 +116,7 @@ fn watch(all: &EventLoops) -> bool {
             served += poller.served.swap(0, Relaxed);
             trouble += LATE_FAULT * poller.late.swap(0, Relaxed);
         }
-        let has_work = || all.job.reclaimer.is_due(&all.job.cache) || all.job.cache.has_prefetches();
+        let has_work = || all.job.reclaimer.is_urgent(&all.job.cache) || all.job.cache.has_prefetches();
         if is_unswept && served == 0 && has_events(signals) {
             // Pollers that are at work will come to it, unless that work waits for it.
             trouble += if is_any_at_work { RESCUE } else { NEGLECT };

@@ -21,8 +21,8 @@ use crate::job::Job;
 
 /// For how long a chunk may wait for pages that it has to read, before it goes on blindly.
 const PATIENCE: Duration = Duration::from_millis(3);
-/// Their reads contend for the address space's lock, so more would gain little. Each takes up to 1 MiB.
-const MOST_RUNNERS: usize = 4;
+/// Chunks may end out of order, so only a few are run at once.
+const MOST_CHUNKS: usize = 3;
 const MOST_THREADS: usize = 16;
 /// How much of an array is fetched when a chunk comes to an absent part of it.
 const ARRAY_PAGES: u64 = 32;
@@ -36,10 +36,11 @@ pub struct Continuous {
 
 struct State {
     prediction: Prediction,
-    /// Those that are not running a chunk.
-    idle: Vec<Box<SliceRunner>>,
-    runners: usize,
-    next_chunk: u64,
+    /// Taken while it goes through a chunk.
+    runner: Option<Box<SliceRunner>>,
+    /// Its addresses come out of a table, so chunks are split off, and their loads are read in batches.
+    splits: bool,
+    chunks: usize,
     last_followed: Tick,
     is_ended: bool,
 }
@@ -47,9 +48,9 @@ struct State {
 impl Continuous {
     /// `first` is the page at which its thread will next miss.
     pub fn new(thread: &ThreadRunahead, route: Route, first: Page, runner: SliceRunner, now: Tick) -> Self {
-        let (prediction, idle) = (Prediction::starting_at(first), vec![Box::new(runner)]);
+        let (prediction, runner) = (Prediction::starting_at(first), Some(Box::new(runner)));
         let state =
-            State { prediction, idle, runners: 1, next_chunk: 0, last_followed: now, is_ended: false };
+            State { prediction, runner, splits: false, chunks: 0, last_followed: now, is_ended: false };
         Self { space: thread.space, thread: thread.id, route, state: Mutex::new(state) }
     }
 
@@ -66,7 +67,7 @@ impl Continuous {
     pub fn end(&self) {
         let mut state = self.state.lock();
         state.is_ended = true;
-        state.idle.clear();
+        state.runner = None;
     }
 
     pub fn is_over(&self, job: &Job) -> bool {
@@ -99,7 +100,8 @@ impl Continuous {
 
     pub fn lead_if_it_wants_a_chunk(&self, job: &Job) -> Option<u64> {
         let state = self.state.lock();
-        (!state.idle.is_empty() && self.wants_a_chunk(job, &state)).then(|| state.prediction.len())
+        (state.runner.is_some() && state.chunks < MOST_CHUNKS && self.wants_a_chunk(job, &state))
+            .then(|| state.prediction.len())
     }
 
     /// Returns when the stretch that is due has been queued.
@@ -130,34 +132,51 @@ impl Continuous {
         let (job, mut present) = (context.job, FxHashSet::default());
         let Some(view) = View::open(job, self.space, &mut present) else { return false };
         let mut state = self.state.lock();
-        // The one that is furthest behind, or its next chunk would begin with a long skip.
-        state.idle.sort_by_key(|runner| std::cmp::Reverse(runner.next_chunk()));
-        let Some(mut runner) = state.idle.pop() else { return false };
-        let (chunk, listed) = (state.next_chunk, state.prediction.len());
-        state.next_chunk += 1;
+        let is_allowed = state.chunks < MOST_CHUNKS;
+        let Some(mut runner) = state.runner.take_if(|_| is_allowed) else { return false };
+        let (splits, listed) = (state.splits, state.prediction.len());
+        state.chunks += 1;
         drop(state);
 
         let mut supplied = Supplied { view, context, deadline: None, strays: 0 };
-        let steps = runner.run_chunk(&mut supplied, chunk);
+        let steps = if splits {
+            let chunk = runner.split_chunk(&mut supplied);
+            self.state.lock().runner = Some(runner);
+            supplied.context.all.set_has_work(true);
+            let are_resident = |pages: &[Page]| job.cache.are_settled(self.space, pages);
+            let words = supplied
+                .view
+                .paged
+                .process
+                .inside()
+                .map(|inside| inside.read_words(&chunk.loads, are_resident));
+            chunk.run(&mut supplied, words.unwrap_or_default())
+        } else {
+            let steps = runner.run_chunk(&mut supplied);
+            self.state.lock().runner = Some(runner);
+            supplied.context.all.set_has_work(true);
+            steps
+        };
         let Supplied { view: View { touched, mut tally, .. }, strays, .. } = supplied;
         tally.steps = steps.unwrap_or(0);
         // Every thread's fetches advance the clock.
         let lead =
             context.all.continuous.lock().len() as u64 * listed + job.cache.budget().geometry().grace();
-        let mut absent = Vec::new();
+        let mut is_absent = vec![false; touched.len()];
         job.cache.foresee(self.space, &touched, lead, |index, presence| {
-            absent.extend(matches!(presence, Presence::Absent | Presence::Busy).then_some(touched[index]));
+            is_absent[index] = matches!(presence, Presence::Absent | Presence::Busy);
         });
 
         let mut state = self.state.lock();
-        tally.found = absent.into_iter().filter(|&page| state.prediction.add(page)).count() as u32;
+        tally.found = touched
+            .into_iter()
+            .zip(is_absent)
+            .filter(|&(page, is_absent)| is_absent && state.prediction.add(page))
+            .count() as u32;
         (0..strays).for_each(|_| state.prediction.strayed());
         state.prediction.chunk_ended(&tally, steps.is_some());
-        if tally.is_mostly_reads() && state.runners < job.signals.pollers.len().min(MOST_RUNNERS) {
-            state.runners += 1;
-            state.idle.push(runner.clone());
-        }
-        state.idle.push(runner);
+        state.splits |= tally.is_mostly_reads();
+        state.chunks -= 1;
         drop(state);
         self.queue_due_pages(context);
         true

@@ -147,6 +147,11 @@ impl Plan {
         (waiter.space.id, waiter.thread, waiter.page) == (self.thread.space, self.thread.id, self.page)
     }
 
+    /// Whether it will bring work for other CPUs.
+    pub fn is_long(&self) -> bool {
+        !matches!(self.next, Next::Episode(Episode { depth: ..64, .. }))
+    }
+
     /// Returns when what the thread will want next is on its way.
     pub fn carry_out(self, context: &mut Context) {
         let began = Instant::now();
@@ -183,7 +188,10 @@ impl Context<'_> {
             let has_started = job.cache.has_prefetches() && lanes::prefetch(lane);
             (!lane.is_idle() && lane.poll(Instant::now())) | has_started
         });
-        job.signals.pollers[self.lane].served.fetch_add(u64::from(has_started), Relaxed);
+        job.signals
+            .pollers
+            .get(self.lane)
+            .inspect(|me| _ = me.served.fetch_add(u64::from(has_started), Relaxed));
         ready.into_iter().for_each(|waiter| job.signals.resume(waiter));
         let has_reclaimed =
             !has_started && job.reclaimer.is_urgent(&job.cache) && job.reclaimer.step(&job.cache);

@@ -13,7 +13,7 @@ use sk_cache::Geometry;
 use sk_cache::table::Page;
 
 /// Chunks may end out of order, and a merge's two sides drift apart, so the thread's miss need not be the very first.
-const NEAR: usize = 256;
+const NEAR: usize = 512;
 /// It is given up if one miss in this many is off it, or [`MOST_STRAYS`] in a row are.
 const PAGES_PER_STRAY: u64 = 16;
 const MOST_STRAYS: u64 = 64;

@@ -2,6 +2,8 @@
 
 mod block;
 
+use std::collections::VecDeque;
+
 use rustc_hash::FxHashMap;
 
 use self::block::{BLOCK_BYTES, Block, Loaded, locate};
@@ -16,8 +18,21 @@ const SPARE_BLOCKS: usize = 512;
 const RECENT: usize = 512;
 /// A stream, which is a step that goes through an array, has this many blocks read at once.
 const STREAM_BLOCKS: usize = 16;
+const NEAR_LOADS: usize = 8;
 /// How far ahead a stream is asked for.
 const PAGES_AHEAD: i64 = 8;
+
+/// What becomes of loads from all over the place.
+#[derive(Clone, Default)]
+pub enum Scattered {
+    /// Each is read, if it is needed for an address.
+    #[default]
+    Read,
+    /// Their addresses are listed, their values are unknown, and no page is reported.
+    Noted(Vec<u64>),
+    /// They have been read already, as far as they could be.
+    Given(VecDeque<(u64, Option<u64>)>),
+}
 
 #[derive(Clone)]
 pub struct Shadow {
@@ -30,8 +45,7 @@ pub struct Shadow {
     recent_pages: [u64; RECENT],
     /// Counts the pages that have been reported.
     pub touches: u16,
-    /// Another runner covers this stretch of the loop, so this one reports nothing.
-    pub is_skipping: bool,
+    pub scattered: Scattered,
     /// How many blocks there were after the first round of a slice. The loop's variables are among those.
     lasting_blocks: Option<usize>,
 }
@@ -44,7 +58,7 @@ impl Default for Shadow {
             recent_blocks: [(u64::MAX, 0); _],
             recent_pages: [0; _],
             touches: 0,
-            is_skipping: false,
+            scattered: Scattered::Read,
             lasting_blocks: None,
         }
     }
@@ -63,8 +77,16 @@ impl Shadow {
     pub fn end_round(&mut self) {
         let lasting = *self.lasting_blocks.get_or_insert(self.blocks.len());
         if self.blocks.len() > MOST_BLOCKS - SPARE_BLOCKS && lasting < MOST_BLOCKS - 2 * SPARE_BLOCKS {
+            self.forget_passing_blocks();
+        }
+    }
+
+    /// Keeps only the blocks of a slice's first round.
+    pub fn forget_passing_blocks(&mut self) {
+        if let Some(lasting) = self.lasting_blocks {
             self.blocks.truncate(lasting);
             self.by_number.retain(|_, index| (*index as usize) < lasting);
+            self.by_number.shrink_to(4 * lasting.max(64));
             self.recent_blocks.fill((u64::MAX, 0));
         }
     }
@@ -77,7 +99,7 @@ impl Shadow {
     #[inline(always)]
     pub fn touch(&mut self, program: &mut impl Program, address: u64) {
         let page = address / PAGE_BYTES;
-        if !self.is_skipping
+        if !matches!(self.scattered, Scattered::Noted(_))
             && std::mem::replace(&mut self.recent_pages[page as usize % RECENT], page) != page
         {
             self.touches = self.touches.wrapping_add(1);
@@ -113,8 +135,10 @@ impl Shadow {
         if index.is_none_or(|index| self.blocks[index].has_unread(offset, bytes)) {
             self.touch(program, address);
             predictor.moves_to(number);
-            if predictor.is_scattered() && (self.is_skipping || !predictor.is_needed) {
-                return Err(predictor.blame);
+            if predictor.is_scattered()
+                && let Some(value) = self.load_scattered(predictor, address)
+            {
+                return value;
             }
             self.read(program, number, predictor.direction().is_some());
             if let Some(direction) = predictor.direction() {
@@ -128,6 +152,24 @@ impl Shadow {
                 let rest =
                     self.load_slowly(program, predictor, address.wrapping_add(done.into()), bytes - done)?;
                 Ok(bits | rest << (8 * done))
+            }
+        }
+    }
+
+    /// Gives `None` if the load has to be read.
+    #[inline(always)]
+    fn load_scattered(&mut self, predictor: &Predictor, address: u64) -> Option<Value> {
+        match &mut self.scattered {
+            _ if !predictor.is_needed => Some(Err(predictor.blame)),
+            Scattered::Read => None,
+            Scattered::Noted(loads) => {
+                loads.push(address);
+                Some(Err(predictor.blame))
+            }
+            Scattered::Given(given) => {
+                // The two passes differ a little, as loads that depend on these were not noted.
+                let place = given.iter().take(NEAR_LOADS).position(|load| load.0 == address)?;
+                given.drain(..=place).next_back()?.1.map(Ok)
             }
         }
     }

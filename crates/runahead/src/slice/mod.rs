@@ -52,12 +52,9 @@ impl Slice {
         Some(rounds * self.steps.len() as u32)
     }
 
-    /// Hurries through some rounds with no scattered loads and no reports. Says whether the loop goes on.
-    pub fn skip(&mut self, machine: &mut Machine, program: &mut impl Program, rounds: u64) -> bool {
-        machine.shadow.is_skipping = true;
-        let goes_on = (0..rounds).all(|_| self.go_round(machine, program));
-        machine.shadow.is_skipping = false;
-        goes_on
+    /// Goes through some rounds, or to the loop's end, whether or not they come to new pages.
+    pub fn skip(&mut self, machine: &mut Machine, program: &mut impl Program, rounds: u32) {
+        (0..rounds).all(|_| self.go_round(machine, program));
     }
 
     /// Takes each step once. Says whether the loop goes on, as it does unless a branch is known to go the other way

@@ -22,9 +22,12 @@ pub use self::code::{Area, FINAL_CALL, code};
 use self::code::{CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
 pub use self::setup::{Equipment, Source};
 
-/// The agent's descriptors, besides its socket.
+/// The agent's descriptors.
+const SOCKET: u64 = 0;
 const USERFAULTFD: u64 = 1;
 const OWN_PIDFD: u64 = 2;
+/// The kernel's limit for one `writev`.
+pub const MAX_WORDS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Syscall {
@@ -124,6 +127,27 @@ impl Agent {
         channel.receive(calls.len(), self.pidfd())
     }
 
+    /// Reads the eight bytes at each of 2 to 1,024 addresses, in a fifth of the time that it takes from outside.
+    ///
+    /// The agent would wait for a page that is absent. The words are the job's to forge, and none if one is unreadable.
+    pub fn read_words(&self, addresses: &[u64]) -> io::Result<Vec<u64>> {
+        assert!((2..=MAX_WORDS).contains(&addresses.len()));
+        let vectors: Vec<u8> =
+            addresses.iter().flat_map(|&address| [address, 8]).flat_map(u64::to_ne_bytes).collect();
+        let mut channel = self.channel();
+        channel.send(
+            &[Syscall::new(libc::SYS_writev, &[SOCKET, self.data_address(), addresses.len() as u64])],
+            &vectors,
+        )?;
+        // The words come as a message of their own, before the call's result, unless that is an error.
+        let words = channel.receive_up_to(addresses.len(), self.pidfd())?;
+        if words.len() < addresses.len() {
+            return Ok(Vec::new());
+        }
+        channel.receive(1, self.pidfd())?;
+        Ok(words.into_iter().map(|word| word as u64).collect())
+    }
+
     /// Returns when it no longer uses the address space, or after a second.
     pub fn kill_and_wait(&self) {
         let _ = pidfd_send_signal(&self.0.pidfd, Signal::KILL);
@@ -153,6 +177,15 @@ impl Channel {
     }
 
     fn receive(&mut self, count: usize, agent: BorrowedFd) -> io::Result<Vec<i64>> {
+        let results = self.receive_up_to(count, agent)?;
+        if results.len() == count {
+            Ok(results)
+        } else {
+            Err(io::Error::new(io::ErrorKind::InvalidData, "the agent lied"))
+        }
+    }
+
+    fn receive_up_to(&mut self, count: usize, agent: BorrowedFd) -> io::Result<Vec<i64>> {
         self.buffer.resize(count * 8, 0);
         let length = loop {
             match retry_on_intr(|| rustix::io::read(&self.socket, &mut self.buffer[..])) {
@@ -163,8 +196,12 @@ impl Channel {
         };
         match length {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the agent is dead")),
-            _ if length < count * 8 => Err(io::Error::new(io::ErrorKind::InvalidData, "the agent lied")),
-            _ => Ok(self.buffer.as_chunks().0.iter().map(|bytes| i64::from_ne_bytes(*bytes)).collect()),
+            _ => Ok(self.buffer[..length]
+                .as_chunks()
+                .0
+                .iter()
+                .map(|bytes| i64::from_ne_bytes(*bytes))
+                .collect()),
         }
     }
 }
