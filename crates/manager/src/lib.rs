@@ -16,3 +16,9 @@ mod status;
 mod tests;
 
 pub use monitor::run;
+
+/// The version of what a replica keeps on its disk. The Raft log's framing has its own.
+///
+/// 1. The first.
+/// 2. Jobs have scripts, tasks and more kinds of dependency.
+pub const DISK_FORMAT: u32 = 2;

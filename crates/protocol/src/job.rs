@@ -118,7 +118,7 @@ pub struct Warning {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Recipients {
     FirstProcess,
-    /// The tasks that `srun` has started.
+    /// The tasks that `srun` has started. In a job that has none and is no script, its first process.
     Steps,
     All,
 }

@@ -45,6 +45,7 @@ pub fn job_init(cgroup: Option<&Path>) -> ! {
 
 struct Init {
     first_process: i32,
+    runs_script: bool,
     /// The first process waits for a byte here.
     go: io::PipeWriter,
     deaths: SignalFd,
@@ -98,7 +99,7 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     privileges::keep_only_kill()?;
     control::send(monitor, &FromInit::Forked)?;
-    Ok(Init { first_process, go, deaths, outputs, terminal })
+    Ok(Init { first_process, runs_script: launch.script.is_some(), go, deaths, outputs, terminal })
 }
 
 /// The end of the shim's namespace would come only with its last thread, which may be stuck.
@@ -116,14 +117,14 @@ impl Init {
                     ToInit::Go => _ = self.go.write_all(&[0]),
                     ToInit::Signal(signal) => signals::pass_on(self.first_process, signal),
                     ToInit::SignalTo(recipients, signal) => {
-                        signals::send(self.first_process, recipients, signal)
+                        signals::send(self.first_process, self.runs_script, recipients, signal)
                     }
                     ToInit::Resize(size) => {
                         _ = self.terminal.as_ref().inspect(|terminal| terminal.resize(size))
                     }
                     ToInit::Terminate(reason) => {
                         kill_reason = Some(reason);
-                        signals::send(self.first_process, Recipients::All, libc::SIGTERM);
+                        signals::send(self.first_process, self.runs_script, Recipients::All, libc::SIGTERM);
                         // A stopped process could not act on it.
                         _ = send_signal(-1, libc::SIGCONT);
                     }

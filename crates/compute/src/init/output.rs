@@ -36,11 +36,15 @@ struct Sink {
 pub fn create_log(path: &Path, user: &User) -> anyhow::Result<File> {
     let create =
         || create_for(user, || OpenOptions::new().write(true).create_new(true).mode(0o600).open(path));
-    let in_new_folder = |_| {
-        std::fs::create_dir_all(path.parent().unwrap_or(path))?;
+    let after_making_way = |error: anyhow::Error| {
+        match error.downcast_ref().map(io::Error::kind) {
+            // No attempt starts twice, but ids begin again when all the managers' disks have been emptied.
+            Some(ErrorKind::AlreadyExists) => std::fs::remove_file(path)?,
+            _ => std::fs::create_dir_all(path.parent().unwrap_or(path))?,
+        }
         create()
     };
-    create().or_else(in_new_folder).context("cannot create the job's log")
+    create().or_else(after_making_way).context("cannot create the job's log")
 }
 
 impl Outputs {

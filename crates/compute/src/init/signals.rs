@@ -16,11 +16,15 @@ pub fn pass_on(first_process: i32, signal: i32) {
     }
 }
 
-pub fn send(first_process: i32, recipients: Recipients, signal: i32) {
-    let pids = match recipients {
+pub fn send(first_process: i32, runs_script: bool, recipients: Recipients, signal: i32) {
+    let mut pids = match recipients {
         Recipients::FirstProcess => vec![first_process],
         Recipients::Steps | Recipients::All => choose(&processes(), recipients),
     };
+    // A plain command is its job's one step.
+    if pids.is_empty() && recipients == Recipients::Steps && !runs_script {
+        pids.push(first_process);
+    }
     pids.into_iter().for_each(|pid| _ = send_signal(pid, signal));
 }
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, Program, Recipients, obituary};
+use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, Program, obituary};
 use sk_sys::launch::die_of;
 
 use crate::job::paths::Paths;
@@ -40,9 +40,7 @@ pub struct Arguments {
 
 pub async fn execute(rack: &Rack, Arguments { options, pty, command }: Arguments) -> Result<ExitCode> {
     let queue = Queue::connect(rack)?;
-    let mut spec = options.spec(&queue, &TaskOptions::default(), command[0].as_ref()).await?;
-    // A plain command has no steps.
-    spec.warning.iter_mut().for_each(|warning| warning.recipients = Recipients::FirstProcess);
+    let spec = options.spec(&queue, &TaskOptions::default(), command[0].as_ref()).await?;
     let program = options.program(&Paths::new(rack, &queue.config), command);
     attach(queue, spec, program, pty, options.report.as_deref()).await
 }

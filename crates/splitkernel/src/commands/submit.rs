@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec, Recipients};
+use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec};
 
 use super::slurm::{Ignored, StreamOptions, environment};
 use super::wait;
@@ -169,9 +169,6 @@ impl Arguments {
         self.streams.export(&mut program);
         if script.is_some() {
             environment::describe_submission(&mut program, paths, &self.options, &self.tasks, &self.streams);
-        } else {
-            // A plain command has no steps.
-            spec.warning.iter_mut().for_each(|warning| warning.recipients = Recipients::FirstProcess);
         }
 
         let default_output = (dialect == Dialect::Sbatch && self.streams.output.is_none())

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use sk_protocol::ids::{NodeName, Role};
 
-/// The version of any folder but a storage node's. The Raft log also has its own.
+/// The version of a compute or memory node's folder.
 const FORMAT: u32 = 1;
 /// The label is an empty file named like `memory-2.format-1`, which no torn write can damage.
 const LABEL_SEPARATOR: &str = ".format-";
@@ -38,7 +38,11 @@ impl Disk {
 }
 
 fn check_label(dir: &Path, node: NodeName) -> Result<()> {
-    let ours = if node.role == Role::Storage { sk_storage::DISK_FORMAT } else { FORMAT };
+    let ours = match node.role {
+        Role::Storage => sk_storage::DISK_FORMAT,
+        Role::Manager => sk_manager::DISK_FORMAT,
+        Role::Compute | Role::Memory => FORMAT,
+    };
     for entry in fs::read_dir(dir)? {
         if let Some((owner, format)) = entry?.file_name().to_string_lossy().split_once(LABEL_SEPARATOR) {
             ensure!(

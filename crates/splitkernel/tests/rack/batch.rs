@@ -38,6 +38,17 @@ fn a_finished_job_has_a_log_a_summary_and_a_report() {
 }
 
 #[test]
+fn jobs_run_when_their_ids_begin_again_after_the_managers_were_emptied() {
+    let rack = Rack::up("");
+    rack.cli("submit --wait -- echo old").succeeded();
+    rack.cli("down").succeeded();
+    (0..3).for_each(|index| rack.wipe(&format!("manager-{index}")));
+    rack.cli("up").succeeded();
+    rack.cli("submit --wait -- echo new").succeeded();
+    assert_eq!(rack.cli("logs 1").succeeded(), "new\n");
+}
+
+#[test]
 fn a_log_can_be_followed_and_says_why_the_job_was_killed() {
     let rack = Rack::up("");
     let id =

@@ -6,7 +6,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use sk_testkit::{Finished, Rack, finish};
+use sk_testkit::{Finished, Rack, finish, wait_until};
 
 const UID: u32 = 4001;
 /// Less than the process has mapped, and little more than it has touched.
@@ -69,6 +69,17 @@ fn a_core_file_has_every_thread_and_every_byte_of_a_paged_process() {
             assert!(found.into_iter().eq(expected), "{how}: {words} differs");
         }
     }
+}
+
+#[test]
+fn a_job_can_be_cancelled_while_it_writes_a_core_file() {
+    let rack = rack_with_program();
+    rack.reconfigure(|config| config.kill_wait_seconds = 0);
+    let job = rack.spawn(OPTIONS, &["bash", "-c", "ulimit -c unlimited; /rack/crash endless"]);
+    wait_until("it has begun", || fs::read_dir(rack.files().join("work")).unwrap().count() > 0);
+    rack.cli("cancel 1").succeeded();
+    assert!(job.finish().refusal().contains("cancelled"));
+    wait_until("its memory is free", || rack.used_bytes("memory") == 0);
 }
 
 #[test]

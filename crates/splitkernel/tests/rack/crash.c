@@ -48,6 +48,7 @@ int main(int count, char **arguments) {
     shared = filled(map(8 * MIB, MAP_SHARED), 8 * MIB);
     heap = filled(malloc(128 * MIB), 128 * MIB);
     untouched = map(512 * MIB, MAP_PRIVATE | MAP_NORESERVE);
+    if (!strcmp(arguments[1], "endless")) map(900000ul * MIB, MAP_PRIVATE | MAP_NORESERVE);
     madvise(secret = filled(map(MIB, MAP_PRIVATE), MIB), MIB, MADV_DONTDUMP);
     if (!strcmp(arguments[1], "child") && fork()) {
         int status;

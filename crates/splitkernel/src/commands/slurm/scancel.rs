@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sk_protocol::compute::{ComputeRpc, Request};
+use sk_protocol::ids::JobId;
 use sk_protocol::job::{JobInfo, JobState, Recipients};
 
 use super::selection::Selection;
@@ -65,10 +66,14 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     // Commas part ids, but not inside brackets.
     let split =
         |ids: &String| ids.split(|it| it == ',' && !ids.contains('[')).map(String::from).collect::<Vec<_>>();
-    let jobs = arguments.jobs.iter().flat_map(split).collect();
+    let ids: Vec<_> = arguments.jobs.iter().flat_map(split).collect();
+    let is_filtered =
+        nodes.is_some() || [&users, &names, &states, &partitions, &accounts].iter().any(|it| !it.is_empty());
+    let (takes_whole_arrays, jobs) =
+        (arguments.signal.is_none() && !is_filtered && !arguments.me, ids.clone());
     let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only: true };
     let queue = Queue::connect(rack)?.impatient();
-    let found = selection.and_me(arguments.me).find(&queue).await?;
+    let mut found = selection.and_me(arguments.me).find(&queue).await?;
     let recipients = match (arguments.full, arguments.batch) {
         (true, _) => Recipients::All,
         (_, true) => Recipients::FirstProcess,
@@ -76,6 +81,13 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     };
 
     let mut result = Ok(());
+    if takes_whole_arrays {
+        // One request an array, and not one a task.
+        for id in ids.iter().filter_map(|id| id.parse().ok().filter(|_| !found.unknown.contains(id))) {
+            result = result.and(queue.cancel(JobName { id: JobId(id), array_index: None }).await);
+            found.jobs.retain(|job| JobName::of(job).id.0 != id);
+        }
+    }
     // The latest first, so that none starts in the room that an earlier one leaves.
     for job in found.jobs.iter().rev() {
         let outcome = match arguments.signal {

@@ -69,6 +69,12 @@ fn a_signal_goes_to_the_steps_or_to_the_script_as_asked() {
 }
 
 #[test]
+fn a_plain_command_is_warned_of_its_time_limit_itself() {
+    let script = "trap 'echo warned; exit 0' USR1; sleep 1000 & wait";
+    assert_eq!(sk_testkit::Rack::up("").shell("-t 1 --signal USR1@57", script), "warned\n");
+}
+
+#[test]
 fn a_job_that_is_warned_of_its_time_limit_can_requeue_itself() {
     let login = Login::up("");
     let script = "#SBATCH -t 1 --signal=B:USR1@57

@@ -16,7 +16,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
-use sk_protocol::job::{Program, Recipients, Tasks};
+use sk_protocol::job::{Program, Tasks};
 
 use self::step::{Step, ThisJob};
 use super::{Ignored, StreamOptions, environment};
@@ -90,13 +90,11 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     let Arguments { options, streams, pty, command, .. } = &arguments;
     let queue = Queue::connect(rack)?;
     let paths = Paths::new(rack, &queue.config);
-    let mut spec = options.spec(&queue, &arguments.tasks, command[0].as_ref()).await?;
+    let spec = options.spec(&queue, &arguments.tasks, command[0].as_ref()).await?;
     let mut program = options.program(&paths, command.clone());
     streams.export(&mut program);
     environment::describe_submission(&mut program, &paths, options, &arguments.tasks, streams);
-    if *pty {
-        spec.warning.iter_mut().for_each(|warning| warning.recipients = Recipients::FirstProcess);
-    } else {
+    if !pty {
         let mut step = arguments.step(spec.tasks.expect("it was laid out"));
         for pattern in [&mut step.output, &mut step.error].into_iter().flatten() {
             *pattern = paths.output_file(&program.directory, pattern)?;
