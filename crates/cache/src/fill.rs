@@ -11,7 +11,7 @@ use sk_protocol::page::{PAGE_BYTES, PageVersion};
 
 use crate::buffers::{Buffer, Bytes};
 use crate::cache::Cache;
-use crate::host::Fatal;
+use crate::host::{Fatal, lock_events};
 use crate::outgoing::Outgoing;
 use crate::policy::Reason;
 use crate::process::{Piece, Process, Slot, Stop};
@@ -206,7 +206,7 @@ impl Fill {
     }
 
     fn deliver(&self, cache: &Cache, count: usize) -> Vec<Waiter> {
-        let _no_fork_event = self.is_during_fork.then(|| self.space.events.lock());
+        let _no_fork_event = self.is_during_fork.then(|| lock_events(&self.space, &*cache.host));
         let pieces = self.pieces(cache, count);
         if self.may_be_huge && count > 0 {
             let is_zeros = |piece: &&Piece| piece.contents.as_ptr() == cache.zeros.as_ptr();

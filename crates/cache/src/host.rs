@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use sk_protocol::page::{Mapping, PageNumber, SpaceId};
 
 use crate::outgoing::Outgoing;
-use crate::space::Waiter;
+use crate::space::{Space, Waiter};
 
 /// The driver.
 pub trait Host: Send + Sync {
@@ -23,6 +23,14 @@ pub trait Host: Send + Sync {
 
     /// A lock has been held for far longer than any step takes, so its holder must have lost its CPU.
     fn contended(&self);
+
+    /// How many times a lock is tried before it counts as [`contended`](Self::contended).
+    fn spins(&self) -> u32 {
+        SPINS
+    }
+
+    /// A lock is about to be taken. A simulator lets other threads run here.
+    fn before_locking(&self) {}
 
     fn kill(&self, reason: Fatal);
 
@@ -55,6 +63,16 @@ pub trait PageStore: Send + Sync {
     fn drop_space(&self, space: SpaceId);
 }
 
+/// The holder of [`Space::events`] may be a poller that has lost its CPU, which only the host can rescue.
+pub(crate) fn lock_events<'a>(space: &'a Space, host: &dyn Host) -> MutexGuard<'a, ()> {
+    loop {
+        match space.events.try_lock() {
+            Some(events) => return events,
+            None => host.contended(),
+        }
+    }
+}
+
 /// A lock that is held so briefly that sleeping for it would cost more than spinning.
 ///
 /// Nobody queues for it either: it would be handed to a thread of the idle class, which might not run for long.
@@ -70,8 +88,9 @@ impl<T> SpinLock<T> {
     }
 
     pub fn lock(&self, host: &dyn Host) -> MutexGuard<'_, T> {
+        host.before_locking();
         loop {
-            for _ in 0..SPINS {
+            for _ in 0..host.spins() {
                 if let Some(guard) = self.0.try_lock() {
                     return guard;
                 }

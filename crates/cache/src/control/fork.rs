@@ -8,6 +8,7 @@ use std::sync::Arc;
 use sk_protocol::page::SpaceId;
 
 use crate::cache::Cache;
+use crate::host::lock_events;
 use crate::shard::Part;
 use crate::sharing;
 use crate::space::{AddressSpace, ForkState, Space};
@@ -32,7 +33,7 @@ pub fn prepare(cache: &Cache, id: SpaceId) {
 
 /// The child's id, if the kernel got as far as copying the parent.
 pub fn end(cache: &Cache, parent: &Space) -> Option<SpaceId> {
-    let events = parent.events.lock();
+    let events = lock_events(parent, &*cache.host);
     let state = cache.shards.with_all(|all| {
         all.spaces.get_mut(&parent.id).map(|it| std::mem::replace(&mut it.fork, ForkState::None))
     });

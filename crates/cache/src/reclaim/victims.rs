@@ -159,7 +159,7 @@ impl<'a, V: Fn(Entry) -> bool> Search<'a, V> {
             if pages.is_empty() {
                 break;
             }
-            let pins: Vec<_> = space.pins.iter().filter(|pin| overlaps(pin, &pages)).collect();
+            let pins: Vec<_> = space.pins.iter().filter(|pin| overlaps(pin, &region_pages(index))).collect();
             let span = victims.first().copied().unwrap_or(pages.start)..pages.end;
             let goes_alone = pins.is_empty() && self.goes_alone(space, region, &region_pages(index));
             if !(self.in_scope)((space.handle.id, index), region)

@@ -123,6 +123,12 @@ impl Ledger {
         shared.sharers += 1;
     }
 
+    /// A sharer has given the frame's contents to the memory nodes, where they count now.
+    pub fn frame_stored(&mut self, frame: u32) {
+        let shared = self.frames.get_mut(&frame).expect("it has a sharer");
+        self.fresh_frames -= u64::from(std::mem::take(&mut shared.fresh));
+    }
+
     /// `stored` says that the leaver took the frame's contents to the memory nodes, where they count now.
     pub fn leave_frame(&mut self, frame: u32, stored: bool) {
         let Slot::Occupied(mut slot) = self.frames.entry(frame) else {

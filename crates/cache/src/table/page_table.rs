@@ -83,3 +83,22 @@ impl PageTable {
         self.regions.into_values().for_each(|region| region.release(ledger));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::page::Digest;
+
+    use super::*;
+
+    #[test]
+    fn a_forked_child_needs_cache_for_stored_pages_but_no_reservation() {
+        const PAGES: u64 = 6 * REGION;
+        let (mut table, mut ledger) = (PageTable::default(), Ledger::default());
+        for page in 0..PAGES {
+            table.region_mut(page, &mut ledger).set_digest(page, Some(Digest::default()), &mut ledger);
+        }
+        let _child = table.fork(&mut ledger);
+        let counts = ledger.counts();
+        assert!(counts.total < PAGES + 100 && counts.total + counts.duplicates >= 2 * PAGES);
+    }
+}

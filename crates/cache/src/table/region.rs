@@ -131,8 +131,14 @@ impl Region {
 
     /// The one place where an entry's flags change, so that every count follows.
     pub fn set(&mut self, page: Page, new: Entry, ledger: &mut Ledger) {
-        if let Some(frame) = self.frame(page).filter(|_| !new.has(Entry::SHARED)) {
-            ledger.leave_frame(frame, new.has(Entry::STORED) && !new.has(Entry::CACHED));
+        match self.frame(page) {
+            Some(frame) if !new.has(Entry::SHARED) => {
+                ledger.leave_frame(frame, new.has(Entry::STORED) && !new.has(Entry::CACHED))
+            }
+            Some(frame) if new.has(Entry::STORED) && !self.entry(page).has(Entry::STORED) => {
+                ledger.frame_stored(frame)
+            }
+            _ => {}
         }
         let old = std::mem::replace(&mut self.entries[slot(page)], new);
         ledger.record(old, new);
