@@ -4,11 +4,12 @@ A reader used to serve one read at a time, over a TCP connection for each thread
 paging, and with [a process for each job](a-process-for-each-job.md) every job would begin with a TLS handshake for each
 thread and node. What counts is the compute node's CPU time, since it shares its cores with the job, and then the wait for one page.
 
-**Every figure here is from one host (AMD EPYC, virtual) that was shared with builds and other racks,** at a load of 80 to 200
+**Every figure here is from one host (AMD EPYC, virtual) that was shared with builds and other racks,** at a load of 80 to 250
 on 24 CPUs. Medians of many reads bear that; rates and tails do not.
 
 ## TCP against UDP
 
+Both ways take any size in 2b11420, behind `SPLITKERNEL_TRIAL`, and f5843c3 keeps the winners.
 `sk-bench transfer`, three interleaved runs, three memory nodes. TCP is in the clear, with pages lent to the socket. Datagrams are
 encrypted, and use GSO and GRO. Compute time is that of the calls which had something to do, with the loopback's softirq work.
 
@@ -32,6 +33,27 @@ measure that by itself.
 
 Not built: `sendmmsg` and io_uring. An empty system call costs 0.3 µs here, and a read's time is in the kernel's network stack and in
 copying, which neither shortens.
+
+## Against 2a0fa89, and the memory nodes' side
+
+Three interleaved runs of each, at f615e47. The reader's median for one page was 22.6, 38.3 and 50.0 µs before, and 18.7, 15.3 and 26.9 after.
+Reading 2 MiB in the clear got dearer: 0.24, 0.25 and 0.25 compute CPU seconds a GB before, and 0.30, 0.42 and 0.37 after. The digest
+became GMAC meanwhile, and a poll now takes 32 pages instead of 64. We have not told the two apart.
+
+A process's first read took 2.5 to 13 ms, for its handshakes on that host. A poll that finds nothing takes 0.33 µs.
+
+| Four threads flood three memory nodes with reads of | The nodes' CPU µs a page, polling included, in the clear | Encrypted |
+|---|---|---|
+| 1 page | 20, 20, 37 | 21, 32, 48 |
+| 8 scattered | 11, 12, 22 | 10, 10, 19 |
+| 64 scattered | 4.5, 4.5, 4.4 | 4.5, 5.1, 5.7 |
+| 512 scattered | 3.6, 4.6, 4.1 | 4.0, 4.2, 4.8 |
+| 64 adjacent | 1.9, 2.5, 2.8 | 3.1, 2.9, 3.2 |
+| 512 adjacent | 1.5, 2.1, 1.8 | 2.5, 2.1, 2.4 |
+
+So the aim of 3 µs is met only for adjacent pages. Small reads did not keep the nodes busy, and polling dominates. In a profile, finding
+a frame cost about as much as encrypting it, and we take both for cache misses. Loading the next page during the cipher took the wait for 64 adjacent
+pages from 164, 222 and 278 µs to 107, 131 and 97. An idle node uses 0.2% of a CPU.
 
 ## Choices in the protocol
 

@@ -34,6 +34,21 @@ So it adds 28%, and most to the jobs that move most. Besides the cipher, each by
 library's buffers, and nothing can be lent. A sealed page, encrypted once by the compute node and stored that way, would
 let memory nodes lend again. It was not built.
 
+## Records of our own for bulk links
+
+Since 2b11420 an encrypted bulk link leaves TLS after the handshake too. It makes one pass of AES-GCM between the caller's memory and the socket's
+buffer, in records of at most a page, under keys exported from the session. TLS's own records end in a type byte and span pages, so they cannot be
+decrypted into place. Storing sealed pages would stop memory nodes from compressing them.
+
+| Compute CPU seconds a GB; three interleaved runs on a very busy host | 2a0fa89, clear | Encrypted | f615e47, clear | Encrypted |
+|---|---|---|---|---|
+| Write 2 MiB | 0.39, 0.35, 0.35 | 0.72, 0.47, 0.57 | 0.57, 0.35, 0.52 | 0.40, 0.48, 0.53 |
+| Read 64 KiB (now [by datagram](reading-by-datagram.md)) | 0.78, 0.89, 0.86 | 1.53, 1.23, 1.30 | 0.82, 0.87, 1.13 | 0.73, 1.21, 0.85 |
+| Read 2 MiB | 0.24, 0.25, 0.25 | 0.51, 0.39, 0.54 | 0.30, 0.42, 0.37 | 0.61, 0.48, 0.40 |
+
+Small reads now cost the same either way, as they take the same path. For writes the gap is within the noise, though partly because the
+clear figure rose. For large reads we could show no gain. The host was too busy to time whole jobs.
+
 ## The provider of cryptography
 
 rustls can use aws-lc or ring. a5e40bb tried ring, and dbfaca6 went back, saying that aws-lc's AES-GCM is faster. Those
