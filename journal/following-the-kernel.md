@@ -61,6 +61,8 @@ the first ten rounds differ. With the five programs fixed, it still found these:
 | "Dropped unseen", or old bytes, after an `mremap` near a stack | We followed growth only where a page had faulted. The untouched pages in between could be moved unseen |
 | An attached segment could not be moved or grown | It is two mappings. The agent now does to each what the call would do to one |
 | A move that failed with `EACCES`; and, by reading on, a memfd that could not be sealed | The mode of a link in `/proc/PID/map_files` is cached from an earlier mapping at the same addresses |
+| A small file mapping could not be moved after an `mremap` of a part had failed | We had paged only that part, which cut the mapping in two. It is now paged whole |
+| `shmdt` unmapped more than Linux does, and in another order | Linux spares a later piece that has been grown past the segment's end |
 | Three errors with another number than Linux's | One fixed, and two [documented](../docs/differences.md#memory) |
 
 At `vm.max_map_count` a small process was killed when it needed an agent. An adoption cannot be undone halfway, so it now

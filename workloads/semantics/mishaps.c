@@ -227,3 +227,10 @@ PROMISE(another_process_reads_no_wrong_byte_while_a_file_mapping_becomes_paged) 
     }
     CHECK(status == 0);
 }
+
+PROMISE(a_file_mapping_moves_as_one_after_a_part_of_it_has_failed_to_grow) {
+    churn();
+    char *a = mmap(NULL, MIB, READ_WRITE, MAP_PRIVATE, filled_file(4 * MIB, 1), 0);
+    FAILS(mremap(a + PAGE, PAGE, 3 * MIB, 0), ENOMEM);
+    CHECK((a = mremap(a, MIB, 4 * MIB, MREMAP_MAYMOVE)) != MAP_FAILED && holds(a, 4 * MIB, 1));
+}

@@ -29,7 +29,8 @@ pub struct Options {
 
 const CPUS_EACH: usize = 2;
 /// As root, some cases would change the machine's settings, or try to exhaust it.
-const AS_NOBODY: &str = "setpriv --reuid 65534 --regid 65534 --clear-groups";
+/// And some expect that no signal is ignored, as two are if we were started in the background.
+const AS_NOBODY: &str = "env --default-signal setpriv --reuid 65534 --regid 65534 --clear-groups";
 
 /// A line of one of LTP's lists.
 struct Case {

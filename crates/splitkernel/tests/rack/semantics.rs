@@ -133,6 +133,7 @@ promises! {
         calls_that_meet_the_limit_on_mappings_lose_nothing,
         a_memfd_can_be_sealed_where_a_writable_mapping_once_was,
         another_process_reads_no_wrong_byte_while_a_file_mapping_becomes_paged,
+        a_file_mapping_moves_as_one_after_a_part_of_it_has_failed_to_grow,
         a_memfd_needs_a_name_that_can_be_read_and_is_short,
     ],
     progress: [

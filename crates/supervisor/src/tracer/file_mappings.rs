@@ -25,9 +25,9 @@ impl Tracer {
                 if self.spaces[&key].paged().is_some_and(|paged| !paged.covers(from)) =>
             {
                 let mappings = procfs::mappings(tracee.0)?;
-                let is_writable =
-                    mappings.iter().any(|it| it.range.contains(&from.start) && it.is_writable());
-                if is_writable { self.page_file_mappings(key, from, PAGE) } else { Ok(()) }
+                // All of it, or the program could no longer move it as one.
+                let whole = mappings.iter().find(|it| it.range.contains(&from.start) && it.is_writable());
+                whole.map_or(Ok(()), |whole| self.page_file_mappings(key, &whole.range, PAGE))
             }
             _ => Ok(()),
         }

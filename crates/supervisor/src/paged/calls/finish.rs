@@ -53,10 +53,7 @@ impl Paged {
                 }
                 self.forget_what_is_gone(held.take())?;
             }
-            (Kind::Detach(covers), _) if !covers.is_empty() => {
-                self.unmap_all(&covers)?;
-                result = 0;
-            }
+            (Kind::Detach, _) => result = 0,
             (Kind::CreateMemfd(seals), Some(descriptor)) if seals != Seals::SEAL => {
                 // It fails only if the file is closed already.
                 let _ =

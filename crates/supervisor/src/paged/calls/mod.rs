@@ -66,8 +66,8 @@ enum Kind {
         /// Holes where it is to go, which we have filled meanwhile.
         reserved: Vec<Range<u64>>,
     },
-    /// With the mappings that cover the segment.
-    Detach(Vec<Range<u64>>),
+    /// A `shmdt` of which we have done all but the first page.
+    Detach,
     CreateMemfd(Seals),
     SetStackLimit,
     Fork(Fork),

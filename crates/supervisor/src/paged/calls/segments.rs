@@ -208,18 +208,15 @@ impl Paged {
         self.map_file(job, &file, &map)
     }
 
+    /// `shmdt` knows nothing of a segment's covers. They go first, from the top, or a stack above could not grow
+    /// into a page that has gone.
     pub(super) fn plan_detach(&self, job: &Job, entry: &Registers, start: u64) -> io::Result<Plan> {
-        let mut mappings = procfs::mappings(self.agent.pid())?;
-        mappings.retain(|it| it.shared && it.range.start.wrapping_sub(it.offset) == start);
-        let covered_by = |mapping: &Mapping| job.segments.borrow().covered_by(mapping);
-        // The lowest says which segment is meant. `shmdt` knows nothing of its covers.
-        let id = mappings.iter().find_map(|it| segment_of(it).or_else(|| covered_by(it)));
-        let covers = mappings
-            .into_iter()
-            .filter(|it| id.is_some() && covered_by(it) == id)
-            .map(|it| it.range)
-            .collect();
-        Ok(Plan::Run(Box::new(*entry), Effect { kind: Kind::Detach(covers), held: None }))
+        let covers = covers_to_detach(job, procfs::mappings(self.agent.pid())?, start);
+        if covers.is_empty() {
+            return Ok(Plan::Ignore);
+        }
+        self.unmap_all(&covers)?;
+        Ok(Plan::Run(Box::new(*entry), Effect { kind: Kind::Detach, held: None }))
     }
 
     /// `remap_file_pages` could ask either half of a segment for a page that the other holds.
@@ -231,6 +228,23 @@ impl Paged {
                 .any(|it| overlap(&it.range, range).is_some() && is_segment(it));
         Ok(if has_segment { refuse(EINVAL) } else { Plan::Ignore })
     }
+}
+
+/// What the kernel would unmap if they were its own, highest first. See shmdt(2).
+fn covers_to_detach(job: &Job, mut mappings: Vec<Mapping>, start: u64) -> Vec<Range<u64>> {
+    let segments = job.segments.borrow();
+    mappings.retain(|it| it.shared && it.range.start.wrapping_sub(it.offset) == start);
+    let mut parts =
+        mappings.iter().filter_map(|it| Some((it, segment_of(it).or_else(|| segments.covered_by(it))?)));
+    // The lowest says which segment is meant. Only that one may have been grown beyond the segment's end.
+    let Some((lowest, id)) = parts.next() else { return Vec::new() };
+    let is_lowest = |it: &Mapping| {
+        it == lowest || (it.offset, it.protection) == (PAGE, lowest.protection) && lowest.offset == 0
+    };
+    let goes = |it: &&Mapping| {
+        segments.covered_by(it) == Some(id) && (is_lowest(it) || it.range.end - start <= segments.bytes(id))
+    };
+    mappings.iter().rev().filter(goes).map(|it| it.range.clone()).collect()
 }
 
 /// The kernel shows a segment's id as its inode.
