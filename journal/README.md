@@ -53,6 +53,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 
 - [storage-design](storage-design.md): immutable chunks and replicated names, so that no synced byte is lost
 - [name-leases](name-leases.md): not asking the same question again, while staying exactly right
+- [leases-and-delegations](leases-and-delegations.md): small files without round trips, and without stale answers
 - [file-speed](file-speed.md): reading and writing through FUSE on the job's own cores
 
 ## The manager, consensus and links

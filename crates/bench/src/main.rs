@@ -8,6 +8,7 @@ mod day;
 mod differential;
 mod distant;
 mod failover;
+mod file_work;
 mod files;
 mod fuzz;
 mod grow;
@@ -68,6 +69,8 @@ enum Benchmark {
     Large(large::Options),
     /// Reading, writing, syncing and creating files, against this host's own disk and loopback
     Files(files::Options),
+    /// Imports, tar, git, pip, PostgreSQL, mapped files and spilling, against this host's own disk
+    FileWork(file_work::Options),
     #[command(hide = true, subcommand)]
     FileLoad(files::Load),
     /// Adding memory and storage nodes under load
@@ -97,6 +100,7 @@ fn main() -> ExitCode {
         Benchmark::Churn(options) => churn::run(options),
         Benchmark::Large(options) => large::run(options),
         Benchmark::Files(options) => files::run(options),
+        Benchmark::FileWork(options) => file_work::run(options),
         Benchmark::FileLoad(load) => load.run(),
         Benchmark::Grow(options) => grow::run(options),
         Benchmark::Day(options) => day::run(options),

@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use sk_file_client::JobFiles;
 use sk_protocol::compute::{Attach, WindowSize};
 use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
+use sk_protocol::storage::FileError;
 use sk_transport::AsyncLink;
 use tokio::sync::oneshot;
 
@@ -171,9 +173,10 @@ impl Attempt {
                 init = start => init?,
                 stop = self.job.stopped() => anyhow::bail!(stop.reason),
             };
+            let running = self.job.running.get().expect("it was launched");
             tokio::select! {
                 exit = init.run(&self.job, &shim) => exit,
-                never = cache::keep_reviewing(&monitor.cache, node, &shim) => match never {},
+                never = cache::keep_reviewing(&monitor.cache, node, running) => match never {},
             }
         };
         let exit = tokio::select! {
@@ -186,7 +189,12 @@ impl Attempt {
         tokio::task::spawn_blocking(move || drop(machine_files));
         // This also proves that the job did not end because its node was fenced.
         monitor.publish_files().await;
-        outcome
+        match self.job.running.get().and_then(|running| running.files.loss()) {
+            Some(error) => {
+                Outcome { report: outcome.report, ..Outcome::killed(JobState::Failed, lost_files(error)) }
+            }
+            None => outcome,
+        }
     }
 
     /// Returns once the job's first process is traced, and waits to be let go.
@@ -202,7 +210,8 @@ impl Attempt {
         drop(streams);
         init.prepare(launch).await?;
         let pid_namespace = shim.trace().await?;
-        _ = self.job.running.set(Running { shim: shim.clone(), since, pid_namespace });
+        let files = self.admit_to_files(pid_namespace);
+        _ = self.job.running.set(Running { shim: shim.clone(), since, pid_namespace, files });
         self.monitor.jobs_started.inc();
         Ok(init)
     }
@@ -246,6 +255,13 @@ impl Attempt {
         outcome
     }
 
+    fn admit_to_files(&self, pid_namespace: u64) -> JobFiles {
+        let job = Arc::downgrade(&self.job);
+        self.monitor.files.admit(pid_namespace, move |error| {
+            job.upgrade().inspect(|job| job.stop(JobState::Failed, lost_files(error)));
+        })
+    }
+
     fn listener(&self) -> impl Fn(Notice) + Send + Sync + use<> {
         // The job holds its shim, which holds this.
         let (job, membership) = (Arc::downgrade(&self.job), self.monitor.membership.clone());
@@ -269,4 +285,8 @@ impl Attempt {
             },
         }
     }
+}
+
+fn lost_files(error: FileError) -> String {
+    format!("its last changes to /rack could not be saved: {error}")
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use sk_file_client::JobFiles;
 use sk_protocol::compute::Attach;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobReport, JobState, VirtualNode};
@@ -48,11 +49,16 @@ pub struct Running {
     pub shim: Shim,
     pub since: Instant,
     pub pid_namespace: u64,
+    pub files: JobFiles,
 }
 
 impl Running {
     pub fn report(&self) -> JobReport {
-        JobReport { wall_seconds: self.since.elapsed().as_secs_f64(), ..self.shim.last_status().report }
+        JobReport {
+            wall_seconds: self.since.elapsed().as_secs_f64(),
+            file_wait_seconds: self.files.waited().as_secs_f64(),
+            ..self.shim.last_status().report
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{INodeNo, Notifier};
-use sk_fuse::PageCache;
+use sk_fuse::{CachedNames, PageCache};
 use sk_protocol::size::ByteSize;
 use sk_protocol::storage::{FileError, InodeId};
 use sk_storage_client::Session;
@@ -15,9 +15,9 @@ use tokio::sync::Semaphore;
 use crate::budget::Budget;
 use crate::data::Buffers;
 use crate::handles::Handles;
-use crate::inode::{Inode, Sharing};
+use crate::inode::{Inode, Sharing, State};
 use crate::inodes::Inodes;
-use crate::leases::LeasedNames;
+use crate::jobs::Jobs;
 use crate::scratch::ScratchFolders;
 
 pub type Result<T> = std::result::Result<T, FileError>;
@@ -35,14 +35,14 @@ pub struct Client {
     pub buffers: Arc<Buffers>,
     /// A permit is a byte.
     pub reads_in_flight: Semaphore,
-    pub lease_permits: Arc<Semaphore>,
-    pub leased_names: LeasedNames,
+    pub cached_names: CachedNames,
+    pub jobs: Jobs,
     pub page_cache: PageCache,
     pub notifiers: Arc<Notifiers>,
 }
 
 impl Client {
-    pub fn new(session: Session, bound: ByteSize, leases_max: usize) -> io::Result<Self> {
+    pub fn new(session: Session, bound: ByteSize) -> io::Result<Self> {
         let budget = Budget::within(bound);
         let inodes = Arc::new(Inodes::default());
         let notifiers = Arc::new(Notifiers::default());
@@ -63,17 +63,18 @@ impl Client {
             scratch: ScratchFolders::default(),
             buffers: Buffers::new(budget.write_buffer_bytes),
             reads_in_flight: Semaphore::new(budget.reads_in_flight_bytes as usize),
-            lease_permits: Arc::new(Semaphore::new(leases_max)),
-            leased_names: LeasedNames::default(),
+            cached_names: CachedNames::default(),
+            jobs: Jobs::default(),
             page_cache,
             notifiers,
         })
     }
 
-    pub fn record_cached(&self, id: InodeId, range: Range<u64>, with_twins: bool) {
-        self.page_cache.record(id.0, range.clone());
+    pub fn record_cached(&self, state: &State, range: Range<u64>, with_twins: bool) {
+        let id = state.attributes.inode;
+        self.page_cache.record(state.owner, id.0, range.clone());
         if with_twins {
-            self.page_cache.record(id.0 | TWIN_BIT, range);
+            self.page_cache.record(state.owner, id.0 | TWIN_BIT, range);
         }
     }
 

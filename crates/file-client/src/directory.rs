@@ -27,8 +27,7 @@ impl Cursor {
         Self { directory, page: Vec::new(), page_position: 0, next: Some(Name::new()) }
     }
 
-    /// Some entries from `position` on, or none at the end.
-    pub async fn entries_from(&mut self, client: &Client, position: u64) -> Result<&[Entry]> {
+    pub async fn seek(&mut self, client: &Client, position: u64) -> Result<()> {
         if position == 0 || position < self.page_position {
             *self = Self::new(self.directory);
         }
@@ -37,7 +36,12 @@ impl Cursor {
         {
             self.turn_page(client, after).await?;
         }
-        Ok(self.page.get((position - self.page_position) as usize..).unwrap_or_default())
+        Ok(())
+    }
+
+    /// After a `seek` to `position`: some entries from there on, or none at the end.
+    pub fn entries_from(&self, position: u64) -> &[Entry] {
+        self.page.get((position - self.page_position) as usize..).unwrap_or_default()
     }
 
     async fn turn_page(&mut self, client: &Client, after: Name) -> Result<()> {
@@ -49,7 +53,7 @@ impl Cursor {
                 (listing.parent, listing.entries, listing.more)
             }
         };
-        self.next = entries.last().filter(|_| more).map(|(name, _)| name.clone());
+        self.next = entries.last().filter(|_| more).map(|(name, ..)| name.clone());
         self.page_position += self.page.len() as u64;
         self.page.clear();
         if is_first {
@@ -60,8 +64,8 @@ impl Cursor {
                 kind: FileKind::Directory,
             }));
         }
-        let visible = entries.into_iter().filter(|(_, found)| found.inode != InodeId::SCRATCH);
-        self.page.extend(visible.map(|(name, found)| Entry { name, inode: found.inode, kind: found.kind }));
+        let visible = entries.into_iter().filter(|&(_, inode, _)| inode != InodeId::SCRATCH);
+        self.page.extend(visible.map(|(name, inode, kind)| Entry { name, inode, kind }));
         Ok(())
     }
 }

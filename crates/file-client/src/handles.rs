@@ -65,7 +65,7 @@ impl<T> Handles<T> {
 }
 
 impl Client {
-    /// Always asks the storage monitors, so that it sees the last close anywhere, and fails once fenced.
+    /// Asks the storage monitors, or a lease whose term lasts, so that it sees the last close anywhere.
     pub async fn open(self: &Arc<Self>, id: InodeId, access: OpenAccMode) -> Result<Arc<OpenFile>> {
         let inode = self.inodes.get(id)?;
         let hold = self.session.hold(id);
@@ -100,6 +100,7 @@ impl Client {
         });
         let mut state = file.inode.state.lock();
         state.open_handles += 1;
+        state.writing_handles += usize::from(access != OpenAccMode::O_RDONLY);
         if file.is_mappable() {
             if state.mappable_handles == 0 && state.has_cached_pages {
                 // Those pages have no twins.
@@ -163,6 +164,7 @@ impl Client {
     fn end_handle(file: &OpenFile) {
         let mut state = file.inode.state.lock();
         state.open_handles -= 1;
+        state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
         state.mappable_handles -= usize::from(file.is_mappable());
         if state.mappable_handles == 0 {
             state.twins.clear();
@@ -180,6 +182,9 @@ impl Client {
             }
             inode.await_releases().await;
         }
-        self.session.attributes(InodeId::ROOT).await.map(drop)
+        // A loss is for the jobs that it hits.
+        _ = self.session.flush().await;
+        self.session.downgrade_delegations();
+        self.session.confirm_alive().await
     }
 }

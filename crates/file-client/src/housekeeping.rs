@@ -27,6 +27,8 @@ pub async fn run(client: Weak<Client>) {
             client.inodes.unmark_if_settled(&inode);
         }
         client.buffers.trim();
+        client.cached_names.trim();
+        client.jobs.forget_threads();
         client.prune_inodes();
     }
 }

@@ -3,12 +3,12 @@
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
+use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, FileTime, InodeId};
 use tokio::sync::watch;
 
 use crate::data::{Layouts, Pending, Twins};
-use crate::leases::Lease;
 use crate::locks::{LockOwner, NotedLocks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +43,10 @@ pub struct State {
     /// The kernel's pages are no older than this version. `None` if they are in doubt.
     pub cached_version: Option<DataVersion>,
     pub has_cached_pages: bool,
-    pub lease: Lease,
+    /// The job that opened it last, whose cache its pages may use.
+    pub owner: Owner,
+    /// Some program here has called `fsync` on it.
+    pub was_synced: bool,
     pub layouts: Layouts,
     pub pending: Pending,
     pub written_at: Option<FileTime>,
@@ -53,6 +56,7 @@ pub struct State {
     pub losses: Losses,
     pub twins: Twins,
     pub open_handles: usize,
+    pub writing_handles: usize,
     /// Those of the handles that could back a writable shared mapping.
     pub mappable_handles: usize,
     pub lock_owners: Vec<LockOwner>,
@@ -68,6 +72,10 @@ pub struct Losses {
 }
 
 impl Losses {
+    pub fn add(&mut self, error: FileError) {
+        (self.count, self.last) = (self.count + 1, Some(error));
+    }
+
     pub fn since(&self, count: u64) -> Result<(), FileError> {
         self.last.filter(|_| self.count > count).map_or(Ok(()), Err)
     }
@@ -85,7 +93,8 @@ impl Inode {
             linked_at: asked_at,
             cached_version: Some(attributes.version),
             has_cached_pages: false,
-            lease: Lease::default(),
+            owner: Owner::default(),
+            was_synced: false,
             layouts: Layouts::default(),
             pending: Pending::default(),
             written_at: None,
@@ -94,6 +103,7 @@ impl Inode {
             losses: Losses::default(),
             twins: Twins::default(),
             open_handles: 0,
+            writing_handles: 0,
             mappable_handles: 0,
             lock_owners: Vec::new(),
         };

@@ -53,13 +53,6 @@ impl Inodes {
         current.then(|| table.remember(attributes, sharing, asked_at))
     }
 
-    /// Takes a reference like the kernel's, which `forget` gives back. Fails if the inode has left the table.
-    pub fn keep(&self, inode: &Arc<Inode>) -> bool {
-        let mut table = self.table.lock();
-        let entry = table.entries.get_mut(&inode.id).filter(|entry| Arc::ptr_eq(&entry.inode, inode));
-        entry.map(|entry| entry.kernel_references += 1).is_some()
-    }
-
     /// Calls `at_last` if the kernel has no reference left.
     pub fn forget(&self, id: InodeId, count: u64, at_last: impl FnOnce(&Inode)) {
         let mut table = self.table.lock();

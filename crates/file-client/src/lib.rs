@@ -2,7 +2,8 @@
 //!
 //! Every step of a path asks the storage monitors, unless a lease keeps the answer true. Data is cached only by
 //! the kernel, is checked against the file's version at each open and lock, and is kept within a bound. Writes
-//! gather in buffers, go out as chunks in the background, and are committed at the latest by `close` or `fsync`.
+//! gather in buffers, and go out as chunks in the background. `fsync` waits until they are committed, and so does
+//! `close` unless the file is delegated to this node.
 //! `docs/internals/file-client.md` has the whole picture.
 
 mod budget;
@@ -14,6 +15,8 @@ mod handles;
 mod housekeeping;
 mod inode;
 mod inodes;
+mod job_files;
+mod jobs;
 mod kernel;
 mod leases;
 mod locks;
@@ -35,9 +38,9 @@ use sk_storage_client::{Session, StorageClient};
 use sk_transport::Endpoint;
 
 use crate::client::Client;
+pub use crate::job_files::{CachedFiles, JobFiles};
 use crate::kernel::Volume;
-
-const LEASES_MAX: usize = 128;
+use crate::leases::Dependents;
 
 /// One session with the storage monitors, and all that is cached under it. Mount it once.
 #[derive(Clone)]
@@ -74,9 +77,13 @@ impl FileClient {
     ) -> anyhow::Result<Self> {
         let storage = StorageClient::new(endpoint, config);
         // A silent login machine is waited for far longer than a compute node, and its leases with it.
-        let leases_max = if matches!(holder, SessionHolder::Node(_)) { LEASES_MAX } else { 0 };
+        let takes_leases = matches!(holder, SessionHolder::Node(_));
         let session = Session::open(&storage, holder).await.context("cannot open the rack's files")?;
-        let client = Arc::new(Client::new(session, config.file_cache, leases_max)?);
+        let client = Arc::new(Client::new(session, config.file_cache)?);
+        if takes_leases {
+            let dependents = Box::new(Dependents(Arc::downgrade(&client)));
+            client.session.start_leasing(dependents, client.budget.unsaved_bytes as usize);
+        }
         tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
         Ok(Self(client))
     }
@@ -94,6 +101,12 @@ impl FileClient {
         Volume::mount(&self.0, InodeId::FILES, directory)
     }
 
+    /// Takes the requests from this pid namespace as one job's. `on_loss` must end the job: changes that it was
+    /// told had succeeded could not be saved.
+    pub fn admit(&self, pid_namespace: u64, on_loss: impl Fn(FileError) + Send + Sync + 'static) -> JobFiles {
+        JobFiles::new(self.0.clone(), self.0.jobs.admit(pid_namespace, Box::new(on_loss)))
+    }
+
     /// Seldom sends anything. It fails only if this client is fenced.
     pub async fn create_scratch(&self, attempt: AttemptId, user: &User) -> Result<(), FileError> {
         self.0.create_scratch(attempt, user).await
@@ -104,8 +117,8 @@ impl FileClient {
         self.0.remove_scratch(attempt).await
     }
 
-    /// On success, every file closed before the call is committed and its locks are free, and this client
-    /// was not yet fenced at some time after the call.
+    /// On success, every file closed and every name changed before the call is committed, or its job was told of
+    /// the loss. Their locks are free, and this client was not yet fenced at some time after the call.
     pub async fn publish(&self) -> Result<(), FileError> {
         self.0.publish().await
     }
@@ -134,6 +147,7 @@ impl FileClient {
         for inode in self.0.inodes.unsettled() {
             self.0.commit_all(&inode).await;
         }
+        _ = self.0.session.flush().await;
         self.0.session.close().await;
     }
 }

@@ -23,33 +23,16 @@ impl Client {
         if parent == InodeId::SCRATCH {
             return self.lookup_scratch(name).await;
         }
-        let directory = self.inodes.get(parent).ok();
-        if let Some(answer) =
-            directory.as_ref().and_then(|directory| self.lookup_under_lease(directory, name))
-        {
-            return answer;
-        }
-        let asked_at = Instant::now();
-        let found = self.lookup_at_storage(parent, name).await?;
-        if let Some(directory) = directory {
-            self.note_lookup(&directory, name, found.as_ref(), asked_at);
-        }
-        Ok(found.ok_or(FileError::NotFound)?.state.lock().visible_attributes())
-    }
-
-    async fn lookup_at_storage(&self, parent: InodeId, name: &[u8]) -> Result<Option<Arc<Inode>>> {
         let sharing = self.inodes.get(parent)?.sharing;
         loop {
             let asked_at = Instant::now();
-            let attributes = match self.session.lookup(parent, name).await {
-                Err(FileError::NotFound) => return Ok(None),
+            let attributes = self.session.lookup(parent, name).await?;
+            if attributes.inode == InodeId::SCRATCH {
                 // It has a mount of its own.
-                Ok(attributes) if attributes.inode == InodeId::SCRATCH => return Ok(None),
-                answer => answer?,
-            };
+                return Err(FileError::NotFound);
+            }
             if let Some(inode) = self.inodes.remember_if_current(attributes, sharing, asked_at) {
-                inode.learn(attributes, asked_at);
-                return Ok(Some(inode));
+                return Ok(inode.learn(attributes, asked_at));
             }
         }
     }
@@ -62,10 +45,7 @@ impl Client {
         }
         let inode = self.inodes.get(id).ok()?;
         let (attributes, asked_at) = {
-            let mut state = inode.state.lock();
-            if state.use_lease().is_some() {
-                return Some((state.visible_attributes(), ATTRIBUTE_LIFETIME));
-            }
+            let state = inode.state.lock();
             (state.visible_attributes(), state.asked_at)
         };
         let trusted = !self.inodes.renamed_since(asked_at);
@@ -155,9 +135,13 @@ impl Client {
 
     pub async fn rename(&self, from: (InodeId, Name), to: (InodeId, Name), mode: RenameMode) -> Result<()> {
         let ((parent, name), (new_parent, new_name)) = (from, to);
-        let outcome = self.change(Change::Rename { parent, name, new_parent, new_name, mode }).await;
+        let asked_at = Instant::now();
+        let outcome = self.session.change(Change::Rename { parent, name, new_parent, new_name, mode }).await;
         self.inodes.note_rename();
-        outcome
+        let moved = self.inodes.get(self.learn_change(outcome?, asked_at).inode);
+        // Many programs that save by `fsync` and `rename` never sync the directory.
+        let was_synced = moved.is_ok_and(|moved| moved.state.lock().was_synced);
+        if was_synced { self.session.flush().await } else { Ok(()) }
     }
 
     pub async fn change(&self, change: Change) -> Result<()> {

@@ -97,7 +97,7 @@ impl Tree {
         Ok(id)
     }
 
-    pub(crate) fn remove(
+    pub(crate) fn remove_name(
         &mut self,
         parent: InodeId,
         name: &[u8],
@@ -120,12 +120,16 @@ impl Tree {
     ) -> Outcome<InodeId> {
         let moving = self.find_to_change(parent, &name)?.ok_or(FileError::NotFound)?;
         let displaced = self.find_to_change(new_parent, &new_name)?;
+        // Part of a tree may lack the ancestors, so they are looked at only if a directory changes its parent.
+        let makes_loop = |moved: InodeId, into| {
+            parent != new_parent && self.inodes[&moved].is_directory() && self.is_within(into, moved)
+        };
         match (mode, displaced) {
             (RenameMode::NoReplace, Some(_)) => return Err(FileError::Exists),
             (RenameMode::Exchange, None) => return Err(FileError::NotFound),
             (_, Some(displaced)) if displaced == moving => return Ok(moving),
-            _ if self.is_within(new_parent, moving) => return Err(FileError::Invalid),
-            (RenameMode::Exchange, Some(displaced)) if self.is_within(parent, displaced) => {
+            _ if makes_loop(moving, new_parent) => return Err(FileError::Invalid),
+            (RenameMode::Exchange, Some(displaced)) if makes_loop(displaced, parent) => {
                 return Err(FileError::Invalid);
             }
             (RenameMode::Replace, Some(displaced)) => {
@@ -188,7 +192,7 @@ impl Tree {
         }
     }
 
-    fn is_within(&self, mut directory: InodeId, ancestor: InodeId) -> bool {
+    pub fn is_within(&self, mut directory: InodeId, ancestor: InodeId) -> bool {
         while directory != ancestor && directory != InodeId::ROOT {
             directory = self.inodes[&directory].directory().expect("a parent is a directory").parent;
         }

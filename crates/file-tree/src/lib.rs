@@ -1,8 +1,9 @@
 //! Inodes and their names, as a plain value.
 //!
-//! The names group replicates one [`Tree`] for the whole rack. A compute node keeps another for each job's `/tmp`.
-//! The same changes, at the same times, give both the same contents.
+//! The names group replicates one [`Tree`] for the whole rack. A compute node keeps another for each job's `/tmp`,
+//! and a part of one for its leases. The same changes, at the same times, give all the same contents.
 
+mod contents;
 mod directories;
 mod extents;
 mod inode;
@@ -20,7 +21,7 @@ use sk_protocol::storage::{
 
 pub use crate::extents::{Extents, lines_up};
 use crate::inode::MODE_BITS;
-pub use crate::inode::{Body, Inode};
+pub use crate::inode::{Body, Directory, File, Inode};
 
 type Outcome<T> = Result<T, FileError>;
 
@@ -57,8 +58,8 @@ impl Tree {
         match change {
             Change::Create { parent, name, inode } => self.create(parent, name, inode, number, now),
             Change::Link { inode, parent, name } => self.link(inode, parent, name, now),
-            Change::Unlink { parent, name } => self.remove(parent, &name, false, now),
-            Change::RemoveDirectory { parent, name } => self.remove(parent, &name, true, now),
+            Change::Unlink { parent, name } => self.remove_name(parent, &name, false, now),
+            Change::RemoveDirectory { parent, name } => self.remove_name(parent, &name, true, now),
             Change::Rename { parent, name, new_parent, new_name, mode } => {
                 self.rename((parent, name), (new_parent, new_name), mode, now)
             }
@@ -108,6 +109,16 @@ impl Tree {
         self.inodes.get_mut(&id).map(Arc::make_mut).ok_or(FileError::InodeGone)
     }
 
+    /// For a copy of part of a tree. The caller sees to it that every name leads to an inode.
+    pub fn insert(&mut self, inode: Inode) {
+        self.inodes.insert(inode.attributes.inode, Arc::new(inode));
+    }
+
+    /// Like [`Tree::insert`].
+    pub fn remove(&mut self, id: InodeId) {
+        self.inodes.remove(&id);
+    }
+
     pub fn inodes(&self) -> impl ExactSizeIterator<Item = &Inode> {
         self.inodes.iter().map(|(_, inode)| inode.as_ref())
     }
@@ -149,7 +160,7 @@ impl Tree {
         let directory = inode.directory()?;
         let mut rest = directory.entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
         let entries = (rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize))
-            .map(|(name, child)| (name.clone(), self.inodes[child].attributes))
+            .map(|(name, child)| (name.clone(), *child, self.inodes[child].attributes.kind))
             .collect();
         Ok(Listing {
             directory: inode.attributes,

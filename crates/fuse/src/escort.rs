@@ -47,7 +47,7 @@ pub fn leave() {
 impl Escort {
     /// All of this is only for speed, so a refusal is of no concern.
     fn join(&mut self) -> Option<()> {
-        let cpu = last_cpu_of(self.thread)?;
+        let cpu = crate::procfs::thread_stat(self.thread).ok()?.last_cpu;
         if self.home.is_none() {
             self.home = Some((sched_getaffinity(None).ok()?, getpriority_process(None).ok()?));
             _ = setpriority_process(None, NICE);
@@ -67,10 +67,4 @@ impl Escort {
             _ = setpriority_process(None, nice);
         }
     }
-}
-
-fn last_cpu_of(thread: u32) -> Option<usize> {
-    // proc_pid_stat(5): `processor` is the 37th field after the name.
-    let stat = std::fs::read_to_string(format!("/proc/{thread}/task/{thread}/stat")).ok()?;
-    stat.rsplit_once(") ")?.1.split(' ').nth(36)?.parse().ok()
 }

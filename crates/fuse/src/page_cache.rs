@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Owner};
 
 const EVICTION_BATCH_BYTES: u64 = 4 << 20;
 /// Dropping a page waits for its lock, which the very request that wants room may hold. So nobody waits
 /// longer than this for an eviction that makes no progress.
 const PATIENCE: Duration = Duration::from_millis(200);
 
+/// For the pages that no owner's allowance covers.
 #[derive(Clone, Copy, Debug)]
 pub struct PageCacheLimits {
     /// Eviction starts above this.
@@ -65,10 +66,36 @@ impl PageCache {
     }
 
     /// Call before answering a `read`, or a `write` that went through the kernel's cache. Never blocks.
-    pub fn record(&self, inode: u64, range: Range<u64>) {
+    pub fn record(&self, owner: Owner, inode: u64, range: Range<u64>) {
+        self.edit(|ledger| ledger.record(owner, inode, range));
+    }
+
+    /// Lets an owner have this much cached besides its share of the limits.
+    pub fn set_allowance(&self, owner: Owner, bytes: u64) {
+        self.edit(|ledger| ledger.set_allowance(owner, bytes));
+        // A waiter takes being woken for progress, and would never run out of patience.
+        if !self.is_full() {
+            self.0.evicted.notify_all();
+        }
+    }
+
+    pub fn close_account(&self, owner: Owner) {
+        self.edit(|ledger| ledger.close_account(owner));
+    }
+
+    /// An owner's pages: all of them, and at most how many the limits leave no room for.
+    pub fn usage(&self, owner: Owner) -> (u64, u64) {
+        let state = self.0.state.lock();
+        let beyond_limit =
+            (state.ledger.bytes() + state.leaving_bytes).saturating_sub(self.0.limits.limit_bytes);
+        let bytes = state.ledger.bytes_of(owner);
+        (bytes, beyond_limit.min(bytes + state.leaving_bytes))
+    }
+
+    fn edit(&self, edit: impl FnOnce(&mut Ledger)) {
         let mut state = self.0.state.lock();
-        state.ledger.record(inode, range);
-        if state.ledger.bytes() > self.0.limits.target_bytes {
+        edit(&mut state.ledger);
+        if state.ledger.uncovered_bytes() > self.0.limits.target_bytes {
             self.0.over_target.notify_one();
         }
     }
@@ -104,7 +131,7 @@ impl Drop for PageCache {
 
 impl State {
     fn bytes(&self) -> u64 {
-        self.ledger.bytes() + self.leaving_bytes
+        self.ledger.uncovered_bytes() + self.leaving_bytes
     }
 }
 
@@ -114,7 +141,7 @@ impl Shared {
         let mut state = self.state.lock();
         while !state.stopped {
             let before = state.ledger.bytes();
-            if before <= self.limits.target_bytes {
+            if state.ledger.uncovered_bytes() <= self.limits.target_bytes {
                 self.over_target.wait(&mut state);
                 continue;
             }
@@ -126,5 +153,26 @@ impl Shared {
             state.leaving_bytes = 0;
             self.evicted.notify_all();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_eviction_that_waits_for_a_request_does_not_hold_it_up_while_allowances_are_set() {
+        let (_never, stuck) = std::sync::mpsc::channel::<()>();
+        let limits = PageCacheLimits { target_bytes: 4096, limit_bytes: 4096 };
+        let cache = Arc::new(PageCache::start(limits, move |_, _| _ = stuck.recv()).unwrap());
+        cache.record(Owner::default(), 1, 0..1 << 20);
+        let for_request = cache.clone();
+        let request = std::thread::spawn(move || for_request.wait_for_room());
+        let has_returned = (0..1000).any(|_| {
+            cache.set_allowance(Owner(1), 0);
+            std::thread::sleep(PATIENCE / 20);
+            request.is_finished()
+        });
+        assert!(has_returned);
     }
 }

@@ -374,4 +374,6 @@ pub struct JobReport {
     pub fault_p99_us: u64,
     pub fault_max_us: u64,
     pub stall_seconds: f64,
+    /// The time during which one or more of its requests to `/rack` or `/tmp` were unanswered.
+    pub file_wait_seconds: f64,
 }

@@ -20,4 +20,5 @@ pub mod view;
 /// 3. Page digests are GMAC, under a key of 128 bits.
 /// 4. Jobs have scripts, tasks, terminals and more kinds of dependency.
 /// 5. Pages can be read by datagram, and encrypted bulk links leave TLS for records of their own.
-pub const VERSION: u32 = 5;
+/// 6. Leases come a directory at a time, and may be delegations.
+pub const VERSION: u32 = 6;

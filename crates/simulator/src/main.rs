@@ -12,6 +12,7 @@ mod checks;
 mod compute;
 mod consensus;
 mod faults;
+mod files;
 mod manager;
 mod memory;
 mod model;
@@ -36,7 +37,7 @@ type Tally = BTreeMap<&'static str, u64>;
 
 thread_local! {
     /// So that a broken assertion in the shipped code names its seed too.
-    static SEED: Cell<u64> = const { Cell::new(0) };
+    static SEED: Cell<(Subject, u64)> = Cell::default();
 }
 
 #[derive(Parser)]
@@ -48,14 +49,25 @@ struct Options {
     /// Run only this seed, and print what happens
     #[arg(long, conflicts_with = "seeds")]
     replay: Option<u64>,
+    /// Simulate the names group, leases and delegations instead
+    #[arg(long)]
+    files: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Subject {
+    #[default]
+    Memory,
+    Files,
 }
 
 fn main() -> ExitCode {
     let options = Options::parse();
     std::panic::set_hook(Box::new(|panic| eprintln!("{}: {panic}", how_to_replay(SEED.get()))));
+    let subject = if options.files { Subject::Files } else { Subject::Memory };
     let outcome = match options.replay {
-        Some(seed) => run_seed(seed, true),
-        None => run_seeds(options.seeds),
+        Some(seed) => run_seed(subject, seed, true),
+        None => run_seeds(subject, options.seeds),
     };
     match outcome {
         Ok(tally) => {
@@ -69,20 +81,27 @@ fn main() -> ExitCode {
     }
 }
 
-fn run_seed(seed: u64, is_traced: bool) -> Result<Tally, String> {
-    SEED.set(seed);
-    World::new(seed, is_traced).run().map_err(|violation| format!("{}: {violation}", how_to_replay(seed)))
+fn run_seed(subject: Subject, seed: u64, is_traced: bool) -> Result<Tally, String> {
+    SEED.set((subject, seed));
+    let outcome = match subject {
+        Subject::Memory => World::new(seed, is_traced).run(),
+        Subject::Files => files::World::new(seed, is_traced).run(),
+    };
+    outcome.map_err(|violation| format!("{}: {violation}", how_to_replay((subject, seed))))
 }
 
 /// Stops at the first failure.
-fn run_seeds(count: u64) -> Result<Tally, String> {
+fn run_seeds(subject: Subject, count: u64) -> Result<Tally, String> {
     let next = AtomicU64::new(0);
     let work = || {
         let mut total = Tally::new();
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < count
         {
-            add(&mut total, run_seed(seed, false).inspect_err(|_| next.store(count, Ordering::Relaxed))?);
+            add(
+                &mut total,
+                run_seed(subject, seed, false).inspect_err(|_| next.store(count, Ordering::Relaxed))?,
+            );
         }
         Ok::<_, String>(total)
     };
@@ -101,8 +120,9 @@ fn add(total: &mut Tally, more: Tally) {
     more.into_iter().for_each(|(what, count)| *total.entry(what).or_default() += count);
 }
 
-fn how_to_replay(seed: u64) -> String {
-    format!("seed {seed} failed (`cargo run --release -p sk-simulator -- --replay {seed}`)")
+fn how_to_replay((subject, seed): (Subject, u64)) -> String {
+    let files = if subject == Subject::Files { "--files " } else { "" };
+    format!("seed {seed} failed (`cargo run --release -p sk-simulator -- {files}--replay {seed}`)")
 }
 
 #[cfg(test)]
@@ -111,11 +131,18 @@ mod tests {
 
     #[test]
     fn no_sampled_fault_schedule_loses_revives_or_leaks_a_page_or_costs_a_bystander_its_jobs() {
-        run_seeds(2000).unwrap();
+        run_seeds(Subject::Memory, 2000).unwrap();
+    }
+
+    #[test]
+    fn no_sampled_fault_schedule_gives_a_stale_answer_or_saves_steps_out_of_order() {
+        run_seeds(Subject::Files, 1000).unwrap();
     }
 
     #[test]
     fn a_seed_replays_exactly() {
-        assert_eq!(run_seed(7, false), run_seed(7, false));
+        for subject in [Subject::Memory, Subject::Files] {
+            assert_eq!(run_seed(subject, 7, false), run_seed(subject, 7, false));
+        }
     }
 }

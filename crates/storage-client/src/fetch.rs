@@ -25,13 +25,17 @@ pub enum FetchError {
 impl StorageClient {
     /// Tries each of the holders once.
     pub async fn fetch(&self, chunk: &ChunkLocation, blocks: Range<u32>) -> Result<Blocks, FetchError> {
+        let map = self.map();
         let mut order = chunk.holders.clone();
+        if order.is_empty() {
+            // Its writer named it before storing it.
+            order.extend(map.ranked(chunk.id).into_iter().take(map.copies()));
+        }
         if !order.is_empty() {
             // Reads of one chunk go to one node, whose page cache then serves them.
             let first = chunk.id.sequence as usize % order.len();
             order.rotate_left(first);
         }
-        let map = self.map();
         order.sort_by_key(|&disk| self.is_shunned(disk) || map.is_down(disk));
         let hedge_after = HEDGE_AFTER + HEDGE_AFTER_PER_BLOCK * blocks.len() as u32;
         let mut untried = order.into_iter();

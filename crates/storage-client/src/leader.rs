@@ -54,7 +54,7 @@ struct Search {
 impl Search {
     fn new(request: &NamesRequest) -> Self {
         let patience = match request {
-            NamesRequest::AwaitLock { .. } | NamesRequest::Recall(_) | NamesRequest::AwaitRecall(..) => {
+            NamesRequest::AwaitLock { .. } | NamesRequest::Recall(..) | NamesRequest::AwaitRecalls(..) => {
                 LONG_POLL + ASK_OTHERS_AFTER
             }
             _ => ASK_OTHERS_AFTER,

@@ -16,7 +16,8 @@ pub(crate) struct Ledger {
 struct State {
     next_change: u64,
     changes_under_way: BTreeSet<u64>,
-    next_chunk: u64,
+    /// Of ordinary chunks, and of scratch chunks.
+    chunk_counts: [u64; 2],
     abandoned: Vec<u64>,
     held: HashMap<InodeId, u32>,
     orphans_heard: u64,
@@ -45,10 +46,10 @@ impl Ledger {
         UnderWay { ledger: self, id }
     }
 
-    pub fn new_chunk(&self) -> Uncommitted {
+    pub fn new_chunk(&self, is_scratch: bool) -> Uncommitted {
         let mut state = self.state.lock();
-        state.next_chunk += 1;
-        let id = ChunkId { session: self.session, sequence: state.next_chunk - 1 };
+        let count = &mut state.chunk_counts[usize::from(is_scratch)];
+        let id = ChunkId::new(self.session, std::mem::replace(count, *count + 1), is_scratch);
         Uncommitted { id, ledger: Mutex::new(Some(self.clone())) }
     }
 

@@ -1,7 +1,7 @@
 //! Speaks to the storage monitors, and hides their failures.
 //!
 //! [`StorageClient`] finds the names group's leader and moves chunks. A [`Session`] on top of it reads and
-//! changes files. It keeps nothing but the drafts of scratch folders. No call fails because a node did: calls
+//! changes files. It keeps the drafts of scratch folders, and what it has leased. No call fails because a node did: calls
 //! wait, and are safe to cancel. The FUSE client, the manager's fence and the storage monitors' own repair
 //! all use this crate.
 
@@ -9,7 +9,9 @@ mod client;
 mod drafts;
 mod fetch;
 mod leader;
+mod leases;
 mod ledger;
+mod prefetch;
 mod read;
 mod session;
 mod spread;
@@ -17,6 +19,7 @@ mod store;
 
 pub use client::StorageClient;
 pub use fetch::FetchError;
+pub use leases::{Attempt, Holder, LeaseUser, Loss, Route, Term};
 pub use ledger::Hold;
 pub use session::Session;
 pub use store::StoredChunk;

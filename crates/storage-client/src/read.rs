@@ -19,10 +19,23 @@ impl Session {
     /// `ChunkGone` means that the layout has changed since it was read.
     pub async fn read(&self, chunk: &ChunkLocation, bytes: Range<u32>) -> Result<Bytes, FileError> {
         assert!(bytes.start < bytes.end && bytes.end <= chunk.length);
+        if let Some(whole) = self.kept_here(chunk, bytes.end == chunk.length).await {
+            return Ok(whole.slice(bytes.start as usize..bytes.end as usize));
+        }
         let blocks = blocks_of(bytes.clone());
         let skipped = bytes.start as usize - blocks.start as usize * BLOCK_BYTES;
         let got = self.unless_ended(self.read_blocks(chunk, blocks)).await?;
         Ok(got.data.slice(skipped..skipped + bytes.len()))
+    }
+
+    async fn kept_here(&self, chunk: &ChunkLocation, is_last_read: bool) -> Option<Bytes> {
+        if chunk.id.session == self.id()
+            && let Some(unsaved) = self.leases()?.unsaved_chunk(chunk.id)
+        {
+            return Some(unsaved);
+        }
+        let prefetch = self.prefetched().lock().get(chunk.id, is_last_read)?;
+        prefetch.await
     }
 
     /// The only holder that has not denied having the chunk may be silent, while the chunk is gone or elsewhere.

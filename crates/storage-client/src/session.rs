@@ -1,18 +1,23 @@
 //! One client's operations on files.
 
-use std::sync::{Arc, Weak};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use sk_protocol::storage::{
-    Attributes, Blocks, CHUNK_BYTES_MAX, Change, Changed, Commit, CommitMode, Extent, FileError, InodeId,
-    Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space,
-    Step,
+    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, Commit, CommitMode, Extent, FileError,
+    InodeId, LEASE_TERM, Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query,
+    SessionHolder, SessionId, Space, Step,
 };
 use tokio::sync::watch;
 
 use crate::drafts::Drafts;
-use crate::ledger::Ledger;
+use crate::leases::{Leases, Term, boot_time};
+use crate::ledger::{Ledger, Uncommitted};
+use crate::prefetch::Prefetched;
 use crate::{Hold, StorageClient, StoredChunk};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
@@ -30,7 +35,8 @@ macro_rules! expect_reply {
 }
 pub(crate) use expect_reply;
 
-/// Each change is made exactly once, however often the leader changes on the way. Dropping it closes it.
+/// Each change is made exactly once, however often the leader changes on the way. Dropping it closes it,
+/// unless it takes leases.
 #[derive(Clone)]
 pub struct Session(Arc<Shared>);
 
@@ -39,6 +45,12 @@ struct Shared {
     client: StorageClient,
     ledger: Ledger,
     drafts: Drafts,
+    leases: OnceLock<Arc<Leases>>,
+    term: Mutex<Term>,
+    is_renewing: AtomicBool,
+    prefetched: Mutex<Prefetched>,
+    /// Reserved for the inodes that are made here first.
+    numbers: tokio::sync::Mutex<Range<u64>>,
     ended: watch::Sender<bool>,
 }
 
@@ -53,6 +65,11 @@ impl Session {
             client: client.clone(),
             ledger: Ledger::new(id),
             drafts: Drafts::default(),
+            leases: OnceLock::new(),
+            term: Mutex::default(),
+            is_renewing: AtomicBool::new(false),
+            prefetched: Mutex::default(),
+            numbers: Default::default(),
             ended: watch::Sender::new(false),
         };
         let session = Self(Arc::new(shared));
@@ -116,9 +133,13 @@ impl Session {
         if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
             self.0.client.expect_room();
         }
-        match self.drafts().enter(change.subject()).await {
-            Some(draft) => self.change_draft(draft, change, finish).await,
-            None => self.change_stored(change, finish).await,
+        if let Some(draft) = self.drafts().enter(change.subject()).await {
+            return self.change_draft(draft, change, finish).await;
+        }
+        let Some(leases) = self.leases() else { return self.change_stored(change, finish).await };
+        match self.change_leased(leases, &change, finish).await? {
+            Ok(outcome) => Ok(outcome),
+            Err(finish) => self.change_stored(change, finish).await,
         }
     }
 
@@ -130,7 +151,10 @@ impl Session {
         loop {
             let under_way = self.0.ledger.begin_change();
             match self.ask(NamesRequest::Change(under_way.id, change.clone())).await {
-                Err(FileError::Leased(inode)) => drop(self.ask(NamesRequest::Recall(inode)).await?),
+                Err(FileError::Leased(inode)) => {
+                    drop(under_way);
+                    self.make_way(inode).await?
+                }
                 reply => {
                     return expect_reply!(reply?, NamesReply::Changed(changed) => finish(changed));
                 }
@@ -139,8 +163,39 @@ impl Session {
     }
 
     pub(crate) async fn replay(&self, steps: Vec<Step>) -> Result<(), FileError> {
-        let under_way = self.0.ledger.begin_change();
-        self.ask(NamesRequest::Replay(under_way.id, steps)).await.map(drop)
+        self.ask_once_only(|id| NamesRequest::Replay(id, steps)).await.map(drop)
+    }
+
+    /// For a request that takes effect once, however often it is delivered.
+    pub(crate) async fn ask_once_only(
+        &self,
+        request: impl FnOnce(ChangeId) -> NamesRequest,
+    ) -> Result<NamesReply, FileError> {
+        let (under_way, sent_at) = (self.0.ledger.begin_change(), boot_time());
+        self.ask(request(under_way.id)).await.inspect(|_| self.0.term.lock().renew(sent_at))
+    }
+
+    pub(crate) async fn next_number(&self) -> Result<InodeId, FileError> {
+        let mut numbers = self.0.numbers.lock().await;
+        loop {
+            if let Some(number) = numbers.next() {
+                return Ok(InodeId(number));
+            }
+            *numbers =
+                expect_reply!(self.ask(NamesRequest::ReserveInodes).await?, NamesReply::Inodes(new) => new)?;
+        }
+    }
+
+    pub(crate) fn leases(&self) -> Option<&Arc<Leases>> {
+        self.0.leases.get()
+    }
+
+    pub(crate) fn set_leases(&self, leases: Arc<Leases>) -> Arc<Leases> {
+        self.0.leases.get_or_init(|| leases).clone()
+    }
+
+    pub(crate) fn prefetched(&self) -> &Mutex<Prefetched> {
+        &self.0.prefetched
     }
 
     pub(crate) fn client(&self) -> &StorageClient {
@@ -155,9 +210,30 @@ impl Session {
         if *self.0.ended.borrow() { Err(FileError::SessionEnded) } else { Ok(()) }
     }
 
-    /// For an `open` whose answer we know, since it must fail on a node that is fenced and has not heard yet.
+    /// For an `open` whose answer we know. It fails on a node that is fenced, at the latest once its term is over.
     pub async fn check_not_fenced(&self) -> Result<(), FileError> {
-        self.query_stored(Query::Attributes(InodeId::ROOT)).await.map(drop)
+        if self.has_term() { Ok(()) } else { self.confirm_alive().await }
+    }
+
+    /// Succeeds only if the session was alive at some time after the call.
+    pub async fn confirm_alive(&self) -> Result<(), FileError> {
+        self.ask_query(Query::Attributes(InodeId::ROOT)).await.map(drop)
+    }
+
+    /// A term that is in use is renewed before it runs out.
+    pub(crate) fn has_term(&self) -> bool {
+        let left = self.0.term.lock().left(boot_time());
+        if left.is_zero() || self.check_alive().is_err() {
+            return false;
+        }
+        if left < LEASE_TERM / 3 * 2 && !self.0.is_renewing.swap(true, Ordering::Relaxed) {
+            let session = self.clone();
+            tokio::spawn(async move {
+                _ = session.confirm_alive().await;
+                session.0.is_renewing.store(false, Ordering::Relaxed);
+            });
+        }
+        true
     }
 
     pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes, FileError> {
@@ -196,16 +272,26 @@ impl Session {
         self.ask(NamesRequest::AwaitLock { session: self.0.id, inode, lock }).await.map(drop)
     }
 
-    /// Says whether this session's lease should be given back, as soon as it should or after a second.
-    pub async fn await_recall(&self, inode: InodeId) -> Result<bool, FileError> {
-        let reply = self.ask(NamesRequest::AwaitRecall(self.0.id, inode)).await?;
-        expect_reply!(reply, NamesReply::Recalled(recalled) => recalled)
-    }
-
     /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
     pub async fn store(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_as(self.new_chunk(false), data).await
+    }
+
+    /// Like [`Session::store`], for [a scratch file](sk_protocol::storage::ChunkId::is_scratch).
+    pub async fn store_scratch(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_as(self.new_chunk(true), data).await
+    }
+
+    pub(crate) fn new_chunk(&self, is_scratch: bool) -> Uncommitted {
+        self.0.ledger.new_chunk(is_scratch)
+    }
+
+    pub(crate) async fn store_as(
+        &self,
+        uncommitted: Uncommitted,
+        data: Bytes,
+    ) -> Result<StoredChunk, FileError> {
         assert!((1..=CHUNK_BYTES_MAX).contains(&data.len()));
-        let uncommitted = self.0.ledger.new_chunk();
         let blocks = Blocks::seal(uncommitted.id, data);
         self.unless_ended(self.0.client.store(uncommitted, blocks)).await
     }
@@ -249,7 +335,7 @@ impl Session {
     }
 
     /// Renews the receipts that lapsed because a node restarted between `store` and `commit`.
-    async fn store_again(&self, chunks: &[StoredChunk]) -> Result<(), FileError> {
+    pub(crate) async fn store_again(&self, chunks: &[StoredChunk]) -> Result<(), FileError> {
         for chunk in chunks {
             self.locate(&chunk.location()).await?;
             let map = self.0.client.map();
@@ -263,19 +349,25 @@ impl Session {
     }
 
     pub(crate) async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
-        match self.drafts().enter(query.subject()).await {
-            Some(draft) => self.query_draft(&draft, query).await,
-            None => self.query_stored(query).await,
+        match (self.drafts().enter(query.subject()).await, self.leases()) {
+            (Some(draft), _) => self.query_draft(&draft, query).await,
+            (None, Some(leases)) => self.query_leased(leases, query).await,
+            (None, None) => self.query_stored(query).await,
         }
     }
 
     pub(crate) async fn query_stored(&self, query: Query) -> Result<NamesReply, FileError> {
         loop {
-            match self.ask(NamesRequest::Query(self.0.id, query.clone())).await {
-                Err(FileError::Leased(inode)) => drop(self.ask(NamesRequest::Recall(inode)).await?),
+            match self.ask_query(query.clone()).await {
+                Err(FileError::Leased(inode)) => self.make_way(inode).await?,
                 reply => return reply,
             }
         }
+    }
+
+    pub(crate) async fn ask_query(&self, query: Query) -> Result<NamesReply, FileError> {
+        let sent_at = boot_time();
+        self.ask(NamesRequest::Query(self.0.id, query)).await.inspect(|_| self.0.term.lock().renew(sent_at))
     }
 
     pub(crate) async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {

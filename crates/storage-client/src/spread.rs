@@ -87,7 +87,7 @@ impl StorageClient {
             loop {
                 let hoped = copies.count() + attempts.len();
                 let next = match healthy.front() {
-                    Some(_) if hoped < map.copies() + hedges => healthy.pop_front(),
+                    Some(_) if hoped < map.copies_of(copies.chunk) + hedges => healthy.pop_front(),
                     None if hoped < map.durable_copies() + hedges => doubtful.pop_front(),
                     _ => None,
                 };

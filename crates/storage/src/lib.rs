@@ -13,6 +13,7 @@ mod status;
 mod store;
 mod upkeep;
 
+pub use leader::Lapses;
 pub use leader::Silences;
 pub use monitor::run;
 pub use names::{Command, Names};
@@ -20,4 +21,5 @@ pub use names::{Command, Names};
 /// Covers chunk files, packs, and the encoding of the names group's state and commands.
 ///
 /// 1: the first. 2: the names group keeps leases. 3: and the era of its sessions.
-pub const DISK_FORMAT: u32 = 3;
+/// 4: and delegations, and scratch chunks have two copies.
+pub const DISK_FORMAT: u32 = 4;

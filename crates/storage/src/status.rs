@@ -1,5 +1,6 @@
 //! Tells the manager how this node and the rack's files are doing.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use sk_consensus::Succession;
@@ -104,6 +105,7 @@ fn describe(monitor: &Monitor, standing: Option<&Standing>) -> NodeStatus {
         let figures = [
             ("inodes", names.inode_count()),
             ("leased_inodes", names.leases().count()),
+            ("names_requests", monitor.leadership.requests.load(Ordering::Relaxed)),
             ("chunks_short_of_copies", names.catalog().short_count()),
         ];
         figures.into_iter().filter(|_| group.is_leader).map(|(name, value)| (name.into(), value as u64))

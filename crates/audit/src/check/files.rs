@@ -15,6 +15,7 @@ pub fn check(record: &Record, found: &mut Findings) {
         }
     }
     check_reads(&record.files, found);
+    check_surveys(&record.files, found);
     check_counts(&record.files, found);
     if let Some(ending) = &record.ending {
         check_log(&record.files, &ending.log, found);
@@ -51,6 +52,42 @@ fn check_reads(history: &[FileRequest], found: &mut Findings) {
                     "{register:?} read as versions {oldest} to {newest}, with {saved} saved and {begun} begun"
                 ),
             );
+        }
+    }
+}
+
+/// A survey finds a state that existed, and no older than the last replacement that ended before it began, unless
+/// that one's node may have died before saving it.
+fn check_surveys(history: &[FileRequest], found: &mut Findings) {
+    let mut replacements = HashMap::<u32, Vec<(u32, bool, &FileRequest)>>::new();
+    for event in history {
+        let Operation::Replace { client, version, .. } = event.operation else { continue };
+        let earlier = replacements.entry(client).or_default();
+        earlier.push((version, false, event));
+        if let Some(Answer::SavedSince(since)) = event.answer {
+            let unsure =
+                earlier.iter_mut().rev().take_while(|(version, is_kept, _)| *version >= since && !is_kept);
+            unsure.for_each(|(_, is_kept, event)| {
+                *is_kept = matches!(event.answer, Some(Answer::Closed | Answer::SavedSince(_)))
+            });
+        }
+    }
+    for survey in history {
+        let (Operation::Survey(client), &Some(Answer::Versions(second, first))) =
+            (survey.operation, &survey.answer)
+        else {
+            continue;
+        };
+        let all = replacements.get(&client).map_or(&[][..], Vec::as_slice);
+        let ended = &all[..all.partition_point(|(.., event)| event.ended < survey.began)];
+        let kept = ended.iter().rfind(|(_, is_kept, _)| *is_kept).map_or(0, |replacement| replacement.0);
+        let begun =
+            all[..all.partition_point(|(.., event)| event.began < survey.ended)].last().map_or(0, |it| it.0);
+        if !(kept <= second && second <= first && first <= begun) {
+            let evidence = format!(
+                "folder {client} had versions {first} and {second}, with {kept} closed or saved and {begun} begun"
+            );
+            found.add(Promise::SyncedData, survey.ended, evidence);
         }
     }
 }

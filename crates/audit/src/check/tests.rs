@@ -124,6 +124,19 @@ fn lost_repeated_and_late_appends_are_caught() {
 }
 
 #[test]
+fn a_folder_may_lose_only_the_last_unsynced_replacements_of_a_dead_writer() {
+    let replace = |version, answer| (Operation::Replace { client: 0, version, sync: false }, Some(answer));
+    // The writer's node died after the first version, unless its sync says otherwise.
+    for (since, second, first, expected) in
+        [(2, 0, 0, 0), (2, 0, 1, 0), (2, 1, 0, 1), (2, 1, 2, 1), (1, 0, 1, 1)]
+    {
+        let survey = (Operation::Survey(0), Some(Answer::Versions(second, first)));
+        let steps = [replace(1, Answer::Closed), survey, replace(2, Answer::SavedSince(since))];
+        assert_eq!(broken_by_files(&steps, &[]), vec![SyncedData; expected]);
+    }
+}
+
+#[test]
 fn a_lost_count_is_caught() {
     for (counts, expected) in [([1, 2], 0), ([1, 1], 1), ([2, 1], 1), ([1, 3], 1)] {
         let steps = counts.map(|count| (Operation::Count, Some(Answer::Counted(count))));

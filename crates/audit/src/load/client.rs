@@ -19,6 +19,7 @@ use crate::worker::memory::{CACHE, Round};
 
 /// Keeps the data that waits to be reclaimed well within small disks.
 const FILE_PAUSE: Duration = Duration::from_millis(2);
+const TURN_SECONDS: f64 = 6.0;
 const CHURN_PAUSE: Duration = Duration::from_millis(10);
 const BROWSE_PAUSE: Duration = Duration::from_millis(250);
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
@@ -165,12 +166,28 @@ fn finish(shared: &Shared, worker: Conversation) {
     sleep(RESTART_PAUSE);
 }
 
+/// A folder's writer and its readers take turns, long enough for each to get their leases, and overlap at the changes.
+fn in_own_folders(client: u32, version: u32, random: &mut SmallRng) -> Option<Operation> {
+    let phase = |owner: u32| (now() / TURN_SECONDS + f64::from(owner) / 4.0) % 2.0;
+    if phase(client) < 1.0 && random.random() {
+        return Some(Operation::Replace { client, version, sync: random.random_ratio(1, 8) });
+    }
+    let owner = random.random_range(0..CLIENTS);
+    let is_writers_turn = (0.05..0.95).contains(&phase(owner));
+    (!is_writers_turn || random.random_ratio(1, 200)).then_some(Operation::Survey(owner))
+}
+
 /// They overwrite neighbouring bytes of shared files, replace whole files by renaming, append to one log,
-/// and count under one lock.
+/// and count under one lock. Each also works alone in a folder for a while, which the others then read.
 fn operations(client: u32, mut random: SmallRng) -> impl Iterator<Item = Operation> {
     let mut versions = HashMap::<Register, u32>::new();
     (0..).map(move |number| {
         sleep(FILE_PAUSE);
+        if random.random_ratio(1, 4)
+            && let Some(operation) = in_own_folders(client, number + 1, &mut random)
+        {
+            return operation;
+        }
         match random.random_range(0..10) {
             0 => Operation::Count,
             1 => Operation::Append(client, number),

@@ -143,7 +143,8 @@ impl Load {
         let cold = Mount::new(rack)?;
         let folder = cold.path().join(name);
         let reader = Client::new("last".into(), Work::Files(0), Seat::Mount(folder.clone()));
-        reader.perform(&self.shared, Register::all().map(Operation::Read).chain([Operation::Count]));
+        let reads = Register::all().map(Operation::Read).chain((0..CLIENTS).map(Operation::Survey));
+        reader.perform(&self.shared, reads.chain([Operation::Count]));
         let log = files::read_log(&folder)?;
         let starts = fs::read_to_string(folder.join(batch::STARTS))?.lines().map(String::from).collect();
         fs::remove_dir_all(folder)?;

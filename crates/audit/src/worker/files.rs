@@ -15,6 +15,7 @@ pub const CLIENTS: u32 = 8;
 const LENGTHS: [usize; 4] = [8 * 13, 8 * 611, 8 * 9001, 8 * 40_001];
 const REGISTERS_PER_CLIENT: u32 = 40;
 const SCRATCH_FILES: u32 = 10;
+const REPLACED_FILES: [&str; 2] = ["first", "second"];
 const RECORD_BYTES: usize = 8 * 37;
 
 /// Bytes that one client writes and all read. The first few of each client lie side by side with the other
@@ -34,6 +35,15 @@ pub enum Operation {
     Append(u32, u32),
     /// Adds one to a number, under a lock.
     Count,
+    /// Replaces the two files of a client's own folder by this version, in order, and syncs the folder if told to.
+    /// A node that does this often gets the folder delegated.
+    Replace {
+        client: u32,
+        version: u32,
+        sync: bool,
+    },
+    /// Reads those files in the other order, and gives their versions. A node that does this often gets leases.
+    Survey(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +52,10 @@ pub enum Answer {
     /// The oldest and the newest version that some of the bytes had. Never written is version 0.
     Versions(u32, u32),
     Counted(u64),
+    /// Closed, and perhaps not durable.
+    Closed,
+    /// Synced by a process that has made every replacement since this version, so none of those can have been lost.
+    SavedSince(u32),
     Garbage(String),
     Failed(String),
 }
@@ -105,6 +119,8 @@ pub struct Worker {
     /// Shared files stay open, because `fsync` alone must be enough.
     #[arg(skip)]
     open: HashMap<PathBuf, File>,
+    #[arg(skip)]
+    first_replacement: Option<u32>,
 }
 
 impl Worker {
@@ -138,6 +154,8 @@ impl Worker {
                 log.sync_all()?;
             }
             Operation::Count => return self.count().map(Answer::Counted),
+            Operation::Replace { client, version, sync } => return self.replace(client, version, sync),
+            Operation::Survey(client) => return self.survey(client),
         }
         Ok(Answer::Saved)
     }
@@ -170,6 +188,41 @@ impl Worker {
         file.take(register.length() as u64).read_to_end(&mut bytes)?;
         bytes.resize(register.length(), 0);
         Ok(register.versions(&bytes))
+    }
+
+    fn replace(&mut self, client: u32, version: u32, sync: bool) -> io::Result<Answer> {
+        let folder = self.root.join(format!("folder-{client}"));
+        if self.first_replacement.is_none() {
+            fs::create_dir_all(&folder)?;
+        }
+        let since = *self.first_replacement.get_or_insert(version);
+        for (number, name) in (0..).zip(REPLACED_FILES) {
+            let register = Register { client, number };
+            fs::write(folder.join("next"), register.contents(version, register.length()))?;
+            fs::rename(folder.join("next"), folder.join(name))?;
+        }
+        if !sync {
+            return Ok(Answer::Closed);
+        }
+        File::open(folder)?.sync_all().map(|()| Answer::SavedSince(since))
+    }
+
+    fn survey(&self, client: u32) -> io::Result<Answer> {
+        let mut versions = [0; 2];
+        for (number, name) in REPLACED_FILES.into_iter().enumerate().rev() {
+            let register = Register { client, number: number as u32 };
+            let bytes = match fs::read(self.root.join(format!("folder-{client}/{name}"))) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                bytes => bytes?,
+            };
+            versions[number] = match register.versions(&bytes) {
+                Answer::Versions(oldest, newest) if oldest == newest && bytes.len() == register.length() => {
+                    oldest
+                }
+                other => return Ok(Answer::Garbage(format!("{name} has {} bytes: {other:?}", bytes.len()))),
+            };
+        }
+        Ok(Answer::Versions(versions[1], versions[0]))
     }
 
     /// No `fsync`: taking a lock must revalidate, and releasing it must publish.

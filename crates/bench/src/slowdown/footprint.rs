@@ -98,6 +98,9 @@ pub struct Footprint {
     pub peak_monitor_bytes: u64,
     /// The kernel's cache of the job's rack files.
     pub peak_file_bytes: u64,
+    /// File data beyond what is free counts against the job's cache.
+    #[serde(default)]
+    pub peak_job_and_file_bytes: u64,
     /// The most that the three came to at one time.
     pub peak_total_bytes: u64,
 }
@@ -110,7 +113,7 @@ impl Footprint {
         let total_limit = cache_bytes + MONITOR_ALLOWANCE + job_bytes / 200 + FILE_CACHE_LIMIT;
         let bounds = [
             ("the job", self.peak_job_bytes, cache_bytes),
-            ("the kernel's file cache", self.peak_file_bytes, FILE_CACHE_LIMIT),
+            ("the job and its files", self.peak_job_and_file_bytes, cache_bytes + FILE_CACHE_LIMIT),
             ("the compute node", self.peak_total_bytes, total_limit),
         ];
         let (what, held, limit) = bounds.into_iter().find(|(_, held, limit)| held > limit)?;
@@ -149,6 +152,7 @@ impl NodeWatch {
             self.files.values().map(|file| cached_bytes(file).expect("Linux 6.5 has cachestat")).sum();
         self.peaks.peak_monitor_bytes = self.peaks.peak_monitor_bytes.max(monitor);
         self.peaks.peak_file_bytes = self.peaks.peak_file_bytes.max(files);
+        self.peaks.peak_job_and_file_bytes = self.peaks.peak_job_and_file_bytes.max(job + files);
         self.peaks.peak_total_bytes = self.peaks.peak_total_bytes.max(job + monitor + files);
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use sk_protocol::storage::{ChunkId, Extent};
+use sk_protocol::storage::{ChunkId, CommitMode, Extent};
 
 use super::buffers::{Buffer, LARGE_BYTES, Room};
 
@@ -18,6 +18,17 @@ pub enum BatchKind {
     /// Pages from a shared mapping. Each piece is followed in the buffer by what it was before the program
     /// touched it, and only the bytes that differ are written.
     Patch,
+}
+
+impl BatchKind {
+    /// A patch's depends on what it finds.
+    pub fn commit_mode(self) -> Option<CommitMode> {
+        match self {
+            Self::Overwrite => Some(CommitMode::Overwrite),
+            Self::Append => Some(CommitMode::Append),
+            Self::Patch => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +88,10 @@ impl<Data: AsRef<[u8]>> Batch<Data> {
 
     pub fn len(&self) -> usize {
         self.data.as_ref().len()
+    }
+
+    pub fn piece_count(&self) -> usize {
+        self.pieces.len()
     }
 
     /// What the batch does to `range`, in order.

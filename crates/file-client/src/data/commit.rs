@@ -10,19 +10,29 @@ use super::batch::{Batch, BatchKind};
 use super::pending::Sealed;
 use crate::client::{Client, Result};
 use crate::handles::OpenFile;
-use crate::inode::{Inode, Losses, State};
+use crate::inode::{Inode, State};
 
 /// Keeps a commit's extents well within what the storage monitors accept.
 const BATCHES_PER_COMMIT_MAX: usize = 16;
+/// A larger batch takes longer to store than its commit does, and would hold up the steps behind it.
+const DEFERRED_BYTES_MAX: usize = 1 << 20;
+const DEFERRED_PIECES_MAX: usize = 64;
 
 impl Client {
     /// Sends the open batch on its way. One committer runs for as long as the file has sealed batches.
     pub fn seal(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
         let Some((batch, _)) = state.pending.open.take() else { return };
         let (batch, room) = batch.freeze();
+        if state.pending.sealed.is_empty()
+            && let Some(attributes) = self.commit_later(inode, &batch)
+        {
+            return state.learn_own_commit(attributes, Instant::now());
+        }
         let upload = (batch.kind != BatchKind::Patch).then(|| {
-            let (session, data) = (self.session.clone(), batch.data.clone());
-            self.runtime.spawn(async move { session.store(data).await })
+            let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
+            self.runtime.spawn(async move {
+                if is_shared { session.store(data).await } else { session.store_scratch(data).await }
+            })
         });
         if state.pending.sealed.is_empty() {
             self.runtime.spawn(self.clone().commit_sealed(inode.clone()));
@@ -31,7 +41,13 @@ impl Client {
         state.pending.sealed_count += 1;
     }
 
-    /// Returns when every write so far is committed or lost.
+    fn commit_later(&self, inode: &Inode, batch: &Batch) -> Option<Attributes> {
+        let is_small = batch.len() <= DEFERRED_BYTES_MAX && batch.piece_count() <= DEFERRED_PIECES_MAX;
+        let mode = batch.kind.commit_mode().filter(|_| is_small)?;
+        self.session.commit_later(inode.id, mode, &batch.data, |chunk| batch.extents(chunk, 0))
+    }
+
+    /// Returns when every write so far is committed or lost. Under a delegation, that is not yet durable.
     pub async fn commit_all(self: &Arc<Self>, inode: &Arc<Inode>) {
         let goal = {
             let mut state = inode.state.lock();
@@ -50,6 +66,10 @@ impl Client {
     /// As on Linux, it also reports a loss from before the handle was opened that nobody has been told of.
     pub async fn fsync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
         self.commit_all(&file.inode).await;
+        if file.inode.is_shared() {
+            file.inode.state.lock().was_synced = true;
+            self.session.flush().await?;
+        }
         let losses = &mut file.inode.state.lock().losses;
         losses.report_since(file.losses_at_open.min(losses.reported))
     }
@@ -74,10 +94,8 @@ impl Client {
     /// Commits the oldest batch, and with it those that are like it and already stored. Gives their number.
     async fn commit_oldest(&self, inode: &Inode) -> Result<usize> {
         let oldest = inode.state.lock().pending.sealed[0].batch.clone();
-        let mode = match oldest.kind {
-            BatchKind::Overwrite => CommitMode::Overwrite,
-            BatchKind::Append => CommitMode::Append,
-            BatchKind::Patch => return self.commit_patch(inode, &oldest).await.map(|()| 1),
+        let Some(mode) = oldest.kind.commit_mode() else {
+            return self.commit_patch(inode, &oldest).await.map(|()| 1);
         };
         let (mut chunks, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
         while let Some((batch, upload)) = take_upload(inode, chunks.len(), oldest.kind) {
@@ -126,7 +144,7 @@ fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
     if error != FileError::SessionEnded {
         tracing::warn!(inode = %inode.id, %error, "writes were lost; the program gets the error");
     }
-    state.losses = Losses { count: state.losses.count + 1, last: Some(error), ..state.losses };
+    state.losses.add(error);
 }
 
 impl State {

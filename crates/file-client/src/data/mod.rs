@@ -7,6 +7,7 @@ mod layouts;
 mod patch;
 mod pending;
 mod read;
+mod seek;
 mod slabs;
 mod twins;
 mod write;

@@ -47,6 +47,9 @@ impl Client {
         if inode.state.lock().pending.has_appends() {
             self.commit_all(inode).await;
         }
+        if range.start == 0 && inode.is_shared() {
+            self.session.prefetch_neighbours(inode.id);
+        }
         let _in_flight = self.reads_in_flight.acquire_many((range.end - range.start) as u32).await;
         if into_cache {
             self.wait_for_cache_room().await;
@@ -65,40 +68,10 @@ impl Client {
                 Ok(pieces) if with_twins => state.twins.fill(range.start, &pieces.concat()),
                 _ => {}
             }
-            self.record_cached(inode.id, range, with_twins);
+            self.record_cached(&state, range, with_twins);
         }
         drop(state);
         answer(contents);
-    }
-
-    /// `SEEK_DATA` and `SEEK_HOLE`. Gives `None` if there is nothing to find.
-    pub async fn seek(
-        self: &Arc<Self>,
-        inode: &Arc<Inode>,
-        mut offset: u64,
-        for_data: bool,
-    ) -> Result<Option<u64>> {
-        self.commit_all(inode).await;
-        let start = offset;
-        loop {
-            let layout = Reader::committed(&self.session, inode).layout_at(offset).await?;
-            if start >= layout.attributes.size {
-                return Ok(None);
-            }
-            for extent in layout.extents.iter().skip_while(move |extent| extent.end() <= offset) {
-                match (for_data, extent.offset > offset) {
-                    (true, _) => return Ok(Some(extent.offset.max(offset))),
-                    (false, true) => return Ok(Some(offset)),
-                    (false, false) => offset = extent.end(),
-                }
-            }
-            match for_data {
-                true if layout.complete_until == u64::MAX => return Ok(None),
-                true => offset = layout.complete_until,
-                false if offset < layout.complete_until => return Ok(Some(offset)),
-                false => {}
-            }
-        }
     }
 }
 
@@ -150,7 +123,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    async fn layout_at(&self, offset: u64) -> Result<Arc<Layout>> {
+    pub(super) async fn layout_at(&self, offset: u64) -> Result<Arc<Layout>> {
         let _turn = self.inode.fetching_layout.lock().await;
         loop {
             if let Some(layout) = self.inode.state.lock().layouts.covering(offset) {

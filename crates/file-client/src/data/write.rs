@@ -75,7 +75,7 @@ impl Client {
         let through_cache = write.source != Source::Direct;
         if through_cache {
             state.has_cached_pages = true;
-            self.record_cached(inode.id, write.offset..write.offset + data.len() as u64, with_twins);
+            self.record_cached(&state, write.offset..write.offset + data.len() as u64, with_twins);
         }
         state.losses.report_since(file.losses_at_open)?;
 

@@ -14,6 +14,7 @@ use super::{Volume, convert};
 use crate::client::{Client, Result};
 use crate::data::{Parked, Source, Write};
 use crate::handles::OpenFile;
+use crate::jobs::Visit;
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
 
@@ -42,6 +43,7 @@ impl IncomingWrite {
 impl Volume {
     pub(super) fn serve_read(
         &self,
+        visit: Visit,
         file: Arc<OpenFile>,
         range: Range<u64>,
         into_cache: bool,
@@ -57,7 +59,10 @@ impl Volume {
             Err(error) => fail(reply, error),
         };
         let client = self.client.clone();
-        self.client.runtime.spawn(async move { client.read(&file, range, into_cache, answer).await });
+        self.client.runtime.spawn(async move {
+            client.read(&file, range, into_cache, answer).await;
+            drop(visit);
+        });
     }
 
     fn run_ahead(&self, file: &OpenFile, request: Range<u64>) {
@@ -73,7 +78,7 @@ impl Volume {
 
     pub(super) fn serve_write(
         &self,
-        thread: u32,
+        visit: Visit,
         file: Arc<OpenFile>,
         incoming: IncomingWrite,
         data: &[u8],
@@ -89,7 +94,7 @@ impl Volume {
                 Ok(true) => {
                     reply.written(length);
                     let is_small = write.source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
-                    return if is_small { escort::follow(thread) } else { escort::leave() };
+                    return if is_small { escort::follow(visit.thread) } else { escort::leave() };
                 }
                 Ok(false) => {}
                 Err(error) => return fail(reply, error),
@@ -102,19 +107,20 @@ impl Volume {
                 client.notifiers.drop_attributes(&file.inode);
             }
             client.write(&file, write, &data).await?;
-            if sync { client.sync(&file).await } else { Ok(()) }
+            if sync { client.fsync(&file).await } else { Ok(()) }
         };
-        self.serve(reply, work, move |reply, ()| reply.written(length));
+        self.serve(visit, reply, work, move |reply, ()| reply.written(length));
     }
 
     pub(super) fn serve_fallocate(
         &self,
+        visit: Visit,
         file: Arc<OpenFile>,
         range: Range<u64>,
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.serve_empty(reply, async move |client| {
+        self.serve_empty(visit, reply, async move |client| {
             if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
                 client.punch(&file, range.clone()).await?;
             }

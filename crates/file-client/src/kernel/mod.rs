@@ -16,11 +16,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{
-    Errno, FileAttr, FopenFlags, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyEmpty, Request,
-    RequestId, Version,
+    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyEmpty,
+    ReplyEntry, Request, RequestId, Version,
 };
 use parking_lot::Mutex;
-use sk_fuse::{Forerunner, Mount, MountSettings, escort};
+use sk_fuse::{Forerunner, Mount, MountSettings};
 use sk_protocol::storage::{Attributes, InodeId, Lock};
 use tokio::sync::Notify;
 
@@ -28,6 +28,7 @@ use crate::client::Client;
 use crate::directory::Cursor;
 use crate::handles::{Handles, OpenFile};
 use crate::inode::{Sharing, directory};
+use crate::jobs::Visit;
 use crate::locks::LockOutcome;
 use crate::names::{ATTRIBUTE_LIFETIME, SCRATCH_LIFETIME};
 
@@ -65,6 +66,10 @@ impl Root {
 
     fn attr(self, attributes: &Attributes) -> FileAttr {
         convert::file_attr(self.number(attributes.inode), attributes)
+    }
+
+    fn answer_entry(self, reply: ReplyEntry, found: &Attributes, name_lifetime: Duration) {
+        reply.entry_with_ttls(&self.attribute_lifetime(), &name_lifetime, &self.attr(found), Generation(0));
     }
 
     fn attribute_lifetime(self) -> Duration {
@@ -117,6 +122,8 @@ impl Volume {
         config
             .add_capabilities(wanted | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS)
             .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
+        // A kernel without it sends no `syncfs`.
+        _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
         // With it, the parts of one append could arrive out of order.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         config.set_max_write(REQUEST_BYTES_MAX).expect("FUSE allows this size");
@@ -139,8 +146,19 @@ impl Volume {
         self.client.handles.get(handle.0)
     }
 
+    fn asking(&self, request: &Request) -> Visit {
+        Visit::begin(request.pid(), self.client.jobs.of_thread(request.pid()), false)
+    }
+
+    /// For a request that may leave steps unsaved, or vouches for earlier ones.
+    fn changing(&self, request: &Request) -> Visit {
+        Visit::begin(request.pid(), self.client.jobs.of_thread(request.pid()), !self.root.is_scratch())
+    }
+
     fn serve_lock(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {
-        let (thread, request) = (request.pid(), request.request_id());
+        // The wait for another program's lock is not the rack's doing.
+        let visit = if wait { Visit::begin(request.pid(), None, false) } else { self.asking(request) };
+        let request = request.request_id();
         let waiters = self.lock_waiters.clone();
         let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
@@ -148,10 +166,9 @@ impl Volume {
             waiters.lock().remove(&request);
             outcome
         };
-        self.serve(reply, work, |reply, outcome| match outcome {
+        self.serve(visit, reply, work, |reply, outcome| match outcome {
             LockOutcome::Done => reply.ok(),
             LockOutcome::Interrupted => reply.error(Errno::EINTR),
         });
-        escort::follow(thread);
     }
 }

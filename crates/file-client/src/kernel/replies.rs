@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, Generation, ReplyAttr, ReplyEmpty, ReplyEntry, ReplyStatfs};
+use fuser::{Errno, ReplyAttr, ReplyEmpty, ReplyEntry, ReplyStatfs};
 use futures::FutureExt;
 use sk_fuse::escort;
 use sk_protocol::storage::{Attributes, FileError, NAME_BYTES_MAX, Space};
 
 use super::Volume;
 use crate::client::{Client, Result};
+use crate::jobs::Visit;
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// There is no fixed number of inodes, but programs want to see some free.
@@ -53,19 +54,27 @@ impl Volume {
     /// Answers with the outcome of `work`, which moves to the runtime once it has to wait.
     pub(super) fn serve<Reply: Refuse, T, Work: Future<Output = Result<T>> + Send + 'static>(
         &self,
+        visit: Visit,
         reply: Reply,
         work: impl FnOnce(Arc<Client>) -> Work,
         answer: impl FnOnce(Reply, T) + Send + 'static,
     ) {
-        let work = work(self.client.clone());
+        if let Err(error) = visit.check() {
+            return fail(reply, error);
+        }
+        let (thread, work) = (visit.thread, work(self.client.clone()));
         let mut serving = Box::pin(async move {
-            match work.await {
+            let outcome = work.await;
+            drop(visit);
+            match outcome {
                 Ok(value) => answer(reply, value),
                 Err(error) => fail(reply, error),
             }
         });
         let _runtime = self.client.runtime.enter();
-        if serving.as_mut().now_or_never().is_none() {
+        if serving.as_mut().now_or_never().is_some() {
+            escort::follow(thread);
+        } else {
             escort::leave();
             self.client.runtime.spawn(serving);
         }
@@ -73,35 +82,33 @@ impl Volume {
 
     pub(super) fn serve_empty<Work: Future<Output = Result<()>> + Send + 'static>(
         &self,
+        visit: Visit,
         reply: ReplyEmpty,
         work: impl FnOnce(Arc<Client>) -> Work,
     ) {
-        self.serve(reply, work, |reply, ()| reply.ok());
+        self.serve(visit, reply, work, |reply, ()| reply.ok());
     }
 
     pub(super) fn serve_entry<Work: Future<Output = Result<Attributes>> + Send + 'static>(
         &self,
+        visit: Visit,
         reply: ReplyEntry,
         work: impl FnOnce(Arc<Client>) -> Work,
     ) {
         let root = self.root;
-        self.serve(reply, work, move |reply, attributes| {
-            reply.entry_with_ttls(
-                &root.attribute_lifetime(),
-                &root.name_lifetime(),
-                &root.attr(&attributes),
-                Generation(0),
-            );
+        self.serve(visit, reply, work, move |reply, found| {
+            root.answer_entry(reply, &found, root.name_lifetime())
         });
     }
 
     pub(super) fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(
         &self,
+        visit: Visit,
         reply: ReplyAttr,
         work: impl FnOnce(Arc<Client>) -> Work,
     ) {
         let root = self.root;
-        self.serve(reply, work, move |reply, attributes| {
+        self.serve(visit, reply, work, move |reply, attributes| {
             reply.attr(&root.attribute_lifetime(), &root.attr(&attributes))
         });
     }

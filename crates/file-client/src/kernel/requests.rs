@@ -7,13 +7,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::*;
-use sk_fuse::escort;
 use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode};
 
 use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
 use super::{Volume, convert};
 use crate::client::Client;
+use crate::handles::OpenFile;
 
 type Contexts<'a> = [SecurityContext<'a>];
 
@@ -28,25 +28,25 @@ impl Filesystem for Volume {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.serve_lookup(self.root.inode(parent), name, reply);
-        escort::follow(request.pid());
+        self.serve_lookup(self.asking(request), self.root.inode(parent), name, reply);
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, count: u64) {
         self.client.forget(self.root.inode(ino), count);
     }
 
-    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let inode = self.root.inode(ino);
         match self.client.recent_attributes(inode) {
             Some((attributes, lifetime)) => reply.attr(&lifetime, &self.root.attr(&attributes)),
-            None => self.serve_attr(reply, async move |client| client.attributes(inode).await),
+            None => self
+                .serve_attr(self.asking(request), reply, async move |client| client.attributes(inode).await),
         }
     }
 
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         changes: SetAttr,
         _: Option<FileHandle>,
@@ -54,18 +54,20 @@ impl Filesystem for Volume {
         reply: ReplyAttr,
     ) {
         let (inode, changes) = (self.root.inode(ino), convert::attribute_changes(changes));
-        self.serve_attr(reply, async move |client| client.set_attributes(inode, changes).await);
+        self.serve_attr(self.changing(request), reply, async move |client| {
+            client.set_attributes(inode, changes).await
+        });
     }
 
-    fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
+    fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
         let inode = self.root.inode(ino);
         let work = async move |client: Arc<Client>| client.session.read_link(inode).await;
-        self.serve(reply, work, |reply, target| reply.data(&target));
+        self.serve(self.asking(request), reply, work, |reply, target| reply.data(&target));
     }
 
     fn mknod(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         kind: FileType,
@@ -77,12 +79,12 @@ impl Filesystem for Volume {
         reply: ReplyEntry,
     ) {
         let inode = NewInode { device, ..convert::new_inode(convert::file_kind(kind), mode, owner) };
-        self.serve_make(parent, name, inode, reply);
+        self.serve_make(self.changing(request), parent, name, inode, reply);
     }
 
     fn mkdir(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -91,12 +93,18 @@ impl Filesystem for Volume {
         _: &Contexts,
         reply: ReplyEntry,
     ) {
-        self.serve_make(parent, name, convert::new_inode(FileKind::Directory, mode, owner), reply);
+        self.serve_make(
+            self.changing(request),
+            parent,
+            name,
+            convert::new_inode(FileKind::Directory, mode, owner),
+            reply,
+        );
     }
 
     fn symlink(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         target: &Path,
@@ -105,27 +113,39 @@ impl Filesystem for Volume {
         reply: ReplyEntry,
     ) {
         let inode = NewInode::new(FileKind::Symlink, 0o777, owner.uid, owner.gid);
-        self.serve_make(parent, name, NewInode { target: convert::name(target.as_os_str()), ..inode }, reply);
+        self.serve_make(
+            self.changing(request),
+            parent,
+            name,
+            NewInode { target: convert::name(target.as_os_str()), ..inode },
+            reply,
+        );
     }
 
-    fn link(&self, _: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
-        self.serve_entry(reply, async move |client| client.link(inode, parent, name).await);
+        self.serve_entry(self.changing(request), reply, async move |client| {
+            client.link(inode, parent, name).await
+        });
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name) = (self.root.inode(parent), convert::name(name));
-        self.serve_empty(reply, async move |client| client.unlink(parent, name).await);
+        self.serve_empty(self.changing(request), reply, async move |client| {
+            client.unlink(parent, name).await
+        });
     }
 
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name) = (self.root.inode(parent), convert::name(name));
-        self.serve_empty(reply, async move |client| client.remove_directory(parent, name).await);
+        self.serve_empty(self.changing(request), reply, async move |client| {
+            client.remove_directory(parent, name).await
+        });
     }
 
     fn rename(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -137,18 +157,22 @@ impl Filesystem for Volume {
         let Some(mode) = convert::rename_mode(flags) else { return reply.error(Errno::EINVAL) };
         let from = (self.root.inode(parent), convert::name(name));
         let to = (self.root.inode(new_parent), convert::name(new_name));
-        self.serve_empty(reply, async move |client| client.rename(from, to, mode).await);
+        self.serve_empty(self.changing(request), reply, async move |client| {
+            client.rename(from, to, mode).await
+        });
     }
 
-    fn open(&self, _: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let (inode, open_flags) = (self.root.inode(ino), self.open_flags(flags.acc_mode()));
         let work = async move |client: Arc<Client>| client.open(inode, flags.acc_mode()).await;
-        self.serve(reply, work, move |reply, file| reply.opened(FileHandle(file.id), open_flags));
+        let visit = self.asking(request);
+        let owner = visit.owner();
+        self.serve(visit, reply, work, move |reply, file| reply.opened(handle_for(&file, owner), open_flags));
     }
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -163,8 +187,10 @@ impl Filesystem for Volume {
         let inode = convert::new_inode(FileKind::Regular, mode, owner);
         let work =
             async move |client: Arc<Client>| client.create(root.inode(parent), name, inode, flags).await;
-        self.serve(reply, work, move |reply, (attributes, file)| {
-            let (attr, handle) = (root.attr(&attributes), FileHandle(file.id));
+        let visit = self.changing(request);
+        let owner = visit.owner();
+        self.serve(visit, reply, work, move |reply, (attributes, file)| {
+            let (attr, handle) = (root.attr(&attributes), handle_for(&file, owner));
             reply.created_with_ttls(
                 &root.attribute_lifetime(),
                 &root.name_lifetime(),
@@ -178,7 +204,7 @@ impl Filesystem for Volume {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -189,7 +215,13 @@ impl Filesystem for Volume {
     ) {
         // Only reads and writes that bypass the cache say whose they are.
         let into_cache = owner.is_none();
-        self.serve_read(self.file(handle), offset..offset + u64::from(size), into_cache, reply);
+        self.serve_read(
+            self.asking(request),
+            self.file(handle),
+            offset..offset + u64::from(size),
+            into_cache,
+            reply,
+        );
     }
 
     fn write(
@@ -205,10 +237,10 @@ impl Filesystem for Volume {
         reply: ReplyWrite,
     ) {
         let incoming = IncomingWrite::new(offset, write_flags, flags, owner);
-        self.serve_write(request.pid(), self.file(handle), incoming, data, reply);
+        self.serve_write(self.changing(request), self.file(handle), incoming, data, reply);
     }
 
-    fn flush(&self, _: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
         if self.root.is_scratch() {
             // Nobody else can open the file, and the kernel keeps its locks.
             return reply.error(Errno::ENOSYS);
@@ -217,7 +249,9 @@ impl Filesystem for Volume {
         if file.access == OpenAccMode::O_RDONLY && file.inode.state.lock().lock_owners.is_empty() {
             return reply.ok();
         }
-        self.serve_empty(reply, async move |client| client.close(&file, owner.0).await);
+        self.serve_empty(self.changing(request), reply, async move |client| {
+            client.close(&file, owner.0).await
+        });
     }
 
     fn release(
@@ -234,14 +268,14 @@ impl Filesystem for Volume {
         reply.ok();
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let file = self.file(handle);
-        self.serve_empty(reply, async move |client| client.fsync(&file).await);
+        self.serve_empty(self.changing(request), reply, async move |client| client.fsync(&file).await);
     }
 
     fn fallocate(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -249,37 +283,40 @@ impl Filesystem for Volume {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.serve_fallocate(self.file(handle), offset..offset + length, mode, reply);
+        self.serve_fallocate(self.changing(request), self.file(handle), offset..offset + length, mode, reply);
     }
 
     fn lseek(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        if self.root.is_scratch() {
-            // We may not have seen the newest pages. The kernel then calls the whole file data.
-            return reply.error(Errno::ENOSYS);
-        }
         let file = self.file(handle);
         let work =
             async move |client: Arc<Client>| client.seek(&file.inode, offset, whence == Whence::Data).await;
-        self.serve(reply, work, |reply, found| match found {
+        self.serve(self.asking(request), reply, work, |reply, found| match found {
             Some(offset) => reply.offset(offset),
             None => reply.error(Errno::ENXIO),
         });
     }
 
-    fn opendir(&self, _: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.serve_opendir(self.root.inode(ino), reply);
+    fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.serve_opendir(self.asking(request), self.root.inode(ino), reply);
     }
 
-    fn readdir(&self, _: &Request, _: INodeNo, handle: FileHandle, position: u64, reply: ReplyDirectory) {
-        self.serve_readdir(handle, position, reply);
+    fn readdir(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        position: u64,
+        reply: ReplyDirectory,
+    ) {
+        self.serve_readdir(self.asking(request), handle, position, reply);
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
@@ -287,13 +324,21 @@ impl Filesystem for Volume {
         reply.ok();
     }
 
-    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.serve(reply, async |client| client.session.space().await, answer_statfs);
+    fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.serve_sync(self.changing(request), reply);
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.serve_sync(self.changing(request), reply);
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.serve(self.asking(request), reply, async |client| client.session.space().await, answer_statfs);
     }
 
     fn getlk(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         owner: LockOwner,
@@ -305,7 +350,7 @@ impl Filesystem for Volume {
         let (file, mode) = (self.file(handle), convert::lock_mode(lock_type));
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
         let work = async move |client: Arc<Client>| client.session.test_lock(file.inode.id, lock).await;
-        self.serve(reply, work, move |reply, conflict| match conflict {
+        self.serve(self.asking(request), reply, work, move |reply, conflict| match conflict {
             Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
             None => reply.locked(first, last, LockType::Unlock, 0),
         });
@@ -344,4 +389,11 @@ impl Filesystem for Volume {
         let lock = Lock { family: LockFamily::Flock, owner: owner.0, pid, mode, first: 0, last: u64::MAX };
         self.serve_lock(request, self.file(handle), lock, wait, reply);
     }
+}
+
+fn handle_for(file: &OpenFile, opener: Option<sk_fuse::Owner>) -> FileHandle {
+    if let Some(job) = opener {
+        file.inode.state.lock().owner = job;
+    }
+    FileHandle(file.id)
 }

@@ -74,11 +74,13 @@ impl Client {
         if (lock.family, lock.mode) != (LockFamily::Record, LockMode::Shared) {
             return Ok(false);
         }
-        let mut noted = file.inode.noted_locks.lock().await;
-        if file.inode.state.lock().use_lease().is_none() {
-            self.note_question(&file.inode);
+        self.session.check_not_fenced().await?;
+        let (mut noted, asked_at) = (file.inode.noted_locks.lock().await, Instant::now());
+        let Some(attributes) = self.session.leased(file.inode.id) else {
+            self.session.note_demand(file.inode.id);
             return Ok(false);
-        }
+        };
+        file.inode.learn(attributes, asked_at);
         if noted.is_crowded() {
             self.store_noted_locks(&file.inode, &mut noted).await?;
         }

@@ -32,6 +32,10 @@ impl NotedLocks {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(super) fn is_crowded(&self) -> bool {
         self.0.len() >= NOTED_MAX
     }

@@ -81,10 +81,6 @@ pub enum Change {
     },
     /// Removes a job's folder with all that is in it.
     RemoveScratch(AttemptId),
-    /// Until the lease is given back, whatever would change the inode or lock it exclusively fails with
-    /// `Leased`. Fails with `Locked` if the inode is wanted for that.
-    TakeLease(InodeId),
-    GiveBackLease(InodeId),
 }
 
 impl Change {
@@ -112,15 +108,41 @@ impl Change {
             | Self::Rewrite { inode, .. }
             | Self::Punch { inode, .. }
             | Self::Extend { inode, .. }
-            | Self::SetLock { inode, .. }
-            | Self::TakeLease(inode)
-            | Self::GiveBackLease(inode) => *inode,
+            | Self::SetLock { inode, .. } => *inode,
             Self::MakeScratch { .. } | Self::RemoveScratch(_) => InodeId::SCRATCH,
+        }
+    }
+
+    /// The inodes whose leases it conflicts with. `find` looks up a name.
+    pub fn touched(&self, find: impl Fn(InodeId, &[u8]) -> Option<InodeId>) -> Vec<InodeId> {
+        let with_child = |parent: &InodeId, name: &Name| [*parent].into_iter().chain(find(*parent, name));
+        match self {
+            Self::Link { inode, parent, .. } => vec![*parent, *inode],
+            Self::Unlink { parent, name } | Self::RemoveDirectory { parent, name } => {
+                with_child(parent, name).collect()
+            }
+            Self::Rename { parent, name, new_parent, new_name, .. } => {
+                with_child(parent, name).chain(with_child(new_parent, new_name)).collect()
+            }
+            Self::SetLock { lock, .. } if !lock.is_exclusive_record() => Vec::new(),
+            _ => vec![self.subject()],
+        }
+    }
+
+    /// Whether it may be a step of a node that holds all the touched inodes exclusively.
+    pub fn can_be_delegated(&self) -> bool {
+        match self {
+            Self::Commit(commit) => !matches!(commit.mode, CommitMode::IfUnchanged(_)),
+            Self::Rewrite { .. }
+            | Self::SetLock { .. }
+            | Self::MakeScratch { .. }
+            | Self::RemoveScratch(_) => false,
+            _ => true,
         }
     }
 }
 
-/// A change to a scratch folder that its client has made already, in a copy of its own.
+/// A change that its client has made already, in its own copy of a scratch folder or of delegated inodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     pub change: Change,

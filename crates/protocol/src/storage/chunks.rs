@@ -21,6 +21,18 @@ pub struct ChunkId {
 }
 
 impl ChunkId {
+    const SCRATCH_BIT: u64 = 1 << 63;
+
+    pub fn new(session: SessionId, number: u64, is_scratch: bool) -> Self {
+        Self { session, sequence: number | if is_scratch { Self::SCRATCH_BIT } else { 0 } }
+    }
+
+    /// A chunk of a job's `/tmp` must outlive one storage node, but not the job's own. So two nodes hold it, and
+    /// neither waits for its disk.
+    pub fn is_scratch(self) -> bool {
+        self.sequence & Self::SCRATCH_BIT != 0
+    }
+
     pub(super) fn hash(self, number: u64, bytes: &[u8]) -> u64 {
         let identity = [self.session.0, self.sequence, number].map(u64::to_le_bytes);
         XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(identity.as_flattened()), bytes)

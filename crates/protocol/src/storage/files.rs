@@ -191,7 +191,7 @@ impl Layout {
 pub struct Listing {
     pub directory: Attributes,
     pub parent: InodeId,
-    pub entries: Vec<(Name, Attributes)>,
+    pub entries: Vec<(Name, InodeId, FileKind)>,
     pub more: bool,
 }
 

@@ -32,9 +32,12 @@ pub enum NamesRequest {
         lock: Lock,
     },
     /// Asks for the inode's leases back. Answered once they are, or after a second.
-    Recall(InodeId),
-    /// From a lease's holder. Answered with `Recalled` as soon as it is, or after a second.
-    AwaitRecall(SessionId, InodeId),
+    Recall(SessionId, InodeId),
+    /// Answered with all of the session's leases that are recalled, once one is that is not among these, or after
+    /// a second.
+    AwaitRecalls(SessionId, Vec<InodeId>),
+    /// Answered with `Grants`.
+    UpdateLeases(ChangeId, LeaseUpdate),
     /// Asks for the [`DiskMap`].
     Map,
     /// From a manager. Once answered, this incarnation and all before it have no session and can get none.
@@ -62,7 +65,8 @@ pub enum NamesReply {
     Listing(Listing),
     Target(Vec<u8>),
     Conflict(Option<Lock>),
-    Recalled(bool),
+    Recalled(Vec<InodeId>),
+    Grants(Grants),
     Location(ChunkLocation, DiskMap),
     Space(Space),
     Map(DiskMap),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{NodeName, Role};
 use crate::typed_number;
 
-/// Every chunk should have this many copies, if there are as many storage nodes.
+/// Every chunk but a scratch chunk should have this many copies, if there are as many storage nodes.
 pub const COPIES: usize = 3;
 /// A commit needs this many copies on disk, if there are as many storage nodes.
 pub const DURABLE_COPIES: usize = 2;
@@ -60,6 +60,10 @@ pub struct DiskMap {
 impl DiskMap {
     pub fn copies(&self) -> usize {
         self.disks.len().clamp(1, COPIES)
+    }
+
+    pub fn copies_of(&self, chunk: super::ChunkId) -> usize {
+        if chunk.is_scratch() { self.durable_copies() } else { self.copies() }
     }
 
     pub fn durable_copies(&self) -> usize {

@@ -69,10 +69,11 @@ pub fn describe(job: &JobInfo) -> String {
     let headline = format!("job {} ({}) {}", JobName::of(job), harmless(&job.name), verdict(job));
     let Some((report, advice)) = job.report.as_ref().zip(Advice::of(job)) else { return headline };
     format!(
-        "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s\n  peak memory {}, peak cache {}\n  \
+        "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s\n  it waited for files for {:.1} s\n  peak memory {}, peak cache {}\n  \
          next time ask for --mem {} --cache {}",
         report.wall_seconds,
         report.stall_seconds,
+        report.file_wait_seconds,
         ByteSize(report.peak_memory_bytes),
         ByteSize(report.peak_cache_bytes),
         advice.mem,

@@ -1,11 +1,12 @@
 //! What the storage nodes refuse, seen by a client that speaks their protocol.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::User;
 use sk_protocol::storage::*;
-use sk_storage_client::{Session, StorageClient, StoredChunk};
+use sk_storage_client::{LeaseUser, Loss, Session, StorageClient, StoredChunk};
 use sk_testkit::{PATIENCE, Rack, wait_until};
 use sk_transport::{Authority, Endpoint, Peer};
 
@@ -25,7 +26,7 @@ pub fn client(rack: &Rack, peer: Peer) -> StorageClient {
     StorageClient::new(endpoint(rack, peer), &rack.config())
 }
 
-async fn visitor(rack: &Rack) -> Session {
+pub async fn visitor(rack: &Rack) -> Session {
     Session::open(&client(rack, Peer::Admin), SessionHolder::Visitor { description: "test".into() })
         .await
         .unwrap()
@@ -100,13 +101,55 @@ async fn compute_session(rack: &Rack) -> Session {
     Session::open(&client(rack, Peer::Node(COMPUTE.name)), SessionHolder::Node(COMPUTE)).await.unwrap()
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_fenced_node_that_has_not_heard_opens_no_new_file_in_tmp() {
+struct NoCaches;
+
+impl LeaseUser for NoCaches {
+    fn stop_using(&self, _: InodeId) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
+
+    fn lose(&self, _: &Loss, _: Instant) {}
+}
+
+async fn lease_files(session: &Session) {
+    session.start_leasing(Box::new(NoCaches), 1 << 20);
+    while session.leased(InodeId::FILES).is_none() {
+        session.list(InodeId::FILES, Vec::new(), 9).await.unwrap();
+    }
+}
+
+/// The holder's runtime stands still between its calls, so it hears of nothing, and then runs the call first.
+#[test]
+fn a_frozen_holder_answers_nothing_from_its_leases_once_another_nodes_commit_has_returned() {
+    let rack = storage_rack(3);
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (frozen, awake) = (runtime(), runtime());
+    let writer = awake.block_on(visitor(&rack));
+    let file = awake.block_on(create(&writer, InodeId::FILES));
+    let holder = frozen.block_on(compute_session(&rack));
+    frozen.block_on(lease_files(&holder));
+    assert!(holder.leased(file).is_some());
+    awake.block_on(async {
+        client(&rack, Peer::Node(NodeName::new(Role::Manager, 0))).fence(COMPUTE).await;
+        commit(&writer, file, store(&writer).await).await.unwrap();
+    });
+    let answers = frozen.block_on(async {
+        let (open, search) = tokio::join!(holder.layout(file, 0, 1), holder.lookup(InodeId::FILES, b"other"));
+        [open.err(), search.err()]
+    });
+    assert_eq!(answers, [Some(FileError::SessionEnded); 2]);
+}
+
+/// Its runtime has one thread, so the session hears of nothing while that sleeps.
+#[tokio::test]
+async fn a_fenced_node_that_has_not_heard_opens_no_new_file_in_tmp_after_its_term() {
     let rack = storage_rack(3);
     let manager = client(&rack, Peer::Node(NodeName::new(Role::Manager, 0)));
     let session = compute_session(&rack).await;
     let scratch = make_scratch(&session, 1).await;
+    session.check_not_fenced().await.unwrap();
     manager.fence(COMPUTE).await;
+    std::thread::sleep(LEASE_TERM);
     let opened = session.create(scratch, "file".into(), NewInode::new(FileKind::Regular, 0o644, 0, 0)).await;
     assert_eq!(opened.err(), Some(FileError::SessionEnded));
 }
@@ -214,7 +257,7 @@ async fn a_silent_nodes_lease_holds_writers_up_until_its_session_is_ended_for_th
     rack.reconfigure(|config| config.grace_seconds = 7);
     let compute = client(&rack, Peer::Node(COMPUTE.name));
     let holder = Session::open(&compute, SessionHolder::Node(COMPUTE)).await.unwrap();
-    holder.change(Change::TakeLease(InodeId::FILES)).await.unwrap();
+    lease_files(&holder).await;
     holder.abort();
     tokio::time::timeout(PATIENCE, create(&visitor(&rack).await, InodeId::FILES)).await.unwrap();
     let late_question = compute.ask(NamesRequest::Query(holder.id(), Query::Space)).await;

@@ -8,15 +8,13 @@
 mod draft;
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{
-    AttributeChanges, Change, Changed, DataVersion, FileError, InodeId, Layout, NamesReply, NamesRequest,
-    Query,
+    AttributeChanges, Change, Changed, DataVersion, FileError, InodeId, Layout, NamesReply, Query,
 };
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
@@ -34,7 +32,6 @@ type Result<T> = std::result::Result<T, FileError>;
 #[derive(Default)]
 pub(crate) struct Drafts {
     by_inode: Mutex<HashMap<InodeId, Arc<Folder>>>,
-    numbers: tokio::sync::Mutex<Range<u64>>,
     tree_bytes: AtomicUsize,
 }
 
@@ -224,16 +221,5 @@ impl Session {
     fn check_usable(&self, folder: &Folder) -> Result<()> {
         self.check_alive()?;
         if folder.draft.lock().is_refused { Err(FileError::Unreadable) } else { Ok(()) }
-    }
-
-    async fn next_number(&self) -> Result<InodeId> {
-        let mut numbers = self.drafts().numbers.lock().await;
-        loop {
-            if let Some(number) = numbers.next() {
-                return Ok(InodeId(number));
-            }
-            *numbers =
-                expect_reply!(self.ask(NamesRequest::ReserveInodes).await?, NamesReply::Inodes(new) => new)?;
-        }
     }
 }

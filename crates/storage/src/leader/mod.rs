@@ -2,6 +2,7 @@
 //! whatever must be true of a step is checked when its command is applied.
 
 mod backlog;
+mod leases;
 mod members;
 mod repair;
 mod sessions;
@@ -11,12 +12,14 @@ mod trash;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use parking_lot::Mutex;
 use sk_protocol::storage::{SessionHeartbeat, SessionId};
 use tokio::sync::watch;
 
 use self::backlog::Backlog;
+pub use self::leases::Lapses;
 pub use self::members::standing;
 use self::sessions::LastHeard;
 pub use self::silence::Silences;
@@ -32,6 +35,8 @@ pub struct Leadership {
     backlog: Mutex<Backlog>,
     /// Wakes the holders of leases, who are too many to wake for every command.
     pub recalls: watch::Sender<()>,
+    /// Questions, changes and updates of leases, since this process started.
+    pub requests: AtomicUsize,
 }
 
 impl Leadership {
@@ -50,6 +55,7 @@ pub async fn run(monitor: Arc<Monitor>) {
             let monitor = &monitor;
             tokio::join!(
                 sessions::run(monitor),
+                leases::run(monitor),
                 members::run(monitor),
                 repair::run(monitor),
                 backlog::run(monitor),

@@ -92,7 +92,7 @@ impl Repair<'_> {
                         .into_iter()
                         .filter(|disk| !chunk.holders.contains(disk))
                         .filter(|&disk| self.can_take_copies(disk))
-                        .take(map.copies().saturating_sub(copies))
+                        .take(map.copies_of(chunk.id).saturating_sub(copies))
                         .collect()
                 };
                 let failed = self.copy(&page, targets).await;
@@ -124,8 +124,9 @@ impl Repair<'_> {
         let (page, more) = self.catalog(|catalog| page_of(catalog.chunks_after(after), &map));
         (self.rebalancing.is_under_way, self.rebalancing.after) = (more, page.last().map(|chunk| chunk.id));
 
-        let best =
-            |chunk: &ChunkLocation| map.ranked(chunk.id).into_iter().take(map.copies()).collect::<Vec<_>>();
+        let best = |chunk: &ChunkLocation| {
+            map.ranked(chunk.id).into_iter().take(map.copies_of(chunk.id)).collect::<Vec<_>>()
+        };
         let targets = |chunk: &ChunkLocation| {
             best(chunk)
                 .into_iter()

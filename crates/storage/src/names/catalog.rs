@@ -113,7 +113,7 @@ impl Catalog {
             |other: &&Disk| **other != disk && is_up(&self.map, **other) && self.records[other].checked;
         self.chunks
             .get(&id)
-            .is_some_and(|chunk| chunk.holders.iter().filter(counts).count() >= self.map.copies())
+            .is_some_and(|chunk| chunk.holders.iter().filter(counts).count() >= self.map.copies_of(id))
     }
 
     pub(super) fn is_durable(&self, chunk: &NewChunk) -> bool {
@@ -252,7 +252,7 @@ impl Catalog {
         self.losses += 1;
         self.short = Default::default();
         for (&id, chunk) in &self.chunks {
-            if let Some(copies) = copies_if_short(&self.map, &chunk.holders) {
+            if let Some(copies) = copies_if_short(&self.map, id, &chunk.holders) {
                 self.short[copies].insert(id);
             }
         }
@@ -269,7 +269,7 @@ impl Catalog {
         for &disk in &chunk.holders {
             self.records.entry(disk).and_modify(|record| record.held_bytes += length);
         }
-        if let Some(copies) = copies_if_short(&self.map, &chunk.holders) {
+        if let Some(copies) = copies_if_short(&self.map, id, &chunk.holders) {
             self.short[copies].insert(id);
         }
     }
@@ -279,8 +279,9 @@ fn is_up(map: &DiskMap, disk: Disk) -> bool {
     map.disks[&disk].state == DiskState::Up
 }
 
-fn copies_if_short(map: &DiskMap, holders: &[Disk]) -> Option<usize> {
-    Some(holders.iter().filter(|&&disk| is_up(map, disk)).count()).filter(|&copies| copies < map.copies())
+fn copies_if_short(map: &DiskMap, id: ChunkId, holders: &[Disk]) -> Option<usize> {
+    Some(holders.iter().filter(|&&disk| is_up(map, disk)).count())
+        .filter(|&copies| copies < map.copies_of(id))
 }
 
 fn from(after: Option<ChunkId>) -> (Bound<ChunkId>, Bound<ChunkId>) {

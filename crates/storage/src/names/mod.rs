@@ -3,6 +3,7 @@
 
 mod catalog;
 mod contents;
+mod lease_updates;
 mod leases;
 mod locks;
 mod queries;
@@ -17,8 +18,8 @@ use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
 use sk_protocol::ids::NodeId;
 use sk_protocol::storage::{
-    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, InodeId, Life, NamesReply,
-    Receipt, SessionHolder, SessionId, Step,
+    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, InodeId, LeaseUpdate, Life,
+    NamesReply, Receipt, SessionHolder, SessionId, Step,
 };
 
 pub use self::catalog::Catalog;
@@ -54,7 +55,10 @@ pub enum Command {
     EndSession(SessionId, FileTime),
     Fence(NodeId, FileTime),
     Change(ChangeId, Change, FileTime),
-    Recall(InodeId, FileTime),
+    Recall(SessionId, InodeId, FileTime),
+    UpdateLeases(ChangeId, LeaseUpdate, FileTime),
+    /// The session has ended, and its term has since run out.
+    EndLeases(SessionId),
     /// These chunks of a session will never be committed.
     Abandon(SessionId, Vec<u64>),
     /// No session holds the orphans with these numbers.
@@ -104,7 +108,11 @@ impl StateMachine for Names {
                 return Ok(NamesReply::Inodes(self.tree.reserve_numbers(INODES_RESERVED_AT_ONCE)));
             }
             Command::Replay(id, steps) => drop(self.once(id, |names| names.replay(id.session, steps))?),
-            Command::Recall(inode, now) => self.leases.recall(inode, now),
+            Command::Recall(session, inode, now) => self.leases.recall(inode, session, now),
+            Command::UpdateLeases(id, update, now) => {
+                self.once(id, |names| names.update_leases(id.session, update, now))?;
+            }
+            Command::EndLeases(session) => self.leases.end_lapse(session),
             Command::Abandon(session, sequences) => self.abandon(session, sequences)?,
             Command::DestroyOrphans(numbers) => {
                 numbers.into_iter().for_each(|number| self.destroy_orphan(number))
@@ -165,7 +173,10 @@ impl Names {
     fn change_once(&mut self, id: ChangeId, change: Change, now: FileTime) -> Outcome {
         self.once(id, |names| match change {
             Change::Create { .. } if names.inode_count() >= INODES_MAX => Err(FileError::NoSpace),
-            change => names.change(id.session, Step { change, number: None, at: now }),
+            change => {
+                names.check_change(id.session, &change)?;
+                names.change(id.session, Step { change, number: None, at: now })
+            }
         })
     }
 
@@ -183,7 +194,6 @@ impl Names {
 
     /// A change that fails leaves everything as it was.
     fn change(&mut self, session: SessionId, Step { change, number, at: now }: Step) -> Outcome {
-        self.check_leases(&change)?;
         let inode = match change {
             Change::Create { .. }
             | Change::Link { .. }
@@ -215,11 +225,6 @@ impl Names {
                     return Err(FileError::NotFound);
                 }
                 self.tree.change(change, None, now)?
-            }
-            Change::TakeLease(inode) => self.take_lease(session, inode, now)?,
-            Change::GiveBackLease(inode) => {
-                self.leases.give_back(inode, session);
-                inode
             }
         };
         Ok(self.tree.inode(inode)?.attributes)

@@ -17,15 +17,13 @@ const TIDY_SHARE: f64 = 0.75;
 impl Names {
     pub fn query(&self, session: SessionId, query: Query) -> Outcome<NamesReply> {
         self.sessions.get(session)?;
+        self.check_query(&query)?;
         Ok(match query {
             Query::Lookup { .. } | Query::Attributes(_) | Query::List { .. } | Query::ReadLink(_) => {
                 self.tree.query(&query)?
             }
             Query::Layout { inode, offset, limit } => NamesReply::Layout(self.layout(inode, offset, limit)?),
             Query::TestLock { inode, lock } => {
-                if lock.is_exclusive_record() {
-                    self.leases.check_free(inode)?;
-                }
                 NamesReply::Conflict(self.locks.conflict(inode, session, &lock))
             }
             Query::Locate(id) => {
@@ -43,7 +41,7 @@ impl Names {
         })
     }
 
-    fn layout(&self, id: InodeId, offset: u64, limit: u32) -> Outcome<Layout> {
+    pub(super) fn layout(&self, id: InodeId, offset: u64, limit: u32) -> Outcome<Layout> {
         let inode = self.tree.inode(id)?;
         let mut rest = inode.file()?.extents.ending_after(offset);
         let extents: Vec<_> = rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize).collect();
@@ -56,7 +54,7 @@ impl Names {
         })
     }
 
-    fn space(&self) -> Space {
+    pub(super) fn space(&self) -> Space {
         let map = self.catalog.map();
         let mut space = Space { inodes: self.inode_count() as u64, ..Space::default() };
         for (&disk, info) in map.disks.iter().filter(|(_, info)| info.state == DiskState::Up) {

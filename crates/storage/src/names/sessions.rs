@@ -156,7 +156,7 @@ impl Names {
     pub(super) fn end_session(&mut self, id: SessionId, now: FileTime) {
         let Some(session) = self.sessions.live.remove(&id) else { return };
         self.locks.forget_session(id);
-        self.leases.forget_session(id);
+        self.leases.begin_lapse(id);
         for attempt in session.scratch {
             _ = self.tree.change(Change::RemoveScratch(attempt), None, now);
         }

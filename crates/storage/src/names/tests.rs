@@ -64,6 +64,13 @@ impl Rack {
         self.names.change_once(ChangeId { session, sequence, finished_below: sequence }, change, NOW)
     }
 
+    /// Gives the lease that the session then has.
+    fn lease(&mut self, session: SessionId, inode: InodeId, mode: LeaseMode) -> Option<LeaseMode> {
+        let wants = vec![Want { inode, name: None, mode, scope: LeaseScope::Inode }];
+        self.names.update_leases(session, LeaseUpdate { wants, ..Default::default() }, NOW).unwrap();
+        self.names.leases().mode_of(inode, session)
+    }
+
     fn create(&mut self, session: SessionId, parent: InodeId, name: &str, kind: FileKind) -> InodeId {
         let inode = NewInode::new(kind, 0o644, 0, 0);
         self.change(session, Change::Create { parent, name: name.into(), inode }).unwrap().inode
@@ -316,8 +323,8 @@ proptest! {
 fn a_leased_inode_changes_only_after_every_holder_has_let_go() {
     let (mut rack, writer, file) = Rack::with_file(3);
     let [first, second] = [1, 2].map(|index| rack.open(compute(index, 1)).unwrap());
-    rack.change(first, Change::TakeLease(file)).unwrap();
-    rack.change(second, Change::TakeLease(file)).unwrap();
+    rack.lease(first, file, LeaseMode::Shared).unwrap();
+    rack.lease(second, file, LeaseMode::Shared).unwrap();
     let chunk = rack.store(writer, 10, &[0, 1]);
     let unlink = Change::Unlink { parent: InodeId::FILES, name: "file".into() };
     for change in [unlink, lock(file, LockMode::Exclusive, 0, 0), commit(file, CommitMode::Append, 0, &chunk)]
@@ -326,12 +333,16 @@ fn a_leased_inode_changes_only_after_every_holder_has_let_go() {
     }
     rack.change(writer, lock(file, LockMode::Shared, 0, 0)).unwrap();
 
-    rack.apply(Command::Recall(file, NOW));
-    rack.change(first, Change::GiveBackLease(file)).unwrap();
+    rack.apply(Command::Recall(writer, file, NOW));
+    rack.names
+        .update_leases(first, LeaseUpdate { given_back: vec![file], ..Default::default() }, NOW)
+        .unwrap();
     assert!(rack.names.leases().is_in_the_way(second) && !rack.names.leases().is_in_the_way(first));
     assert_eq!(rack.commit(file, 0, &chunk), Err(FileError::Leased(file)));
     rack.apply(Command::Fence(compute(2, 1), NOW));
-    assert_eq!(rack.change(first, Change::TakeLease(file)), Err(FileError::Locked), "the writer goes first");
+    assert_eq!(rack.commit(file, 0, &chunk), Err(FileError::Leased(file)), "its term may not be over");
+    rack.apply(Command::EndLeases(second));
+    assert_eq!(rack.lease(first, file, LeaseMode::Shared), None, "the writer goes first");
     rack.commit(file, 0, &chunk).unwrap();
 }
 
@@ -339,7 +350,20 @@ fn a_leased_inode_changes_only_after_every_holder_has_let_go() {
 fn an_exclusively_locked_file_is_not_leased() {
     let (mut rack, session, file) = Rack::with_file(3);
     rack.change(session, lock(file, LockMode::Exclusive, 5, 5)).unwrap();
-    assert_eq!(rack.change(session, Change::TakeLease(file)), Err(FileError::Locked));
+    assert_eq!(rack.lease(session, file, LeaseMode::Shared), None);
+}
+
+#[test]
+fn nobody_else_locks_a_delegated_file_and_only_its_holder_takes_steps() {
+    let (mut rack, holder, file) = Rack::with_file(3);
+    let other = rack.open(compute(1, 1)).unwrap();
+    assert_eq!(rack.lease(holder, file, LeaseMode::Exclusive), Some(LeaseMode::Exclusive));
+    assert_eq!(rack.change(other, lock(file, LockMode::Shared, 0, 0)), Err(FileError::Leased(file)));
+    rack.change(holder, lock(file, LockMode::Shared, 0, 0)).unwrap();
+    let steps = vec![Step { change: Change::Extend { inode: file, size: 1 }, number: None, at: NOW }];
+    let update = LeaseUpdate { steps, ..Default::default() };
+    assert_eq!(rack.names.update_leases(other, update.clone(), NOW), Err(FileError::NotPermitted));
+    rack.names.update_leases(holder, update, NOW).unwrap();
 }
 
 #[test]

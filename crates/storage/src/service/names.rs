@@ -1,6 +1,7 @@
 //! Turns requests to the names group into commands and linearizable reads.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use sk_consensus::GroupError;
@@ -63,6 +64,10 @@ async fn lead(monitor: &Monitor, era: u64, request: NamesRequest) -> Answer {
     if era > 0 && monitor.group.read_local(Names::era) < era {
         _ = monitor.group.propose(&Command::BeginEra(era, now)).await?;
     }
+    if matches!(request, NamesRequest::Query(..) | NamesRequest::Change(..) | NamesRequest::UpdateLeases(..))
+    {
+        monitor.leadership.requests.fetch_add(1, Ordering::Relaxed);
+    }
     let command = match request {
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
         NamesRequest::CloseSession(session) => Command::EndSession(session, now),
@@ -80,11 +85,13 @@ async fn lead(monitor: &Monitor, era: u64, request: NamesRequest) -> Answer {
         NamesRequest::AwaitLock { session, inode, lock } => {
             return await_lock(monitor, session, inode, lock).await;
         }
-        NamesRequest::Recall(inode) => return recall(monitor, inode).await,
-        NamesRequest::AwaitRecall(session, inode) => {
-            let recalls = monitor.leadership.recalls.subscribe();
-            let recalled = long_poll(monitor, recalls, |names| !names.leases().may_keep(inode, session));
-            return Ok(Ok(NamesReply::Recalled(recalled.await)));
+        NamesRequest::Recall(session, inode) => return recall(monitor, session, inode).await,
+        NamesRequest::AwaitRecalls(session, known) => return await_recalls(monitor, session, &known).await,
+        NamesRequest::UpdateLeases(id, update) => {
+            let wants = update.wants.clone();
+            let outcome = monitor.group.propose(&Command::UpdateLeases(id, update, now)).await?;
+            let grants = |_| monitor.group.read_local(|names| names.grants(id.session, &wants));
+            return Ok(outcome.map(grants).map(NamesReply::Grants));
         }
         NamesRequest::Disk(disk, report) => return take_report(monitor, disk, report).await,
     };
@@ -117,8 +124,16 @@ async fn await_lock(monitor: &Monitor, session: SessionId, inode: InodeId, lock:
     Ok(Ok(NamesReply::Done))
 }
 
-async fn recall(monitor: &Monitor, inode: InodeId) -> Answer {
-    _ = monitor.group.propose(&Command::Recall(inode, SystemTime::now().into())).await?;
+async fn await_recalls(monitor: &Monitor, session: SessionId, known: &[InodeId]) -> Answer {
+    let has_news = |names: &Names| names.leases().recalled_from(session).any(|inode| !known.contains(&inode));
+    long_poll(monitor, monitor.leadership.recalls.subscribe(), has_news).await;
+    Ok(Ok(NamesReply::Recalled(
+        monitor.group.read_local(|names| names.leases().recalled_from(session).collect()),
+    )))
+}
+
+async fn recall(monitor: &Monitor, session: SessionId, inode: InodeId) -> Answer {
+    _ = monitor.group.propose(&Command::Recall(session, inode, SystemTime::now().into())).await?;
     monitor.leadership.recalls.send_replace(());
     long_poll(monitor, monitor.group.applied(), |names| !names.leases().is_leased(inode)).await;
     Ok(Ok(NamesReply::Done))

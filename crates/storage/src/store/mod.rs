@@ -95,7 +95,7 @@ impl ChunkStore {
         self.index.lock().chunks_after(after).take(limit).collect()
     }
 
-    /// Returns once the chunk would survive a power loss.
+    /// Returns once the chunk would survive a power loss, unless it is a scratch chunk.
     pub async fn put(&self, id: ChunkId, blocks: Blocks) -> Result<(), ChunkError> {
         let length = blocks.data.len();
         if !(1..=CHUNK_BYTES_MAX).contains(&length) || !blocks.are_intact(id, 0) {

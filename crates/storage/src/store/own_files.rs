@@ -41,6 +41,9 @@ impl OwnFiles {
         if file.metadata()?.len() > size {
             file.set_len(size)?;
         }
+        if id.is_scratch() {
+            return Ok(());
+        }
         file.sync_data()?;
         self.directory.sync_all()
     }

@@ -38,6 +38,10 @@ async fn find_missing(monitor: &Monitor) {
         && !held.is_empty()
     {
         after = held.last().copied();
+        // These were never synced, so a power loss may have left their files without their bytes.
+        for &chunk in held.iter().filter(|chunk| chunk.is_scratch()) {
+            monitor.store.vouch(chunk).await;
+        }
         held.retain(|&chunk| !monitor.store.has(chunk));
         if !held.is_empty() {
             report_lost(monitor, held).await;

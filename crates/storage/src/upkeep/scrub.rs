@@ -33,7 +33,8 @@ async fn check_every_copy(monitor: &Monitor) {
     let mut after = None;
     loop {
         let page = monitor.store.chunks_after(after, PAGE_ITEMS_MAX as usize);
-        for &chunk in page.iter().filter(|&&chunk| monitor.store.has(chunk)) {
+        // Scratch chunks are gone before they can rot, most without ever reaching the disk.
+        for &chunk in page.iter().filter(|&&chunk| !chunk.is_scratch() && monitor.store.has(chunk)) {
             let checked = monitor.store.check(chunk).await;
             if checked == Err(ChunkError::Damaged) {
                 super::report_lost(monitor, vec![chunk]).await;

@@ -1,7 +1,9 @@
 //! The bound on file data cached by a compute node, as the kernel counts it.
 
 use sk_protocol::size::{ByteSize, MIB};
-use sk_testkit::Rack;
+use sk_testkit::{Rack, wait_until};
+
+use super::Puppet;
 
 #[test]
 fn cached_file_data_stays_within_its_bound() {
@@ -11,8 +13,11 @@ fn cached_file_data_stays_within_its_bound() {
     rack.shell("", "echo warm > /rack/warm; echo warm > /tmp/warm; sync /tmp/warm");
     let idle_bytes = rack.monitor_resident_bytes("compute-0");
 
-    let mut job =
-        rack.spawn("-c 2", &["python3", "-u", "-c", include_str!("cache.py"), &(BOUND * 3 / 2).to_string()]);
+    // Such a cache has nothing to lend to files.
+    let mut job = rack.spawn(
+        "-c 2 --cache 64M",
+        &["python3", "-u", "-c", include_str!("cache.py"), &(BOUND * 3 / 2).to_string()],
+    );
     while let Some((phase, kernel_bytes)) = job.read_line().split_once(": ") {
         let kernel_bytes: u64 = kernel_bytes.parse().unwrap();
         let monitor_bytes = rack.monitor_resident_bytes("compute-0").saturating_sub(idle_bytes);
@@ -21,4 +26,46 @@ fn cached_file_data_stays_within_its_bound() {
         job.write_line("go on");
     }
     job.finish().succeeded();
+}
+
+#[test]
+fn files_use_what_a_jobs_memory_leaves_of_its_cache_and_no_more() {
+    const BOUND: u64 = 32 * MIB;
+    const FILE_BYTES: u64 = 128 * MIB;
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = ByteSize(BOUND));
+    let mut job = Puppet(rack.spawn("-D /rack --mem 1G --cache 384M", &super::PUPPET));
+    job.run(&format!(
+        "f = open('large', O_CREAT | O_WRONLY); [write(f, urandom({MIB})) for _ in range({})]",
+        FILE_BYTES / MIB
+    ));
+    job.run("close(f); f = open('large', O_RDONLY); import ctypes; counts = (ctypes.c_uint64 * 5)()");
+    let cached_bytes = |job: &mut Puppet| -> u64 {
+        job.ask("ctypes.CDLL(None).syscall(451, f, bytes(16), counts, 0); counts[0] * 4096 # cachestat")
+            .parse()
+            .unwrap()
+    };
+    wait_until("the whole file stays cached", || {
+        job.run(&format!("[len(pread(f, {MIB}, at)) for at in range(0, {FILE_BYTES}, {MIB})]"));
+        cached_bytes(&mut job) == FILE_BYTES
+    });
+    job.run("memory = b'x' * (330 << 20)");
+    wait_until("the file has made way", || cached_bytes(&mut job) <= BOUND);
+}
+
+#[test]
+fn a_jobs_report_counts_its_waits_for_files() {
+    let rack = Rack::up("");
+    let report = rack.dir().join("report.json");
+    let mut job = Puppet(rack.spawn(&format!("--report {}", report.display()), &super::PUPPET));
+    job.run("import time; time.sleep(1)");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    assert_eq!(job.ask("print('asking') or mkdir('/rack/new')"), "asking");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    storage.iter().for_each(|node| rack.resume(node));
+    job.0.finish().succeeded();
+    let report: serde_json::Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
+    let [waited, wall] = ["file_wait_seconds", "wall_seconds"].map(|name| report[name].as_f64().unwrap());
+    assert!(0.5 < waited && waited < wall - 1.0, "{waited} of {wall} s");
 }

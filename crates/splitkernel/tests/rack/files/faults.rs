@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sk_membership::ManagerClient;
 use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::storage::LEASE_TERM;
 use sk_testkit::{Rack, procfs, wait_until};
 use sk_transport::Peer;
 
@@ -120,9 +121,9 @@ fn a_fenced_node_commits_nothing_and_opens_nothing_from_its_cache() {
     assert_eq!(rack.shell("-w compute-0", "cat /rack/cached /rack/late"), "new");
 }
 
-/// Only the storage nodes are told, so the node runs on until it next hears from them.
+/// Only the storage nodes are told, and the node finds the request waiting before it can hear from them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_fenced_node_that_has_not_heard_opens_no_folder() {
+async fn a_fenced_node_that_has_not_heard_opens_no_folder_after_its_term() {
     let rack = Rack::up("--compute 3");
     let manager = client(&rack, Peer::Node(NodeName::new(Role::Manager, 0)));
     for (index, folder) in (0..).zip(["/rack", "/tmp", "/tmp/folder"]) {
@@ -131,8 +132,12 @@ async fn a_fenced_node_that_has_not_heard_opens_no_folder() {
         // Often enough for every cache and lease to have it.
         let open = format!("open('{folder}', O_DIRECTORY)");
         job.run(&format!("mkdir('/tmp/folder'); [close({open}) for _ in range(100)]"));
-        manager.fence(incarnation(&rack, name).await).await;
+        let id = incarnation(&rack, name).await;
+        rack.freeze(&name.to_string());
+        manager.fence(id).await;
         job.begin(&open);
+        tokio::time::sleep(LEASE_TERM).await;
+        rack.resume(&name.to_string());
         let ended = job.0.finish_without_closing_input();
         assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""), "{folder}");
     }

@@ -2,20 +2,48 @@
 
 use sk_testkit::{Rack, wait_until};
 
-use super::Puppet;
+use super::{Puppet, names_requests};
 
-fn leased_inodes(rack: &Rack) -> u64 {
-    let nodes = rack.json("nodes");
-    nodes.as_array().unwrap().iter().filter_map(|node| node["details"]["leased_inodes"].as_u64()).sum()
+/// Has the puppet repeat an expression until it gives its answers by itself.
+fn earn_leases(rack: &Rack, puppet: &mut Puppet, expression: &str) {
+    wait_until("leases are taken", || {
+        let before = names_requests(rack);
+        puppet.run(&format!("[{expression} for _ in range(100)]"));
+        names_requests(rack) - before < 50
+    });
 }
 
-/// Has the puppet repeat an expression until that has earned it this many new leases.
-fn earn_leases(rack: &Rack, puppet: &mut Puppet, count: u64, expression: &str) {
-    wait_until("unused leases are given back", || leased_inodes(rack) == 0);
-    wait_until("leases are taken", || {
-        puppet.run(&format!("[{expression} for _ in range(20)]"));
-        leased_inodes(rack) >= count
-    });
+#[test]
+fn small_files_are_read_in_few_requests_and_again_in_none_but_the_jobs_own() {
+    let rack = Rack::up("--compute 2");
+    let make = "cd /rack; for n in $(seq 20); do mkdir -p top/$n; for m in $(seq 50); do echo $n.$m > top/$n/$m; done; done";
+    let expected = rack.shell("-w compute-0", &format!("{make}; grep -r . top | cksum"));
+    rack.kill("compute-0");
+    for requests_max in [150, 50] {
+        let before = names_requests(&rack);
+        assert_eq!(rack.shell("-w compute-1", "cd /rack; grep -r . top | cksum"), expected);
+        let requests = names_requests(&rack) - before;
+        assert!(requests < requests_max, "{requests} requests for 1,000 files");
+    }
+}
+
+/// Their paths are used often enough for the kernel to remember all but the last step.
+#[test]
+fn a_busy_folder_that_is_swapped_on_another_node_is_seen_at_once() {
+    let (_rack, mut reader, mut writer) = Puppet::pair();
+    for round in 0..10 {
+        writer.run(&format!(
+            "[(makedirs(f'{round}/{{d}}/sub'), Path(f'{round}/{{d}}/sub/file').write_text(d)) for d in 'ab']"
+        ));
+    }
+    // Until the writer's delegations have ended, a reader would recall them, and get no lease for a while.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    for round in 0..10 {
+        let read = format!("Path('{round}/a/sub/file').read_text()");
+        reader.run(&format!("[{read} for _ in range(100)]"));
+        writer.run(&format!("rename('{round}/a', '{round}/old'); rename('{round}/b', '{round}/a')"));
+        assert_eq!(reader.ask(&read), "'b'");
+    }
 }
 
 #[test]
@@ -36,9 +64,8 @@ fn every_kind_of_change_is_seen_at_once_by_a_node_with_leases() {
     let folders = format!("map(str, range({}))", 2 * cases.len());
     writer
         .run(&format!("[(mkdir(d), Path(d, 'file').write_text('abc')) for d in {folders}]; mkdir('aside')"));
-    let ask_about_all =
-        format!("[(stat(d + '/file'), path.exists(d + '/new')) for d in {folders} for _ in range(20)]");
-    earn_leases(&rack, &mut reader, 4 * cases.len() as u64, &ask_about_all);
+    let ask_about_all = format!("[(stat(d + '/file'), path.exists(d + '/new')) for d in {folders}]");
+    earn_leases(&rack, &mut reader, &ask_about_all);
 
     for (number, (change, check)) in cases.iter().chain(&cases).enumerate() {
         // The holder's own changes must be seen too.
@@ -54,9 +81,11 @@ fn a_lease_in_a_busy_folder_answers_for_its_name_only_until_that_changes() {
     let (rack, mut reader, mut writer) = Puppet::pair();
     writer.run("mkdir('input'); Path('input/file').touch()");
     wait_until("both are leased, though their parent keeps changing", || {
-        writer.run("mkdir('output'); rmdir('output')");
-        reader.run("[stat('input/file') for _ in range(20)]");
-        leased_inodes(&rack) >= 2
+        std::fs::create_dir(rack.files().join("output")).unwrap();
+        std::fs::remove_dir(rack.files().join("output")).unwrap();
+        let before = names_requests(&rack);
+        reader.run("[stat('input/file') for _ in range(100)]");
+        names_requests(&rack) - before < 50
     });
     reader.run("stat('input/file')");
     writer.run("rename('input', 'moved'); mkdir('input')");
@@ -70,18 +99,18 @@ fn a_busy_readers_lease_changes_no_lock_and_hides_no_write() {
     reader.run("f = open('leased', O_CREAT | O_RDWR)");
     writer.run("f = open('leased', O_RDWR)");
 
-    earn_leases(&rack, &mut reader, 1, lock_and_unlock);
+    earn_leases(&rack, &mut reader, lock_and_unlock);
     reader.run("lockf(f, LOCK_SH, 10, 0); lockf(f, LOCK_UN, 5, 0)");
     assert_eq!(writer.ask("lockf(f, LOCK_EX | LOCK_NB, 5, 0)"), "None");
     assert_eq!(writer.ask("lockf(f, LOCK_EX | LOCK_NB, 1, 5)"), "EAGAIN");
     writer.run("lockf(f, LOCK_UN)");
 
-    earn_leases(&rack, &mut reader, 1, lock_and_unlock);
+    earn_leases(&rack, &mut reader, lock_and_unlock);
     reader.run("lockf(f, LOCK_SH, 3, 7)");
     let probe = "struct.unpack('hhqqi', fcntl(f, F_GETLK, struct.pack('hhqqi', F_WRLCK, 0, 0, 0, 0)))[2:4]";
     assert_eq!(writer.ask(probe), "(7, 3)");
 
-    earn_leases(&rack, &mut reader, 1, lock_and_unlock);
+    earn_leases(&rack, &mut reader, lock_and_unlock);
     reader.run("pread(f, 1, 0)");
     writer.run("pwrite(f, b'x', 0); fsync(f)");
     assert_eq!(reader.ask("lockf(f, LOCK_SH); pread(f, 1, 0)"), "b'x'");
@@ -92,13 +121,13 @@ fn a_busy_readers_lease_changes_no_lock_and_hides_no_write() {
 #[test]
 fn a_lease_outlives_the_leader_and_ends_with_its_holders_fence() {
     let (rack, mut holder, mut writer) = Puppet::pair();
-    earn_leases(&rack, &mut holder, 1, "path.exists('new')");
+    earn_leases(&rack, &mut holder, "path.exists('new')");
     ["storage-0", "storage-1", "storage-2"].iter().for_each(|node| rack.kill(node));
     rack.cli("up").succeeded();
     writer.run("mkdir('new')");
     assert_eq!(holder.ask("path.exists('new')"), "True");
 
-    earn_leases(&rack, &mut holder, 1, "path.exists('newer')");
+    earn_leases(&rack, &mut holder, "path.exists('newer')");
     rack.freeze("compute-0");
     writer.run("mkdir('newer')");
 }

@@ -1,6 +1,7 @@
 //! What programs may expect of `/rack` and `/tmp`. docs/files.md states it in words.
 
 mod cache;
+mod delegations;
 mod faults;
 mod leases;
 mod locks;
@@ -14,6 +15,25 @@ use std::process::Command;
 use sk_testkit::{Rack, Running};
 
 const PUPPET: [&str; 4] = ["python3", "-u", "-c", include_str!("puppet.py")];
+
+/// A figure of the names group's leader's.
+fn names_detail(rack: &Rack, name: &str) -> u64 {
+    let nodes = rack.json("nodes");
+    nodes.as_array().unwrap().iter().filter_map(|node| node["details"][name].as_u64()).sum()
+}
+
+/// Waits for a figure that is newer than the call: one that counts a question of our own.
+fn names_requests(rack: &Rack) -> u64 {
+    let mut figures = vec![names_detail(rack, "names_requests")];
+    sk_testkit::wait_until("the leader has reported twice", || {
+        _ = std::fs::metadata(rack.files().join("absent"));
+        figures.push(names_detail(rack, "names_requests"));
+        figures.dedup();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        figures.len() > 2
+    });
+    figures[2]
+}
 
 /// A Python job that does as it is told, so that a test can interleave the steps of two nodes.
 struct Puppet(Running);

@@ -98,6 +98,25 @@ fn sparse_files_and_programs_work_from_any_node() {
 }
 
 #[test]
+fn holes_are_whole_pages_and_hide_no_write_that_the_kernel_still_has() {
+    let rack = sk_testkit::Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    for root in ["/rack", "/tmp"] {
+        job.run(&format!("f = open('{root}/sparse', O_CREAT | O_RDWR); ftruncate(f, 9 * 4096)"));
+        job.run("pwrite(f, b'a', 4099); pwrite(f, b'b', 8200); m = mmap.mmap(f, 0); m[5 * 4096 + 7] = 1");
+        let seek = |whence, offsets| format!("[lseek(f, offset, {whence}) for offset in {offsets}]");
+        assert_eq!(job.ask(&seek("SEEK_DATA", "(0, 5000, 12288)")), "[4096, 5000, 20480]", "{root}");
+        assert_eq!(
+            job.ask(&seek("SEEK_HOLE", "(9, 4096, 20500, 30000)")),
+            "[9, 12288, 24576, 30000]",
+            "{root}"
+        );
+        assert_eq!(job.ask("lseek(f, 24576, SEEK_DATA)"), "ENXIO");
+        assert_eq!(job.ask("pwrite(f, b'c', 9 * 4096); lseek(f, 9 * 4096, SEEK_HOLE)"), "36865");
+    }
+}
+
+#[test]
 fn an_open_that_races_another_nodes_rename_or_creation_never_fails() {
     let (_rack, mut first, mut second) = Puppet::pair();
     first.run("Path('current').write_text('a')");

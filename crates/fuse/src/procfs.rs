@@ -1,0 +1,30 @@
+//! What the kernel says of a thread that has sent a request.
+
+use std::io;
+
+use rustix::io::Errno;
+
+pub struct ThreadStat {
+    pub is_runnable: bool,
+    pub user_ticks: u64,
+    pub last_cpu: usize,
+}
+
+pub fn thread_stat(thread: u32) -> io::Result<ThreadStat> {
+    let text = std::fs::read(format!("/proc/{thread}/task/{thread}/stat"))?;
+    parse(&String::from_utf8_lossy(&text)).ok_or(io::ErrorKind::InvalidData.into())
+}
+
+pub fn is_gone(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::SRCH))
+}
+
+/// proc_pid_stat(5): `state`, `utime` and `processor` are the 1st, 12th and 37th fields after the name.
+fn parse(text: &str) -> Option<ThreadStat> {
+    let fields: Vec<_> = text.rsplit_once(") ")?.1.split(' ').collect();
+    Some(ThreadStat {
+        is_runnable: *fields.first()? == "R",
+        user_ticks: fields.get(11)?.parse().ok()?,
+        last_cpu: fields.get(36)?.parse().ok()?,
+    })
+}

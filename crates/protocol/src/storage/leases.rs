@@ -1,0 +1,79 @@
+//! Leases, under which a compute node answers for inodes, and changes them, without asking.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::*;
+
+/// A holder trusts its leases for this long after sending a request that found its session alive.
+pub const LEASE_TERM: Duration = Duration::from_millis(1500);
+
+/// A directory, and a name in it.
+pub type Place = (InodeId, Name);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseMode {
+    /// Nobody changes the inode, or takes one of its names away.
+    Shared,
+    /// A delegation: the holder changes the inode, and nobody else sees it.
+    Exclusive,
+}
+
+/// How much to lease besides the inode that is asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseScope {
+    Inode,
+    /// What the directory holds. Of its subdirectories only the attributes, and never exclusively.
+    Directory,
+    /// Also what lies deeper, up to a limit.
+    Tree,
+}
+
+/// Whatever somebody else is using is left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    pub inode: InodeId,
+    /// An entry of the directory that is wanted however many others it has.
+    pub name: Option<Name>,
+    pub mode: LeaseMode,
+    pub scope: LeaseScope,
+}
+
+/// All that a holder has to say, which takes effect in this order and in one log entry. A holder has at most one
+/// under way, so neither side needs to guess what the other has seen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseUpdate {
+    /// What the holder has done under its delegations.
+    pub steps: Vec<Step>,
+    /// Attributes that the holder has shown after steps that are now lost. The real ones are made to look newer.
+    pub outdated: Vec<Attributes>,
+    /// These delegations become shared leases.
+    pub downgraded: Vec<InodeId>,
+    pub given_back: Vec<InodeId>,
+    pub wants: Vec<Want>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grants {
+    pub grants: Vec<Grant>,
+    /// A nearly full rack takes no delegated changes, so that programs get `ENOSPC` from their own calls.
+    pub has_room: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub attributes: Attributes,
+    pub mode: LeaseMode,
+    pub place: Option<Place>,
+    /// Left out if they are large, or were not asked for.
+    pub contents: Option<Contents>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contents {
+    File { extents: Vec<Extent>, chunks: Vec<ChunkLocation> },
+    Directory { parent: InodeId, entries: Vec<(Name, InodeId, FileKind)> },
+    Symlink(Vec<u8>),
+    Special,
+}

@@ -1,0 +1,80 @@
+//! Decides when a lease is worth its log entry.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use sk_protocol::storage::{InodeId, LeaseMode};
+
+/// The second question about a directory asks for its lease. A job that only writes its result makes two changes.
+const QUESTIONS_TO_EARN: u32 = 2;
+const CHANGES_TO_EARN: u32 = 3;
+/// An inode that keeps being refused or recalled is asked for ever more seldom, until it is left alone for a while.
+const BACKOFF_FACTOR: u32 = 4;
+const THRESHOLD_MAX: u32 = 256;
+const BACKOFF_MEMORY: Duration = Duration::from_secs(2);
+/// So many different directories earned leases, each this soon after the last, that something walks a tree.
+const WALK_LENGTH: u32 = 3;
+const WALK_PAUSE_MAX: Duration = Duration::from_millis(250);
+const RECORDS_MAX: usize = 4096;
+
+#[derive(Default)]
+pub struct Demand {
+    records: HashMap<(InodeId, bool), Record>,
+    walk: Option<(u32, Instant)>,
+}
+
+#[derive(Default)]
+struct Record {
+    requests: u32,
+    /// The threshold, and when the last one was met.
+    backoff: Option<(u32, Instant)>,
+}
+
+impl Demand {
+    pub fn is_walking(&self, now: Instant) -> bool {
+        self.walk.is_some_and(|(length, last)| length >= WALK_LENGTH && now - last < WALK_PAUSE_MAX)
+    }
+
+    /// A delegation has served a change, so the next need not wait out a backoff.
+    pub fn forgive(&mut self, inode: InodeId) {
+        self.records.remove(&(inode, true));
+    }
+
+    /// Counts a request that a lease would have saved, and says whether to ask for one now.
+    pub fn earns(&mut self, inode: InodeId, mode: LeaseMode, is_eager: bool, now: Instant) -> bool {
+        if self.records.len() >= RECORDS_MAX {
+            self.records.clear();
+        }
+        let is_exclusive = mode == LeaseMode::Exclusive;
+        let usual = if is_exclusive { CHANGES_TO_EARN } else { QUESTIONS_TO_EARN };
+        let first = if is_eager || self.is_walking(now) { 1 } else { usual };
+        let record = self.records.entry((inode, is_exclusive)).or_default();
+        let backoff =
+            record.backoff.filter(|(_, at)| now - *at < BACKOFF_MEMORY).map(|(threshold, _)| threshold);
+        record.requests += 1;
+        if record.requests < backoff.unwrap_or(first) {
+            return false;
+        }
+        let next = (backoff.unwrap_or(1) * BACKOFF_FACTOR).min(THRESHOLD_MAX);
+        *record = Record { requests: 0, backoff: Some((next, now)) };
+        if backoff.is_none() {
+            let walked =
+                self.walk.filter(|(_, last)| now - *last < WALK_PAUSE_MAX).map_or(0, |(length, _)| length);
+            self.walk = Some((walked + 1, now));
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_that_cannot_be_leased_costs_few_attempts() {
+        let (mut demand, now) = (Demand::default(), Instant::now());
+        let attempts = (0..1000).filter(|_| demand.earns(InodeId(9), LeaseMode::Shared, false, now)).count();
+        assert_eq!(attempts, 7);
+        assert!(!demand.is_walking(now));
+    }
+}

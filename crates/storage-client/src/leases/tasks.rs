@@ -1,0 +1,183 @@
+//! What a holder does in the background, for as long as its session lasts.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use sk_protocol::storage::{Change, FileError, Grants, InodeId, LeaseUpdate, NamesReply, NamesRequest};
+
+use super::journal::chunks_of;
+use super::{Leases, Loss, Result};
+use crate::ledger::Uncommitted;
+use crate::session::expect_reply;
+use crate::{Session, StoredChunk};
+
+/// How long steps that nobody waits for wait for company.
+const BATCHING_DELAY: Duration = Duration::from_millis(10);
+/// A delegation holds up even readers if its node fails, so it ends after one or two of these without a step.
+const TICK: Duration = Duration::from_millis(500);
+/// A lease is given back after one or two such periods without use.
+const IDLE_TICKS: u32 = 120;
+/// Directories that are recalled this soon after each other are taken for parts of one tree.
+const SERIES_PAUSE_MAX: Duration = Duration::from_millis(100);
+/// At about 1 KiB each.
+const INODES_MAX: usize = 24_000;
+
+pub(super) fn spawn(session: &Session, leases: Arc<Leases>) {
+    let session = session.clone();
+    tokio::spawn(async move {
+        let (session, leases) = (&session, &leases);
+        let tasks = async {
+            tokio::try_join!(send_updates(session, leases), follow_recalls(session, leases), age(leases))
+        };
+        _ = session.unless_ended(tasks).await;
+    });
+}
+
+async fn upload(session: Session, leases: Arc<Leases>, chunk: Uncommitted, data: Bytes) {
+    let id = chunk.id;
+    let stored = session.store_as(chunk, data).await;
+    let mut state = leases.state.lock();
+    state.holder.note_stored(id, stored.as_ref().map(drop).map_err(|error| *error));
+    state.unsaved_chunks.entry(id).and_modify(|unsaved| unsaved.stored = stored.ok());
+    leases.work.notify_one();
+}
+
+async fn follow_recalls(session: &Session, leases: &Leases) -> Result<()> {
+    let (mut known, mut last_directory) = (Vec::new(), None::<Instant>);
+    loop {
+        let reply = session.ask(NamesRequest::AwaitRecalls(session.id(), known)).await?;
+        known = expect_reply!(reply, NamesReply::Recalled(inodes) => inodes)?;
+        if !known.is_empty() {
+            let holder = &mut leases.state.lock().holder;
+            for &inode in &known {
+                let is_in_a_series = last_directory.is_some_and(|at| at.elapsed() < SERIES_PAUSE_MAX);
+                if holder.cache.mode(inode).is_some() && holder.cache.is_directory(inode) {
+                    last_directory = Some(Instant::now());
+                }
+                holder.recall(inode, is_in_a_series);
+            }
+            leases.work.notify_one();
+        }
+    }
+}
+
+async fn age(leases: &Leases) -> Result<()> {
+    let (mut steps, mut mark) = (0, 0);
+    loop {
+        for _ in 0..IDLE_TICKS {
+            tokio::time::sleep(TICK).await;
+            let holder = &mut leases.state.lock().holder;
+            if std::mem::replace(&mut steps, holder.steps_ever()) == steps {
+                holder.downgrade();
+                leases.work.notify_one();
+            }
+        }
+        mark = leases.state.lock().holder.release_idle(mark);
+        leases.work.notify_one();
+    }
+}
+
+async fn send_updates(session: &Session, leases: &Arc<Leases>) -> Result<()> {
+    loop {
+        report_loss(leases, |leases| leases.state.lock().holder.take_loss());
+        let released = {
+            let holder = &mut leases.state.lock().holder;
+            holder.trim(INODES_MAX);
+            holder.take_released()
+        };
+        stop_using(leases, released);
+
+        let chosen_at = Instant::now();
+        let (update, due_at, steps_ever) = {
+            let mut state = leases.state.lock();
+            for (chunk, data) in state.unsent_chunks.drain(..) {
+                tokio::spawn(upload(session.clone(), leases.clone(), chunk, data));
+            }
+            let due = state.unsaved_since.map(|since| since + BATCHING_DELAY);
+            let due_at = due.filter(|due| *due > chosen_at);
+            (state.holder.next_update(due.is_some() && due_at.is_none()), due_at, state.holder.steps_ever())
+        };
+        let Some(mut update) = update else {
+            match due_at {
+                Some(due_at) => drop(tokio::time::timeout_at(due_at.into(), leases.work.notified()).await),
+                None => leases.work.notified().await,
+            }
+            continue;
+        };
+        let outcome = send(session, leases, &mut update).await;
+        session.check_alive()?;
+        report_loss(leases, |leases| {
+            let mut state = leases.state.lock();
+            let loss = state.holder.finish_update(&update, outcome);
+            for chunk in update.steps.iter().flat_map(chunks_of) {
+                state.unsaved_chunks.remove(&chunk.id);
+            }
+            if loss.is_none() && state.holder.has_settled(steps_ever) {
+                state.unsaved_since = (state.holder.steps_ever() > steps_ever).then_some(chosen_at);
+            }
+            loss
+        });
+        leases.progress.send_modify(|_| {});
+    }
+}
+
+/// Whoever waits for the journal reads `progress` afterwards, so none passes before the user has been told.
+fn report_loss(leases: &Leases, find: impl FnOnce(&Leases) -> Option<Loss>) {
+    leases.progress.send_if_modified(|(count, error)| {
+        let Some(loss) = find(leases) else { return false };
+        tracing::warn!(error = %loss.error, "changes to files were lost; the jobs that made them fail");
+        let since = leases.state.lock().forget_lost_steps();
+        leases.user.lose(&loss, since);
+        (*count, *error) = (*count + 1, Some(loss.error));
+        true
+    });
+}
+
+impl super::State {
+    fn forget_lost_steps(&mut self) -> Instant {
+        // No step can have been taken since, as nothing is delegated until the next update.
+        self.unsaved_chunks.clear();
+        self.unsent_chunks.clear();
+        self.unsaved_since.take().unwrap_or_else(Instant::now)
+    }
+}
+
+fn stop_using(leases: &Arc<Leases>, released: Vec<InodeId>) {
+    for inode in released {
+        let Some(stopping) = leases.user.stop_using(inode) else {
+            leases.state.lock().holder.unused(inode);
+            continue;
+        };
+        let leases = leases.clone();
+        tokio::spawn(async move {
+            stopping.await;
+            leases.state.lock().holder.unused(inode);
+            leases.work.notify_one();
+        });
+    }
+}
+
+async fn send(session: &Session, leases: &Leases, update: &mut LeaseUpdate) -> Result<Grants> {
+    let chunks: Vec<StoredChunk> = {
+        let unsaved = &mut leases.state.lock().unsaved_chunks;
+        let ids = update.steps.iter().flat_map(chunks_of).map(|chunk| chunk.id);
+        ids.map(|id| unsaved.get_mut(&id).and_then(|it| it.stored.take()).expect("its step is ready"))
+            .collect()
+    };
+    loop {
+        let commits = update.steps.iter_mut().filter_map(|step| match &mut step.change {
+            Change::Commit(commit) => Some(commit),
+            _ => None,
+        });
+        commits.zip(&chunks).for_each(|(commit, chunk)| commit.chunks = vec![chunk.describe()]);
+        match session.ask_once_only(|id| NamesRequest::UpdateLeases(id, update.clone())).await {
+            Err(FileError::NotDurable) => session.store_again(&chunks).await?,
+            reply => {
+                let grants = expect_reply!(reply?, NamesReply::Grants(grants) => grants)?;
+                chunks.iter().for_each(|chunk| chunk.uncommitted.mark_committed());
+                return Ok(grants);
+            }
+        }
+    }
+}
