@@ -7,8 +7,8 @@ use sk_protocol::size::MIB;
 
 use crate::shim::Status;
 
-/// A job with fewer cached is not reviewed more often for their sake.
-const MODEST_BYTES: u64 = 16 * MIB;
+/// A job with fewer cached is not reviewed more often for their sake. Even the least `file_cache` holds more.
+const MODEST_BYTES: u64 = 8 * MIB;
 /// What a job can read, or add to its memory, before the next review has taken effect.
 const STEP_BYTES: u64 = 64 * MIB;
 /// The share of a job's cache that is kept free besides.
