@@ -36,6 +36,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [shared-memory-through-fuse](shared-memory-through-fuse.md): why `/dev/shm` is a file system of our own
 - [sandbox-and-virtual-node](sandbox-and-virtual-node.md): what a job sees, and how it starts in milliseconds
 - [a-process-for-each-job](a-process-for-each-job.md): keeping one job's failures and appetites from the others
+- [core-files](core-files.md): a true core of a process that is far larger than its cache
 - [slurms-scripts](slurms-scripts.md): steps, signals, paths and homes for scripts that were written for Slurm
 
 ## Memory nodes
