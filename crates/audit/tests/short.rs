@@ -55,3 +55,8 @@ fn a_memory_node_that_is_cut_or_throttled_and_a_compute_node_that_flaps_cost_no_
 fn a_compute_node_that_is_cut_from_memory_or_storage_costs_only_its_own_jobs() {
     audit(&["--trusted-network"], &["cut-from:compute/memory:lasting", "cut-from:compute/storage:lasting"]);
 }
+
+#[test]
+fn compressed_and_spilled_pages_outlive_memory_nodes_that_fail() {
+    audit(&["--trusted-network", "--short-of-dram"], &["crash:memory", "freeze:memory", "power-loss:memory"]);
+}

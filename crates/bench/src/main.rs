@@ -16,6 +16,7 @@ mod harness;
 mod large;
 mod ltp;
 mod matrix;
+mod redundancy;
 mod render;
 mod shared;
 mod slowdown;
@@ -77,6 +78,10 @@ enum Benchmark {
     Grow(grow::Options),
     /// Thousands of short real jobs while machines fail, against ordinary servers
     Day(day::Options),
+    /// Long jobs that ask for twice their memory, against servers with all the rack's cores and DRAM
+    LongDay(day::long::Options),
+    /// How much memory nodes hold in DRAM with compression and with second copies on disk, and at what cost
+    Redundancy(redundancy::Options),
 }
 
 fn main() -> ExitCode {
@@ -104,6 +109,8 @@ fn main() -> ExitCode {
         Benchmark::FileLoad(load) => load.run(),
         Benchmark::Grow(options) => grow::run(options),
         Benchmark::Day(options) => day::run(options),
+        Benchmark::LongDay(options) => day::long::run(options),
+        Benchmark::Redundancy(options) => redundancy::run(options),
     };
     outcome
         .inspect_err(|error| eprintln!("sk-bench: {error:#}"))

@@ -34,16 +34,18 @@ impl Machines {
     }
 
     /// The caller must have mount and network namespaces of its own.
-    pub fn boot(logs: &Path, trusted_network: bool) -> Result<Self> {
+    pub fn boot(logs: &Path, trusted_network: bool, short_of_dram: bool) -> Result<Self> {
         shell(&format!("mount -t tmpfs none /run; mkdir {FOLDER}"))?;
         fs::create_dir_all(logs)?;
         let network = Network::new(&Self::names())?;
         let mut disks = BTreeMap::new();
-        let mut config = format!("trusted_network = {trusted_network}\n[nodes]\n");
+        let spill = if short_of_dram { "spill = \"1400M\"\n" } else { "" };
+        let mut config = format!("trusted_network = {trusted_network}\n{spill}[nodes]\n");
         for node in Self::names() {
             let disk = Disk::new(format!("{FOLDER}/{node}"))?;
             let capacity = match role(&node) {
                 "compute" => r#", capacity = "1G""#,
+                "memory" if short_of_dram => r#", capacity = "76M""#,
                 "memory" => r#", capacity = "16G""#,
                 _ => "",
             };

@@ -13,7 +13,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -22,7 +22,8 @@ use self::machines::Machines;
 use self::saboteur::Saboteur;
 use self::scenario::{EVERY_KIND, Scenario};
 use crate::check;
-use crate::load::Load;
+use crate::load::status::Status;
+use crate::load::{Load, poll};
 use crate::record::{FAULTS, Recorder};
 
 /// Set once we are in namespaces of our own.
@@ -44,6 +45,9 @@ pub struct Options {
     /// Let pages and files travel in the clear, which takes other paths through the code
     #[arg(long)]
     trusted_network: bool,
+    /// Give memory nodes so little DRAM that pages keep being compressed, spilled and brought back
+    #[arg(long)]
+    short_of_dram: bool,
     /// Chooses the faults and the requests, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -58,7 +62,8 @@ pub fn run(options: &Options) -> Result<()> {
     let seed = options.seed.unwrap_or_else(rand::random);
     println!("seed {seed}");
     let mut random = SmallRng::seed_from_u64(seed);
-    let mut machines = Machines::boot(&options.folder.join("logs"), options.trusted_network)?;
+    let mut machines =
+        Machines::boot(&options.folder.join("logs"), options.trusted_network, options.short_of_dram)?;
     let mut failed_rounds = 0;
     for round in 0..options.rounds {
         let record = options.folder.join(format!("round-{round}"));
@@ -92,6 +97,10 @@ fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: S
     let meanwhile = || {
         let mut saboteur = saboteur.borrow_mut();
         load.wait_until_all_are_served()?;
+        if options.short_of_dram {
+            poll(|| Status::of(&saboteur.machines.rack).has_every_form().then_some(()))
+                .context("the load does not make memory nodes compress, spill and recall pages")?;
+        }
         saboteur.machines.back_up_disks()?;
         for burst in scenarios.chunks(options.burst.get()) {
             load.wait_until_all_are_served()?;

@@ -136,8 +136,10 @@ impl Client {
                 (command, &[][..])
             }
             Seat::Job(nodes) => {
-                let runs: Vec<_> =
-                    nodes.iter().map(|node| format!("run -J {name} -w {node} --mem 512M")).collect();
+                let runs: Vec<_> = nodes
+                    .iter()
+                    .map(|node| format!("run -J {name} -w {node} --mem {}", shared.reservation_bytes))
+                    .collect();
                 let program = match self.work {
                     Work::Files(_) => {
                         format!("-- {folder}/sk-audit file-worker --scratch /tmp {folder}")

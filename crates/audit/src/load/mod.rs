@@ -26,12 +26,17 @@ use crate::worker::files::{self, CLIENTS, Operation, Register};
 use crate::worker::memory;
 
 const SAMPLE_PAUSE: Duration = Duration::from_millis(200);
+const WORKER_RESERVATION_BYTES: u64 = 512 << 20;
+/// Counting their parents, and room for batch jobs.
+const WORKERS_AT_MOST: u64 = 14;
 
 /// What all clients need.
 struct Shared {
     rack: Rack,
     /// Of the load's folder among the rack's files.
     name: String,
+    /// Each worker's `--mem`.
+    reservation_bytes: u64,
     events: Recorder,
     stopped: AtomicBool,
 }
@@ -77,6 +82,7 @@ impl Load {
             shared: Shared {
                 rack: rack.clone(),
                 name,
+                reservation_bytes: WORKER_RESERVATION_BYTES.min(status.reservable_bytes / WORKERS_AT_MOST),
                 events: Recorder::create(record, EVENTS)?,
                 stopped: false.into(),
             },

@@ -13,6 +13,7 @@ pub struct Status {
     pub leader: Option<String>,
     pub fully_replicated: bool,
     pub problems: Vec<String>,
+    pub reservable_bytes: u64,
     pub nodes: Vec<NodeStatus>,
 }
 
@@ -38,6 +39,13 @@ impl Status {
 
     pub fn nodes_of(&self, role: &str) -> impl Iterator<Item = &NodeStatus> {
         self.nodes.iter().filter(move |node| node.name.starts_with(role))
+    }
+
+    /// Whether pages have made every move between forms.
+    pub fn has_every_form(&self) -> bool {
+        let has_made =
+            |detail: &&str| self.nodes_of("memory").any(|node| node.details.get(*detail) > Some(&0));
+        ["compression_bytes", "spilling_bytes", "recalled_bytes"].iter().all(has_made)
     }
 
     pub fn names_leader(&self) -> Option<&NodeStatus> {

@@ -22,6 +22,12 @@ pub struct Size {
     pub memory_bytes: u64,
 }
 
+impl Size {
+    pub fn is_of(&self, kind: &Kind) -> bool {
+        (self.cpus, self.memory_bytes) == (kind.cpus, kind.memory_bytes)
+    }
+}
+
 /// Each is four times larger than the last, and about four times rarer.
 pub static SIZES: [Size; 4] = [
     Size { scale: 1.0 / 256.0, frequency: 750, cpus: 1, memory_bytes: 256 * MIB },
@@ -30,22 +36,39 @@ pub static SIZES: [Size; 4] = [
     Size { scale: 1.0 / 4.0, frequency: 12, cpus: 4, memory_bytes: 1536 * MIB },
 ];
 
-/// Runs the job whose input is in `$0` in a scratch folder, and prints its output's checksum.
-pub const SCRIPT: &str =
-    r#"work=$(mktemp -d); cd "$work"; ln -s "$0"/* .; sh run; md5sum < output; cd /; rm -r "$work""#;
-
+#[derive(Clone)]
 pub struct Kind {
     pub name: String,
-    pub size: &'static Size,
+    pub cpus: usize,
+    pub memory_bytes: u64,
     pub folder: PathBuf,
-    /// What [`SCRIPT`] prints on plain Linux.
+    /// Runs the job whose input is in `$0` in a scratch folder, and prints its output's checksum.
+    pub script: String,
+    /// What that prints on plain Linux.
     pub checksum: String,
 }
 
+fn script(work: &str) -> String {
+    format!(r#"work=$(mktemp -d); cd "$work"; ln -s "$0"/* .; {work}; cd /; rm -r "$work""#)
+}
+
 impl Kind {
+    /// It is named after its folder, and has no checksum yet.
+    pub fn new(folder: PathBuf, cpus: usize, memory_bytes: u64) -> Self {
+        let name = folder.file_name().unwrap_or_default().display().to_string();
+        let script = script("sh run; md5sum < output");
+        Self { name, cpus, memory_bytes, folder, script, checksum: String::new() }
+    }
+
+    pub fn repeated(&self, rounds: usize) -> Self {
+        let script =
+            script(&format!("for _ in $(seq {rounds}); do sh run; md5sum < output; rm output; done"));
+        Self { script, checksum: self.checksum.repeat(rounds), ..self.clone() }
+    }
+
     pub fn native_command(&self, cpus: &Cpus) -> Command {
         let mut command = cpus.command("sh");
-        command.args(["-ec", SCRIPT]).arg(&self.folder).env_clear().envs(environment());
+        command.args(["-ec", &self.script]).arg(&self.folder).env_clear().envs(environment());
         command
     }
 }
@@ -65,7 +88,7 @@ impl Catalogue {
             let name = format!("{program}-at-{}", size.scale);
             let folder = data.path().join(&name);
             workloads::prepare_job("mix", program, seed, size.scale, &folder)?;
-            let mut kind = Kind { name, size, folder, checksum: String::new() };
+            let mut kind = Kind::new(folder, size.cpus, size.memory_bytes);
             // OpenBLAS rounds differently on a different number of CPUs.
             kind.checksum = output_of(&mut kind.native_command(&machine.iter().take(size.cpus).collect()))?;
             kinds.push(kind);
@@ -74,8 +97,9 @@ impl Catalogue {
     }
 
     pub fn draw(&self, count: usize, random: &mut impl Rng) -> Vec<&Kind> {
-        let mut one =
-            || self.kinds.choose_weighted(random, |kind| kind.size.frequency).expect("there are kinds");
+        let frequency =
+            |kind: &Kind| SIZES.iter().find(|size| size.is_of(kind)).map_or(0, |size| size.frequency);
+        let mut one = || self.kinds.choose_weighted(random, frequency).expect("there are kinds");
         (0..count).map(|_| one()).collect()
     }
 }

@@ -2,6 +2,8 @@
 //! and on ordinary servers with the same cores and DRAM.
 
 mod catalogue;
+pub mod long;
+mod model;
 mod on_rack;
 mod on_servers;
 
@@ -57,21 +59,29 @@ struct Day<'a> {
 }
 
 impl Day<'_> {
+    /// Jobs an hour.
+    fn rate(&self) -> f64 {
+        self.jobs.len() as f64 * 3600.0 / self.seconds
+    }
+
     fn print(&self, place: &str, cpus: usize) {
         let (jobs, seconds) = (self.jobs.len(), self.seconds);
         let waits: Vec<_> = self.jobs.iter().map(|job| job.waited).collect();
         println!(
             "{place}: {jobs} jobs right in {seconds:.0} s, {:.0} an hour; waits: median {:.1} s, slowest 1% {:.1} s",
-            jobs as f64 * 3600.0 / seconds,
+            self.rate(),
             median(&waits),
             percentile(&waits, 0.99),
         );
-        let held: f64 = self.jobs.iter().map(|job| job.ran * job.kind.size.cpus as f64).sum();
-        let by_size = SIZES.each_ref().map(|size| self.mean_run(|kind| std::ptr::eq(kind.size, size)));
+        let held: f64 = self.jobs.iter().map(|job| job.ran * job.kind.cpus as f64).sum();
         let by_program =
             MIX.map(|name| format!("{name} {:.2}", self.mean_run(|kind| kind.name.starts_with(name))));
         println!("  jobs held {:.0}% of the CPUs' time", 100.0 * held / seconds / cpus as f64);
-        println!("  mean seconds by size: {by_size:.2?}; by program: {}", by_program.join(", "));
+        println!("  mean seconds by program: {}", by_program.join(", "));
+    }
+
+    fn print_sizes(&self) {
+        println!("  by size: {:.2?}", SIZES.each_ref().map(|size| self.mean_run(|kind| size.is_of(kind))));
     }
 
     fn mean_run(&self, counts: impl Fn(&Kind) -> bool) -> f64 {
@@ -89,8 +99,24 @@ pub fn run(options: Options) -> Result<()> {
         options.node_cache.0 * machines.len() as u64 + options.node_memory.0 * options.memory_nodes as u64;
     println!("{} CPUs for jobs and {} of DRAM in all", cpus.count(), ByteSize(dram));
 
-    let servers = on_servers::run(&jobs, &machines, dram / machines.len() as u64, options.backlog)?;
+    let shape = on_servers::Shape {
+        machines: &machines,
+        server_bytes: dram / machines.len() as u64,
+        calm_seconds: 0,
+    };
+    let servers = on_servers::run(&jobs, &shape, options.backlog)?;
     servers.print("ordinary servers, none failing", cpus.count());
-    on_rack::run(&catalogue, &jobs, &cpus, &options)?.print("the rack", cpus.count());
+    servers.print_sizes();
+    let shape = on_rack::Shape {
+        machines,
+        memory_nodes: options.memory_nodes,
+        node_cache: options.node_cache.0,
+        node_memory: options.node_memory.0,
+        node_spill: None,
+    };
+    let rack = on_rack::start(&options.rack, &shape, &Vec::from_iter(&catalogue.kinds))?;
+    let day = on_rack::run(&rack, &jobs, options.backlog, options.calm_seconds)?;
+    day.print("the rack", cpus.count());
+    day.print_sizes();
     Ok(())
 }

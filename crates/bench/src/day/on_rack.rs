@@ -10,25 +10,42 @@ use rustix::process::Signal;
 use sk_protocol::ids::Role;
 use sk_protocol::job::Timestamp;
 
-use super::catalogue::{Catalogue, Kind, SCRIPT};
-use super::{Day, Finished, Options};
+use super::catalogue::Kind;
+use super::{Day, Finished};
 use crate::harness::cpus::Cpus;
-use crate::harness::rack::{Rack, output_of};
+use crate::harness::rack::{Rack, RackOptions, output_of};
 use crate::slowdown::environment;
 
 const DOWNTIME: Duration = Duration::from_secs(3);
+/// The first jobs reach the queue in about their order.
+const ARRIVAL_GAP: Duration = Duration::from_millis(10);
 const JOBS_BETWEEN_NOTES: usize = 1000;
 
-pub fn run<'a>(catalogue: &Catalogue, jobs: &[&'a Kind], cpus: &Cpus, options: &Options) -> Result<Day<'a>> {
-    let Options { compute_nodes, memory_nodes, .. } = options;
-    let (cache, memory) = (options.node_cache.0, options.node_memory.0);
-    let shape =
-        format!("--compute {compute_nodes} --memory {memory_nodes} --storage 4 --compute-cpus {cpus}");
-    let rack = Rack::up(&options.rack, &format!("{shape} --node-cache {cache} --node-memory {memory}"))?;
-    rack.give_compute_nodes(&cpus.split(*compute_nodes))?;
-    catalogue.kinds.iter().try_for_each(|kind| rack.upload(&kind.folder, &kind.name))?;
-    Cpus::allowed()?.without(cpus)?.confine_this_thread()?;
+pub struct Shape {
+    /// Each compute node's CPUs.
+    pub machines: Vec<Cpus>,
+    pub memory_nodes: usize,
+    pub node_cache: u64,
+    pub node_memory: u64,
+    pub node_spill: Option<u64>,
+}
 
+/// A rack that has these jobs' files. The calling thread is kept off its compute nodes' CPUs from now on.
+pub fn start(options: &RackOptions, shape: &Shape, kinds: &[&Kind]) -> Result<Rack> {
+    let Shape { machines, memory_nodes, node_cache, node_memory, node_spill } = shape;
+    let cpus: Cpus = machines.iter().flat_map(Cpus::iter).collect();
+    let nodes =
+        format!("--compute {} --memory {memory_nodes} --storage 4 --compute-cpus {cpus}", machines.len());
+    let spill = node_spill.map(|bytes| format!("--node-spill {bytes}")).unwrap_or_default();
+    let rack =
+        Rack::up(options, &format!("{nodes} --node-cache {node_cache} --node-memory {node_memory} {spill}"))?;
+    rack.give_compute_nodes(machines)?;
+    kinds.iter().try_for_each(|kind| rack.upload(&kind.folder, &kind.name))?;
+    Cpus::allowed()?.without(&cpus)?.confine_this_thread()?;
+    Ok(rack)
+}
+
+pub fn run<'a>(rack: &Rack, jobs: &[&'a Kind], backlog: usize, calm_seconds: u64) -> Result<Day<'a>> {
     let (start, next) = (Instant::now(), AtomicUsize::new(0));
     let (working, day_over) = mpsc::channel::<()>();
     let user = || {
@@ -39,11 +56,15 @@ pub fn run<'a>(catalogue: &Catalogue, jobs: &[&'a Kind], cpus: &Cpus, options: &
                 eprintln!("  job {number} is submitted after {:.0?}", start.elapsed());
             }
         });
-        numbers.map(|number| submit_and_check(&rack, number, jobs[number])).collect::<Result<Vec<_>>>()
+        numbers.map(|number| submit_and_check(rack, number, jobs[number])).collect::<Result<Vec<_>>>()
     };
     thread::scope(|scope| {
-        let failures = scope.spawn(|| fail_machines(&rack, options.calm_seconds, day_over));
-        let users: Vec<_> = (0..options.backlog).map(|_| scope.spawn(user)).collect();
+        let failures = scope.spawn(|| fail_machines(rack, calm_seconds, day_over));
+        let arrive = |_| {
+            thread::sleep(ARRIVAL_GAP);
+            scope.spawn(user)
+        };
+        let users: Vec<_> = (0..backlog).map(arrive).collect();
         let done: Vec<_> = users.into_iter().map(|user| user.join().expect("a panic aborts")).collect();
         let seconds = start.elapsed().as_secs_f64();
         drop(working);
@@ -55,8 +76,8 @@ pub fn run<'a>(catalogue: &Catalogue, jobs: &[&'a Kind], cpus: &Cpus, options: &
 
 /// The time lost to a requeue counts as waiting.
 fn submit_and_check<'a>(rack: &Rack, number: usize, kind: &'a Kind) -> Result<Finished<'a>> {
-    let resources = format!("--parsable --requeue -c {} --mem {}", kind.size.cpus, kind.size.memory_bytes);
-    let script = format!("exec > /rack/result-{number}; {SCRIPT}");
+    let resources = format!("--parsable --requeue -c {} --mem {}", kind.cpus, kind.memory_bytes);
+    let script = format!("exec > /rack/result-{number}; {}", kind.script);
     let mut submit = rack.command("submit");
     submit.args(resources.split(' ')).args(["--", "sh", "-ec", &script, &format!("/rack/{}", kind.name)]);
     let submitted = Timestamp::now();

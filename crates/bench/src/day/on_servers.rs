@@ -1,61 +1,100 @@
 //! The same jobs on plain Linux, packed onto servers that each own their cores and DRAM.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::Stdio;
 use std::sync::mpsc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rustix::process::{Pid, Signal, kill_process_group};
+use sk_protocol::ids::Role;
 
 use super::catalogue::Kind;
 use super::{Day, Finished};
 use crate::harness::cpus::Cpus;
-use crate::harness::rack::output_of;
+
+pub struct Shape<'a> {
+    pub machines: &'a [Cpus],
+    pub server_bytes: u64,
+    /// As on the rack, where every fourth failure is a compute node's. With 0, none fails.
+    pub calm_seconds: u64,
+}
 
 struct Server {
     free_cpus: BTreeSet<usize>,
     free_bytes: u64,
+    /// Each job's process group.
+    running: BTreeMap<u32, Pid>,
 }
 
 impl Server {
     fn fits(&self, job: &Kind) -> bool {
-        self.free_cpus.len() >= job.size.cpus && self.free_bytes >= job.size.memory_bytes
+        self.free_cpus.len() >= job.cpus && self.free_bytes >= job.memory_bytes
     }
 }
 
 /// First come, first served, on the fullest server that fits. Jobs that fit go past one that does not.
-pub fn run<'a>(jobs: &[&'a Kind], machines: &[Cpus], server_bytes: u64, backlog: usize) -> Result<Day<'a>> {
-    let server = |cpus: &Cpus| Server { free_cpus: cpus.iter().collect(), free_bytes: server_bytes };
-    let mut servers: Vec<Server> = machines.iter().map(server).collect();
+///
+/// A server that fails is back at once, and its jobs start again.
+pub fn run<'a>(jobs: &[&'a Kind], shape: &Shape, backlog: usize) -> Result<Day<'a>> {
+    let free_bytes = shape.server_bytes;
+    let server =
+        |cpus: &Cpus| Server { free_cpus: cpus.iter().collect(), free_bytes, running: BTreeMap::new() };
+    let mut servers: Vec<Server> = shape.machines.iter().map(server).collect();
     ensure!(jobs.iter().all(|job| servers[0].fits(job)), "some jobs are larger than a server");
     let (start, mut done) = (Instant::now(), Vec::new());
     let mut arrivals = jobs.iter().map(|&job| (job, Instant::now()));
     let mut queue: VecDeque<_> = arrivals.by_ref().take(backlog).collect();
+    let turns = (1..).zip(Role::ALL.into_iter().cycle()).filter(|(_, role)| *role == Role::Compute);
+    let failures = turns.map(|(turn, _)| Duration::from_secs(turn * shape.calm_seconds));
+    let mut failures = failures.take_while(|at| !at.is_zero()).enumerate().peekable();
     let (finished, endings) = mpsc::channel();
     thread::scope(|scope| {
-        for _ in jobs {
+        while done.len() < jobs.len() {
             queue.retain(|&(job, submitted)| {
                 let fitting = servers.iter_mut().enumerate().filter(|(_, server)| server.fits(job));
                 let Some((place, server)) = fitting.min_by_key(|(_, server)| server.free_cpus.len()) else {
                     return true;
                 };
-                let cpus: Cpus = (0..job.size.cpus).filter_map(|_| server.free_cpus.pop_first()).collect();
-                server.free_bytes -= job.size.memory_bytes;
+                let cpus: Cpus = (0..job.cpus).filter_map(|_| server.free_cpus.pop_first()).collect();
+                server.free_bytes -= job.memory_bytes;
                 let (finished, started) = (finished.clone(), Instant::now());
+                let child = job.native_command(&cpus).process_group(0).stdout(Stdio::piped()).spawn();
+                let child = child.expect("there is a shell");
+                server.running.insert(child.id(), Pid::from_child(&child));
                 scope.spawn(move || {
-                    let checksum = output_of(&mut job.native_command(&cpus));
+                    let (id, output) = (child.id(), child.wait_with_output());
                     let (waited, ran) =
                         ((started - submitted).as_secs_f64(), started.elapsed().as_secs_f64());
-                    finished.send((checksum, Finished { kind: job, waited, ran }, place, cpus)).ok()
+                    finished
+                        .send((output, Finished { kind: job, waited, ran }, submitted, place, cpus, id))
+                        .ok()
                 });
                 false
             });
-            let (checksum, ended, place, cpus) = endings.recv().expect("we hold a sender");
-            let job = ended.kind;
-            done.push(ended);
-            ensure!(checksum? == job.checksum, "{} gave two different outputs on plain Linux", job.name);
+            let calm = failures.peek().map_or(Duration::MAX, |(_, at)| at.saturating_sub(start.elapsed()));
+            let Ok((output, ended, submitted, place, cpus, id)) = endings.recv_timeout(calm) else {
+                let (number, _) = failures.next().expect("its time has come");
+                let groups = servers[number % servers.len()].running.values();
+                groups.for_each(|&group| _ = kill_process_group(group, Signal::KILL));
+                continue;
+            };
+            let (job, output) = (ended.kind, output?);
             servers[place].free_cpus.extend(cpus.iter());
-            servers[place].free_bytes += job.size.memory_bytes;
+            servers[place].free_bytes += job.memory_bytes;
+            servers[place].running.remove(&id);
+            if shape.calm_seconds > 0 && output.status.signal() == Some(Signal::KILL.as_raw()) {
+                queue.push_front((job, submitted));
+                continue;
+            }
+            ensure!(
+                output.stdout == job.checksum.as_bytes(),
+                "{} gave two different outputs on plain Linux",
+                job.name
+            );
+            done.push(ended);
             queue.extend(arrivals.next());
         }
         Ok(())

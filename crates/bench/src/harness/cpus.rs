@@ -42,8 +42,8 @@ impl Cpus {
 
     /// Equal shares. What does not divide is left out.
     pub fn split(&self, parts: usize) -> Vec<Self> {
-        let each = self.count() / parts;
-        (0..parts).map(|part| Self(self.0.iter().copied().skip(part * each).take(each).collect())).collect()
+        let start = |part: usize| part * self.count() / parts;
+        (0..parts).map(|part| self.iter().take(start(part + 1)).skip(start(part)).collect()).collect()
     }
 
     /// Threads and programs that it starts later inherit this.

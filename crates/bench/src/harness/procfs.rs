@@ -186,3 +186,13 @@ fn compute_cpu_seconds(monitor: u32, of_ended_shims: impl Fn() -> f64) -> [f64; 
     }
     seconds
 }
+
+/// The most that a process has had in RAM, not counting the files that it maps now.
+pub fn peak_private_bytes(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let bytes = |field: &str| {
+        let line = status.lines().find_map(|line| line.strip_prefix(field));
+        line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).unwrap_or(0) << 10
+    };
+    bytes("VmHWM:").saturating_sub(bytes("RssFile:"))
+}

@@ -138,12 +138,19 @@ impl Rack {
 
     /// Restarts the rack with each compute node on CPUs of its own.
     pub fn give_compute_nodes(&self, shares: &[Cpus]) -> Result<()> {
+        self.reconfigure(|config| {
+            for (name, node) in config.nodes.iter_mut().filter(|(name, _)| name.role == Role::Compute) {
+                node.cpus = Some(shares[usize::from(name.index)].to_string());
+            }
+        })
+    }
+
+    /// Changes `rack.toml`, and restarts the rack with it.
+    pub fn reconfigure(&self, change: impl FnOnce(&mut RackConfig)) -> Result<()> {
         output_of(&mut self.command("down"))?;
         let path = self.folder.join("rack.toml");
         let mut config: RackConfig = toml::from_str(&fs::read_to_string(&path)?)?;
-        for (name, node) in config.nodes.iter_mut().filter(|(name, _)| name.role == Role::Compute) {
-            node.cpus = Some(shares[usize::from(name.index)].to_string());
-        }
+        change(&mut config);
         fs::write(path, toml::to_string(&config)?)?;
         output_of(&mut self.command("up")).map(drop)
     }

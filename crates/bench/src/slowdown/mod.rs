@@ -19,6 +19,7 @@ use anyhow::{Result, ensure};
 use sk_protocol::size::ByteSize;
 use tempfile::TempDir;
 
+pub use self::footprint::TreeWatch;
 pub use self::groups::MIX;
 use self::groups::{Group, Selection};
 use self::job::Job;

@@ -142,7 +142,8 @@ impl RackState {
         let priority = submission.priority();
         let mut rooms = queue.rooms(members);
         rooms.retain(|room| room.suits(resources, priority));
-        let reservable = members.reservable_bytes();
+        let (reservable, expected) = (members.reservable_bytes(), queue.expectation(job));
+        let fitting = || rooms.iter().filter(|room| room.fits(resources, priority));
         let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
         if rooms.is_empty() {
             let node = resources.node.map_or("a suitable compute node".into(), |node| node.to_string());
@@ -151,8 +152,14 @@ impl RackState {
             format!("too few memory nodes are up to protect {} of memory", resources.memory)
         } else if resources.memory.0 > reservable.saturating_sub(queue.reserved_bytes) {
             format!("it waits for other jobs to free {} of memory", resources.memory)
-        } else if rooms.iter().any(|room| room.fits(resources, priority)) {
+        } else if priority != Priority::Child && expected.memory_bytes > queue.unexpected_dram(members) {
+            "it waits for other jobs to free DRAM, so that its memory need not be on disk".into()
+        } else if fitting().any(|room| room.has_cache_for(resources, expected, priority)) {
             "the free resources are kept for an earlier job".into()
+        } else if fitting().next().is_some() {
+            format!(
+                "it waits{place} for as much cache as its earlier runs needed; --cache starts it with less"
+            )
         } else if priority == Priority::Child || rooms.iter().any(|room| room.free.cpus >= resources.cpus) {
             format!("it waits for other jobs to free enough cache{place}")
         } else {

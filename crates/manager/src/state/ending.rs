@@ -114,6 +114,12 @@ impl Queue {
         let load = self.loads.get_mut(&node.name).expect("it runs there");
         load.jobs.remove(&id);
         load.taken = load.taken.minus(start.share);
+        load.expected = load.expected.minus(start.expected);
+        if let (JobState::Completed, Some(kind), Some(report)) =
+            (outcome.state, submission.kind, &outcome.report)
+        {
+            self.experience.learn(kind, report);
+        }
         self.reserved_bytes -= submission.spec.resources.memory.0;
 
         if !outcome.state.has_ended() {

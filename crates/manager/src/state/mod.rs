@@ -5,6 +5,7 @@ mod capacity;
 mod dependencies;
 mod describe;
 mod ending;
+mod expectation;
 mod members;
 mod queue;
 mod schedule;

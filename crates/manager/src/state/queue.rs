@@ -12,6 +12,7 @@ use sk_protocol::manager::{OrderNumber, Token};
 use super::admission::encoded_bytes;
 use super::capacity::Share;
 use super::dependencies::Awaited;
+use super::expectation::{Expectation, Experience, Kind};
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -30,6 +31,7 @@ pub struct Queue {
     pub(super) runnable: BTreeSet<(Priority, JobId)>,
     pub(super) loads: BTreeMap<NodeName, Load>,
     pub(super) reserved_bytes: u64,
+    pub(super) experience: Experience,
     pub(super) last_order: OrderNumber,
     pub(super) usage: BTreeMap<u32, Usage>,
     pub(super) unfinished_jobs: usize,
@@ -65,6 +67,7 @@ pub(super) enum Priority {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Submission {
     pub spec: Arc<JobSpec>,
+    pub kind: Option<Kind>,
     pub submitted: Timestamp,
     pub tasks: usize,
     pub awaited: Awaited,
@@ -96,6 +99,7 @@ pub(super) struct Start {
     pub at: Timestamp,
     pub node: NodeId,
     pub share: Share,
+    pub expected: Expectation,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,6 +116,7 @@ pub(super) struct Stop {
 pub(super) struct Load {
     pub jobs: BTreeSet<JobId>,
     pub taken: Share,
+    pub expected: Expectation,
 }
 
 /// What one user has in the queue. An array counts in full until its last task ends, since all are kept until then.
@@ -154,6 +159,8 @@ impl Queue {
         mut spec: JobSpec,
     ) -> Result<JobId, String> {
         let uid = spec.user.uid;
+        // A job that submitted this one may wait for it, and would never give up the cache that it waited for.
+        let kind = Kind::of(&spec).filter(|_| spec.parent.is_none());
         // A batch job's parent does not wait for it, and so has nothing to lend.
         spec.parent = spec.parent.filter(|&parent| {
             spec.batch.is_none()
@@ -170,6 +177,7 @@ impl Queue {
         self.tokens.insert(token, id);
         let spec = Arc::new(spec);
         let submission = Submission {
+            kind,
             spec,
             submitted: now,
             tasks,

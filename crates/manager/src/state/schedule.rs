@@ -12,10 +12,15 @@ use sk_protocol::view::{Member, MemberState};
 
 use super::Members;
 use super::capacity::{Share, suits};
-use super::queue::{Priority, Queue, Start};
+use super::expectation::Expectation;
+use super::queue::{Job, Priority, Queue, Start};
 
 /// A pass gives up after this many jobs have had to wait for room, which bounds the cost of a long queue.
 const CLAIMS_MAX: usize = 64;
+/// Jobs seldom peak together, and a little paging costs less than an idle CPU.
+const CACHE_PROMISED_PERCENT: u64 = 133;
+/// Of memory nodes' capacity, about this much holds first copies. Compression is left as a margin.
+const FIRST_COPIES_PERCENT: u64 = 75;
 
 /// A serving compute node, during one pass.
 pub(super) struct Room<'a> {
@@ -23,6 +28,7 @@ pub(super) struct Room<'a> {
     pub member: &'a Member,
     pub free: Share,
     jobs: usize,
+    expected: Expectation,
 }
 
 impl Room<'_> {
@@ -35,6 +41,31 @@ impl Room<'_> {
         self.member.state == MemberState::Up
     }
 
+    /// Whether the job would leave this node's jobs enough cache not to thrash.
+    ///
+    /// One that is small for its CPUs always does. All such together take less than the share that is promised twice,
+    /// so they can fill idle CPUs and never keep a large job waiting.
+    pub fn has_cache_for(&self, resources: &Resources, expected: Expectation, priority: Priority) -> bool {
+        let (cache, need) = (self.member.capacity_bytes, self.share_of(expected).known_cache_bytes);
+        let small = cache / 4 / u64::from(self.member.cpus.max(1)) * u64::from(resources.cpus);
+        priority == Priority::Child
+            || resources.cache.is_some()
+            || need <= small
+            || self.expected.known_cache_bytes + need <= cache / 100 * CACHE_PROMISED_PERCENT
+    }
+
+    /// How much of the cache that they are expected to need this node's jobs would lack, with this one.
+    fn shortfall(&self, expected: Expectation) -> u64 {
+        self.expected
+            .cache_bytes
+            .saturating_add(expected.cache_bytes)
+            .saturating_sub(self.member.capacity_bytes)
+    }
+
+    fn share_of(&self, expected: Expectation) -> Expectation {
+        expected.on_node(self.member.capacity_bytes)
+    }
+
     /// A child may overfill a node's CPUs, since its parent's are likely to be idle.
     pub fn fits(&self, resources: &Resources, priority: Priority) -> bool {
         let need = Share::needed(resources, self.member);
@@ -45,11 +76,25 @@ impl Room<'_> {
 impl Queue {
     pub(super) fn rooms<'a>(&self, members: &'a Members) -> Vec<Room<'a>> {
         let room = |(node, member): (NodeId, &'a Member)| {
-            let (taken, jobs) =
-                self.loads.get(&node.name).map(|load| (load.taken, load.jobs.len())).unwrap_or_default();
-            Room { node, member, free: Share::whole(member).minus(taken), jobs }
+            let load = self.loads.get(&node.name).map(|load| (load.taken, load.jobs.len(), load.expected));
+            let (taken, jobs, expected) = load.unwrap_or_default();
+            Room { node, member, free: Share::whole(member).minus(taken), jobs, expected }
         };
         members.serving(Role::Compute).map(room).collect()
+    }
+
+    pub(super) fn expectation(&self, job: &Job) -> Expectation {
+        let submission = &self.submissions[&job.submission];
+        self.experience.expect(submission.kind, &submission.spec)
+    }
+
+    /// The DRAM that running jobs are not expected to use.
+    pub(super) fn unexpected_dram(&self, members: &Members) -> u64 {
+        let capacity = |role| members.usable(role).map(|(_, node)| node.capacity_bytes).sum::<u64>();
+        let loads = || self.loads.values();
+        let set_aside: u64 = loads().map(|load| load.taken.cache_bytes + load.expected.memory_bytes).sum();
+        let dram = capacity(Role::Memory) / 100 * FIRST_COPIES_PERCENT + capacity(Role::Compute);
+        dram.saturating_sub(set_aside)
     }
 
     pub(super) fn schedule(&mut self, now: Timestamp, members: &Members) {
@@ -59,7 +104,7 @@ impl Queue {
         // A job's start may be what another waits for.
         loop {
             let chosen = self.choose(members);
-            chosen.iter().for_each(|&(id, node, share)| self.start(id, node, share, now));
+            chosen.iter().for_each(|&(id, node, share, expected)| self.start(id, node, share, expected, now));
             let runnable = self.runnable.len();
             let hopeless = chosen.iter().flat_map(|&(id, ..)| self.tell_dependents(id)).collect();
             let has_released = self.runnable.len() > runnable;
@@ -79,10 +124,11 @@ impl Queue {
         }
     }
 
-    fn choose(&self, members: &Members) -> Vec<(JobId, NodeId, Share)> {
+    fn choose(&self, members: &Members) -> Vec<(JobId, NodeId, Share, Expectation)> {
         let mut rooms = self.rooms(members);
         let reservable = members.reservable_bytes();
         let mut free_memory = reservable.saturating_sub(self.reserved_bytes);
+        let (mut free_dram, mut is_idle) = (self.unexpected_dram(members), self.running_jobs() == 0);
         let (mut chosen, mut claims) = (Vec::new(), 0);
         let mut hopeless = None;
         for &(priority, id) in &self.runnable {
@@ -91,11 +137,15 @@ impl Queue {
                 continue;
             }
             let resources = &self.spec_of(job).resources;
+            let expected = self.expectation(job);
             let suitable = rooms.iter_mut().filter(|room| room.suits(resources, priority));
             let best = suitable.max_by_key(|room| {
                 (
                     room.fits(resources, priority),
                     room.is_up(),
+                    room.fits(resources, priority).then(|| {
+                        (room.has_cache_for(resources, expected, priority), Reverse(room.shortfall(expected)))
+                    }),
                     room.free.cpus,
                     Reverse(room.jobs),
                     Reverse(room.node),
@@ -107,14 +157,22 @@ impl Queue {
                 continue;
             };
             let share = Share::needed(resources, room.member);
-            if room.fits(resources, priority) && resources.memory.0 <= free_memory {
-                chosen.push((id, room.node, share));
+            let has_room = room.fits(resources, priority) && resources.memory.0 <= free_memory;
+            let has_dram = is_idle || priority == Priority::Child || expected.memory_bytes <= free_dram;
+            let starts = has_room && has_dram && room.has_cache_for(resources, expected, priority);
+            if starts {
+                chosen.push((id, room.node, share, room.share_of(expected)));
             } else {
                 claims += 1;
             }
-            room.free = room.free.minus(share);
-            room.jobs += 1;
-            free_memory = free_memory.saturating_sub(resources.memory.0);
+            // One that waits only to run better leaves its CPUs to jobs that need little memory.
+            if starts || !has_room {
+                room.free = room.free.minus(share);
+                room.jobs += 1;
+                free_memory = free_memory.saturating_sub(resources.memory.0);
+            }
+            room.expected = room.expected.plus(room.share_of(expected));
+            (free_dram, is_idle) = (free_dram.saturating_sub(expected.memory_bytes), false);
             if free_memory == 0 || claims == CLAIMS_MAX {
                 break;
             }
@@ -122,16 +180,18 @@ impl Queue {
         chosen
     }
 
-    fn start(&mut self, id: JobId, node: NodeId, share: Share, at: Timestamp) {
+    fn start(&mut self, id: JobId, node: NodeId, share: Share, expected: Expectation, at: Timestamp) {
         self.reserved_bytes += self.spec_of(&self.jobs[&id]).resources.memory.0;
         self.runnable.remove(&(Priority::Child, id));
         self.runnable.remove(&(Priority::Ordinary, id));
         let load = self.loads.entry(node.name).or_default();
         load.jobs.insert(id);
         load.taken = load.taken.plus(share);
+        load.expected = load.expected.plus(expected);
         self.last_order.0 += 1;
         let job = self.jobs.get_mut(&id).expect("it was runnable");
-        (job.state, job.start) = (JobState::Running, Some(Start { order: self.last_order, at, node, share }));
+        (job.state, job.start) =
+            (JobState::Running, Some(Start { order: self.last_order, at, node, share, expected }));
         self.touched.jobs.push(id);
         self.touched.nodes.push(node.name);
     }

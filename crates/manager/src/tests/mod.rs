@@ -2,6 +2,7 @@
 
 mod admission;
 mod dependencies;
+mod expectations;
 mod failures;
 mod queue;
 mod sickness;

@@ -128,6 +128,9 @@ fn carry_out(monitor: &Monitor, plan: &Mutex<Plan>, deadline: Duration) -> usize
             counter.inc_by(moved as u64 * PAGE);
             total += moved;
         }
+        if total > 0 {
+            plan.lock().note_progress();
+        }
         // A page that could not be read is wanted from now on.
         if store.wanted_count(store.group_of(next.job.attempt, next.region)) > 0 {
             monitor.repair_due.notify_one();

@@ -83,6 +83,9 @@ enum Harm {
 pub struct Plan {
     target_bytes: u64,
     is_short: bool,
+    /// Of the victims so far.
+    worst: Option<Harm>,
+    spares_first_copies: bool,
     /// In both, the next one is last.
     victims: Vec<(Harm, Move)>,
     recalls: Vec<Recall>,
@@ -104,12 +107,22 @@ impl Plan {
         let recalls = census.regions.iter().rev().filter_map(RegionUse::way_back);
         let mut recalls: Vec<_> = recalls.filter(|_| !is_short).collect();
         recalls.sort_by_key(|recall| recall.is_urgent);
-        Self { target_bytes, is_short, victims, recalls }
+        Self { target_bytes, is_short, worst: None, spares_first_copies: false, victims, recalls }
+    }
+
+    /// Call this once a move has freed frames. Second copies have arrived since the census, so only a new plan may spill
+    /// first copies, unless this one has had to already.
+    pub fn note_progress(&mut self) {
+        if self.worst < Some(Harm::FirstCopy) && !std::mem::replace(&mut self.spares_first_copies, true) {
+            self.victims.retain(|&(harm, _)| harm < Harm::FirstCopy);
+        }
     }
 
     pub fn next(&mut self, used_bytes: u64) -> Option<Move> {
         if self.is_short {
-            return self.victims.pop_if(|_| used_bytes > self.target_bytes).map(|(_, victim)| victim);
+            let (harm, victim) = self.victims.pop_if(|_| used_bytes > self.target_bytes)?;
+            self.worst = Some(harm);
+            return Some(victim);
         }
         let recall = self.recalls.last()?;
         if used_bytes + recall.bytes <= self.target_bytes {
@@ -150,5 +163,63 @@ impl RegionUse {
 
     fn moved(&self, to: Form) -> Move {
         Move { job: self.job, region: self.region, to }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeName, Role};
+
+    use super::*;
+
+    const MEANS: Means = Means { compresses: true, has_disk_room: true };
+    const PLAIN: Counts = Counts {
+        all: 1,
+        wanted: 0,
+        held: 1,
+        incompressible: 0,
+        compressed: 0,
+        compressed_bytes: 0,
+        spilled: 0,
+    };
+
+    /// Each region is its place in the list: whether it is a first copy, its idle seconds and its pages.
+    fn census(regions: &[(bool, u64, Counts)]) -> Census {
+        let owner = NodeId { name: NodeName::new(Role::Compute, 0), incarnation: Incarnation(1) };
+        let job = JobKey { attempt: AttemptId { job: JobId(1), attempt: 0 }, owner };
+        let describe = |(region, &(is_first_copy, idle, counts))| RegionUse {
+            job,
+            region,
+            is_first_copy,
+            idle: Duration::from_secs(idle),
+            counts,
+        };
+        Census { regions: (0..).zip(regions).map(describe).collect(), heap_bytes: 0 }
+    }
+
+    fn moves(plan: &mut Plan, used_bytes: u64) -> Vec<(u64, Form)> {
+        std::iter::from_fn(|| plan.next(used_bytes)).map(|next| (next.region, next.to)).collect()
+    }
+
+    #[test]
+    fn cold_pages_go_before_hot_ones_and_first_copies_reach_the_disk_last() {
+        let regions = [(true, 0, PLAIN), (false, 0, PLAIN), (true, 9, PLAIN), (false, 9, PLAIN)];
+        let (cheap, last) = (
+            [(3, Form::Spilled), (2, Form::Compressed), (1, Form::Spilled), (0, Form::Compressed)],
+            [(2, Form::Spilled), (0, Form::Spilled)],
+        );
+        assert_eq!(moves(&mut Plan::new(census(&regions), MEANS, 0, true), 1), [&cheap[..], &last].concat());
+        let mut plan = Plan::new(census(&regions), MEANS, 0, true);
+        plan.note_progress();
+        assert_eq!(moves(&mut plan, 1), cheap);
+    }
+
+    #[test]
+    fn a_first_copy_that_is_read_from_disk_displaces_only_cheaper_pages() {
+        let spilled = Counts { held: 0, spilled: 1, ..PLAIN };
+        let regions = [(true, 0, spilled), (false, 0, PLAIN), (true, 0, PLAIN), (false, 0, spilled)];
+        let mut plan = Plan::new(census(&regions), MEANS, 1 << 20, false);
+        assert_eq!(moves(&mut plan, 1 << 20), [(1, Form::Spilled)]);
+        assert_eq!(moves(&mut plan, 0), [(0, Form::Plain)]);
     }
 }

@@ -1,12 +1,14 @@
 //! Memory nodes that are short of DRAM, or of any room at all.
 
+use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 
 use sk_memory_client::{JobPages, MemoryLost, Urgency};
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::stand_in::{Pages, StandIn};
-use sk_testkit::{PATIENCE, Rack, wait_until};
+use sk_testkit::{PATIENCE, Rack, finish, wait_until};
 
 const SPACE: SpaceId = SpaceId(1);
 const PLENTY: u64 = 1 << 40;
@@ -153,4 +155,39 @@ first, second = ([hashlib.md5(block).digest() for block in kept] for _ in range(
 print(first == second)";
     let rack = Rack::up("--memory 3 --node-memory 64M --node-spill 512M");
     assert_eq!(rack.run("--mem 400M --cache 48M", &["python3", "-c", CHECKER]).succeeded(), "True\n");
+}
+
+/// A file system of its own for a stopped node.
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    fn mount(at: PathBuf) -> Self {
+        let script = r#"mkfs.ext4 -q -m 0 "$0.image" 600M; mount -o loop "$0.image" "$0""#;
+        finish(Command::new("sh").args(["-ec", script]).arg(&at)).succeeded();
+        Self(at)
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[test]
+fn a_disk_that_fills_up_from_outside_is_named_and_costs_no_job() {
+    let rack = Rack::up("--memory 4 --node-memory 96M --node-spill 384M");
+    lose(&rack, "memory-0");
+    let disk = SmallDisk::mount(rack.disk("memory-0"));
+    rack.start("memory-0");
+    rack.wait_for_state("memory-0", "up");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, PLENTY);
+    let all: Vec<_> = (0..320).map(|index| mebibyte(index, 1, false)).collect();
+    write(&job, &all[..160]).unwrap();
+    let fill = r#"fallocate -l $(df -B1 --output=avail "$0" | tail -1) "$0/a"; cat /dev/zero > "$0/b""#;
+    finish(Command::new("sh").args(["-c", fill]).arg(&disk.0));
+    write(&job, &all[160..]).unwrap();
+    wait_until("status names it", || rack.json("status")["problems"].to_string().contains("memory-0"));
+    assert_right(&compute, &job, &all);
 }

@@ -1,0 +1,67 @@
+//! Real memory: an equal amount from each program of the mix, taken late in its run.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use rand::seq::SliceRandom;
+use rustix::process::{Pid, Signal, kill_process_group};
+use sk_protocol::page::{PAGE_BYTES, REGION_BYTES};
+use tempfile::TempDir;
+
+use crate::harness::rack::output_of;
+use crate::harness::{procfs, workloads};
+use crate::slowdown::{MIX, environment};
+
+const REGIONS_A_PROGRAM: usize = 32;
+const SCALE: f64 = 0.5;
+
+/// Whole regions, in no order. Pages of zeros are left out, since they would flatter compression.
+pub fn of_the_mix() -> Result<Vec<u8>> {
+    let mut regions = Vec::new();
+    for name in MIX {
+        let folder = TempDir::with_prefix("sk-bench-data-")?;
+        workloads::prepare_job("mix", name, 1, SCALE, &folder.path().join(name))?;
+        let mut command = Command::new("sh");
+        command.arg("run").current_dir(folder.path().join(name)).env_clear().envs(environment());
+        let began = Instant::now();
+        output_of(&mut command)?;
+        let late = began.elapsed().mul_f64(0.6);
+        let mut child = command.process_group(0).stdout(Stdio::null()).spawn()?;
+        std::thread::sleep(late);
+        let group = Pid::from_child(&child);
+        kill_process_group(group, Signal::STOP)?;
+        let processes = [vec![child.id()], procfs::descendants(child.id())].concat();
+        let largest = processes.into_iter().max_by_key(|&pid| procfs::resident_bytes(pid));
+        let memory = private_pages(largest.expect("there is the shell"));
+        kill_process_group(group, Signal::KILL)?;
+        child.wait()?;
+        let memory = memory.with_context(|| format!("cannot read the memory of {name}"))?;
+        let mut own: Vec<_> = memory.chunks_exact(REGION_BYTES).collect();
+        own.shuffle(&mut rand::rng());
+        eprintln!("  {name} has {} regions", own.len());
+        regions.extend(own.into_iter().take(REGIONS_A_PROGRAM).map(<[u8]>::to_vec));
+    }
+    regions.shuffle(&mut rand::rng());
+    Ok(regions.concat())
+}
+
+fn private_pages(pid: u32) -> Result<Vec<u8>> {
+    let (memory, mut pages) = (File::open(format!("/proc/{pid}/mem"))?, Vec::new());
+    for line in fs::read_to_string(format!("/proc/{pid}/maps"))?.lines() {
+        let [range, "rw-p", _, _, "0", ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+            continue;
+        };
+        let (start, end) = range.split_once('-').context("a mapping has a range")?;
+        for address in (u64::from_str_radix(start, 16)?..u64::from_str_radix(end, 16)?).step_by(PAGE_BYTES) {
+            let mut page = [0; PAGE_BYTES];
+            if memory.read_exact_at(&mut page, address).is_ok() && page != [0; PAGE_BYTES] {
+                pages.extend(page);
+            }
+        }
+    }
+    Ok(pages)
+}
