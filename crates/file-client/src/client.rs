@@ -81,6 +81,7 @@ impl Client {
     pub async fn wait_for_cache_room(self: &Arc<Self>) {
         if self.page_cache.is_full() {
             let client = self.clone();
+            sk_fuse::escort::leave();
             _ = self.runtime.spawn_blocking(move || client.page_cache.wait_for_room()).await;
         }
     }

@@ -127,6 +127,7 @@ impl Client {
 
     pub async fn drop_all_pages(&self, inode: &Arc<Inode>) {
         let (notifiers, inode) = (self.notifiers.clone(), inode.clone());
+        sk_fuse::escort::leave();
         _ = self.runtime.spawn_blocking(move || notifiers.drop_pages(&inode, Notifiers::WHOLE_FILE)).await;
     }
 

@@ -2,69 +2,152 @@
 //!
 //! The program sleeps through each request. With the two on different CPUs, each request wakes two idle CPUs,
 //! which in a virtual machine costs several times the request itself. On one CPU they simply take turns.
+//!
+//! The scheduler would wake the program on an idle CPU rather than on ours, so we make ours count as idle, by joining
+//! the idle class. Any other work could then starve us, so a watchdog thread sends home an escort that gets little done.
 
-use std::cell::RefCell;
+use std::cell::OnceCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
 
-use rustix::process::{getpriority_process, setpriority_process};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::process::{Pid, getpriority_process, setpriority_process};
+use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use sk_sys::scheduling::set_idle;
+
+use crate::procfs::thread_stat;
 
 /// After this many requests in a row, and each as many more, the thread looks where the program is.
 const STREAK: u32 = 16;
-/// At an ordinary priority, the scheduler keeps moving the program away from us to an idle CPU.
-const NICE: i32 = -20;
+/// An escort goes home unless it answers this many requests in each period.
+const ANSWERS_MIN: u64 = 3;
+const PERIOD: Duration = Duration::from_millis(3);
+/// An escort that has kept its program waiting stays at home for this long.
+const PAUSE_AFTER_STARVING: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
+/// What a FUSE thread shares with its watchdog. There is no lock, since a starved thread could hold it.
 struct Escort {
-    thread: u32,
-    streak: u32,
-    /// Our CPUs and priority from before.
-    home: Option<(CpuSet, i32)>,
+    thread: Pid,
+    home: CpuSet,
+    program: AtomicU32,
+    streak: AtomicU32,
+    answers: AtomicU64,
+    /// Odd while the thread is changing its own scheduling.
+    moves: AtomicU64,
+    /// The thread is at home if this equals `moves`.
+    home_at_move: AtomicU64,
+    is_paused: AtomicBool,
+}
+
+/// The watchdog ends soon after it is dropped.
+struct Handle {
+    escort: Arc<Escort>,
+    watchdog: Thread,
 }
 
 thread_local! {
-    static ESCORT: RefCell<Escort> = RefCell::default();
+    static HANDLE: OnceCell<Option<Handle>> = const { OnceCell::new() };
 }
 
 /// Call it after answering a small request of this thread's.
-pub fn follow(thread: u32) {
-    ESCORT.with_borrow_mut(|escort| {
-        if escort.thread != thread {
+pub fn follow(program: u32) {
+    HANDLE.with(|handle| {
+        let Some(handle @ Handle { escort, .. }) = handle.get_or_init(Handle::start) else { return };
+        escort.answers.fetch_add(1, SeqCst);
+        if escort.program.swap(program, SeqCst) != program {
             escort.go_home();
-            escort.thread = thread;
         }
-        escort.streak = (escort.streak + 1) % STREAK;
-        if escort.streak == 0 {
-            escort.join();
+        if escort.streak.fetch_add(1, SeqCst) % STREAK == STREAK - 1 && !escort.is_paused.load(SeqCst) {
+            handle.join(program);
         }
     });
 }
 
-/// Call it for requests that bring more work than waking a CPU.
+/// Call it for requests that bring more work than waking a CPU, and before starting a thread.
 pub fn leave() {
-    ESCORT.with_borrow_mut(Escort::go_home);
+    HANDLE.with(|handle| handle.get().and_then(Option::as_ref).map(|handle| handle.escort.go_home()));
+}
+
+impl Handle {
+    /// All of this is only for speed, so a refusal is of no concern.
+    fn start() -> Option<Self> {
+        // Leaving the idle class takes the same right as raising a priority.
+        let nice = getpriority_process(None).ok()?;
+        setpriority_process(None, nice - 1).and_then(|()| setpriority_process(None, nice)).ok()?;
+        let escort = Arc::new(Escort {
+            thread: gettid(),
+            home: sched_getaffinity(None).ok()?,
+            program: 0.into(),
+            streak: 0.into(),
+            answers: 0.into(),
+            moves: 0.into(),
+            home_at_move: 0.into(),
+            is_paused: false.into(),
+        });
+        let watched = Arc::downgrade(&escort);
+        let watchdog = std::thread::Builder::new().name("fuse-escort".into()).spawn(move || {
+            while watched.upgrade().map(|escort| escort.watch()).is_some() {
+                std::thread::park_timeout(Duration::from_secs(60));
+            }
+        });
+        Some(Self { escort, watchdog: watchdog.ok()?.thread().clone() })
+    }
+
+    fn join(&self, program: u32) -> Option<()> {
+        let escort = &self.escort;
+        let cpu = thread_stat(program).ok()?.last_cpu;
+        let is_away = escort.is_away();
+        if (is_away && cpu == sched_getcpu()) || cpu >= CpuSet::MAX_CPU || !escort.home.is_set(cpu) {
+            return None;
+        }
+        let mut only = CpuSet::new();
+        only.set(cpu);
+        escort.moves.fetch_add(1, SeqCst);
+        self.watchdog.unpark();
+        _ = sched_setaffinity(None, &only);
+        _ = set_idle(0, true);
+        escort.moves.fetch_add(1, SeqCst);
+        Some(())
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.escort.go_home();
+    }
 }
 
 impl Escort {
-    /// All of this is only for speed, so a refusal is of no concern.
-    fn join(&mut self) -> Option<()> {
-        let cpu = crate::procfs::thread_stat(self.thread).ok()?.last_cpu;
-        if self.home.is_none() {
-            self.home = Some((sched_getaffinity(None).ok()?, getpriority_process(None).ok()?));
-            _ = setpriority_process(None, NICE);
-        } else if cpu == sched_getcpu() {
-            return Some(());
-        }
-        let mut only = CpuSet::new();
-        self.home.filter(|(allowed, _)| cpu < CpuSet::MAX_CPU && allowed.is_set(cpu))?;
-        only.set(cpu);
-        sched_setaffinity(None, &only).ok()
+    fn is_away(&self) -> bool {
+        self.home_at_move.load(SeqCst) != self.moves.load(SeqCst)
     }
 
-    fn go_home(&mut self) {
-        self.streak = 0;
-        if let Some((cpus, nice)) = self.home.take() {
-            _ = sched_setaffinity(None, &cpus);
-            _ = setpriority_process(None, nice);
+    /// From either thread. It counts only if no move was under way or has begun since.
+    fn go_home(&self) {
+        self.streak.store(0, SeqCst);
+        let moves = self.moves.load(SeqCst);
+        if self.home_at_move.load(SeqCst) != moves {
+            _ = set_idle(self.thread.as_raw_pid(), false);
+            _ = sched_setaffinity(Some(self.thread), &self.home);
+            self.home_at_move.fetch_max(moves & !1, SeqCst);
+        }
+    }
+
+    /// Returns once the thread is at home, and may leave again.
+    fn watch(&self) {
+        let mut paused_until = Instant::now();
+        while self.is_away() || self.is_paused.load(SeqCst) {
+            let before = self.answers.load(SeqCst);
+            std::thread::sleep(PERIOD);
+            if self.is_away() && self.answers.load(SeqCst) - before < ANSWERS_MIN {
+                let is_runnable = |thread| thread_stat(thread).is_ok_and(|stat| stat.is_runnable);
+                if is_runnable(self.thread.as_raw_pid() as u32) && !is_runnable(self.program.load(SeqCst)) {
+                    paused_until = Instant::now() + PAUSE_AFTER_STARVING;
+                }
+                self.go_home();
+            }
+            self.is_paused.store(Instant::now() < paused_until, SeqCst);
         }
     }
 }
