@@ -79,9 +79,13 @@ impl Job {
     pub fn limit_time(self: &Arc<Self>, limit: Duration, kill_wait: Duration) {
         let (job, mut fate) = (Arc::downgrade(self), self.fate.subscribe());
         tokio::spawn(async move {
-            if tokio::time::timeout(limit, fate.wait_for(|fate| fate.has_exited)).await.is_err()
-                && let Some(job) = job.upgrade()
-            {
+            // Each wait fails early once the job is gone.
+            let mut outlasts =
+                async |time| tokio::time::timeout(time, fate.wait_for(|_| false)).await.is_err();
+            let has_exited = || job.upgrade().is_some_and(|job| job.fate.borrow().has_exited);
+            // A job whose first process has exited in time is only ending. But it can make even that hang.
+            let is_overdue = outlasts(limit).await && (!has_exited() || outlasts(kill_wait).await);
+            if let Some(job) = job.upgrade().filter(|_| is_overdue) {
                 let reason = "it reached its time limit; ask for more with --time".into();
                 job.terminate(Stop { state: JobState::Timeout, reason }, kill_wait);
             }
@@ -200,4 +204,27 @@ impl Jobs {
 
 pub fn pid_namespace_of(pid: i32) -> std::io::Result<u64> {
     Ok(std::fs::metadata(format!("/proc/{pid}/ns/pid"))?.ino())
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::ids::{Incarnation, JobId, NodeId};
+    use sk_protocol::job::{Resources, User};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_job_that_hangs_as_it_ends_still_meets_its_time_limit() {
+        let node = VirtualNode {
+            attempt: AttemptId { job: JobId(1), attempt: 0 },
+            compute: NodeId { name: "compute-0".parse().unwrap(), incarnation: Incarnation(1) },
+            user: User { uid: 1, gid: 1, groups: Vec::new() },
+            resources: Resources::default(),
+        };
+        let job = Arc::new(Job::new(node, oneshot::channel().0));
+        job.limit_time(Duration::from_millis(1), Duration::from_millis(1));
+        job.note_exit();
+        let stop = tokio::time::timeout(Duration::from_secs(60), job.stopped()).await;
+        assert_eq!(stop.unwrap().state, JobState::Timeout);
+    }
 }
