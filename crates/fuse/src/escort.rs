@@ -23,8 +23,8 @@ const STREAK: u32 = 16;
 /// An escort goes home unless it answers this many requests in each period.
 const ANSWERS_MIN: u64 = 3;
 const PERIOD: Duration = Duration::from_millis(3);
-/// An escort that has kept its program waiting stays at home for this long.
-const PAUSE_AFTER_STARVING: Duration = Duration::from_millis(250);
+/// An escort that has kept its program waiting stays at home, for twice as long each time that this recurs.
+const PAUSE_MAX: Duration = Duration::from_millis(250);
 
 /// What a FUSE thread shares with its watchdog. There is no lock, since a starved thread could hold it.
 struct Escort {
@@ -44,6 +44,20 @@ struct Escort {
 struct Handle {
     escort: Arc<Escort>,
     watchdog: Thread,
+}
+
+struct Pause {
+    length: Duration,
+    until: Instant,
+}
+
+impl Pause {
+    /// Starving now and then costs less than staying at home would.
+    fn begin(&mut self, now: Instant) {
+        let recurs = now < self.until + 4 * PERIOD;
+        self.length = if recurs { (2 * self.length).min(PAUSE_MAX) } else { PERIOD };
+        self.until = now + self.length;
+    }
 }
 
 thread_local! {
@@ -87,7 +101,8 @@ impl Handle {
         });
         let watched = Arc::downgrade(&escort);
         let watchdog = std::thread::Builder::new().name("fuse-escort".into()).spawn(move || {
-            while watched.upgrade().map(|escort| escort.watch()).is_some() {
+            let mut pause = Pause { length: PERIOD, until: Instant::now() };
+            while watched.upgrade().map(|escort| escort.watch(&mut pause)).is_some() {
                 std::thread::park_timeout(Duration::from_secs(60));
             }
         });
@@ -135,19 +150,18 @@ impl Escort {
     }
 
     /// Returns once the thread is at home, and may leave again.
-    fn watch(&self) {
-        let mut paused_until = Instant::now();
+    fn watch(&self, pause: &mut Pause) {
         while self.is_away() || self.is_paused.load(SeqCst) {
             let before = self.answers.load(SeqCst);
             std::thread::sleep(PERIOD);
             if self.is_away() && self.answers.load(SeqCst) - before < ANSWERS_MIN {
                 let is_runnable = |thread| thread_stat(thread).is_ok_and(|stat| stat.is_runnable);
                 if is_runnable(self.thread.as_raw_pid() as u32) && !is_runnable(self.program.load(SeqCst)) {
-                    paused_until = Instant::now() + PAUSE_AFTER_STARVING;
+                    pause.begin(Instant::now());
                 }
                 self.go_home();
             }
-            self.is_paused.store(Instant::now() < paused_until, SeqCst);
+            self.is_paused.store(Instant::now() < pause.until, SeqCst);
         }
     }
 }
