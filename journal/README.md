@@ -60,6 +60,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 ## The manager, consensus and links
 
 - [failure-detection](failure-detection.md): telling dead from slow
+- [sick-machines](sick-machines.md): whom to blame when a machine fails by halves, and when a leader hands over
 - [admitting-by-use](admitting-by-use.md): betting that jobs use less than they reserve
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
 - [old-disks-in-raft](old-disks-in-raft.md): replicas that may have forgotten their votes and logs

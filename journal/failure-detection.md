@@ -1,5 +1,7 @@
 # Telling dead from slow
 
+[sick-machines.md](sick-machines.md) replaced the last two decisions here, and added witnesses to the first.
+
 ## The problem
 
 Three budgets pull one way: a crashed memory node may stall jobs for 200 ms, a silent one for 1.5 s, and a compute

@@ -23,6 +23,7 @@ const ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Hands a new link to the job that it names, if that is the caller's own.
 pub async fn accept(jobs: Arc<Jobs>, peer: Peer, link: Link) -> Option<()> {
+    _ = sk_sys::socket::limit_backoff(&link, sk_protocol::compute::ATTACH_BACKOFF_MAX);
     let mut link = link.into_async().ok()?;
     let find = async {
         let attach: Attach = link.receive().await.ok()??;

@@ -18,6 +18,9 @@ pub const SCRIPT_PATH: &str = "/run/splitkernel-job/script/slurm_script";
 /// The service of the link between `run` and its job. `run` sends an [`Attach`] and then [`ToJob`]s, and
 /// gets [`FromJob`]s. The job is cancelled when the link closes.
 pub const ATTACH_SERVICE: Service = Service::new("attach").open_to_users();
+/// The link cannot be made again, so TCP must keep trying it, or it might miss every spell between outages. Its
+/// fifteen tries then last for the default grace time. Kernels before 6.15 cannot do this.
+pub const ATTACH_BACKOFF_MAX: std::time::Duration = std::time::Duration::from_millis(2300);
 
 /// The most bytes of one stream that may be sent and not yet consumed. Both ends can therefore always read
 /// the link, and a signal never waits behind a full pipe.

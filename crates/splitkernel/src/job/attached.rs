@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
-use sk_protocol::compute::{ATTACH_SERVICE, Attach};
+use sk_protocol::compute::{ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach};
 use sk_protocol::job::{Exit, JobInfo, JobState, Outcome, Program};
 use sk_transport::AsyncLink;
 
@@ -109,7 +109,9 @@ async fn connect(
     has_terminal: bool,
 ) -> io::Result<AsyncLink> {
     let (node, address) = job.compute.as_ref().ok_or(io::ErrorKind::NotFound)?;
-    let mut link = queue.endpoint.connect(node.name, address, ATTACH_SERVICE).await?.into_async()?;
+    let link = queue.endpoint.connect(node.name, address, ATTACH_SERVICE).await?;
+    _ = sk_sys::socket::limit_backoff(&link, ATTACH_BACKOFF_MAX);
+    let mut link = link.into_async()?;
     let (merge_output, terminal) =
         (has_terminal || stdio::outputs_are_one(), has_terminal.then(terminal::size));
     link.send(&Attach { attempt: job.attempt, program, merge_output, terminal }).await?;

@@ -151,3 +151,19 @@ fn restarted_replicas_wait_for_a_missing_one_until_the_operator_says_otherwise()
     assert_eq!(job_count(&rack), 2);
     assert_eq!(rack.json("status")["fully_replicated"], false);
 }
+
+#[test]
+fn without_any_manager_run_waits_and_time_limits_still_hold() {
+    let rack = Rack::up("");
+    let mut limited = rack.spawn("--time 0:10", &["sh", "-c", "echo started; exec sleep 600"]);
+    assert_eq!(limited.read_line(), "started");
+    MANAGERS.iter().for_each(|name| rack.kill(name));
+    let mut waiting = rack.spawn("", &["echo", "admitted"]);
+
+    assert!(limited.finish().stderr.contains("time limit"));
+    assert!(waiting.is_running());
+    MANAGERS.iter().for_each(|name| rack.start(name));
+    let admitted = waiting.finish();
+    assert!(admitted.stderr.contains("waiting") && !admitted.stderr.contains("recover"), "{admitted:?}");
+    assert_eq!(admitted.succeeded(), "admitted\n");
+}

@@ -276,9 +276,12 @@ fn a_full_rack_gives_enospc_until_something_is_deleted() {
     let mut file = File::create(&path).unwrap();
     let error = file.write_all(&vec![1; 32 * MIB as usize]).and_then(|()| file.sync_all()).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::StorageFull);
+    let says_full = || rack.cli("status").stdout.contains("the disk is full");
+    wait_until("the status says so", says_full);
     drop(file);
     fs::remove_file(path).unwrap();
     wait_until_stored(&rack, 3 * bytes);
+    wait_until("the status no longer does", || !says_full());
     save(&rack, 8..16);
     verify(&rack, 0..16);
 }

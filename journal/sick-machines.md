@@ -1,0 +1,75 @@
+# One sick machine
+
+## The problem
+
+`2a0fa89` survived clean crashes. On fourteen separate machines, faults by halves did this:
+
+| Fault | Cost | Because |
+|---|---|---|
+| The manager's leader is cut from the compute nodes for 4 s | Every job | It trusted its own hearing, and never stepped down |
+| A compute node loses one more memory node every 13 s | Three of four healthy memory nodes | The reporter was never blamed |
+| 500 ms of delay on a leader | File operations of up to 54 s, or no job for 20 s | Raft replaces only a silent leader |
+| A memory node is held to 5 Mbit/s | Stalls of 6 to 22 s, and up to three readmissions | A ping that carries nothing got through |
+| A compute node is isolated for 2 s, several times | Its jobs | Probably TCP's backoff |
+
+## Decisions
+
+Options marked * were only reasoned about.
+
+**Silence needs a majority.** Every replica already heard every heartbeat, so each now adds to its own the nodes that it
+misses. Asking for witnesses only when about to fence* would put a round trip, perhaps to a slow replica, inside the five seconds.
+Refusals need witnesses too, since a firewall on the leader can refuse for everybody.
+
+**One rule for handing over, in `sk-consensus`.** Voters time each other, and a leader compares itself with what the others report.
+A leader that steps down whenever it feels slow* cannot tell its own slowness from that of its only follower, so the seat would go back and forth.
+Slowness adds up, so 500 ms is acted on after half a second, and one pause never is. openraft's handover does not suit the
+very link that makes one necessary. The old leader stands again after at most 550 ms, so we keep it from that for 3 s. And the successor wants the leader's
+last entries first. In `36f8273` we waited up to 1.2 s for them, and a new leader came 2.5, 2.7 and 3.4 s after the delay began, on a busy host. Those entries are not
+committed, so now the successor stands without them after 100 ms, and the other follower stands if that fails.
+
+**Links are probed on demand, with data.**
+
+| Option | Verdict |
+|---|---|
+| Everybody pings everybody* | 64 by 48 compute and memory nodes alone are 3,072 links, at several pings a second, in a rack that should idle on one core |
+| Judge by the latency of real work* | A busy link looks like a narrow one, and a node that is out of service has no work by which to come back |
+| Heartbeats and pings over UDP* | No backoff, but a second way to authenticate, and they would vouch for a path that pages may not take |
+| A late call starts probes of 384K each way | Chosen. Idle racks send none, and a false alarm costs one |
+
+**A sick memory or storage node is suspected, not fenced.** A fence throws its pages away, so the old rule had to wait 5 s to be sure, and
+could not be used on a last copy. A suspicion can be undone, so 0.6 s will do. One bad link cannot show which end is sick, so one
+node's word can still put one memory node out of service. But never two: with a second bad link the blame moves to the reporter, and the first comes back.
+The reporter tries three other peers at its first failure, so that this usually happens before any verdict.
+
+**A slow compute node keeps its jobs.** It only gets no new ones. Fencing it* would free its locks sooner, but would turn every false alarm on a busy host into dead jobs.
+
+**A silent last copy is given up in the end,** once every compute node has failed to reach it for the grace time. Keeping it for
+ever* would leave its groups with nowhere to write, so one dead pair of machines would stop all new jobs until an operator came.
+
+**Crashes do not count towards probation.** They cost the rack little, and an operator needs a way to say that a node is mended.
+
+**TCP's backoff is avoided by starting again.** After an outage of 2.5 s, a retransmission comes at about 3 s, and a lost SYN is
+repeated only after a second. Now a quiet heartbeat link is replaced, and connections are attempted every 250 ms. The link between `run` and its job cannot
+be made again, so there we cap the backoff, which needs Linux 6.15.
+
+**Time limits run on the compute node.** A replicated steady clock* would have to be carried through elections and restarts. The node that runs
+the job has a monotonic clock that lives exactly as long as the job, and needs no manager.
+
+**Missing copies are judged by age.** The names group's leader notes the short chunks four times a second, and says so if any is still short a second later.
+That no longer depends on repair's passes, which [hid them before](auditing.md#a-status-that-was-late).
+
+## The simulator
+
+It now has three replicas with the shipped detector, the shipped handover rule in both groups, and the names group's state and rule for silent sessions.
+Running openraft itself in it* would need its random timeouts, its runtime and our log's thread made deterministic, so elections are a model,
+and the real thing is left to `sk-consensus`'s tests and the audit.
+
+Its seed 669 found a case that we cannot mend. A memory node loses its link to one peer, and the peer goes out of service. Before the
+repair has ended it loses all its other links to memory nodes, while it holds last copies. Jobs go on with one copy, and new ones wait. The simulator excuses just that.
+
+## Wrong guesses
+
+- We thought that a compute node which rejoins after a fence for its links would show its sickness before it got work. It was ready first, and
+  was fenced again. So a fence now counts as a second failure, which holds it out for 2 s.
+- Teaching our network to carry a handover also let openraft hand over when a leader is removed. That took 0.2 s, and a drain that
+  had always been saved by the election's second then left chunks behind: writers with the old map committed them after the last pass.
