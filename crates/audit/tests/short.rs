@@ -53,7 +53,7 @@ fn a_memory_node_that_is_cut_or_throttled_and_a_compute_node_that_flaps_cost_no_
 
 #[test]
 fn a_compute_node_that_is_cut_from_memory_or_storage_costs_only_its_own_jobs() {
-    audit(&["--trusted-network"], &["cut-from:compute/memory:lasting", "cut-from:compute/storage:lasting"]);
+    audit(&["--trusted-network"], &["cut-from:paging/memory:lasting", "cut-from:compute/storage:lasting"]);
 }
 
 #[test]

@@ -24,6 +24,8 @@ const NUDGE_AFTER: Duration = Duration::from_secs(2);
 pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// A little longer than a long poll.
 const TROUBLE_AFTER: Duration = Duration::from_millis(1200);
+/// It is trouble too if no call has been quicker than this for that long.
+const SLOW_CALL: Duration = Duration::from_millis(400);
 
 /// Calls one service of one node. Clones share a connection, which is made again when it breaks.
 ///
@@ -53,11 +55,20 @@ struct Calls {
     waiting: HashMap<u64, oneshot::Sender<Frame>>,
     /// When the first request since the last response was sent.
     silent_since: Option<Instant>,
+    /// When the first slow call since the last quick one ended.
+    slow_since: Option<Instant>,
     given_up: bool,
     failure: Option<CallError>,
 }
 
 impl Calls {
+    /// Notes an answer, and says whether they have all been slow for a while.
+    fn stay_slow(&mut self, asked: Instant) -> bool {
+        let now = Instant::now();
+        self.slow_since = (now - asked > SLOW_CALL).then(|| self.slow_since.unwrap_or(now));
+        self.slow_since.is_some_and(|since| now - since > TROUBLE_AFTER)
+    }
+
     /// Leaves out the requests whose callers have given up, and starts to time the silence.
     fn prepare_to_send(&mut self, requests: &mut Vec<Frame>) {
         requests.retain(|request| self.waiting.contains_key(&request.call()));
@@ -93,9 +104,10 @@ impl<R: Rpc> Client<R> {
         let frame = Frame::encode(self.target.next_call.fetch_add(1, Ordering::Relaxed), &request)?;
         drop(request);
         let connection = self.connection();
+        let asked = Instant::now();
         let mut exchange = std::pin::pin!(connection.exchange(frame));
         let mut outcome = tokio::time::timeout(timeout.min(TROUBLE_AFTER), &mut exchange).await;
-        if !matches!(outcome, Ok(Ok(_))) {
+        if !matches!(outcome, Ok(Ok(_))) || connection.calls.lock().stay_slow(asked) {
             self.target.endpoint.had_trouble_with(self.target.name);
         }
         if outcome.is_err() && timeout > TROUBLE_AFTER {

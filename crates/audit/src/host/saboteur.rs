@@ -62,11 +62,13 @@ impl Saboteur<'_> {
             Some((status.leader.clone()?, status.names_leader()?.name.clone()))
         });
         let (leader, names_leader) = leaders.context("a group has no leader")?;
+        let first_compute = "compute-0".to_owned();
         let spared = taken.len();
         for target in targets {
             let (of_role, favourite) = match target {
                 Target::All => return Ok(Machines::names()),
                 Target::Compute => ("compute", None),
+                Target::Paging => ("compute", Some(&first_compute)),
                 Target::Memory => ("memory", None),
                 Target::Storage => ("storage", Some(&names_leader).filter(|_| self.random.random())),
                 Target::Manager => ("manager", Some(&leader).filter(|_| self.random.random())),

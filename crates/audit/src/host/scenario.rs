@@ -26,9 +26,9 @@ pub const EVERY_KIND: &str = "\
     cut-from:leader/compute:lasting,cut-from:leader/memory:past-grace,cut-from:leader/login:lasting,\
     cut-from:leader+names-leader:lasting,cut-from:leader+memory:lasting,cut-from:leader+compute:lasting,\
     cut-from:names-leader/compute:lasting,cut-from:memory/memory:lasting,cut-from:memory/compute:lasting,\
-    cut-from:compute/memory:lasting,cut-from:compute/storage:lasting,\
-    delay:leader:lasting,delay:names-leader:lasting,delay:leader+memory:lasting,delay:compute:lasting,\
-    throttle:memory:lasting,throttle:leader+names-leader:lasting,throttle:compute:lasting,\
+    cut-from:paging/memory:lasting,cut-from:compute/storage:lasting,\
+    delay:leader:lasting,delay:names-leader:lasting,delay:leader+memory:lasting,delay:paging:lasting,\
+    throttle:memory:lasting,throttle:leader+names-leader:lasting,throttle:paging:lasting,\
     flap:compute:lasting,flap:leader+memory:lasting,flap:leader+names-leader:lasting,\
     power-loss:all";
 
@@ -45,6 +45,8 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Target {
     Compute,
+    /// The compute node whose job never stops paging.
+    Paging,
     Memory,
     Storage,
     Manager,

@@ -140,7 +140,10 @@ fn shortfall(monitor: &Monitor, catalog: &Catalog, view: &RackView, asker: Disk)
     }
     let Leadership { repaired_losses, backlog, .. } = &monitor.leadership;
     if *repaired_losses.lock() != Some(catalog.losses()) || backlog.lock().is_overdue {
-        return Some(format!("{} chunks are short of copies", catalog.short_count()));
+        return Some(match catalog.short_count() {
+            0 => "checking that every chunk has its copies".into(),
+            count => format!("{count} chunks are short of copies"),
+        });
     }
     let held = catalog.record(asker).map_or(0, |record| record.held_bytes);
     (seen_as(view, asker) == DiskState::Draining && (held > 0 || group.voters.contains(&asker.name())))
