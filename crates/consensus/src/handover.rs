@@ -7,8 +7,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::Raft;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::{TransferLeaderError, TransferLeaderRequest};
-use tokio::time::{MissedTickBehavior, interval};
+use openraft::raft::TransferLeaderRequest;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::machine::{Driver, StateMachine};
 use crate::messages::{Request, Response};
@@ -19,8 +19,10 @@ use crate::{MemberId, Succession, Types};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Raft would have the old leader stand again after half a second, before a slow link has carried the handover.
 const ABSTAIN_FOR: Duration = Duration::from_secs(3);
-/// Raft waits 300 ms for the leader's last entries, which is too little for the same reason.
-const WAITS_FOR_THE_LOG: usize = 4;
+/// The leader's last entries may take seconds to cross a slow link. They are not committed, so they can be done without.
+const WAIT_FOR_THE_LOG: Duration = Duration::from_millis(100);
+const WAIT_FOR_THE_SUCCESSOR: Duration = Duration::from_millis(200);
+const STANDS_IN_MAX: usize = 3;
 
 impl<S: StateMachine> Replica<S> {
     /// Returns only if Raft has stopped.
@@ -85,12 +87,21 @@ impl<S: StateMachine> Replica<S> {
         voters.remove(&self.me).map(|_| voters).unwrap_or_default()
     }
 
+    /// Every follower is told of a handover, and the successor stands at once.
     pub async fn take_over(&self, raft: &Raft<Types, Driver<S>>, request: TransferLeaderRequest<Types>) {
-        for _ in 0..WAITS_FOR_THE_LOG {
-            let outcome = raft.handle_transfer_leader(request.clone()).await;
-            if !matches!(outcome, Ok(Err(TransferLeaderError::LogNotFlushed { .. }))) {
+        let (old, successor) = (*request.from_leader(), *request.to_node_id());
+        if !matches!(timeout(WAIT_FOR_THE_LOG, raft.handle_transfer_leader(request)).await, Ok(Ok(Ok(())))) {
+            _ = raft.handle_transfer_leader(TransferLeaderRequest::new(old, successor, None)).await;
+        }
+        // The successor loses if this replica has more of the log.
+        for _ in (0..STANDS_IN_MAX).take_while(|_| successor != self.me) {
+            sleep(WAIT_FOR_THE_SUCCESSOR).await;
+            if self.log.vote().is_some_and(|vote| vote.committed && vote != old) {
                 return;
             }
+            // A late entry from the old leader may have renewed its lease.
+            _ = raft.handle_transfer_leader(TransferLeaderRequest::new(old, successor, None)).await;
+            _ = raft.trigger().elect(true).await;
         }
     }
 }
