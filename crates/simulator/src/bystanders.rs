@@ -94,7 +94,10 @@ impl World {
     pub fn check_bystanders(&mut self) -> Checked {
         let computes: Vec<_> = self.compute.keys().copied().filter(|&name| self.is_bystander(name)).collect();
         for name in computes {
-            if self.compute[&name].oldest_write().is_some_and(|tick| self.tick - tick > STALL_TICKS) {
+            // A write that finds no room may wait for the grace time, and so may new jobs.
+            if !self.may_run_out_of_room()
+                && self.compute[&name].oldest_write().is_some_and(|tick| self.tick - tick > STALL_TICKS)
+            {
                 return Err(self.complaint(name, "waited too long for a write"));
             }
             self.check_calls(name, Role::Storage, STALL_TICKS, "waited too long for a file")?;
@@ -115,7 +118,9 @@ impl World {
         let (group, is_held) = match role {
             Role::Manager => (
                 &self.manager.group,
-                self.manager.members().admission_hold().is_some() && !self.has_a_stranded_copy(),
+                self.manager.members().admission_hold().is_some()
+                    && !self.may_run_out_of_room()
+                    && !self.has_a_stranded_copy(),
             ),
             _ => (&self.names.group, false),
         };

@@ -35,12 +35,8 @@ pub struct Size {
 
 impl Size {
     /// Some racks have frames for everything, some have room on disk, and the rest have small machines.
-    pub fn draw(
-        rng: &mut SmallRng,
-        names: impl Iterator<Item = NodeName>,
-        may_be_small: bool,
-    ) -> BTreeMap<NodeName, Self> {
-        let kind = rng.random_range(0..2 + u8::from(may_be_small));
+    pub fn draw(rng: &mut SmallRng, names: impl Iterator<Item = NodeName>) -> BTreeMap<NodeName, Self> {
+        let kind = rng.random_range(0..3);
         let mut size = || match kind {
             0 => Self { frames: PLENTY, slots: PLENTY },
             1 => Self { frames: rng.random_range(8..24), slots: PLENTY },
@@ -190,10 +186,14 @@ impl World {
         machine.moving = store.convert(batch);
     }
 
+    pub fn may_run_out_of_room(&self) -> bool {
+        self.sizes.values().any(|size| size.slots != PLENTY)
+    }
+
     /// However little room the rack has, every write is taken or its job is ended. Then two machines get room, and
     /// repair must find it.
     pub fn starve_then_make_room(&mut self) -> Checked {
-        if self.sizes.values().all(|size| size.slots == PLENTY) {
+        if !self.may_run_out_of_room() {
             return Ok(());
         }
         let is_idle = |world: &Self| world.compute.values().all(|machine| machine.is_idle());

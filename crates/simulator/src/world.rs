@@ -104,7 +104,7 @@ impl World {
             memory: BTreeMap::new(),
             compute: BTreeMap::new(),
             faults: Faults::new(&mut rng, &stopped, is_stormy),
-            sizes: Size::draw(&mut rng, stopped.iter().copied(), is_stormy),
+            sizes: Size::draw(&mut rng, stopped.iter().copied()),
             stopped,
             history: History::default(),
             tally: Tally::new(),

@@ -14,8 +14,7 @@ use std::time::Duration;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::manager::{Heartbeat, NodeStatus, Unheard};
-use sk_protocol::placement::COPIES;
-use sk_protocol::placement::Room;
+use sk_protocol::placement::{COPIES, Room};
 use sk_protocol::storage;
 use sk_protocol::view::{Member, MemberState, RackView};
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sk_protocol::ids::{Incarnation, NodeName, Role};
-use sk_protocol::placement::COPIES;
+use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::view::{Member, MemberState, RackView};
 
 /// For a node's second failure. Its first costs it nothing.
@@ -91,6 +91,10 @@ impl Probation {
 
 fn is_needed(name: NodeName, view: &RackView) -> bool {
     let peers = view.members.iter().filter(|(other, _)| other.role == name.role && **other != name);
+    let is_full = |(&peer, member): (&NodeName, &Member)| {
+        view.placement.room(peer, member.capacity_bytes).pressure == Pressure::Full
+    };
+    let lacks_room = name.role == Role::Memory && peers.clone().any(is_full);
     let serving = peers.filter(|(_, member)| member.state == MemberState::Up).count();
-    serving < if name.role == Role::Compute { 1 } else { COPIES }
+    lacks_room || serving < if name.role == Role::Compute { 1 } else { COPIES }
 }
