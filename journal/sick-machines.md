@@ -24,8 +24,7 @@ Refusals need witnesses too, since a firewall on the leader can refuse for every
 A leader that steps down whenever it feels slow* cannot tell its own slowness from that of its only follower, so the seat would go back and forth.
 Slowness adds up, so 500 ms is acted on after half a second, and one pause never is. openraft's handover does not suit the
 very link that makes one necessary. The old leader stands again after at most 550 ms, so we keep it from that for 3 s. And the successor wants the leader's
-last entries first. In `36f8273` we waited up to 1.2 s for them, and a new leader came 2.5, 2.7 and 3.4 s after the delay began, on a busy host. Those entries are not
-committed, so now the successor stands without them after 100 ms, and the other follower stands if that fails.
+last entries first. Those are not committed, so it stands without them after 100 ms, and the other follower stands if that fails.
 
 **Links are probed on demand, with data.**
 
@@ -69,6 +68,9 @@ repair has ended it loses all its other links to memory nodes, while it holds la
 
 ## Wrong guesses
 
+- In `36f8273` a new leader came 2.5, 2.7 and 3.4 s after a delay began. We blamed its wait for the last entries, but without that it was still 1.5 to 2.9 s, and once
+  over 4 s. openraft sends a handover on a new connection, whose three round trips cross the slow link too. It now goes on the one that times the peer.
+  The simulator's model and the tests' network have no connections, so only the audit could show this.
 - We thought that a compute node which rejoins after a fence for its links would show its sickness before it got work. It was ready first, and
   was fenced again. So a fence now counts as a second failure, which holds it out for 2 s.
 - Teaching our network to carry a handover also let openraft hand over when a leader is removed. That took 0.2 s, and a drain that

@@ -12,7 +12,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::machine::{Driver, StateMachine};
 use crate::messages::{Request, Response};
-use crate::network::{Connection, Network};
+use crate::network::Connector;
 use crate::replica::Replica;
 use crate::{MemberId, Succession, Types};
 
@@ -29,24 +29,23 @@ impl<S: StateMachine> Replica<S> {
     pub async fn yield_to_fitter(
         &self,
         raft: &Raft<Types, Driver<S>>,
-        network: &dyn Network,
+        connector: &Connector,
     ) -> anyhow::Result<()> {
         let now = || self.started.elapsed();
         let mut ticks = interval(Succession::TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        // A peer has no connection here while it is being asked.
-        let mut idle = BTreeMap::<MemberId, Option<Box<dyn Connection>>>::new();
+        let mut being_asked = BTreeSet::new();
         let mut calls = FuturesUnordered::new();
         let mut abstains_until = None;
         loop {
             tokio::select! {
-                Some((member, connection, asked, response)) = calls.next() => {
+                Some((member, asked, response)) = calls.next() => {
                     let (mut succession, peer) = (self.succession.lock(), self.name_of(member));
                     match response {
                         Some(Response::Fitness(fitness)) => succession.answered(peer, asked, now(), fitness),
                         _ => succession.failed(peer),
                     }
-                    idle.insert(member, Some(connection));
+                    being_asked.remove(&member);
                     continue;
                 }
                 _ = ticks.tick() => {}
@@ -54,14 +53,12 @@ impl<S: StateMachine> Replica<S> {
             let peers = self.other_voters(raft);
             let names: BTreeSet<_> = peers.keys().map(|&member| self.name_of(member)).collect();
             self.succession.lock().set_peers(&names);
-            for (member, address) in peers {
-                let connection =
-                    idle.entry(member).or_insert_with(|| Some(network.connect(member, &address)));
-                let (Some(connection), asked) = (connection.take(), now()) else { continue };
+            for (member, address) in peers.into_iter().filter(|&(member, _)| being_asked.insert(member)) {
+                let (connection, asked) = (connector.standing(member, &address), now());
                 self.succession.lock().asked(self.name_of(member), asked);
                 calls.push(async move {
                     let response = connection.call(Request::Fitness, ANSWER_TIMEOUT).await;
-                    (member, connection, asked, response)
+                    (member, asked, response)
                 });
             }
             if abstains_until.take_if(|until| now() >= *until).is_some() {

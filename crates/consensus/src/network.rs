@@ -1,5 +1,6 @@
 //! Carries openraft's calls over any [`Network`].
 
+use std::collections::BTreeMap;
 use std::future::Future;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, BasicNode};
+use parking_lot::Mutex;
 
 use crate::messages::{Request, Response, SnapshotPart};
 use crate::{MemberId, Snapshot, Types, Vote};
@@ -32,17 +34,38 @@ pub trait Connection: Send + Sync {
     fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, Option<Response>>;
 }
 
-pub struct Connector(pub Arc<dyn Network>);
+#[derive(Clone)]
+pub struct Connector {
+    network: Arc<dyn Network>,
+    standing: Arc<Mutex<BTreeMap<(MemberId, String), SharedConnection>>>,
+}
+
+type SharedConnection = Arc<dyn Connection>;
+
+impl Connector {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        Self { network, standing: Arc::default() }
+    }
+
+    /// Voters time each other on this one, so it is open when a handover needs it. Opening takes three round trips.
+    pub fn standing(&self, member: MemberId, address: &str) -> SharedConnection {
+        let connect = || self.network.connect(member, address).into();
+        self.standing.lock().entry((member, address.into())).or_insert_with(connect).clone()
+    }
+}
 
 impl RaftNetworkFactory<Types> for Connector {
     type Network = Peer;
 
     async fn new_client(&mut self, member: MemberId, node: &BasicNode) -> Peer {
-        Peer(self.0.connect(member, &node.addr))
+        Peer { own: self.network.connect(member, &node.addr), standing: self.standing(member, &node.addr) }
     }
 }
 
-pub struct Peer(Box<dyn Connection>);
+pub struct Peer {
+    own: Box<dyn Connection>,
+    standing: SharedConnection,
+}
 
 fn no_answer() -> Unreachable<Types> {
     Unreachable::new(&AnyError::error("no answer"))
@@ -50,7 +73,7 @@ fn no_answer() -> Unreachable<Types> {
 
 impl Peer {
     async fn ask_for_vote(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.0.call(request, CALL_TIMEOUT).await {
+        match self.own.call(request, CALL_TIMEOUT).await {
             Some(Response::Vote(response)) => Ok(response),
             _ => Err(no_answer().into()),
         }
@@ -64,7 +87,7 @@ impl Peer {
             let part = SnapshotPart { vote, meta: meta.clone(), offset, bytes, is_last: rest.is_empty() };
             offset += part.bytes.len() as u64;
             let timeout = if part.is_last { INSTALL_TIMEOUT } else { CALL_TIMEOUT };
-            match self.0.call(Request::Snapshot(part), timeout).await? {
+            match self.own.call(Request::Snapshot(part), timeout).await? {
                 Response::Done if !rest.is_empty() => {}
                 Response::Snapshot(response) => return Some(response),
                 _ => return None,
@@ -81,7 +104,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.0.call(Request::Append(request), CALL_TIMEOUT).await {
+        match self.own.call(Request::Append(request), CALL_TIMEOUT).await {
             Some(Response::Append(result)) => Ok(result.into()),
             _ => Err(no_answer().into()),
         }
@@ -108,7 +131,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        match self.0.call(Request::TakeOver(request), HANDOVER_TIMEOUT).await {
+        match self.standing.call(Request::TakeOver(request), HANDOVER_TIMEOUT).await {
             Some(Response::Done) => Ok(Ok(())),
             _ => Err(no_answer().into()),
         }

@@ -109,10 +109,10 @@ impl<S: StateMachine> Replica<S> {
         };
         *self.owed_log.lock() = newest_log;
         let config = Arc::new(config().validate()?);
-        let raft =
-            Raft::new(self.me, config, Connector(network.clone()), log, Driver(self.machine.clone())).await?;
+        let connector = Connector::new(network);
+        let raft = Raft::new(self.me, config, connector.clone(), log, Driver(self.machine.clone())).await?;
         let raft = self.raft.get_or_init(|| raft);
-        tokio::try_join!(self.follow(raft, newest_log), self.yield_to_fitter(raft, &*network)).map(drop)
+        tokio::try_join!(self.follow(raft, newest_log), self.yield_to_fitter(raft, &connector)).map(drop)
     }
 
     async fn take_census(&self, network: &dyn Network, candidates: Addresses) -> Verdict {

@@ -59,7 +59,6 @@ impl World {
     pub fn check_verdict(&mut self, change: &MemberChange) -> Checked {
         match change {
             MemberChange::Fence { node, why } => {
-                self.check_last_copy(*node)?;
                 self.check_death(node.name, &format!("{why} and was fenced"))
             }
             MemberChange::Restore(node) if self.faults.sickness.is_some() => {
@@ -75,8 +74,9 @@ impl World {
         }
     }
 
-    /// Holds under any number of faults.
-    fn check_last_copy(&self, node: NodeId) -> Checked {
+    /// Holds under any number of faults. It is about what could be known when the verdict was made.
+    pub fn check_last_copy(&self, change: &MemberChange) -> Checked {
+        let &MemberChange::Fence { node, .. } = change else { return Ok(()) };
         let view = self.manager.view();
         let is_last = view.placement.groups.iter().any(|group| group.holders == [node]);
         let mut readers = self.compute.values().filter(|machine| !view.is_fenced(machine.id));

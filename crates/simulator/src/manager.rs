@@ -107,12 +107,13 @@ impl World {
         for (_, to, beat) in arrived.filter(|(_, to, _)| self.faults.is_running(*to)) {
             self.manager.replicas[usize::from(to.index)].detector.heard(beat);
         }
-        let Manager { group, state, replicas, proposed, .. } = &mut self.manager;
-        if let Some(leader) =
-            group.leader().filter(|&leader| proposed.is_none() && self.faults.is_running(leader))
-        {
-            let verdicts = replicas[usize::from(leader.index)].detector.verdicts(&state.members);
-            *proposed = (!verdicts.is_empty()).then_some((group.term, self.tick, verdicts));
+        let leader = self.manager.group.leader().filter(|&leader| self.faults.is_running(leader));
+        if let Some(leader) = leader.filter(|_| self.manager.proposed.is_none()) {
+            let verdicts =
+                self.manager.replicas[usize::from(leader.index)].detector.verdicts(self.manager.members());
+            verdicts.iter().try_for_each(|verdict| self.check_last_copy(verdict))?;
+            self.manager.proposed =
+                (!verdicts.is_empty()).then_some((self.manager.group.term, self.tick, verdicts));
         }
         Ok(())
     }
