@@ -99,7 +99,11 @@ impl<F: Page> Node<F> {
             shortage.wariness = Some((now, length));
         }
         let is_wary = shortage.wariness.is_some_and(|(since, length)| now - since < length);
-        let due = shortage.unasked.take_if(|(since, _)| fill.takes_writes || now - *since >= grace / 30);
+        // Each request has whole windows sent again. Asked for faster than they arrive, they would bury the
+        // change that ends a job and so makes room.
+        let longest = shortage.refused.values().map(|refusal| now - refusal.first).max().unwrap_or_default();
+        let pause = (longest / 4).clamp(grace / 30, grace / 3);
+        let due = shortage.unasked.take_if(|(since, _)| fill.takes_writes || now - *since >= pause);
         if let Some((_, groups)) = due {
             self.ask_to_resend(groups.into_iter().collect());
         }
