@@ -41,8 +41,10 @@ pub fn check(record: &Record, timeline: &Timeline, is_busy_host: bool, found: &m
 fn must_show(episode: &Episode) -> bool {
     let cuts_heartbeats =
         episode.nodes_of("manager").next().is_some() && episode.fault.peers.iter().any(|peer| peer != LOGIN);
+    let storage_peers = episode.fault.peers.iter().filter(|peer| role(peer) == "storage").count();
+    let cuts_a_session = episode.nodes_of("compute").next().is_some() && storage_peers > 2;
     episode.seconds() > START_SECONDS
-        && (matches!(episode.fault.kind, Kind::Delay | Kind::Flap) || cuts_heartbeats)
+        && (matches!(episode.fault.kind, Kind::Delay | Kind::Flap) || cuts_heartbeats || cuts_a_session)
 }
 
 pub struct Wait<'a> {

@@ -1,5 +1,7 @@
 //! `flock` and `fcntl` locks between nodes.
 
+use sk_testkit::CuttableLink;
+
 use super::Puppet;
 
 #[test]
@@ -64,4 +66,19 @@ fn waiting_for_a_lock_ends_with_a_signal_a_kill_or_the_holders_node() {
     waiter.begin("flock(f, LOCK_EX); lockf(f, LOCK_EX)");
     rack.kill("compute-0");
     assert_eq!(waiter.outcome(), "None");
+}
+
+#[test]
+fn the_locks_of_a_node_that_is_cut_from_storage_are_freed() {
+    let (rack, mut holder, mut waiter) = Puppet::pair();
+    let links = ["storage-0", "storage-1", "storage-2"].map(|node| {
+        let link = CuttableLink::new(&rack, "compute-0", node);
+        rack.wait_until_replicated();
+        link
+    });
+    holder.run("f = open('locked', O_CREAT | O_RDWR); flock(f, LOCK_EX)");
+
+    links.iter().for_each(CuttableLink::cut);
+    waiter.run("f = open('locked', O_RDWR); flock(f, LOCK_EX)");
+    assert!(holder.0.finish_without_closing_input().refusal().contains("compute-0"));
 }
