@@ -65,12 +65,16 @@ and the real thing is left to `sk-consensus`'s tests and the audit.
 
 Its seed 669 found a case that we cannot mend. A memory node loses its link to one peer, and the peer goes out of service. Before the
 repair has ended it loses all its other links to memory nodes, while it holds last copies. Jobs go on with one copy, and new ones wait. The simulator excuses just that.
+Seed 37841 is its near relative: each node to which the last copy is sent is the next to be cut, so stalls of 1 to 1.5 s add up. There the three seconds count from the last such cut.
+Seed 11528 found that a full memory node asked for refused writes faster than they could be sent, which buried the change that would have made room.
 
 ## Wrong guesses
 
 - In `36f8273` a new leader came 2.5, 2.7 and 3.4 s after a delay began. We blamed its wait for the last entries, but without that it was still 1.5 to 2.9 s, and once
   over 4 s. openraft sends a handover on a new connection, whose three round trips cross the slow link too. It now goes on the one that times the peer.
   The simulator's model and the tests' network have no connections, so only the audit could show this.
+- On separate machines a throttled memory node's heartbeats came late, and for a moment `status` had nothing against it. A verdict between such a heartbeat and
+  the next tick would have taken it back. A return is now judged on the latest heartbeats.
 - We thought that a compute node which rejoins after a fence for its links would show its sickness before it got work. It was ready first, and
   was fenced again. So a fence now counts as a second failure, which holds it out for 2 s.
 - Teaching our network to carry a handover also let openraft hand over when a leader is removed. That took 0.2 s, and a drain that

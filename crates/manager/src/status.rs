@@ -139,7 +139,10 @@ impl Survey<'_> {
         if node.state == NodeState::Down {
             return Some(format!("{name} is silent"));
         }
-        Some(match self.detector.sickness(name)? {
+        let Some(sickness) = self.detector.sickness(name) else {
+            return Some(format!("{name} is suspected, and gets no work"));
+        };
+        Some(match sickness {
             Sickness::Links(peers) => {
                 format!("{name} is sick, and gets no work: its links to {} are cut or slow", some_of(&peers))
             }

@@ -23,6 +23,7 @@ pub struct Bystanders {
     errands: BTreeMap<(NodeName, Role), Calls>,
     /// A compute node that has lost its power, and when.
     pub dead: Option<(NodeId, u64)>,
+    repair_cut: u64,
     returns: BTreeMap<NodeName, u32>,
 }
 
@@ -92,11 +93,16 @@ impl World {
 
     /// Call this at each tick of a sickness.
     pub fn check_bystanders(&mut self) -> Checked {
+        if self.cuts_a_repair() {
+            self.bystanders.repair_cut = self.tick;
+        }
         let computes: Vec<_> = self.compute.keys().copied().filter(|&name| self.is_bystander(name)).collect();
         for name in computes {
             // A write that finds no room may wait for the grace time, and so may new jobs.
             if !self.may_run_out_of_room()
-                && self.compute[&name].oldest_write().is_some_and(|tick| self.tick - tick > STALL_TICKS)
+                && self.compute[&name]
+                    .oldest_write()
+                    .is_some_and(|tick| self.tick - tick.max(self.bystanders.repair_cut) > STALL_TICKS)
             {
                 return Err(self.complaint(name, "waited too long for a write"));
             }
@@ -132,6 +138,23 @@ impl World {
             return Err(self.complaint(client, failure));
         }
         Ok(())
+    }
+
+    /// Whether a link has just been cut along which a last copy was being repaired. Each such cut costs a stall anew.
+    fn cuts_a_repair(&self) -> bool {
+        let Some(Ailment::Cuts(cuts)) = self.faults.sickness.as_ref().map(|sickness| &sickness.ailment)
+        else {
+            return false;
+        };
+        let is_new = |one: NodeId, other: NodeId| {
+            let is_it = |&&(from, to, _): &&(NodeName, NodeName, u64)| {
+                [(from, to), (to, from)].contains(&(one.name, other.name))
+            };
+            // Its nodes cannot know yet.
+            cuts.iter().filter(is_it).any(|&(.., since)| (since..since + SECOND).contains(&self.tick))
+        };
+        let groups = &self.manager.view().placement.groups;
+        groups.iter().any(|group| matches!((&group.holders[..], group.incoming), (&[holder], Some(incoming)) if is_new(holder, incoming)))
     }
 
     /// The sick node lost one link, was left with last copies, and lost all its other links to memory nodes before they

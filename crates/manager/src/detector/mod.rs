@@ -213,11 +213,7 @@ impl Detector {
         }
         match (is_out, self.sickness(node.name).is_some()) {
             (false, true) => Some(MemberChange::Suspect(node)),
-            (true, false)
-                if self.hearing.is_prompt(node) && !self.would_stall_a_chain(node.name, members) =>
-            {
-                Some(MemberChange::Restore(node))
-            }
+            (true, false) if self.may_return(node, &members.view) => Some(MemberChange::Restore(node)),
             _ => None,
         }
     }
@@ -236,13 +232,17 @@ impl Detector {
         limits.into_iter().find(|&(role, limit)| lost(role) >= limit).map(|(role, _)| role)
     }
 
-    /// Whether a memory node has a bad link with one that is in service, and is not yet proven to be at fault.
-    fn would_stall_a_chain(&self, name: NodeName, members: &Members) -> bool {
-        let mut peers = self.bad_links.iter().filter_map(|link| link.other_end(name));
-        let is_in = |peer| {
-            members.view.members.get(&peer).is_some_and(|member| member.state != MemberState::Suspected)
-        };
-        name.role == Role::Memory && peers.any(is_in)
+    /// Goes by the latest heartbeats, since a node that has just been heard again had no links to judge at the last tick.
+    fn may_return(&self, node: NodeId, view: &RackView) -> bool {
+        let links = self.hearing.bad_links(view);
+        let is_in =
+            |peer| view.members.get(&peer).is_some_and(|member| member.state != MemberState::Suspected);
+        // Its peer may be the one at fault, but until that is out of service their chains would stall.
+        let stalls_a_chain = node.name.role == Role::Memory
+            && links.iter().filter_map(|link| link.other_end(node.name)).any(is_in);
+        self.hearing.is_prompt(node)
+            && !stalls_a_chain
+            && !blame::assign(&links, view).contains_key(&node.name)
     }
 
     /// A sick memory node may be left with a last copy, which must then go to a node that it can reach.
@@ -253,11 +253,7 @@ impl Detector {
             .iter()
             .filter(|_| applies)
             .filter_map(|link| Some((link, link.other_end(node.name)?)));
-        let is_cut = |(link, peer): &(&BadLink, NodeName)| {
-            peer.role == Role::Memory
-                && link.is_cut
-                && (self.is_lasting(link) || member.cut_from.contains(peer))
-        };
+        let is_cut = |(link, peer): &(&BadLink, NodeName)| peer.role == Role::Memory && link.is_cut;
         let cut_from: BTreeSet<_> = ends.filter(is_cut).map(|(_, peer)| peer).collect();
         (cut_from != member.cut_from).then_some(MemberChange::CutFrom(node, cut_from))
     }

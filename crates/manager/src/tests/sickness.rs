@@ -170,3 +170,15 @@ fn a_node_that_keeps_failing_stays_out_twice_as_long_each_time() {
     watched.run(61_000);
     assert_eq!(fail_and_count_seconds_out(&mut watched), 0);
 }
+
+#[test]
+fn a_sick_node_is_not_taken_back_because_a_late_heartbeat_has_come() {
+    let mut watched = watched();
+    watched.slow_down("compute-0", "memory-0");
+    watched.run(1000);
+    watched.silent.insert(name("memory-0"));
+    watched.run(800);
+    watched.silent.clear();
+    watched.run(50);
+    assert_eq!(watched.out(), only("memory-0", Suspected));
+}
