@@ -75,6 +75,8 @@ Seed 11528 found that a full memory node asked for refused writes faster than th
   The simulator's model and the tests' network have no connections, so only the audit could show this.
 - On separate machines a throttled memory node's heartbeats came late, and for a moment `status` had nothing against it. A verdict between such a heartbeat and
   the next tick would have taken it back. A return is now judged on the latest heartbeats.
+- The long audit had new jobs wait for 5.9 s. A new leader, with a longer record than the last one's, put two memory nodes on probation that were already back in service, and
+  one was left with last copies. Now neither a node in service nor one with a last copy is held out.
 - We thought that a compute node which rejoins after a fence for its links would show its sickness before it got work. It was ready first, and
   was fenced again. So a fence now counts as a second failure, which holds it out for 2 s.
 - Teaching our network to carry a handover also let openraft hand over when a leader is removed. That took 0.2 s, and a drain that

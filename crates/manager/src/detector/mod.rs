@@ -211,8 +211,11 @@ impl Detector {
             let is_proven = lasting >= if node.name.role == Role::Memory { 1 } else { 2 };
             return (is_proven && !is_out).then_some(MemberChange::Suspect(node));
         }
-        match (is_out, self.sickness(node.name).is_some()) {
-            (false, true) => Some(MemberChange::Suspect(node)),
+        // Holding out a node with a last copy would only hold up new jobs.
+        let has_pages = || members.view.placement.groups.iter().any(|group| group.holders.contains(&node));
+        match (is_out, self.sickness(node.name).is_some() && !has_pages()) {
+            // Replicas' records may differ, so what an earlier leader has put into service stays there.
+            (false, true) if !members.is_ready(node.name) => Some(MemberChange::Suspect(node)),
             (true, false) if self.may_return(node, &members.view) => Some(MemberChange::Restore(node)),
             _ => None,
         }

@@ -182,3 +182,19 @@ fn a_sick_node_is_not_taken_back_because_a_late_heartbeat_has_come() {
     watched.run(50);
     assert_eq!(watched.out(), only("memory-0", Suspected));
 }
+
+#[test]
+fn a_node_with_a_last_copy_is_not_held_out() {
+    let mut watched = watched();
+    watched.silent.insert(name("memory-0"));
+    watched.run(1500);
+    watched.silent.clear();
+    watched.run(200);
+    watched.rack.finish_copying();
+    watched.rack.fence("memory-2");
+    watched.silent.insert(name("memory-0"));
+    watched.run(1500);
+    watched.silent.clear();
+    watched.run(200);
+    assert_eq!(watched.state("memory-0"), Up);
+}
