@@ -57,11 +57,41 @@ the job has a monotonic clock that lives exactly as long as the job, and needs n
 **Missing copies are judged by age.** The names group's leader notes the short chunks four times a second, and says so if any is still short a second later.
 That no longer depends on repair's passes, which [hid them before](auditing.md#a-status-that-was-late).
 
+## Measured
+
+The audit's load, with each fault held for 14 s, in network namespaces on a quiet machine with 8 CPUs. Each figure is the worst of one or two faults, in
+seconds, for clients on other machines. A round is a stall and its own work.
+
+| Fault | Waited for | `2a0fa89` | First run | With the new pager and leases |
+|---|---|---|---|---|
+| The leader is cut from compute and memory nodes and users | A new job | 14.8, and 8 jobs died | Cut from fewer: 1.1 | 1.3 |
+| Both leaders are delayed | A file operation | 15.1 | 1.4 | 2.3 |
+| | A new job | 17.0 | 1.7 | 1.9 |
+| A memory node is throttled | A round | 14.3 | 2.1 | 1.6 |
+| A memory node is cut from the others | A round | 8.4 | 1.7 | 1.4 |
+| A compute node has outages of 2.5 s | A file operation | 0.1, and its jobs died | Not run | 3.2 |
+| A compute node is cut from storage or memory | A file operation | 0.1 | 0.2 | 5.6 |
+
+The last two rows are waits for that node's leases, which the first run's files hardly had. They cannot end before its fence, and the fence cannot come
+before an outage of 2.5 s is over.
+
+On eleven separate machines, with managers beside storage nodes, we ran 18 faults and then, with the new pager and leases, 10. No job died but those of a
+compute node that was cut from several memory nodes. A job with a limit of 30 minutes outlived a step of an hour in every manager's clock. The audit failed each run once:
+
+- Under a throttled memory node, a round that loads all of a job's memory took 4.7 s, where the other eleven took 1.3 to 2.7. It began after the repair had ended, and we do not know why it was slow.
+- When two memory nodes were cut from each other, a round that stores all of it took 3.6 s, where the other nine took 1.3 to 2.4. The node was out after 1.6 s, so that is probably
+  the stall and the work together. The audit cannot tell them apart, and we left its limit as it is.
+
+A run of all 76 faults before the new pager found the wait of 5.9 s [below](#wrong-guesses), and a message that named the wrong memory nodes, which `fc1029a` addresses.
+
 ## The simulator
 
 It now has three replicas with the shipped detector, the shipped handover rule in both groups, and the names group's state and rule for silent sessions.
 Running openraft itself in it* would need its random timeouts, its runtime and our log's thread made deterministic, so elections are a model,
 and the real thing is left to `sk-consensus`'s tests and the audit.
+
+100,000 seeds took 21 CPU minutes, and held 50,000 sick machines, 71,000 handovers and 190,000 steps of the clock. `scripts/plant-bugs sickness`
+puts the old rules back one at a time, and at `36f8273` each of the nine was caught within the first 100 seeds. The old detector itself no longer fits the simulator.
 
 Its seed 669 found a case that we cannot mend. A memory node loses its link to one peer, and the peer goes out of service. Before the
 repair has ended it loses all its other links to memory nodes, while it holds last copies. Jobs go on with one copy, and new ones wait. The simulator excuses just that.

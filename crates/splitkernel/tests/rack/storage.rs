@@ -5,6 +5,8 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::sleep;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -180,6 +182,21 @@ fn status_admits_that_copies_are_missing_while_repair_waits_on_a_cut_link() {
         files += 8;
         rack.json("status").to_string().contains("short of copies")
     });
+
+    // The pass of repair that is waiting gets through, and mends all that it took on. These chunks came later.
+    save(&rack, files..files + 64);
+    files += 64;
+    sleep(Duration::from_secs(2));
+    link.heal();
+    sleep(Duration::from_millis(200));
+    link.cut();
+    for _ in 0..40 {
+        let status = rack.json("status");
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        let is_short = nodes.any(|node| node["details"]["chunks_short_of_copies"].as_u64() > Some(0));
+        assert!(!is_short || status["fully_replicated"] == false, "{status}");
+        sleep(Duration::from_millis(50));
+    }
     link.heal();
     rack.wait_until_replicated();
     verify(&rack, 0..files);
