@@ -13,6 +13,11 @@ use crate::table::Region;
 pub trait Scheduler {
     fn cpus(&self) -> usize;
 
+    /// What a fault costs its own thread in CPU time. Hosts differ threefold in that.
+    fn fault_cost(&self) -> Duration {
+        Duration::from_micros(5)
+    }
+
     fn cpu_time(&self, thread: u32) -> Option<Duration>;
 
     fn activity(&self, thread: u32) -> Activity;
@@ -72,7 +77,12 @@ fn measure(cache: &Cache, scheduler: &dyn Scheduler) -> Measurement {
     homes
         .into_iter()
         .for_each(|(id, space)| _ = threads.entry(id).and_modify(|it| it.process = processes[&space]));
-    Measurement { threads, limit: cache.budget.geometry().limit, cpus: scheduler.cpus() }
+    Measurement {
+        threads,
+        limit: cache.budget.geometry().limit,
+        cpus: scheduler.cpus(),
+        fault_cost: scheduler.fault_cost(),
+    }
 }
 
 /// Has a region evicted that one of `threads` has in the cache.

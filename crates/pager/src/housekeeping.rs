@@ -14,7 +14,11 @@ use sk_cache::sharing;
 use sk_cache::table::PAGE;
 
 use crate::job::{Job, Paged};
+use crate::poller::Poller;
 
+/// A thread that always works for long between its faults does not show what they cost.
+const LEAST_FAULT_COST: Duration = Duration::from_micros(5);
+const MOST_FAULT_COST: Duration = Duration::from_micros(20);
 const SHORTEST_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// Sampling takes at most one part in this many of one CPU.
 const SAMPLE_THRIFT: u32 = 30;
@@ -97,6 +101,11 @@ impl Housekeeping {
 impl Scheduler for Job {
     fn cpus(&self) -> usize {
         self.signals.pollers.len()
+    }
+
+    fn fault_cost(&self) -> Duration {
+        let costs = self.signals.pollers.iter().filter_map(Poller::shortest_absence);
+        costs.min().unwrap_or_default().clamp(LEAST_FAULT_COST, MOST_FAULT_COST)
     }
 
     fn cpu_time(&self, thread: u32) -> Option<Duration> {

@@ -11,8 +11,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::thread::Thread;
+use std::time::Duration;
 
 use sk_sys::scheduling;
+
+const FIRST_ESTIMATE_NANOS: u64 = 10_000;
 
 #[derive(Default)]
 #[repr(align(128))]
@@ -29,6 +32,8 @@ pub struct Poller {
     /// Faults that it has served, and those of them that waited because no poller ran on their CPU.
     pub served: AtomicU64,
     pub late: AtomicU64,
+    /// In nanoseconds, a low quantile of the times from waking a thread to its next fault. Or 0.
+    short_absence: AtomicU64,
     /// The page that it is going to wake, so that other reports of that fault can be dropped. Or 0.
     pub will_wake: AtomicU64,
 }
@@ -81,6 +86,23 @@ impl Poller {
 
     pub fn is_resting(&self) -> bool {
         self.is_resting.load(Relaxed)
+    }
+
+    /// A thread had its CPU for this long, and then faulted. Only its own thread calls this.
+    pub fn record_absence(&self, absence: Duration) {
+        let (absence, estimate) = (absence.as_nanos() as u64, self.short_absence.load(Relaxed));
+        // These steps balance where one absence in five is shorter.
+        let estimate = match estimate {
+            0 => absence.min(FIRST_ESTIMATE_NANOS),
+            _ if absence < estimate => estimate - estimate / 64,
+            _ => estimate + estimate / 256,
+        };
+        self.short_absence.store(estimate, Relaxed);
+    }
+
+    /// About what a fault costs a thread that does next to nothing else.
+    pub fn shortest_absence(&self) -> Option<Duration> {
+        Some(self.short_absence.load(Relaxed)).filter(|&nanos| nanos > 0).map(Duration::from_nanos)
     }
 
     pub fn set_spare(&self, is_spare: bool) {

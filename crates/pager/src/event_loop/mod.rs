@@ -42,8 +42,8 @@ pub struct EventLoops {
     /// As [`Lanes::stamp`]s: when a poller last had nothing to do, and before when reclaiming is no use.
     last_idle: AtomicU64,
     next_reclaim: AtomicU64,
-    /// How many times pollers have read all faults.
-    sweeps: AtomicU64,
+    /// When a poller last read the userfaultfds.
+    last_sweep: AtomicU64,
 }
 
 /// One thread's own part.
@@ -59,7 +59,7 @@ struct EventLoop {
 
 impl EventLoops {
     pub fn new(job: Arc<Job>) -> Arc<Self> {
-        let (started, evicting, last_idle, next_reclaim, sweeps, runahead) = Default::default();
+        let (started, evicting, last_idle, next_reclaim, last_sweep, runahead) = Default::default();
         let (lanes, housekeeping) = (
             Lanes::new(job.clone(), job.signals.pollers.len().max(LEAST_LOOPS)),
             Housekeeping::new(job.clone()),
@@ -75,7 +75,7 @@ impl EventLoops {
             evicting,
             last_idle,
             next_reclaim,
-            sweeps,
+            last_sweep,
         })
     }
 

@@ -13,8 +13,8 @@ use crate::poller::Poller;
 /// A gap this long between two steps means that another thread had the CPU, and it has probably just faulted.
 const PREEMPTED: Duration = Duration::from_micros(3);
 /// How often the userfaultfds are read for what the logs missed: by a poller that has nothing to do, and by any.
-const IDLE_SWEEP: Duration = Duration::from_micros(100);
-const BUSY_SWEEP: Duration = Duration::from_millis(1);
+const IDLE_SWEEP: Duration = Duration::from_micros(150);
+const BUSY_SWEEP: Duration = Duration::from_micros(700);
 /// How often a poller with nothing to do looks at what others write.
 const IDLE_LOOK: Duration = Duration::from_micros(8);
 const PAUSES_PER_LOOK: u32 = 32;
@@ -33,7 +33,6 @@ const SPARE_REST_AFTER: Duration = Duration::from_micros(300);
 struct Times {
     /// The end of the last step.
     clock: Instant,
-    swept: Instant,
     looked: Instant,
     worked: Instant,
     /// When a thread last waited for it.
@@ -49,14 +48,8 @@ impl EventLoop {
         let me = &signals.pollers[self.index];
         let _ = sk_sys::cpus::confine_to([cpu]);
         me.enter();
-        let mut times = Times {
-            clock: now - IDLE_SWEEP,
-            swept: now,
-            looked: now,
-            worked: now,
-            served: now,
-            holding: None,
-        };
+        let mut times =
+            Times { clock: now - IDLE_SWEEP, looked: now, worked: now, served: now, holding: None };
         while signals.is_polling() {
             let now = Instant::now();
             let was_preempted = now - times.clock > PREEMPTED;
@@ -93,6 +86,10 @@ impl EventLoop {
     fn step(&mut self, me: &Poller, now: Instant, was_preempted: bool, times: &mut Times) -> bool {
         let had_news = self.faults.has_news();
         let is_explained = had_news && self.serve_logged(now);
+        if is_explained && was_preempted {
+            me.record_absence(now - times.clock);
+        }
+        let is_ours = (had_news || was_preempted) && !is_explained;
         let interval = if self.is_busy() {
             BUSY_SWEEP
         } else if self.faults.has_log() {
@@ -100,11 +97,10 @@ impl EventLoop {
         } else {
             LATELY
         };
-        let is_ours = (had_news || was_preempted) && !is_explained;
-        if is_ours || (now - times.swept > interval && !is_explained) || now - times.swept > 2 * BUSY_SWEEP {
+        let (stamp, last_sweep) = (self.all.lanes.stamp(now), &self.all.last_sweep);
+        if is_ours || stamp > last_sweep.load(Relaxed) + interval.as_nanos() as u64 {
+            last_sweep.store(stamp, Relaxed);
             let served = self.serve_reported(Some(Duration::ZERO));
-            self.all.sweeps.fetch_add(1, Relaxed);
-            times.swept = now;
             if served > 0 && !is_ours {
                 me.late.fetch_add(served as u64, Relaxed);
                 self.all

@@ -96,12 +96,12 @@ fn run(all: &EventLoops) {
 /// Returns when the faults have died down (true), or when the pollers cannot get the CPU time (false).
 fn watch(all: &EventLoops) -> bool {
     let signals = &*all.job.signals;
-    let (mut beats, mut sweeps) = (vec![u64::MAX; signals.pollers.len()], u64::MAX);
+    let (mut beats, mut swept) = (vec![u64::MAX; signals.pollers.len()], u64::MAX);
     let (mut quiet_checks, mut trouble) = (0, 0u64);
     while quiet_checks < QUIET_CHECKS && !signals.is_closed() {
         std::thread::sleep(INTERVAL);
         let (now, mut served, mut is_any_at_work) = (Instant::now(), 0, false);
-        let is_unswept = std::mem::replace(&mut sweeps, all.sweeps.load(Relaxed)) == sweeps;
+        let is_unswept = std::mem::replace(&mut swept, all.last_sweep.load(Relaxed)) == swept;
         for (index, poller) in signals.pollers.iter().enumerate() {
             let is_stuck = std::mem::replace(&mut beats[index], poller.beats()) == beats[index];
             is_any_at_work |= poller.is_in_step();

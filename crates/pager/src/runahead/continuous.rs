@@ -3,6 +3,7 @@
 //! Idle CPUs extend its [`Prediction`] a *chunk* of the loop at a time, and each miss at the head of that makes the
 //! next stretch due. Every page that a chunk passes is stamped with the time of its use, and leaves last until then.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,7 +22,7 @@ use crate::job::Job;
 
 /// For how long a chunk may wait for pages that it has to read, before it goes on blindly.
 const PATIENCE: Duration = Duration::from_millis(3);
-/// Chunks may end out of order, so only a few are run at once.
+/// Their reads wait for the one agent, so more at once would gain nothing.
 const MOST_CHUNKS: usize = 3;
 const MOST_THREADS: usize = 16;
 /// How much of an array is fetched when a chunk comes to an absent part of it.
@@ -41,16 +42,38 @@ struct State {
     /// Its addresses come out of a table, so chunks are split off, and their loads are read in batches.
     splits: bool,
     chunks: usize,
+    /// What each chunk from the oldest unfinished one on has found, as they may end out of order.
+    findings: VecDeque<Option<Vec<Page>>>,
+    /// How many chunks came before those.
+    merged: usize,
     last_followed: Tick,
     is_ended: bool,
+}
+
+impl State {
+    fn merge(&mut self, chunk: usize, absent: Vec<Page>) {
+        self.findings[chunk - self.merged] = Some(absent);
+        while let Some(Some(pages)) = self.findings.pop_front_if(|pages| pages.is_some()) {
+            pages.into_iter().for_each(|page| self.prediction.add(page));
+            self.merged += 1;
+        }
+    }
 }
 
 impl Continuous {
     /// `first` is the page at which its thread will next miss.
     pub fn new(thread: &ThreadRunahead, route: Route, first: Page, runner: SliceRunner, now: Tick) -> Self {
         let (prediction, runner) = (Prediction::starting_at(first), Some(Box::new(runner)));
-        let state =
-            State { prediction, runner, splits: false, chunks: 0, last_followed: now, is_ended: false };
+        let state = State {
+            prediction,
+            runner,
+            splits: false,
+            chunks: 0,
+            findings: VecDeque::new(),
+            merged: 0,
+            last_followed: now,
+            is_ended: false,
+        };
         Self { space: thread.space, thread: thread.id, route, state: Mutex::new(state) }
     }
 
@@ -110,7 +133,7 @@ impl Continuous {
     pub fn follow(&self, context: &mut Context, deadline: Instant) {
         let (job, stretch) = (context.job, sites::deepest(&context.job.cache.budget().geometry()));
         job.cache.count_predicted(self.thread, stretch);
-        let goal = self.state.lock().prediction.reach() + stretch + stretch / 4;
+        let goal = self.state.lock().prediction.reach() + stretch + stretch / 2;
         context.all.set_has_work(true);
         while Instant::now() < deadline && !job.signals.is_killed() {
             self.queue_due_pages(context);
@@ -135,6 +158,8 @@ impl Continuous {
         let is_allowed = state.chunks < MOST_CHUNKS;
         let Some(mut runner) = state.runner.take_if(|_| is_allowed) else { return false };
         let (splits, listed) = (state.splits, state.prediction.len());
+        let number = state.merged + state.findings.len();
+        state.findings.push_back(None);
         state.chunks += 1;
         drop(state);
 
@@ -168,11 +193,10 @@ impl Continuous {
         });
 
         let mut state = self.state.lock();
-        tally.found = touched
-            .into_iter()
-            .zip(is_absent)
-            .filter(|&(page, is_absent)| is_absent && state.prediction.add(page))
-            .count() as u32;
+        let absent: Vec<Page> =
+            touched.into_iter().zip(is_absent).filter_map(|(page, is)| is.then_some(page)).collect();
+        tally.found = absent.iter().filter(|page| !state.prediction.has(page)).count() as u32;
+        state.merge(number, absent);
         (0..strays).for_each(|_| state.prediction.strayed());
         state.prediction.chunk_ended(&tally, steps.is_some());
         state.splits |= tally.is_mostly_reads();

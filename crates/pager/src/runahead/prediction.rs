@@ -12,8 +12,8 @@ use super::tally::Tally;
 use sk_cache::Geometry;
 use sk_cache::table::Page;
 
-/// Chunks may end out of order, and a merge's two sides drift apart, so the thread's miss need not be the very first.
-const NEAR: usize = 512;
+/// A merge's two sides drift apart, so the thread's miss need not be the very first.
+const NEAR: usize = 256;
 /// It is given up if one miss in this many is off it, or [`MOST_STRAYS`] in a row are.
 const PAGES_PER_STRAY: u64 = 16;
 const MOST_STRAYS: u64 = 64;
@@ -60,13 +60,14 @@ impl Prediction {
         self.passed + self.len()
     }
 
-    /// Says whether the page is new to it.
-    pub fn add(&mut self, page: Page) -> bool {
-        let is_new = self.listed.insert(page);
-        if is_new {
+    pub fn has(&self, page: &Page) -> bool {
+        self.listed.contains(page)
+    }
+
+    pub fn add(&mut self, page: Page) {
+        if self.listed.insert(page) {
             self.ahead.push_back(page);
         }
-        is_new
     }
 
     /// Takes what a chunk cost and found, and whether the loop goes on after it.

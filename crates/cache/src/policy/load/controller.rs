@@ -86,6 +86,7 @@ impl Turns {
                 effort.add(after.saturating_sub(before), self.last.threads[&id].faults);
             }
         }
+        effort.fault_cost = self.last.fault_cost;
         effort.threads = effort.threads.min(self.last.cpus);
         effort
     }

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-/// What a fault costs its own thread in CPU time, cold caches included.
-const FAULT_CPU: Duration = Duration::from_micros(5);
-/// As hosts differ in that, at least this share of CPU time is taken to be work.
-const LEAST_WORK: f64 = 0.2;
+/// What a fault costs is only an estimate, so at least this share of CPU time is taken to be work.
+const LEAST_WORK: f64 = 0.1;
 /// Runahead fetches this many pages in the time of one miss.
 const PREDICTED_PER_MISS: u64 = 4;
 /// Changing the whole cache in bulk costs about as much as missing one in this many of its pages.
@@ -38,6 +36,8 @@ pub struct Effort {
     /// How many of them could run at once.
     pub threads: usize,
     pub cpu: Duration,
+    /// What a fault costs its own thread in CPU time.
+    pub fault_cost: Duration,
     pub faults: Faults,
 }
 
@@ -53,7 +53,7 @@ impl Effort {
 
     /// How many CPUs' worth of work was done.
     pub fn progress(&self) -> f64 {
-        let work = self.cpu.saturating_sub(FAULT_CPU * self.faults.all as u32);
+        let work = self.cpu.saturating_sub(self.fault_cost * self.faults.all as u32);
         work.max(self.cpu.mul_f64(LEAST_WORK)).div_duration_f64(self.time)
     }
 

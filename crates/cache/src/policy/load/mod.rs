@@ -44,6 +44,7 @@ pub struct Measurement {
     pub threads: BTreeMap<u32, ThreadUse>,
     pub limit: u64,
     pub cpus: usize,
+    pub fault_cost: Duration,
 }
 
 /// A region belongs to the thread that last faulted in it.

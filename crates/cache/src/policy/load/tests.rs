@@ -10,7 +10,13 @@ const ROUND: Duration = Duration::from_millis(100);
 /// A round in which `threads` got so much done, with this share of shared_moves.
 fn effort(threads: usize, progress: f64, sharing: f64) -> Effort {
     let faults = Faults { all: 1000, moves: 1000, shared_moves: (1000.0 * sharing) as u64, predicted: 0 };
-    Effort { time: ROUND, threads, cpu: ROUND.mul_f64(progress) + Duration::from_millis(5), faults }
+    Effort {
+        time: ROUND,
+        threads,
+        cpu: ROUND.mul_f64(progress) + Duration::from_millis(5),
+        fault_cost: Duration::from_micros(5),
+        faults,
+    }
 }
 
 fn thrashing() -> Effort {
