@@ -60,7 +60,7 @@ pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<()
         for shard in &mut all.shards {
             let (part, ledger) = shard.part(parent);
             let stored_before = ledger.stored();
-            let mut table = part.table.fork(cache.budget.now(), ledger);
+            let mut table = part.table.fork(ledger);
             has_stored |= ledger.stored() > stored_before;
             discards.extend(
                 omitted

@@ -23,8 +23,6 @@ const KEPT: u32 = 4;
 
 /// The hottest page may stay 64 times as long as a cold one, and so may one that is no longer used.
 const HIGHEST_SCORE: u32 = 6;
-/// A frame that relatives share frees nothing until all have lost it, and then each fetches a copy of its own.
-const SHARED_BONUS: u32 = 4;
 /// One early return may be luck.
 const FASTEST_RISE: u32 = 3;
 
@@ -42,8 +40,7 @@ impl Replacement for ReuseScores {
     }
 
     fn staleness(&self, entry: Entry, now: Tick, geometry: &Geometry) -> u64 {
-        let bonus = if entry.has(Entry::SHARED) { SHARED_BONUS } else { 0 };
-        entry.age(now).saturating_sub(geometry.grace()) >> (entry.score() + bonus)
+        entry.age(now).saturating_sub(geometry.grace()) >> entry.score()
     }
 }
 

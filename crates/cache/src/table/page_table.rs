@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{Entry, Ledger, Page, REGION, Region, Tick, overlap, region_pages, regions_of};
+use super::{Entry, Ledger, Page, REGION, Region, overlap, region_pages, regions_of};
 
 #[derive(Default)]
 pub struct PageTable {
@@ -72,9 +72,9 @@ impl PageTable {
     }
 
     /// The child's table.
-    pub fn fork(&mut self, now: Tick, ledger: &mut Ledger) -> PageTable {
+    pub fn fork(&mut self, ledger: &mut Ledger) -> PageTable {
         ledger.regions += self.regions.len() as u64;
-        let regions = self.regions.iter_mut().map(|(&index, region)| (index, region.fork(now, ledger)));
+        let regions = self.regions.iter_mut().map(|(&index, region)| (index, region.fork(ledger)));
         PageTable { regions: regions.collect() }
     }
 

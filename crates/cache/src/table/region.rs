@@ -6,9 +6,6 @@ use sk_protocol::page::{Digest, REGION_PAGES};
 
 use super::{Entry, Ledger, Page, REGION, Tick};
 
-/// Inherited pages look this old, so that they can be evicted at once if need be.
-const JUST_OLD_ENOUGH: u64 = 256;
-
 pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
     /// Shared with relatives until one of them stores a page here.
@@ -215,7 +212,7 @@ impl Region {
     }
 
     /// The child's copy of this region. Its busy pages must be fills that have not been installed.
-    pub fn fork(&mut self, now: Tick, ledger: &mut Ledger) -> Region {
+    pub fn fork(&mut self, ledger: &mut Ledger) -> Region {
         let mut child = Region {
             digests: self.digests.clone(),
             whole: self.whole,
@@ -230,10 +227,6 @@ impl Region {
             return child;
         }
         for page in 0..REGION {
-            if self.entry(page).is_settled() {
-                // A process that keeps forking does so for its children to use what it has.
-                self.stamp(page, Tick(now.0.saturating_sub(JUST_OLD_ENOUGH)));
-            }
             let mut entry = self.entry(page);
             if entry.has(Entry::BUSY) {
                 entry = entry.without(Entry::RESIDENCY);

@@ -10,9 +10,6 @@ const MARGIN: f64 = 1.1;
 const AT_EASE: f64 = 0.75;
 /// Runners that move this much into others' regions have begun to share their memory with others.
 const SHARING: f64 = 0.5;
-/// And stalled when they work for less than this share, over this many rounds.
-const STALLED: f64 = 0.4;
-const ROUNDS_ALONE: u32 = 3;
 /// So many poor rounds in a row are not by chance.
 const POOR_ROUNDS: u32 = 2;
 /// A turn lasts this many times as long as its runners took to move in, within these bounds.
@@ -75,8 +72,6 @@ pub struct Turn {
     /// The pages of each runner when they were last at ease.
     footprint: Option<u64>,
     poor_rounds: u32,
-    /// The progress of the last few rounds of a lone runner that does not fit, and how many those were.
-    alone: (f64, u32),
 }
 
 impl Turn {
@@ -106,7 +101,6 @@ impl Turn {
         let limit = round.occupancy.limit;
         self.moved += round.moved;
         if progress > AT_EASE * runners as f64 {
-            self.alone = (0.0, 0);
             if round.contenders <= runners {
                 return false;
             }
@@ -134,15 +128,8 @@ impl Turn {
     /// Judges a round in which the runners had moved in and still were not at ease.
     fn bears(&mut self, round: &Round, runners: usize) -> bool {
         let (progress, occupancy) = (round.effort.progress(), round.occupancy);
-        let is_full = occupancy.vacancy() < occupancy.limit / 8;
-        if runners == 1 && is_full && self.try_second_runner(round) {
-            return true;
-        }
-        let with_one_fewer = match self.alone {
-            (sum, rounds @ 1..) if runners == 2 => sum / f64::from(rounds) * MARGIN,
-            _ => (runners - 1) as f64,
-        };
-        let is_crowded = is_full && progress * MARGIN < with_one_fewer;
+        let is_crowded =
+            occupancy.vacancy() < occupancy.limit / 8 && progress * MARGIN < (runners - 1) as f64;
         let is_poor = is_crowded || progress < MARGIN * self.together;
         self.poor_rounds = if is_poor { self.poor_rounds + 1 } else { 0 };
         if self.poor_rounds >= POOR_ROUNDS && is_crowded {
@@ -151,17 +138,6 @@ impl Turn {
             self.set_runners(runners - 1);
         }
         self.poor_rounds < POOR_ROUNDS
-    }
-
-    /// A runner that does not fit even alone mostly waits, and two of them may get more done.
-    fn try_second_runner(&mut self, round: &Round) -> bool {
-        self.alone = (self.alone.0 + round.effort.progress(), self.alone.1 + 1);
-        let is_stalled = self.alone.0 < STALLED * f64::from(self.alone.1);
-        let is_due = is_stalled && self.alone.1 == ROUNDS_ALONE && round.contenders > 2;
-        if is_due {
-            self.set_runners(2);
-        }
-        is_due
     }
 
     fn set_runners(&mut self, runners: usize) {
