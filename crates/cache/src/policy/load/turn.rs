@@ -72,6 +72,8 @@ pub struct Turn {
     /// The pages of each runner when they were last at ease.
     footprint: Option<u64>,
     poor_rounds: u32,
+    /// A moving average of the progress in rounds that were neither at ease nor moving in.
+    steady: Option<f64>,
 }
 
 impl Turn {
@@ -108,8 +110,9 @@ impl Turn {
         } else if round.is_moving_in() && self.moved < 2 * limit {
             self.moving_in += round.effort.time;
             self.poor_rounds = 0;
-        } else if !self.bears(round, runners) {
-            return false;
+        } else {
+            // Runners that do not fit go on learning which pages are hot, and the next ones would start afresh.
+            return self.bears(round, runners) && self.time < LONGEST_TURN;
         }
         self.time < (STAY * self.moving_in).clamp(SHORTEST_TURN, LONGEST_TURN)
     }
@@ -130,7 +133,10 @@ impl Turn {
         let (progress, occupancy) = (round.effort.progress(), round.occupancy);
         let is_crowded =
             occupancy.vacancy() < occupancy.limit / 8 && progress * MARGIN < (runners - 1) as f64;
-        let is_poor = is_crowded || progress < MARGIN * self.together;
+        // A turn that ends has wasted its moving in, so a few unlucky rounds must not end one that has done well.
+        let steady =
+            *self.steady.insert(self.steady.map_or(progress, |steady| steady + (progress - steady) / 8.0));
+        let is_poor = is_crowded || progress.max(steady) < self.together;
         self.poor_rounds = if is_poor { self.poor_rounds + 1 } else { 0 };
         if self.poor_rounds >= POOR_ROUNDS && is_crowded {
             self.concurrency.crowd =
