@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sk_cache::table::{Counts, PAGE, REGION};
+use sk_cache::table::{Counts, Entry, PAGE, Page, REGION};
 use sk_protocol::page::{PageNumber, SpaceId};
 
 use crate::tasks;
@@ -11,7 +11,44 @@ use crate::world::World;
 
 pub fn is_within_limit(world: &World) {
     let (used, limit) = (world.kernel.get().used(), world.scenario.limit);
-    assert!(used <= limit, "the job has {used} pages in a cache of {limit}");
+    let buffers = world.cache.budget().local_pages() - world.cache.budget().counts().cached;
+    assert!(
+        used + buffers <= limit,
+        "the job has {used} pages and {buffers} of buffers in a cache of {limit}"
+    );
+}
+
+/// Compares records with the kernel's pages, which shows a mistake without waiting for the store that it would lose.
+pub fn audit(world: &World) {
+    while !world.is_over() {
+        tasks::sleep(200);
+        let ids: Vec<SpaceId> = world.spaces.get().keys().copied().collect();
+        for id in ids {
+            let Some(_no_change) = world.cache.begin_reading(id) else { continue };
+            let pages = std::mem::take(&mut world.kernel.get().space(id).unprotected);
+            let is_protected =
+                |page: &Page| world.kernel.get().space(id).pages.get(page).map(|it| it.is_protected);
+            let suspects: Vec<Page> =
+                pages.into_iter().filter(|page| is_protected(page) == Some(false)).collect();
+            // The last to come in is the likeliest to have raced with the lifting.
+            let newest =
+                suspects.iter().copied().max_by_key(|page| world.kernel.get().space(id).pages[page].filled);
+            let others = suspects.iter().copied().filter(|_| tasks::one_in(64));
+            newest.into_iter().chain(others).for_each(|page| agrees_with_record(world, id, page));
+        }
+    }
+}
+
+fn agrees_with_record(world: &World, id: SpaceId, page: Page) {
+    let entry = world.cache.entry(id, page);
+    let mapped = world.kernel.get().space(id).pages[&page].clone();
+    if !entry.has(Entry::BUSY) {
+        assert_eq!(entry.has(Entry::CACHED), mapped.is_present(), "the record of page {page} is wrong");
+        assert!(
+            mapped.is_protected || !entry.has(Entry::PROTECTED),
+            "a store to page {page} would go unseen"
+        );
+    }
 }
 
 /// A job may be killed for its size only if all that it maps, with two pages for each region's records, is too much.

@@ -4,13 +4,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use sk_cache::control::fork;
+use sk_cache::control::{self, fork};
 use sk_cache::load::{self, Scheduler};
 use sk_cache::policy::load::{Activity, Turns};
 use sk_cache::table::{PAGE, Page};
 use sk_cache::{Fault, FaultKind, Host, Lane, Prefetch, Presence, Space, Waiter, sharing};
 use sk_protocol::page::PAGE_BYTES;
 
+use crate::checks;
 use crate::kernel::{self, Event};
 use crate::memory_nodes::Fetcher;
 use crate::tasks::{self, may_be_preempted, note, one_in, one_of, sleep, up_to_about, wait_for};
@@ -28,6 +29,11 @@ pub fn start(world: &Arc<World>) {
     spawn("file reader".into(), read_files);
     spawn("memory nodes".into(), acknowledge);
     spawn("housekeeping".into(), keep_house);
+    spawn("auditor".into(), checks::audit);
+    spawn("killer".into(), |world| {
+        wait_for("a kill", || world.is_killed() || world.is_over());
+        control::wake_pinned(&world.cache);
+    });
 }
 
 /// Only differences between these times matter.

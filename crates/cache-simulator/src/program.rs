@@ -21,7 +21,6 @@ struct Process {
     threads: Shared<u64>,
     /// The supervisor lets a process make one layout call at a time.
     is_in_call: Shared<bool>,
-    last_unmapped: Shared<Page>,
 }
 
 struct Thread {
@@ -34,8 +33,8 @@ struct Thread {
 /// Runs a process to its end. One that is not forked first maps and writes its memory.
 pub fn start(world: &Arc<World>, space: Arc<Space>, is_forked: bool) {
     world.progress.get().processes += 1;
-    let (threads, is_in_call, last_unmapped) = Default::default();
-    let process = Arc::new(Process { world: world.clone(), space, threads, is_in_call, last_unmapped });
+    let (threads, is_in_call) = Default::default();
+    let process = Arc::new(Process { world: world.clone(), space, threads, is_in_call });
     Thread::spawn(&process, move |first| {
         if is_forked {
             // The supervisor works in a child before it has its agent.
@@ -157,6 +156,11 @@ impl Thread {
             let is_signalled = world.scenario.has_signals && !is_supervisors && one_in(8);
             let signal = if is_signalled { tasks::now_plus(up_to_about(256)) } else { u64::MAX };
             wait_for(if is_supervisors { "a pinned page" } else { "a page" }, || {
+                // The worst time for it, as no signal will end the supervisor's wait.
+                if is_supervisors && world.cache.is_short_of_room() && world.scenario.loss.is_some() {
+                    world.nodes.get().is_lost = true;
+                    world.host.kill_for_lost_memory();
+                }
                 let is_interrupted = tasks::now() >= signal || (world.is_killed() && !is_supervisors);
                 is_interrupted || !world.kernel.get().space(id).is_asleep(self.id)
             });
@@ -174,11 +178,9 @@ impl Thread {
         match within(0..14) {
             0..3 if length <= room => supervisor.map(self.unmapped_range(room.min(4 * length)), false),
             3 if length <= room => supervisor.map(pages, true),
-            4 => {
-                *process.last_unmapped.get() = first;
-                supervisor.unmap(pages);
-            }
+            4 => supervisor.unmap(pages),
             5 => supervisor.discard(pages),
+            6 | 7 if one_in(2) => self.replace(pages),
             6 => supervisor.remap(pages, self.unmapped_range(length).start, false),
             7 => supervisor.remap(pages, self.some_page(), true),
             8 if one_in(2) => world.kernel.get().set_writable(id, &pages, !one_in(3)),
@@ -192,11 +194,17 @@ impl Thread {
         *process.is_in_call.get() = false;
     }
 
+    /// As an allocator does, moves pages to where others have just been, and where faults may still be reported.
+    fn replace(&self, pages: Range<Page>) {
+        let from = self.some_page();
+        self.supervisor().unmap(pages.clone());
+        tasks::sleep(up_to_about(4096));
+        self.supervisor().remap(from..from + (pages.end - pages.start), pages.start, false);
+    }
+
     fn pin(&self, length: u64) {
         let first = self.some_page();
         self.supervisor().while_pinned(first..first + length, || {
-            // The worst time for it, as no signal will end the supervisor's wait.
-            self.world().nodes.get().is_lost |= self.world().scenario.loss.is_some() && one_in(4);
             (first..first + length).for_each(|page| _ = self.access(page, one_in(2).then(new_value), true));
             tasks::sleep(up_to_about(1024));
         });
@@ -265,7 +273,7 @@ impl Thread {
         let mut start = match within(0..4) {
             0 => (within(1..4) * STRIPE).saturating_sub(within(0..length + 1)),
             1 => self.some_page().saturating_sub(within(0..length + 1)),
-            2 => *self.process.last_unmapped.get(),
+            2 => self.recent.saturating_sub(within(0..length + 1)),
             _ => within(0..self.world().scenario.addresses / REGION) * REGION,
         };
         let mut kernel = self.world().kernel.get();

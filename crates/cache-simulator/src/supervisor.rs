@@ -163,7 +163,7 @@ impl Supervisor<'_> {
     }
 
     fn change(&self, ranges: Vec<Range<Page>>, call: impl FnOnce()) {
-        change::begin(self.cache(), self.space.id, ranges.clone());
+        let ranges = change::begin(self.cache(), self.space.id, ranges);
         wait_for("peeks", || !control::is_being_read(self.space));
         self.wait_for_quiet(&ranges);
         may_be_preempted();

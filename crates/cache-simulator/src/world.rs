@@ -49,7 +49,11 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw() -> Self {
-        let limit = if one_in(32) { LARGE_LIMIT + within(0..4096) } else { within(700..2000) };
+        let limit = match within(0..32) {
+            0 => LARGE_LIMIT + within(0..4096),
+            1 | 2 => within(2000..LARGE_LIMIT / 3),
+            _ => within(700..2000),
+        };
         let (memory, actions) = (limit * one_of(&[3, 6, 8, 10]) / 4, 50 + up_to_about(1024));
         Self {
             limit,
@@ -70,7 +74,7 @@ impl Scenario {
             has_transfers: one_in(5),
             has_resizing: one_in(5),
             has_slow_writes: one_in(3),
-            loss: one_in(8).then(|| within(0..actions)),
+            loss: one_in(6).then(|| within(0..actions)),
         }
     }
 }

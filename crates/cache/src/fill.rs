@@ -318,7 +318,7 @@ fn conclude(cache: &Cache, space: &Space, pages: &[Page], outcome: &Outcome) -> 
         cache.shards.with(pages[0], |locked| {
             let (part, ledger) = locked.shard.part(space.id);
             part.table.update(pages, ledger, |entry| entry.without(Entry::BUSY));
-            part.table.update(&among(&outcome.missing), ledger, |entry| entry.without(Entry::RESIDENCY));
+            part.table.update(&among(&outcome.missing), ledger, never_came);
             part.table.update(&among(&outcome.existing), ledger, |entry| entry.without(Entry::CLEAN));
             let mut waiters = part.release(|page| pages.binary_search(&page).is_ok());
             if !outcome.missing.is_empty() {
@@ -335,6 +335,11 @@ fn conclude(cache: &Cache, space: &Space, pages: &[Page], outcome: &Outcome) -> 
             .for_each(|waiter| refuse(space, waiter.page));
     }
     ready
+}
+
+/// The entry of a page that was not installed after all. Unless it is stored, nothing shows that it is even mapped.
+fn never_came(entry: Entry) -> Entry {
+    if entry.has(Entry::STORED) { entry.without(Entry::RESIDENCY) } else { Entry::default() }
 }
 
 /// Leaves in `waiters` only those who should fault again at once, after the kernel has refused something.

@@ -250,6 +250,9 @@ fn grow_stack(cache: &Cache, space: &Space, page: Page) {
             .spaces
             .get_mut(&space.id)
             .filter(|space| space.change.is_none() && space.layout.at(page).is_none());
-        space.into_iter().for_each(|space| space.layout.add(page..page + 1, Origin::Zero, Inheritance::Copy));
+        if let Some(space) = space {
+            space.layout.add(page..page + 1, Origin::Zero, Inheritance::Copy);
+            space.grown.push(page);
+        }
     });
 }

@@ -99,7 +99,8 @@ impl Planner<'_, '_> {
             FaultKind::Unknown => is_cached && part.is_being_protected(&here),
             kind => kind == FaultKind::Protected,
         };
-        if !is_protected && cache.host.is_killed() && space.is_pinned(page) {
+        let is_last_access = cache.host.is_killed() && space.is_pinned(page);
+        if !is_protected && is_last_access {
             return Plan::Refuse;
         }
         if entry.has(Entry::BUSY) {
@@ -121,11 +122,11 @@ impl Planner<'_, '_> {
         }
         part.doubted = (0, 0);
         // The thread that forks takes no fault until its child is born, and eviction goes on from then.
-        if space.is_forking() && cache.budget.room() < 1 && !space.is_in_hand(&here) {
+        if space.is_forking() && cache.budget.room() < 1 && !space.is_in_hand(&here) && !is_last_access {
             return Plan::WaitForRoom(1);
         }
         // Neither can evict yet, and what they wait for is needed before they can.
-        let is_urgent = space.is_forking() || !space.is_attached || space.is_in_hand(&here);
+        let is_urgent = space.is_forking() || !space.is_attached || space.is_in_hand(&here) || is_last_access;
         match if is_urgent { Admission::AsUsual } else { self.admit() } {
             Admission::Later => Plan::Wait,
             admission if is_protected => self.unprotect(space, is_urgent, admission),

@@ -70,6 +70,8 @@ pub struct AddressSpace {
     pub layout: Layout,
     /// What a system call is changing.
     pub change: Option<Vec<Range<Page>>>,
+    /// Pages that were taken for a stack's growth, and may not have been filled since.
+    pub grown: Vec<Page>,
     pub fork: ForkState,
     pub pins: Vec<Range<Page>>,
     /// It has its agent, without which no page can leave it.
@@ -89,8 +91,8 @@ pub enum ForkState {
 
 impl AddressSpace {
     pub fn new(handle: Arc<Space>, layout: Layout, is_attached: bool) -> Self {
-        let (change, fork, pins) = (None, ForkState::None, Vec::new());
-        Self { handle, layout, change, fork, pins, is_attached, is_closing: false }
+        let (change, grown, fork, pins) = (None, Vec::new(), ForkState::None, Vec::new());
+        Self { handle, layout, change, grown, fork, pins, is_attached, is_closing: false }
     }
 
     pub fn is_changing(&self, pages: &Range<Page>) -> bool {

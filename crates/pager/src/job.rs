@@ -71,6 +71,7 @@ impl Job {
             allocate: |bytes| Box::new(PageBuffer::new(bytes)),
         };
         let cache = Arc::new_cyclic(|cache| {
+            signals.cache.get_or_init(|| cache.clone());
             let store = Store { pages: pages.clone(), cache: cache.clone(), signals: signals.clone() };
             Cache::new(settings, signals.clone(), Box::new(store))
         });

@@ -1,15 +1,15 @@
 //! How a job's threads in the pager wake each other, and how its own are woken or killed.
 
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{EventfdFlags, epoll, eventfd};
 use sk_cache::table::PAGE;
-use sk_cache::{Fatal, Host, Outgoing, Waiter};
+use sk_cache::{Cache, Fatal, Host, Outgoing, Waiter, control};
 use sk_protocol::size::ByteSize;
 
 use crate::KillReason;
@@ -36,6 +36,7 @@ pub struct Signals {
     pub statistics: Statistics,
     watchers: AtomicU32,
     progress: (Mutex<()>, Condvar),
+    pub cache: OnceLock<Weak<Cache>>,
     is_killed: AtomicBool,
     is_closed: AtomicBool,
     on_kill: Box<dyn Fn(KillReason) + Send + Sync>,
@@ -70,6 +71,7 @@ impl Signals {
             statistics,
             watchers,
             progress,
+            cache: OnceLock::new(),
             is_killed,
             is_closed,
             on_kill,
@@ -81,6 +83,7 @@ impl Signals {
     pub fn kill(&self, reason: KillReason) {
         if !self.is_closed() && !self.is_killed.swap(true, SeqCst) {
             (self.on_kill)(reason);
+            self.cache.get().and_then(Weak::upgrade).inspect(|cache| control::wake_pinned(cache));
         }
     }
 

@@ -74,8 +74,7 @@ impl Space {
 
     /// Waits for the fills and evictions in `ranges`. A space has one change at a time.
     pub fn change(&self, ranges: &[Range<u64>]) -> Change {
-        let ranges: Vec<_> = ranges.iter().map(pages_of).collect();
-        change::begin(self.cache(), self.id(), ranges.clone());
+        let ranges = change::begin(self.cache(), self.id(), ranges.iter().map(pages_of).collect());
         self.0.wait_for_readers();
         self.0.wait_for_quiet(&ranges);
         Change(self.clone())

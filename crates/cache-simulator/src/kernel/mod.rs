@@ -36,6 +36,8 @@ pub struct AddressSpace {
     pub pins: Vec<Range<Page>>,
     /// The page that a device is writing to.
     pub in_transfer: Option<Page>,
+    /// Pages whose protection has been lifted since the last audit.
+    pub unprotected: Vec<Page>,
     staged: BTreeMap<u8, Vec<Value>>,
 }
 
@@ -49,8 +51,10 @@ pub struct Mapped {
     pub is_registered: bool,
     is_writable: bool,
     frame: Option<u32>,
-    is_protected: bool,
+    pub is_protected: bool,
     is_poisoned: bool,
+    /// The step at which it was last installed.
+    pub filled: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -212,7 +216,12 @@ impl Mapped {
             frame: None,
             is_protected: false,
             is_poisoned: false,
+            filled: 0,
         }
+    }
+
+    pub fn is_present(&self) -> bool {
+        self.frame.is_some()
     }
 
     fn empty(&mut self, frames: &mut Frames) {

@@ -40,7 +40,8 @@ impl Process {
                 if is_protected { "protects" } else { "unprotects" },
                 format_args!("{:?} {pages:?}", self.id),
             );
-            for (_, mapped) in space.pages.range_mut(pages.clone()) {
+            for (&page, mapped) in space.pages.range_mut(pages.clone()) {
+                space.unprotected.extend((mapped.is_protected && !is_protected).then_some(page));
                 mapped.is_protected = is_protected && mapped.frame.is_some();
             }
             Ok(())
@@ -77,7 +78,7 @@ impl AddressSpace {
         if is_absent {
             assert_eq!(value, mapped.latest, "wrong contents are installed at page {page}");
             (mapped.frame, mapped.is_protected) = (Some(frames.allocate(value)), is_protected);
-            mapped.is_poisoned = false;
+            (mapped.is_poisoned, mapped.filled) = (false, tasks::now());
         }
         is_absent
     }

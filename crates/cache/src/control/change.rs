@@ -11,9 +11,22 @@ use crate::cache::Cache;
 use crate::shards::Barrier;
 use crate::table::{Entry, Inheritance, Origin, Page, REGION, STRIPE, overlap, region_pages, regions_of};
 
-/// A space has one change at a time.
-pub fn begin(cache: &Cache, id: SpaceId, ranges: Vec<Range<Page>>) {
-    edit(cache, id, |all| assert!(space(all, id).change.replace(ranges).is_none(), "two changes at once"));
+/// Returns the ranges that must be quiet before the kernel runs the call. A space has one change at a time.
+///
+/// They include pages that only a fault says are mapped. It may have been reported after they were unmapped, and then
+/// the kernel is free to move other pages there, which a fill would cover with zeros.
+pub fn begin(cache: &Cache, id: SpaceId, mut ranges: Vec<Range<Page>>) -> Vec<Range<Page>> {
+    edit(cache, id, |all| {
+        let mut grown = std::mem::take(&mut space(all, id).grown);
+        grown.retain(|&page| {
+            let entry = all.part_at(id, page).0.table.entry(page);
+            entry.has(Entry::BUSY) || !entry.has_been_cached()
+        });
+        ranges.extend(grown.iter().map(|&page| page..page + 1));
+        space(all, id).grown = grown;
+        assert!(space(all, id).change.replace(ranges.clone()).is_none(), "two changes at once");
+        ranges
+    })
 }
 
 /// For pages that are new to the change, as the kernel chooses addresses.
@@ -78,6 +91,8 @@ pub fn moved(cache: &Cache, id: SpaceId, from: &Range<Page>, to: Page) {
         }
         all.parts(id).for_each(|(part, ledger)| _ = part.table.forget(from, ledger));
         space(all, id).layout.relocate(from, to);
+        let grown = space(all, id).grown.iter_mut().filter(|page| from.contains(page));
+        grown.for_each(|page| *page = to + (*page - from.start));
         // Pages that are still on their way out may now be missed in any shard.
         let mut outgoing: Vec<_> = all.shards.iter_mut().flat_map(|shard| shard.live_outgoing()).collect();
         outgoing.sort_by_key(std::sync::Arc::as_ptr);
@@ -97,6 +112,7 @@ fn forget(cache: &Cache, id: SpaceId, pages: &Range<Page>, unmaps: bool) {
     let extents = edit(cache, id, |all| {
         let had_stored =
             all.parts(id).fold(false, |any, (part, ledger)| part.table.forget(pages, ledger) | any);
+        space(all, id).grown.retain(|page| !unmaps || !pages.contains(page));
         let layout = &mut space(all, id).layout;
         let extents = if unmaps { layout.remove(pages) } else { layout.within(pages) };
         if had_stored { extents } else { Vec::new() }

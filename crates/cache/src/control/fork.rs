@@ -53,7 +53,7 @@ pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<()
         let space =
             all.spaces.get_mut(&parent).filter(|space| space.fork == ForkState::UnderWay).ok_or(Unseen)?;
         space.fork = ForkState::Born(child.id);
-        let mut layout = space.layout.clone();
+        let (mut layout, grown) = (space.layout.clone(), space.grown.clone());
         let omitted: Vec<_> =
             layout.extents().filter(|extent| extent.inheritance != Inheritance::Copy).cloned().collect();
         let (mut has_stored, mut discards) = (false, Vec::new());
@@ -81,7 +81,7 @@ pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<()
             cache.store.fork(parent, child.id);
             discards.into_iter().for_each(|numbers| cache.store.discard(child.id, numbers));
         }
-        all.spaces.insert(child.id, AddressSpace::new(child, layout, false));
+        all.spaces.insert(child.id, AddressSpace { grown, ..AddressSpace::new(child, layout, false) });
         Ok(())
     })?;
     release_waiters(cache, parent);

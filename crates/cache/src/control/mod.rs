@@ -110,12 +110,14 @@ pub fn unpin(cache: &Cache, id: SpaceId, pages: &Range<Page>) {
     cache.settle();
 }
 
-/// The pinned pages of every space.
-pub fn pins(cache: &Cache) -> Vec<(Arc<Space>, Range<Page>)> {
+/// Call it once the job has been killed. No more room will be made, and no signal ends the supervisor's wait for a page
+/// that it has pinned. So that has to fault again, and be refused.
+pub fn wake_pinned(cache: &Cache) {
     let of = |space: &AddressSpace| {
         space.pins.iter().map(|pin| (space.handle.clone(), pin.clone())).collect::<Vec<_>>()
     };
-    cache.shards.with(0, |locked| locked.spaces.values().flat_map(of).collect())
+    let pins: Vec<_> = cache.shards.with(0, |locked| locked.spaces.values().flat_map(of).collect());
+    pins.iter().for_each(|(space, pages)| space.process.wake(pages));
 }
 
 /// Says whether the space exists. No thread may run in it any more.
