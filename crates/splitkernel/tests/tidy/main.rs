@@ -1,6 +1,7 @@
 //! Tests of the repository itself: the documents name only what exists, and the crates keep to their layers.
 
 mod documents;
+mod imports;
 mod layout;
 
 use std::fs;
