@@ -70,6 +70,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 
 - [auditing](auditing.md): checking the whole rack's promises under faults, and what that found
 - [simulating-memory](simulating-memory.md): the memory protocol under seeded faults
+- [simulating-the-cache](simulating-the-cache.md): the page cache against a model kernel, and the four bugs that it found
 - [measuring-slowdown](measuring-slowdown.md): how not to fool ourselves
 - [widening-the-benchmark](widening-the-benchmark.md): more groups of programs, jobs that are set aside, and a storm that cannot be foreseen
 - [the-floor](the-floor.md): how good any pager could be
