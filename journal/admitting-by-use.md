@@ -27,3 +27,20 @@ takes memory nodes' CPUs. Peaks seldom coincide, so we promise a cache 1.33 time
 
 A job that waits for cache claims the cache but not its CPUs, or a backlog of large jobs would idle them all. Jobs that need under a quarter of their
 CPUs' share always pass. Together they hold at most a quarter of the cache, so the largest job still fits beside them, and cannot starve.
+
+## A day that proves nothing
+
+`sk-bench long-day` was fixed before any of this was run. Its Pareto index is quoted from memory of the paper that it cites. We had only a shared host, with a
+load above 100 on 24 CPUs, and ran the memory-heavy day there at a quarter of its scale, with 40 jobs:
+
+| | Jobs an hour | CPUs held |
+|---|---|---|
+| Servers, packed by request | 379 | 40% |
+| Servers, packed by true peak | 822 | 76% |
+| The rack, which lost a manager and a compute node | 831 | 49% |
+
+Every output was right. But the jobs ran in 0.55 of their native time on the rack, which cannot be: the host gave the rack's processes more of its CPUs than it
+gave the native ones. So the rates, and the model that is calibrated on them, are void. Only the last column says something. The rack held 3.4 CPUs where packing
+by request held 3.2 and by peak 6.1. That is a poor sign. The day's largest jobs nearly fill a cache, a compute node was away for a time, and 1.33 may be too careful.
+
+The balanced day stopped when a tiny job outgrew a request of 32M, whose native peak our sampling had probably missed. Requests are now at least 96M.

@@ -85,10 +85,12 @@ impl Trial<'_> {
         let dram = options.memory_nodes * options.node_memory.0;
         // With one node away, so that what is held also fits after a loss.
         self.lose_a_node()?;
+        // Without a disk, a large step could run past the last frame.
+        let step_bytes = dram / if self.total("space_bytes")? > dram { 40 } else { 160 };
         let cpu_before = self.cpu_seconds()?;
         while !self.is_full()? {
             let first = (self.pages.len() / REGION_PAGES) as u64;
-            for region in first..first + dram / 40 / REGION_BYTES as u64 {
+            for region in first..first + step_bytes / REGION_BYTES as u64 {
                 let pages = self.region(region, 0);
                 pages.write(&self.job, SPACE);
                 self.pages.extend(&pages.versions);
@@ -140,7 +142,7 @@ impl Trial<'_> {
 
     /// Whether a hundredth of the first copies are on disk, or some node has no disk and can free no more frames.
     fn is_full(&self) -> Result<bool> {
-        let is_full = |node: &Node| node.used_bytes > node.details["space_bytes"] / 25 * 24;
+        let is_full = |node: &Node| node.used_bytes > node.details["space_bytes"] / 100 * 99;
         let on_disk = self.total("spilled_first_copy_bytes")? as usize;
         Ok(on_disk > self.pages.len() * PAGE_BYTES / 100 || self.nodes()?.iter().any(is_full))
     }

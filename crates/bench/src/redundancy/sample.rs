@@ -1,10 +1,10 @@
-//! Real memory: an equal amount from each program of the mix, taken late in its run.
+//! Real memory: an equal amount from each program of the mix, taken at three quarters of its peak.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
@@ -12,7 +12,6 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use sk_protocol::page::{PAGE_BYTES, REGION_BYTES};
 use tempfile::TempDir;
 
-use crate::harness::rack::output_of;
 use crate::harness::{procfs, workloads};
 use crate::slowdown::{MIX, environment};
 
@@ -27,16 +26,14 @@ pub fn of_the_mix() -> Result<Vec<u8>> {
         workloads::prepare_job("mix", name, 1, SCALE, &folder.path().join(name))?;
         let mut command = Command::new("sh");
         command.arg("run").current_dir(folder.path().join(name)).env_clear().envs(environment());
-        let began = Instant::now();
-        output_of(&mut command)?;
-        let late = began.elapsed().mul_f64(0.6);
-        let mut child = command.process_group(0).stdout(Stdio::null()).spawn()?;
-        std::thread::sleep(late);
+        command.process_group(0).stdout(Stdio::null());
+        let peak = run_until(&mut command.spawn()?, u64::MAX)?;
+        let mut child = command.spawn()?;
+        run_until(&mut child, peak / 4 * 3)?;
         let group = Pid::from_child(&child);
-        kill_process_group(group, Signal::STOP)?;
-        let processes = [vec![child.id()], procfs::descendants(child.id())].concat();
-        let largest = processes.into_iter().max_by_key(|&pid| procfs::resident_bytes(pid));
-        let memory = private_pages(largest.expect("there is the shell"));
+        kill_process_group(group, Signal::STOP)
+            .with_context(|| format!("{name} ended before it was sampled"))?;
+        let memory = private_pages(largest_process(&child).1);
         kill_process_group(group, Signal::KILL)?;
         child.wait()?;
         let memory = memory.with_context(|| format!("cannot read the memory of {name}"))?;
@@ -47,6 +44,22 @@ pub fn of_the_mix() -> Result<Vec<u8>> {
     }
     regions.shuffle(&mut rand::rng());
     Ok(regions.concat())
+}
+
+/// Until it ends, or one of its processes has this much. Gives the most that any had.
+fn run_until(child: &mut Child, resident_bytes: u64) -> Result<u64> {
+    let mut peak = 0;
+    while peak < resident_bytes && child.try_wait()?.is_none() {
+        std::thread::sleep(Duration::from_millis(5));
+        peak = peak.max(largest_process(child).0);
+    }
+    Ok(peak)
+}
+
+/// Its resident bytes and its id.
+fn largest_process(child: &Child) -> (u64, u32) {
+    let processes = procfs::descendants(child.id()).into_iter().chain([child.id()]);
+    processes.map(|pid| (procfs::resident_bytes(pid), pid)).max().expect("there is the shell")
 }
 
 fn private_pages(pid: u32) -> Result<Vec<u8>> {

@@ -17,7 +17,8 @@ use super::{Page, Store};
 
 /// A region that is in use would soon be written again, or pay for its form at many reads.
 const COLD: Duration = Duration::from_secs(2);
-const ABANDONED: Duration = Duration::from_secs(60);
+/// A first copy that is unused for this long goes to disk before any page that is in use.
+const ABANDONED: Duration = Duration::from_secs(10);
 
 /// All of a node's regions at one moment.
 pub struct Census {
@@ -31,6 +32,8 @@ pub struct RegionUse {
     pub region: u64,
     pub is_first_copy: bool,
     pub idle: Duration,
+    /// Lately. Its second copy would then have to be spilled again and again.
+    pub is_rewritten: bool,
     pub counts: Counts,
 }
 
@@ -41,8 +44,16 @@ impl<F: Page> Store<F> {
             for (&job, shard) in self.shards(id).iter() {
                 for (number, region) in shard.regions() {
                     let is_first_copy = group.first_copy(number) == Some(me);
-                    let (idle, counts) = (region.idle_time(now), region.counts());
-                    census.regions.push(RegionUse { job, region: number, is_first_copy, idle, counts });
+                    let (idle, counts) = (region.used.age(now), region.counts());
+                    let is_rewritten = region.rewritten.age(now) < COLD;
+                    census.regions.push(RegionUse {
+                        job,
+                        region: number,
+                        is_first_copy,
+                        idle,
+                        is_rewritten,
+                        counts,
+                    });
                     census.heap_bytes += region.heap_bytes();
                 }
             }
@@ -141,9 +152,9 @@ impl RegionUse {
         let may_shrink = held > incompressible || (compressed > 0 && !means.has_disk_room);
         let compress = (means.compresses && may_shrink && (self.is_first_copy || !means.has_disk_room))
             .then_some((if is_cold { Harm::ColdCompressed } else { Harm::HotCompressed }, Form::Compressed));
-        let harm = match (self.is_first_copy, is_cold) {
-            (false, true) => Harm::ColdSecondCopy,
-            (false, false) => Harm::HotSecondCopy,
+        let harm = match (self.is_first_copy, self.is_rewritten) {
+            (false, false) => Harm::ColdSecondCopy,
+            (false, true) => Harm::HotSecondCopy,
             (true, _) if self.idle >= ABANDONED => Harm::Abandoned,
             (true, _) => Harm::FirstCopy,
         };
@@ -192,6 +203,7 @@ mod tests {
             region,
             is_first_copy,
             idle: Duration::from_secs(idle),
+            is_rewritten: idle == 0,
             counts,
         };
         Census { regions: (0..).zip(regions).map(describe).collect(), heap_bytes: 0 }

@@ -80,7 +80,7 @@ impl<F: Page> Store<F> {
             let number = run[0].number.region();
             let shards = self.shards(self.group_of(job.attempt, number));
             let region = shards.get(&job).and_then(|shard| shard.region(number));
-            region.inspect(|region| region.note_use());
+            region.inspect(|region| region.used.note());
             may_lend &= region.is_none_or(|region| !region.has_moved.load(Ordering::Relaxed));
             // Cloning a handle stalls the CPU, which would keep the lookups' cache misses from overlapping.
             let found: Vec<_> = run.iter().map(|&page| region?.contents(page)).collect();

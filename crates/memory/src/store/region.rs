@@ -17,11 +17,39 @@ use super::versions::{Counts, Index, Version, Versions};
 pub struct Region<F> {
     tables: Vec<Table>,
     versions: Versions<F>,
-    /// Since the last census.
-    is_used: AtomicBool,
-    last_used_ms: AtomicU64,
+    /// Any read or write.
+    pub used: Recency,
+    /// A write that replaced a page.
+    pub rewritten: Recency,
     /// Some move has begun here, ever.
     pub has_moved: AtomicBool,
+}
+
+/// When something last happened. Only the census reads a clock.
+#[derive(Default)]
+pub struct Recency {
+    is_new: AtomicBool,
+    /// 0 for never.
+    last_ms: AtomicU64,
+}
+
+impl Recency {
+    pub fn note(&self) {
+        // Readers on several CPUs would otherwise fight over the cache line.
+        if !self.is_new.load(Relaxed) {
+            self.is_new.store(true, Relaxed);
+        }
+    }
+
+    pub fn age(&self, now: Duration) -> Duration {
+        if self.is_new.swap(false, Relaxed) {
+            self.last_ms.store((now.as_millis() as u64).max(1), Relaxed);
+        }
+        match self.last_ms.load(Relaxed) {
+            0 => Duration::MAX,
+            last_ms => now.saturating_sub(Duration::from_millis(last_ms)),
+        }
+    }
 }
 
 struct Table {
@@ -34,8 +62,8 @@ impl<F> Default for Region<F> {
         Self {
             tables: Vec::new(),
             versions: Versions::default(),
-            is_used: true.into(),
-            last_used_ms: 0.into(),
+            used: Recency { is_new: true.into(), ..Recency::default() },
+            rewritten: Recency::default(),
             has_moved: false.into(),
         }
     }
@@ -58,24 +86,9 @@ impl<F: Page> Region<F> {
         }
     }
 
-    pub fn note_use(&self) {
-        // Readers on several CPUs would otherwise fight over the cache line.
-        if !self.is_used.load(Relaxed) {
-            self.is_used.store(true, Relaxed);
-        }
-    }
-
-    /// How long it has gone without a read or a write, as far as the calls of this can tell.
-    pub fn idle_time(&self, now: Duration) -> Duration {
-        if self.is_used.swap(false, Relaxed) {
-            self.last_used_ms.store(now.as_millis() as u64, Relaxed);
-        }
-        now.saturating_sub(Duration::from_millis(self.last_used_ms.load(Relaxed)))
-    }
-
     /// Points the spaces' entries at these versions, whose contents the caller sets next.
     pub fn map(&mut self, spaces: &[SpaceId], pages: &[PageVersion]) {
-        self.note_use();
+        self.used.note();
         let has_table = |space: &SpaceId| self.tables.iter().any(|table| table.spaces.contains(space));
         let newcomers: Vec<SpaceId> = spaces.iter().copied().filter(|space| !has_table(space)).collect();
         if !newcomers.is_empty() {
@@ -134,7 +147,10 @@ impl<F: Page> Region<F> {
     fn set_slot(&mut self, table: usize, slot: usize, digest: Option<Digest>) {
         let entry = &mut self.tables[table].slots[slot];
         if entry.map(|old| self.versions.get(old).digest) != digest {
-            entry.take().into_iter().for_each(|old| self.versions.release(old));
+            if let Some(old) = entry.take() {
+                self.versions.release(old);
+                self.rewritten.note();
+            }
             *entry = digest.map(|digest| self.versions.acquire(slot, digest));
         }
     }
