@@ -77,6 +77,36 @@ PROMISE(a_futex_wakes_after_its_word_is_evicted) {
     CHECK(futex(word, FUTEX_WAIT, 7) == 0 && pthread_join(waker, NULL) == 0);
 }
 
+static void *wait_to_be_requeued(void *words) {
+    int *condition = words, *lock = condition + MIB / 2 / sizeof(int);
+    CHECK(syscall(SYS_futex, condition, FUTEX_WAIT_REQUEUE_PI_PRIVATE, 0, NULL, lock) == 0);
+    CHECK((*lock & FUTEX_TID_MASK) == gettid());
+    return NULL;
+}
+
+PROMISE(the_kernel_changes_futex_words_that_are_evicted) {
+    int *word = (int *)map(MIB, 0), *other = word + MIB / 2 / sizeof(int);
+    int locks[] = {FUTEX_LOCK_PI, FUTEX_TRYLOCK_PI_PRIVATE, FUTEX_LOCK_PI2_PRIVATE | FUTEX_CLOCK_REALTIME};
+    word[1] = other[1] = 7;
+    for (int i = 0; i < 3; i++) {
+        evict(word, MIB);
+        CHECK(futex(word, locks[i], 0) == 0 && *word == gettid());
+        evict(word, MIB);
+        CHECK(futex(word, FUTEX_UNLOCK_PI | (locks[i] & FUTEX_PRIVATE_FLAG), 0) == 0 && *word == 0);
+    }
+    evict(word, MIB);
+    CHECK(syscall(SYS_futex, word, FUTEX_WAKE_OP_PRIVATE, 1, 1, other + 1, FUTEX_OP(FUTEX_OP_ADD, 2, 0, 0)) == 0);
+    CHECK(other[1] == 9);
+
+    pthread_t waiter = start_thread(wait_to_be_requeued, word);
+    for (long moved = 0; moved == 0; usleep(1000)) {
+        // Not until it has left, since a waiter keeps it.
+        churn();
+        CHECK((moved = syscall(SYS_futex, word, FUTEX_CMP_REQUEUE_PI_PRIVATE, 1, 0, other, 0)) >= 0);
+    }
+    CHECK(pthread_join(waiter, NULL) == 0);
+}
+
 static pthread_mutex_t *robust_mutex(int flags) {
     // A smaller shared mapping would never be evicted.
     pthread_mutex_t *mutex = (pthread_mutex_t *)map(flags & MAP_SHARED ? MIB : PAGE, flags);

@@ -15,8 +15,8 @@
 mod addresses;
 mod call;
 mod core_file;
-mod exit_words;
 mod filter;
+mod futex_words;
 mod inject;
 mod job;
 mod paged;

@@ -79,6 +79,7 @@ promises! {
         direct_io_loses_nothing_while_its_buffers_are_evicted,
         a_thread_can_be_joined_after_its_tid_word_is_evicted,
         a_futex_wakes_after_its_word_is_evicted,
+        the_kernel_changes_futex_words_that_are_evicted,
         evicted_robust_mutexes_report_their_owners_death,
         robust_mutexes_report_their_owners_death_on_shared_and_protected_pages,
         proc_shows_the_command_line_however_long_it_has_lain_unused,

@@ -3,7 +3,7 @@
 use libc::*;
 use sk_sys::ptrace::Registers;
 
-use super::{Attach, Call, LayoutCall, Map, Remap};
+use super::{Attach, CHANGING_FIRST_FUTEX, Call, LayoutCall, Map, Remap};
 use crate::addresses::{ADDRESS_LIMIT, PAGE, page_start, pages, pages_touched};
 use crate::registers::arguments;
 
@@ -55,11 +55,14 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
     })
 }
 
-fn other_call(number: i64, [a, b, c, ..]: [u64; 6]) -> Call {
+fn other_call(number: i64, [a, b, c, _, e, _]: [u64; 6]) -> Call {
     match number {
         libc::SYS_mlockall => Call::LockAll { flags: a as i32 },
         libc::SYS_shmget => Call::CreateSegment { bytes: b },
         libc::SYS_set_tid_address => Call::SetTidAddress(a),
+        libc::SYS_futex => {
+            Call::ChangeFutex(if CHANGING_FIRST_FUTEX.contains(&(b as i32 & FUTEX_CMD_MASK)) { a } else { e })
+        }
         libc::SYS_sysinfo => Call::SystemInformation(a),
         libc::SYS_kill | libc::SYS_tkill => Call::Kill { target: a as i32, signal: b as i32 },
         libc::SYS_tgkill => Call::Kill { target: b as i32, signal: c as i32 },

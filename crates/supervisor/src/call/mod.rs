@@ -6,6 +6,12 @@ use std::ops::Range;
 
 use crate::addresses::pages;
 
+/// The `futex` commands that store to their first word, and those that store to their second.
+pub const CHANGING_FIRST_FUTEX: [i32; 4] =
+    [libc::FUTEX_LOCK_PI, libc::FUTEX_LOCK_PI2, libc::FUTEX_TRYLOCK_PI, libc::FUTEX_UNLOCK_PI];
+pub const CHANGING_SECOND_FUTEX: [i32; 3] =
+    [libc::FUTEX_WAKE_OP, libc::FUTEX_WAIT_REQUEUE_PI, libc::FUTEX_CMP_REQUEUE_PI];
+
 /// A call that changes an address space. A space runs these one at a time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LayoutCall {
@@ -51,6 +57,8 @@ pub enum Call {
         seals: u32,
     },
     SetTidAddress(u64),
+    /// A `futex` call in which the kernel stores to this word.
+    ChangeFutex(u64),
     /// `sysinfo`.
     SystemInformation(u64),
     /// Sends `SIGKILL` or `SIGSTOP`, which an agent cannot block.

@@ -8,6 +8,7 @@ use sk_sys::seccomp::{Hatch, Instruction};
 
 use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
 use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, argument, argument_high};
+use crate::call::{CHANGING_FIRST_FUTEX, CHANGING_SECOND_FUTEX};
 use crate::paged::LARGE_FILE_MAPPING;
 use crate::restart::SHORTEST_TIMED_EPOLL_MS;
 
@@ -31,6 +32,8 @@ pub fn program() -> Vec<Instruction> {
     for (_, clauses) in &mut rules {
         clauses.splice(0..0, Area::CANDIDATES.map(|area| (made_by_agent(area), Allow)));
     }
+    // Rules are tried in order, and this call is the most frequent.
+    rules.insert(0, (SYS_futex, futex_clauses()));
     rules.push((Hatch::CALL, Area::CANDIDATES.map(|area| (made_by_agent(area), Notify)).into()));
     rules.extend(process_rules());
     rules.extend(timed_wait_rules());
@@ -121,6 +124,14 @@ fn process_rules() -> Rules {
         (SYS_tkill, unblockable(1)),
         (SYS_tgkill, unblockable(2)),
     ]
+}
+
+/// Only the commands that store. Ordinary mutexes and condition variables use none of them.
+fn futex_clauses() -> Vec<Clause> {
+    let has_bit =
+        |command, bit| if command & bit != 0 { argument(1).has_any(bit) } else { !argument(1).has_any(bit) };
+    let commands = CHANGING_FIRST_FUTEX.into_iter().chain(CHANGING_SECOND_FUTEX);
+    commands.map(|command| ([8, 4, 2, 1].map(|bit| has_bit(command, bit)).into(), Trap)).collect()
 }
 
 /// Waits that the kernel cannot restart with the time that is left. The tracer notes when they begin.

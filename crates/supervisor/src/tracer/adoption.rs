@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use sk_sys::ptrace::Tracee;
 
-use super::{Light, Memory, Tracer};
+use super::{Light, Memory, Task, Tracer};
 use crate::call::LayoutCall;
 use crate::inject::{Borrowed, Position};
 use crate::paged::{MAPPINGS_NEEDED, Paged};
@@ -80,7 +80,7 @@ impl Tracer {
             io::Error::other(format!("a process's memory could not be paged ({error}); check {advice}"))
         })?;
         for user in &space.users {
-            if let Some(words) = self.tasks.get_mut(user).and_then(|task| task.exit_words.as_mut()) {
+            if let Some(words) = self.tasks.get_mut(user).and_then(Task::futex_words) {
                 words.pin_in(paged.space());
             }
         }

@@ -7,7 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
 
 use super::{AddressSpace, Light, Memory, SpaceKey, Task, Tracer};
-use crate::exit_words::ExitWords;
+use crate::futex_words::FutexWords;
 use crate::procfs;
 use crate::registers::failure;
 
@@ -118,9 +118,9 @@ impl Tracer {
         let is_alone = space.paged().is_none() && space.users.len() == 1;
         // Nobody in a killed job waits for these words, and their pages may be lost.
         let words = if is_alone || self.job.memory.is_killed() {
-            ExitWords::default()
+            FutexWords::default()
         } else {
-            ExitWords::hold(&self.reach(tracee), tid_address)
+            FutexWords::for_exit(&self.reach(tracee), tid_address)
         };
         self.task(tracee).exit_words = Some(words);
         if self.hold_if_crashed(tracee)? {

@@ -187,6 +187,7 @@ impl Tracer {
                 Sequel::Open { flags } => self.end_open(tracee, rax as i32, flags)?,
                 Sequel::Detour(detour) => self.follow_detour(tracee, detour)?,
                 Sequel::Unpin { .. } => self.end_remote_write(tracee, rax as i64)?,
+                Sequel::ReleaseWord(words) => drop(words),
             }
         } else {
             let task = self.task(tracee);

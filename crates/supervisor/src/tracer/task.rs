@@ -5,7 +5,7 @@ use sk_sys::ptrace::{Registers, Tracee};
 
 use super::opens::Detour;
 use super::space::SpaceKey;
-use crate::exit_words::ExitWords;
+use crate::futex_words::FutexWords;
 use crate::remote_write::RemoteWrite;
 use crate::restart::Restart;
 
@@ -22,7 +22,7 @@ pub struct Task {
     /// It must reach a [`Stop::Paused`] before it runs its own code again.
     pub must_pause: bool,
     /// Present once it is exiting.
-    pub exit_words: Option<ExitWords>,
+    pub exit_words: Option<FutexWords>,
 }
 
 /// What is left to do at the exit from a call, other than a layout call.
@@ -35,6 +35,8 @@ pub enum Sequel {
     Detour(Box<Detour>),
     /// Let shared pages be evicted again, after a `process_vm_writev`.
     Unpin { _pinned: Pinned },
+    /// Let a futex word be evicted again.
+    ReleaseWord(FutexWords),
 }
 
 impl Task {
@@ -48,6 +50,14 @@ impl Task {
             remote_write: None,
             must_pause: false,
             exit_words: None,
+        }
+    }
+
+    /// Those that the kernel may be about to store to.
+    pub fn futex_words(&mut self) -> Option<&mut FutexWords> {
+        match &mut self.sequel {
+            Some(Sequel::ReleaseWord(words)) => Some(words),
+            _ => self.exit_words.as_mut(),
         }
     }
 

@@ -8,6 +8,7 @@ use sk_sys::seccomp::Hatch;
 
 use super::{Sequel, Tracer, direct_io};
 use crate::call::Call;
+use crate::futex_words::FutexWords;
 use crate::procfs;
 use crate::registers::{answered, failure};
 
@@ -42,6 +43,11 @@ impl Tracer {
             Call::LockAll { flags } => Some(lock_all(flags)),
             Call::SetTidAddress(address) => {
                 self.task(tracee).tid_address = address;
+                None
+            }
+            Call::ChangeFutex(address) => {
+                let words = FutexWords::for_call(&self.reach(tracee), address);
+                self.task(tracee).sequel = Some(Sequel::ReleaseWord(words));
                 None
             }
             Call::SystemInformation(address) => Some(self.describe_machine(tracee, address)),

@@ -1,8 +1,8 @@
-//! The futex words that the kernel touches for a thread as it exits.
+//! The futex words that the kernel stores to without waiting for the pager.
 //!
-//! By then the thread's faults are no longer delivered, so an evicted word is skipped, and
-//! `pthread_join` or the next owner of a robust mutex waits for ever. See set_tid_address(2) and
-//! get_robust_list(2).
+//! An exiting thread's faults are no longer delivered, so an evicted word is skipped, and `pthread_join` or the next
+//! owner of a robust mutex waits for ever. See set_tid_address(2) and get_robust_list(2). And a `futex` call that has to
+//! change an evicted or write-protected word gives `EFAULT`.
 
 use std::collections::BTreeSet;
 
@@ -17,14 +17,14 @@ const ROBUST_LIST_LIMIT: usize = 2048;
 
 /// Keeps the pages of those words in the cache.
 #[derive(Default)]
-pub struct ExitWords {
+pub struct FutexWords {
     pages: BTreeSet<u64>,
     pins: Vec<Pin>,
 }
 
-impl ExitWords {
+impl FutexWords {
     /// Finds the words of an exiting thread and, if its memory is paged, fetches them.
-    pub fn hold(thread: &Reach, tid_address: u64) -> Self {
+    pub fn for_exit(thread: &Reach, tid_address: u64) -> Self {
         let mut words = Self::default();
         let mut read = |address: u64| words.read(thread, address);
         read(tid_address & !7);
@@ -32,7 +32,14 @@ impl ExitWords {
         words
     }
 
-    /// For a thread that was already exiting when its memory began to be paged.
+    /// Fetches the word that a call is about to change.
+    pub fn for_call(thread: &Reach, address: u64) -> Self {
+        let mut words = Self::default();
+        words.read(thread, address & !7);
+        words
+    }
+
+    /// For a thread that already needed them when its memory began to be paged.
     pub fn pin_in(&mut self, space: &Space) {
         self.pins.extend(self.pages.iter().map(|&page| space.pin(page..page + PAGE)));
     }
