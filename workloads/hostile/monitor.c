@@ -169,3 +169,18 @@ PROMISE(free_the_agents_pid) {
     for (long i = 0; i < pages; i++)
         if (SHARED_ADDRESS[i * 2731 % pages * PAGE] == 's') CHECK(write(1, "stolen\n", 7) < 0);
 }
+
+// The shim fills these pages from its own `/dev/shm`.
+PROMISE(keep_the_shim_reading_its_own_files) {
+    int file = memfd_create("", 0);
+    CHECK(ftruncate(file, HEAP_BYTES) == 0);
+    fill(mmap(NULL, HEAP_BYTES, READ_WRITE, MAP_SHARED, file, 0), HEAP_BYTES, 1);
+    for (int round = 0;; round++) {
+        char *copy = mmap(NULL, HEAP_BYTES, READ_WRITE, MAP_PRIVATE, file, 0);
+        for (long at = 0; at < HEAP_BYTES; at += PAGE) {
+            if (round == 0 && at == MIB) say("ready");
+            (void)*(volatile char *)(copy + at);
+        }
+        munmap(copy, HEAP_BYTES);
+    }
+}

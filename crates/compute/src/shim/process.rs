@@ -1,5 +1,7 @@
 //! Starts shims ahead of need, and makes sure that they end.
 
+use std::fs::File;
+use std::io::Read;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -124,7 +126,7 @@ impl ShimProcess {
         _ = pidfd_send_signal(&self.pidfd, Signal::KILL);
         while timeout(SWEEP_INTERVAL, self.exit()).await.is_err() {
             let proc = self.proc.clone();
-            _ = tokio::task::spawn_blocking(move || proc.map(|proc| kill_all_in(&proc))).await;
+            _ = tokio::task::spawn_blocking(move || proc.map(|proc| kill_job_in(&proc))).await;
         }
         let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(self.pid.as_raw_pid()));
         let used = clock.and_then(|clock| clock.now()).map_or(Duration::ZERO, Duration::from);
@@ -149,14 +151,25 @@ impl ShimProcess {
 }
 
 /// The kernel kills a namespace only once every thread of its pid 1 is gone, and one of those may be waiting for a lock
-/// that the job holds.
-fn kill_all_in(proc: &OwnedFd) -> rustix::io::Result<()> {
+/// that the job holds. It may as well be waiting for the shim's own `/dev/shm`, so that mount's watchdog is spared.
+fn kill_job_in(proc: &OwnedFd) -> rustix::io::Result<()> {
     for entry in Dir::read_from(proc)?.flatten() {
         if entry.file_name().to_bytes().iter().all(u8::is_ascii_digit)
             && let Ok(process) = rustix::fs::openat(proc, entry.file_name(), FOLDER, Mode::empty())
+            && !is_in_shims_namespace(&process)
         {
             _ = pidfd_send_signal(process, Signal::KILL);
         }
     }
     Ok(())
+}
+
+/// A job's process has a second pid, in the job's own namespace.
+fn is_in_shims_namespace(process: &OwnedFd) -> bool {
+    let mut status = Vec::new();
+    let file = rustix::fs::openat(process, "status", OFlags::CLOEXEC, Mode::empty());
+    _ = file.map(|file| File::from(file).read_to_end(&mut status));
+    let status = String::from_utf8_lossy(&status);
+    let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
+    pids.is_some_and(|pids| pids.split_whitespace().count() == 1)
 }
