@@ -65,11 +65,17 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     let mut launch: Launch = control::receive(monitor)?;
 
     let log = launch.batch.as_ref().map(|batch| output::create_log(&batch.log, &launch.user)).transpose()?;
+    // The user's paths can reach our descriptors, as `/dev/stderr` does, and this one is the node's log.
+    rustix::stdio::dup2_stderr(io::stdout())?;
     root::enter(&launch)?;
     let mut warnings = Vec::new();
     match home::find(&launch) {
         Ok(home) => launch.program.set_variable("HOME", Some(home)),
-        Err(error) => warnings.push(format!("warning: the job has no home on the rack: {error}")),
+        Err(error) => {
+            // The caller's own may be the very folder that somebody else has prepared.
+            launch.program.set_variable("HOME", Some("/tmp"));
+            warnings.push(format!("warning: the job has no home on the rack, and gets /tmp: {error}"));
+        }
     }
     rustix::process::umask(rustix::fs::Mode::from_bits_truncate(launch.program.umask));
     let (streams, outputs, terminal) = privileges::as_user(&launch.user, || {

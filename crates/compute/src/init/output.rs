@@ -47,6 +47,13 @@ pub fn create_log(path: &Path, user: &User) -> anyhow::Result<File> {
     create().or_else(after_making_way).context("cannot create the job's log")
 }
 
+/// For a path that the user chose. Here `/proc/self` is no process of theirs, but a copy of the shim.
+fn open(options: &OpenOptions, path: &Path) -> io::Result<File> {
+    let file = options.open(path)?;
+    let is_in_proc = rustix::fs::fstatfs(&file)?.f_type == rustix::fs::PROC_SUPER_MAGIC;
+    if is_in_proc { Err(ErrorKind::PermissionDenied.into()) } else { Ok(file) }
+}
+
 impl Outputs {
     /// Also returns the job's three standard streams. As with Slurm, errors go with the output unless they
     /// have a file of their own.
@@ -54,7 +61,7 @@ impl Outputs {
         let create = |path: &Path| {
             let mut options = OpenOptions::new();
             options.write(true).create(true).append(batch.append).truncate(!batch.append);
-            options.open(path).with_context(|| format!("cannot create the output file {}", path.display()))
+            open(&options, path).with_context(|| format!("cannot create the output file {}", path.display()))
         };
         let mut outputs = Self::default();
         let output = outputs.add(batch.output.as_deref().map_or(Ok(log), create)?, user)?;
@@ -63,8 +70,8 @@ impl Outputs {
             _ => output.try_clone()?,
         };
         let input = batch.input.as_deref().unwrap_or(Path::new("/dev/null"));
-        let input =
-            File::open(input).with_context(|| format!("cannot open the input file {}", input.display()))?;
+        let input = open(OpenOptions::new().read(true), input)
+            .with_context(|| format!("cannot open the input file {}", input.display()))?;
         Ok(([input.into(), output, error], outputs))
     }
 

@@ -152,6 +152,16 @@ fn a_job_shares_no_keyring_with_its_node_or_with_other_jobs() {
 }
 
 #[test]
+fn a_jobs_input_cannot_be_its_nodes_log_or_a_file_of_its_pid_1() {
+    let rack = Rack::up("");
+    let mallory = rack.account(MALLORY);
+    for (job, input) in [(1, "/dev/stderr"), (2, "/proc/self/maps")] {
+        mallory.cli(&format!("submit --wait -i {input} -- cat"));
+        assert_eq!(mallory.cli(&format!("logs {job}")).stdout, "");
+    }
+}
+
+#[test]
 fn a_job_cannot_race_its_way_off_its_cpus() {
     let rack = with_attacks(Rack::up(""));
     rack.account(MALLORY).cli("run -- /rack/hostile stay_on_its_cpus").succeeded();
@@ -164,6 +174,29 @@ fn a_job_whose_shim_crashes_is_the_only_one_to_end() {
     procfs::signal(shim, Signal::KILL);
     assert!(job.finish().refusal().contains("the process that served it"));
     scene.assert_unharmed();
+}
+
+#[test]
+fn a_shim_that_is_killed_while_it_waits_for_itself_ends_however_late_its_watchdog_runs() {
+    let rack = with_attacks(Rack::up(""));
+    let (mallory, monitor) = (rack.account(MALLORY), rack.pid("compute-0"));
+    for _ in 0..4 {
+        let attack = "run --cache 16M -- /rack/hostile keep_the_shim_reading_its_own_files";
+        let mut job = start(&mut mallory.command(attack));
+        assert_eq!(job.read_line(), "ready");
+        let shim = procfs::shims(monitor)[0];
+        let watchdog =
+            procfs::descendants(shim).into_iter().find(|&pid| procfs::name_of(pid) == "sh").unwrap();
+        procfs::signal(watchdog, Signal::STOP);
+        procfs::signal(shim, Signal::KILL);
+        // Time for the monitor to kill what it finds.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        if procfs::is_alive(shim) {
+            procfs::signal(watchdog, Signal::CONT);
+        }
+        assert!(job.finish().refusal().contains("killed"));
+        wait_until("no process is left", || procfs::for_jobs(monitor).is_empty());
+    }
 }
 
 #[test]

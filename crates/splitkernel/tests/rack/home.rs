@@ -32,4 +32,8 @@ fn nobody_is_given_a_home_that_another_user_has_prepared() {
     chown(homes.join("4001"), Some(4002), None).unwrap();
     let job = rack.account(4001).shell("echo $HOME");
     assert!(job.stderr.contains("no home") && !job.stdout.contains("/rack"), "{job:?}");
+
+    rack.reconfigure(|config| _ = config.mounts.insert("/home".into(), ".home".into()));
+    let job = finish(rack.stranger(4001).command("run -- printenv HOME").env("HOME", "/home/4001"));
+    assert_eq!(job.succeeded(), "/tmp\n");
 }
