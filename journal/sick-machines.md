@@ -83,6 +83,9 @@ compute node that was cut from several memory nodes. A job with a limit of 30 mi
   the stall and the work together. The audit cannot tell them apart, and we left its limit as it is.
 
 A run of all 76 faults before the new pager found the wait of 5.9 s [below](#wrong-guesses), and a message that named the wrong memory nodes, which `fc1029a` addresses.
+A second, with the new pager and leases, and encrypted, had 20,404 rounds and 371,760 file operations, and failed for two of those. The names group's leader had been cut from most clients and from two
+of its three peers, and two synced writes took 3.5 s. It handed over after 3.0 s: 2.3 until it was suspected, and the rest for its handicap to count. Requests that look for a relay can get stuck at
+peers that are cut off too, so asking all peers to relay at once might mend this. We have not tried it. A wait for a cut compute node's lease took 6.5 s in that run.
 
 ## The simulator
 
@@ -91,7 +94,7 @@ Running openraft itself in it* would need its random timeouts, its runtime and o
 and the real thing is left to `sk-consensus`'s tests and the audit.
 
 100,000 seeds took 21 CPU minutes, and held 50,000 sick machines, 71,000 handovers and 190,000 steps of the clock. `scripts/plant-bugs sickness`
-puts the old rules back one at a time, and at `36f8273` each of the nine was caught within the first 100 seeds. The old detector itself no longer fits the simulator.
+puts the old rules back one at a time, and each of the nine is caught within the first 1,000 seeds. The old detector itself no longer fits the simulator.
 
 Its seed 669 found a case that we cannot mend. A memory node loses its link to one peer, and the peer goes out of service. Before the
 repair has ended it loses all its other links to memory nodes, while it holds last copies. Jobs go on with one copy, and new ones wait. The simulator excuses just that.
