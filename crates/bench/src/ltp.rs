@@ -41,6 +41,7 @@ struct Case {
 pub fn run(options: Options) -> Result<()> {
     let exclusions = fs::read_to_string(workloads::path("ltp/exclusions"))?;
     let exclusions: BTreeMap<_, _> = entries(&exclusions).collect();
+    let roomy = fs::read_to_string(workloads::path("ltp/roomy"))?;
     let mut cases = chosen_cases(&options.folder)?;
     cases.retain(|case| match &options.only[..] {
         [] => !exclusions.contains_key(&*case.name),
@@ -56,7 +57,8 @@ pub fn run(options: Options) -> Result<()> {
     let failures = count_failures(cases.iter(), cpus.count() / CPUS_EACH, |case| {
         let outcome = passes_natively(&programs, case).and_then(|passes| {
             skipped.fetch_add(usize::from(!passes), Relaxed);
-            if passes { run_as_job(&rack, case) } else { Ok(()) }
+            let is_roomy = entries(&roomy).any(|(name, _)| name == case.name);
+            if passes { run_as_job(&rack, case, is_roomy) } else { Ok(()) }
         });
         outcome.inspect_err(|error| println!("FAILED {}: {error:#}", case.name)).is_ok()
     });
@@ -125,8 +127,9 @@ fn passes_natively(programs: &Path, case: &Case) -> Result<bool> {
 }
 
 /// Most cases are small, so `workloads/crowd` keeps the cache full, and their pages are evicted too.
-fn run_as_job(rack: &Rack, case: &Case) -> Result<()> {
-    let job = format!("-c {CPUS_EACH} --mem 4G --time 10 --cache 32M -D /tmp -- /rack/bin/crowd {AS_NOBODY}");
+fn run_as_job(rack: &Rack, case: &Case, is_roomy: bool) -> Result<()> {
+    let cache = if is_roomy { "512M --" } else { "32M -- /rack/bin/crowd" };
+    let job = format!("-c {CPUS_EACH} --mem 4G --time 10 -D /tmp --cache {cache} {AS_NOBODY}");
     let mut command = rack.command("run");
     command.args(job.split(' ')).args(shell(Path::new("/rack/ltp"), case));
     let Output { status, stdout, stderr } =

@@ -26,6 +26,7 @@ mod store;
 pub use account::Account;
 pub use kill::KillReason;
 pub use memory::{Demand, JobMemory};
+pub use process::NICENESS;
 pub use sk_cache::Usage;
 pub use sk_cache::table::{Inheritance, Origin};
 use sk_memory_client::MemoryClient;

@@ -78,6 +78,9 @@ impl Supervisor {
                 let _ = report.send(Ok(()));
                 // A stopped thread leaves its CPU free. On any other we would wait behind another job.
                 let _ = rustix::thread::sched_setaffinity(None, &cpus);
+                // Every supervised call waits for us, so we must not get one share among the job's busy threads.
+                let _ =
+                    rustix::process::setpriority_process(Some(rustix::thread::gettid()), sk_pager::NICENESS);
                 tracer.run();
             }
             Err(error) => drop(report.send(Err(error))),

@@ -11,6 +11,9 @@ use crate::contents::{FILE_BYTES_MAX, Fetched, Missing, PAGE, pages_of};
 use crate::kernel::FOREVER;
 use crate::numbering::space_of;
 
+/// The kernel reads two huge pages at once for a mapping with `MADV_HUGEPAGE`.
+const MOST_PAGES_READ_AHEAD: u64 = 1024;
+
 /// A write's `Data` is borrowed from the kernel's message, and copied only if the request must wait.
 pub struct DataRequest<Data = Vec<u8>> {
     pub ino: INodeNo,
@@ -87,12 +90,13 @@ impl<Data: AsRef<[u8]>> DataRequest<Data> {
     }
 
     /// A request in a block that is being evicted always has room, since the eviction may be waiting for its pages.
+    /// So does one just below, since its thread may have locked those pages too, and asks for them only afterwards.
     pub(super) fn has_room(&self, state: &State) -> bool {
         let (blocks, budget) = (&state.contents.blocks, &state.budget);
         let kernel_has_room = self.cached_pages().is_none_or(|pages| {
             state.pins > 0
                 || blocks.cached_pages * PAGE <= budget.kernel_bytes
-                || blocks.is_leaving(space_of(self.ino), &pages)
+                || blocks.is_leaving(space_of(self.ino), &(pages.start..pages.end + MOST_PAGES_READ_AHEAD))
         });
         let buffer_has_room =
             matches!(self.kind, Kind::Read { .. }) || state.contents.buffered_bytes() < budget.buffer_bytes;

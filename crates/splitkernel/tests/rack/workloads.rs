@@ -34,11 +34,13 @@ fn random_memory_calls_that_fail_and_race_do_what_they_do_on_linux() {
     shell(built.path(), "cc -O2 -pthread -o differential \"$WORKLOADS\"/differential/*.c");
     let (native, rack) = (built.path().join("differential"), Rack::up(""));
     let program = rack.install(&native);
-    for (cpus, first_round) in [(1, "0"), (2, "14")] {
-        let arguments = ["1", first_round, "4"];
+    // Each has a seed, a first round and a number of rounds. The last reads ahead in shared memory that is leaving.
+    for (cpus, arguments) in [(1, ["1", "0", "4"]), (2, ["1", "14", "4"]), (2, ["8", "219", "1"])] {
         let expected = finish(Command::new(&native).args(arguments)).succeeded();
-        let job =
-            rack.run(&format!("-c {cpus} --mem 1G --cache 16M"), &[&[&*program], &arguments[..]].concat());
+        let job = rack.run(
+            &format!("-c {cpus} --mem 1G --time 5 --cache 16M"),
+            &[&[&*program], &arguments[..]].concat(),
+        );
         let difference = expected.lines().zip(job.stdout.lines()).find(|(linux, rack)| linux != rack);
         assert_eq!(difference, None);
         assert_eq!(job.succeeded().len(), expected.len());
