@@ -19,6 +19,7 @@ The times do: they show only that nothing is several times slower.
 |---|---|---|---|---|---|---|---|
 | Two plain copies | Noise, 384M | 35% | 7.0 | 164, 4,420 | 51 ms | 0.29 GB in 0.9 s | 1.02 |
 | Both forms | Noise, 384M | 64% | 3.9 | 130, 5,608 | 42 ms | 0.53 GB in 0.9 s | 1.03 |
+| Both copies compressed | Real, 256M | 57% | 10.5 | 193, 5,916 | 70 ms | 0.32 GB in 1.0 s | 1.06 |
 | Second copy on disk | Real, 256M | 58% | 3.8 | 132, 2,267 | 50 ms | 0.33 GB in 1.1 s | 1.02 |
 | **Both forms** | Real, 256M | 95% | 6.1 | 171, 3,346 | 36 ms | 0.53 GB in 1.1 s | 1.02 |
 

@@ -24,7 +24,7 @@ Moving groups off a full node empties it, and balance would move them straight b
 then takes no groups for balance for as long again, twice as long after each relapse.
 
 The simulator's small machines claim to be as large as the others, which is what several losses amount to. `scripts/plant-bugs` puts the old
-rules back.
+rules back. Seed 157 then finds a repair that never ends, and seed 31 a job that hangs.
 
 ## Staying within the capacity
 
