@@ -86,7 +86,8 @@ struct Bench {
 pub fn run(options: Options) -> Result<()> {
     let cpus = options.rack.compute_cpus(4)?;
     // Each pair has nodes of its own, which have never seen the input.
-    let nodes = format!("--compute {} --compute-cpus {cpus} --node-memory 8G", 2 * options.pairs);
+    let nodes =
+        format!("--compute {} --compute-cpus {cpus} --node-memory 8G --node-cache 8G", 2 * options.pairs);
     let rack = Rack::up(&options.rack, &nodes)?;
     let host = tempfile::TempDir::with_prefix("sk-bench-file-work-")?;
     let bench = Bench { rack, cpus, host_folder: host.path().into() };

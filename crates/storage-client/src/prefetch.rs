@@ -12,7 +12,7 @@ use sk_protocol::storage::{ChunkId, ChunkLocation, InodeId, blocks_of};
 
 use crate::Session;
 
-const FILES_AHEAD: usize = 24;
+const FILES_AHEAD: usize = 32;
 const FILE_BYTES_MAX: u32 = 128 << 10;
 const KEPT_BYTES_MAX: usize = 4 << 20;
 /// A small chunk weighs this much, so that their number is bounded too.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, WriteFlags};
+use futures::FutureExt;
 use sk_fuse::escort;
 use sk_protocol::storage::{AttributeChanges, Change};
 
@@ -17,6 +18,8 @@ use crate::handles::OpenFile;
 use crate::jobs::Visit;
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
+/// Such a file may have been fetched ahead, and then needs no other thread.
+const SMALL_FILE_BYTES: u64 = 128 << 10;
 
 /// A write, with the two duties that the kernel leaves to us if it is direct.
 pub struct IncomingWrite {
@@ -59,10 +62,17 @@ impl Volume {
             Err(error) => fail(reply, error),
         };
         let client = self.client.clone();
-        self.client.runtime.spawn(async move {
+        let (thread, may_be_here) = (visit.thread, range.start == 0 && range.end <= SMALL_FILE_BYTES);
+        let mut reading = Box::pin(async move {
             client.read(&file, range, into_cache, answer).await;
             drop(visit);
         });
+        let _runtime = self.client.runtime.enter();
+        if may_be_here && reading.as_mut().now_or_never().is_some() {
+            escort::follow(thread);
+        } else {
+            self.client.runtime.spawn(reading);
+        }
     }
 
     fn run_ahead(&self, file: &OpenFile, request: Range<u64>) {

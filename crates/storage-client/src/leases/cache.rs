@@ -276,15 +276,17 @@ impl Cache {
         let names = &self.names[&parent];
         let later = names.range::<Name, _>((Bound::Excluded(&name), Bound::Unbounded)).take(window);
         let earlier = names.range::<Name, _>(..&name).rev().take(window);
-        if !earlier.chain(later.clone()).any(|(_, other)| self.leases[other].is_visited) {
+        let is_a_series = earlier.chain(later.clone()).any(|(_, other)| self.leases[other].is_visited);
+        // Half a window at a time, so that the requests share their wake-ups.
+        if !is_a_series || later.clone().take(window / 2).all(|(_, other)| self.leases[other].is_visited) {
             return Vec::new();
         }
         let mut chunks = Vec::new();
         for (_, other) in later {
             let lease = self.leases.get_mut(other).expect("only leased inodes have names here");
-            if let [chunk] = &lease.chunks[..]
+            if !std::mem::replace(&mut lease.is_visited, true)
+                && let [chunk] = &lease.chunks[..]
                 && chunk.length <= bytes_max
-                && !std::mem::replace(&mut lease.is_visited, true)
             {
                 chunks.push(chunk.clone());
             }
