@@ -10,6 +10,9 @@ use sk_protocol::storage::{
 /// Programs that size their buffers from `st_blksize` then cross into the file system less often.
 const PREFERRED_IO_BYTES: u32 = 256 << 10;
 
+/// The C library and the kernel each make a buffer of this size, or their least, to read a directory.
+const DIRECTORY_IO_BYTES: u32 = 4 << 10;
+
 const KINDS: [(FileKind, FileType); 7] = [
     (FileKind::Regular, FileType::RegularFile),
     (FileKind::Directory, FileType::Directory),
@@ -47,7 +50,7 @@ pub fn file_attr(ino: INodeNo, attributes: &Attributes) -> FileAttr {
         uid: attributes.uid,
         gid: attributes.gid,
         rdev: attributes.device,
-        blksize: PREFERRED_IO_BYTES,
+        blksize: if attributes.kind == FileKind::Directory { DIRECTORY_IO_BYTES } else { PREFERRED_IO_BYTES },
         flags: 0,
     }
 }
