@@ -32,11 +32,14 @@ coincidences in a row, so a clean run says less than it seems to.
 
 Nine other seeds hung, and that was the model's mistake. Its lanes never read the userfaultfd while they had hints, and a hint cannot tell
 a stale fault from a store to a page that was left protected. The pager reads at least every 2 ms, and now the model does now and then.
+Seed 4363 was taken for a hang while a killed job's thread went through a long burst of accesses, each ended by its signal. Those now count
+as progress. Seeds 0 to 11,999 then passed, the first 5,000 in 70 s on a shared machine.
 
 ## Planted bugs
 
 Checking loads alone missed one of the first 16 in 1,500 seeds: a page filled as clean while its protection was being lifted. It needs a store
 before the next eviction to do harm. An auditor now compares records with the model's page tables, and caught it at seed 380.
+All 18 are now caught, the slowest at seed 821.
 
 ## What it does not do
 

@@ -166,6 +166,8 @@ impl Thread {
             });
             world.kernel.get().space(id).faults.retain(|fault| fault.thread != self.id);
         }
+        // A long burst of accesses that the signal ends is no hang.
+        tasks::note_progress();
         false
     }
 
