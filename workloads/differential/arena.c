@@ -98,7 +98,14 @@ void trace_everything(void) {
         piece = piece_of((struct span){piece.first, ARENA_PAGES - piece.first});
         if (mprotect(start_of(piece), bytes_of(piece), PROT_READ) != 0) continue;
         uint64_t hash = 0;
-        for (long page = 0; page < piece.pages; page++) hash = mix(hash) + hash_page(piece.first + page);
+        for (long page = piece.first; page < piece.first + piece.pages; page++) {
+            uint64_t one = hash_page(page);
+            // A difference may never come again, so say enough to tell where the wrong page came from.
+            if (one > BUS_ERROR)
+                trace("page %ld %lx: %lx %lx .. %lx", page, one, load_word(page, 0), load_word(page, 2),
+                      load_word(page, WORDS - 1));
+            hash = mix(hash) + one;
+        }
         trace("finally %ld+%ld %lx", piece.first, piece.pages, hash);
         note_cut(piece);
     }
