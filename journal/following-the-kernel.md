@@ -80,3 +80,20 @@ left gaps enough.
 **A private mapping of a memfd took 20 ms a page.** A read of shared memory waits up to that long for private memory to give way. This
 reader was the pager, filling a private page, so it waited for itself. Its reads no longer wait, and 64 MiB takes 3.3 to 4.4 s on
 one shared CPU, where 20 s had got through less than a third.
+
+## A second attack
+
+Somebody who had written none of this then read it in order to break it. Six jobs stored, forked, moved, locked and protected memory from four threads
+for 40 s each, with caches of 16 to 200 MiB, and saw no wrong byte. The defects were where the kernel does something that no call of ours shows.
+
+**Futex words.** When a `futex` call must store to its word, the kernel takes the fault without leave to wait, and a userfaultfd then gives `EFAULT`.
+An older test of priority inheritance had passed, and so did 297 million rounds of a contended mutex, because glibc touches the word just before the
+call. A bare call on an evicted word failed at once. The filter cannot see a result, so retrying after `EFAULT` would cost the same stops as pinning, and would be wrong for
+a call that has already queued or woken somebody. So those seven commands are trapped, and their word is pinned until they return.
+
+**A shim that waits for itself.** Its pager reads its own `/dev/shm`, and a request that a dead server has taken is waited for unkillably. A watchdog aborts
+the mount, but the monitor's sweep killed the watchdog too if that had not run within 250 ms. With the watchdog held for 1.5 s, the second of two jobs could never be ended.
+
+**`execve` and `/proc/PID/stat`.** The file client reads that file to learn a program's CPU. Linux long closed files under the lock that this read takes, so two FUSE threads could
+both wait for a program that waited for them. Our kernel does not, so we made the read wait by `LD_PRELOAD`. A program that ran another with 100 files open then hung `/rack`. Now only
+one thread asks at a time.

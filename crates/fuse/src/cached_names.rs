@@ -110,8 +110,11 @@ impl State {
             Err(error) => procfs::is_gone(&error),
         };
         let chosen = self.unstarted.iter_mut().filter(|(_, loan)| is_chosen(loan.directory));
-        let started: Vec<_> =
-            chosen.filter_map(|(&thread, loan)| has_run(thread, loan).then_some(thread)).collect();
+        let started: Vec<_> = chosen
+            .filter_map(|(&thread, loan)| {
+                (procfs::is_asleep(thread) || has_run(thread, loan)).then_some(thread)
+            })
+            .collect();
         started.into_iter().for_each(|thread| self.start_loan(thread));
     }
 }

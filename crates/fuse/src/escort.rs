@@ -83,6 +83,13 @@ pub fn leave() {
     HANDLE.with(|handle| handle.get().and_then(Option::as_ref).map(|handle| handle.escort.go_home()));
 }
 
+/// One FUSE thread at a time may ask, so that another is left to answer what [`thread_stat`] may be waiting for.
+fn last_cpu_of(program: u32) -> Option<usize> {
+    static ASKING: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _turn = ASKING.try_lock()?;
+    Some(thread_stat(program).ok()?.last_cpu)
+}
+
 impl Handle {
     /// All of this is only for speed, so a refusal is of no concern.
     fn start() -> Option<Self> {
@@ -111,7 +118,7 @@ impl Handle {
 
     fn join(&self, program: u32) -> Option<()> {
         let escort = &self.escort;
-        let cpu = thread_stat(program).ok()?.last_cpu;
+        let cpu = last_cpu_of(program)?;
         let is_away = escort.is_away();
         if (is_away && cpu == sched_getcpu()) || cpu >= CpuSet::MAX_CPU || !escort.home.is_set(cpu) {
             return None;

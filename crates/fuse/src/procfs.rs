@@ -10,9 +10,17 @@ pub struct ThreadStat {
     pub last_cpu: usize,
 }
 
+/// On many kernels this waits for a thread that is in `execve`, which in turn waits for us as it closes its files.
 pub fn thread_stat(thread: u32) -> io::Result<ThreadStat> {
     let text = std::fs::read(format!("/proc/{thread}/task/{thread}/stat"))?;
     parse(&String::from_utf8_lossy(&text)).ok_or(io::ErrorKind::InvalidData.into())
+}
+
+/// This never waits.
+pub fn is_asleep(thread: u32) -> bool {
+    let status = std::fs::read(format!("/proc/{thread}/task/{thread}/status")).unwrap_or_default();
+    let state = status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"State:\t"));
+    state.is_some_and(|state| !state.starts_with(b"R"))
 }
 
 pub fn is_gone(error: &io::Error) -> bool {
