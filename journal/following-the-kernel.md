@@ -89,11 +89,15 @@ for 40 s each, with caches of 16 to 200 MiB, and saw no wrong byte. The defects 
 **Futex words.** When a `futex` call must store to its word, the kernel takes the fault without leave to wait, and a userfaultfd then gives `EFAULT`.
 An older test of priority inheritance had passed, and so did 297 million rounds of a contended mutex, because glibc touches the word just before the
 call. A bare call on an evicted word failed at once. The filter cannot see a result, so retrying after `EFAULT` would cost the same stops as pinning, and would be wrong for
-a call that has already queued or woken somebody. So those seven commands are trapped, and their word is pinned until they return.
+a call that has already queued or woken somebody. So those seven commands are trapped, and their word is pinned until they return. On a shared machine such a
+call then took 32 to 40 µs, and had taken 0.5. A plain `FUTEX_WAKE` took 328 to 595 ns, against 298 to 365.
+
+**A core file that could not be stopped.** The kernel drops a `SIGKILL` for a process that we hold at its exit. With 500 GiB mapped, its parent still waited after 25 s, where on Linux it
+waited 0.1. The supervisor already sees that call, and now ends the file.
 
 **A shim that waits for itself.** Its pager reads its own `/dev/shm`, and a request that a dead server has taken is waited for unkillably. A watchdog aborts
 the mount, but the monitor's sweep killed the watchdog too if that had not run within 250 ms. With the watchdog held for 1.5 s, the second of two jobs could never be ended.
 
 **`execve` and `/proc/PID/stat`.** The file client reads that file to learn a program's CPU. Linux long closed files under the lock that this read takes, so two FUSE threads could
-both wait for a program that waited for them. Our kernel does not, so we made the read wait by `LD_PRELOAD`. A program that ran another with 100 files open then hung `/rack`. Now only
-one thread asks at a time.
+both wait for a program that waited for them. Our kernel does not, so we made the read wait by `LD_PRELOAD`. A program that ran another with 100 files open then often hung `/rack`. Now only
+one thread asks at a time, and 40 runs of 40 ended.

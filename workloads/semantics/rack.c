@@ -211,3 +211,17 @@ PROMISE(read_from_outside) {
     long got = process_vm_readv(atoi(getenv("READER")), &local, 1, &remote, 1, 0);
     CHECK(got > 0 && holds(local.iov_base, got, 1));
 }
+
+PROMISE(a_kill_cuts_a_core_file_short) {
+    struct rlimit limit;
+    CHECK(chdir("/tmp") == 0 && getrlimit(RLIMIT_CORE, &limit) == 0);
+    CHECK(setrlimit(RLIMIT_CORE, &(struct rlimit){limit.rlim_max, limit.rlim_max}) == 0);
+    for (int way = 0; way < 3; way++) {
+        // The whole file would take many minutes.
+        pid_t child = IN_CHILD(setpgid(0, 0); map(900 * GIB, MAP_NORESERVE); abort());
+        usleep(500000);
+        if (way < 2) kill(way == 0 ? child : -child, SIGKILL);
+        else syscall(SYS_pidfd_send_signal, syscall(SYS_pidfd_open, child, 0), SIGKILL, NULL, 0);
+        CHECK(WIFSIGNALED(status_of(child)));
+    }
+}

@@ -143,6 +143,7 @@ promises! {
         a_private_mapping_of_a_memfd_is_filled_without_waiting_for_itself,
     ],
     rack: [
+        a_kill_cuts_a_core_file_short,
         mappings_and_forks_may_exceed_the_nodes_ram,
         populating_and_locking_everything_stay_within_the_cache,
         small_processes_are_paged_once_they_crowd_the_cache,

@@ -66,7 +66,7 @@ fn other_call(number: i64, [a, b, c, _, e, _]: [u64; 6]) -> Call {
         libc::SYS_sysinfo => Call::SystemInformation(a),
         libc::SYS_kill | libc::SYS_tkill => Call::Kill { target: a as i32, signal: b as i32 },
         libc::SYS_tgkill => Call::Kill { target: b as i32, signal: c as i32 },
-        libc::SYS_pidfd_send_signal => Call::KillByDescriptor(a as i32),
+        libc::SYS_pidfd_send_signal => Call::KillByDescriptor { pidfd: a as i32, signal: b as i32 },
         libc::SYS_sched_setaffinity => {
             Call::SetAffinity { target: a as i32, mask: c, mask_bytes: b as u32 as usize }
         }

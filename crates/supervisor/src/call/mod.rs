@@ -67,7 +67,10 @@ pub enum Call {
         signal: i32,
     },
     /// The same, to the process that a descriptor names.
-    KillByDescriptor(i32),
+    KillByDescriptor {
+        pidfd: i32,
+        signal: i32,
+    },
     SetAffinity {
         target: i32,
         mask: u64,

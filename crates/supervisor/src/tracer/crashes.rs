@@ -34,6 +34,7 @@ pub(super) struct Crash {
     /// The threads that wait at their exits, and their statuses.
     held: Vec<(Tracee, i32)>,
     file: Option<CoreFile>,
+    is_cut_short: bool,
 }
 
 impl Crash {
@@ -46,6 +47,7 @@ impl Crash {
             witness: None,
             held: Vec::new(),
             file: None,
+            is_cut_short: false,
         };
         Ok((limit_bytes >= PAGE).then(new))
     }
@@ -92,6 +94,13 @@ impl Tracer {
         Ok(self.crashes.get_mut(&process).map(|crash| crash.held.push((tracee, status))).is_some())
     }
 
+    /// As on Linux, `SIGKILL` cuts a core file short. The kernel drops that signal, since the process is already exiting.
+    pub(super) fn cut_core_files_short(&mut self, sender: Tracee, is_target: impl Fn(Tracee) -> bool) {
+        for (&process, crash) in &mut self.crashes {
+            crash.is_cut_short |= is_target(process) && procfs::may_signal(sender.0, process.0);
+        }
+    }
+
     pub(super) fn is_held_by_crash(&self, key: SpaceKey) -> bool {
         let mut held = self.crashes.values().flat_map(|crash| &crash.held);
         held.any(|(thread, _)| self.tasks.get(thread).is_some_and(|task| task.space == key))
@@ -134,6 +143,9 @@ impl Tracer {
             crash.file = Some(CoreFile::begin(&corpse, &crash.pattern)?);
             return Ok(true);
         };
+        if crash.is_cut_short {
+            return Ok(false);
+        }
         let Some(zeros) = file.copy_piece(&reach, || self.job.memory.is_killed())? else { return Ok(false) };
         // Pages that only we have touched must not count against the job's memory. A `vfork`'s parent may still run.
         if space.users.iter().all(|user| self.tasks[user].exit_words.is_some()) {

@@ -1,6 +1,6 @@
 //! Signals that would do harm here that they do not do on Linux.
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, getpgid};
 use sk_sys::ptrace::Tracee;
 
 use super::Tracer;
@@ -13,6 +13,9 @@ const NOBODY: i64 = failure(libc::ESRCH);
 impl Tracer {
     /// Agents block every other signal. To `SIGKILL` and `SIGSTOP` they seem not to exist.
     pub(super) fn kill_sparing_agents(&mut self, sender: Tracee, target: i32, signal: i32) -> Option<i64> {
+        if signal == libc::SIGKILL {
+            self.cut_core_files_short(sender, |process| is_meant(sender, target, process));
+        }
         if target != -1 {
             return self.spare_if_agent(sender.resolve(target).ok()?);
         }
@@ -29,5 +32,18 @@ impl Tracer {
     pub(super) fn spare_if_agent(&self, target: i32) -> Option<i64> {
         let mut agents = self.spaces.values().filter_map(|space| space.paged()).map(|it| it.agent().pid());
         agents.any(|agent| agent == target).then_some(NOBODY)
+    }
+}
+
+/// Whether kill(2) means this process by `target`.
+fn is_meant(sender: Tracee, target: i32, process: Tracee) -> bool {
+    let group_of = |it: Tracee| getpgid(Pid::from_raw(it.0)).ok();
+    match target {
+        -1 => true,
+        0 => group_of(process) == group_of(sender),
+        1.. => sender.resolve(target).is_ok_and(|target| target == process.0),
+        _ => sender
+            .resolve(target.wrapping_neg())
+            .is_ok_and(|leader| Pid::from_raw(leader) == group_of(process)),
     }
 }

@@ -52,8 +52,13 @@ impl Tracer {
             }
             Call::SystemInformation(address) => Some(self.describe_machine(tracee, address)),
             Call::Kill { target, signal } => self.kill_sparing_agents(tracee, target, signal),
-            Call::KillByDescriptor(pidfd) => {
-                procfs::pidfd_target(tracee.0, pidfd).and_then(|target| self.spare_if_agent(target))
+            Call::KillByDescriptor { pidfd, signal } => {
+                procfs::pidfd_target(tracee.0, pidfd).and_then(|target| {
+                    self.cut_core_files_short(tracee, |process| {
+                        signal == libc::SIGKILL && process.0 == target
+                    });
+                    self.spare_if_agent(target)
+                })
             }
             Call::SetAffinity { target, mask, mask_bytes } => {
                 Some(self.confine(tracee, target, mask, mask_bytes))
