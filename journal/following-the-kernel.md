@@ -64,6 +64,7 @@ the first ten rounds differ. With the five programs fixed, it still found these:
 | A small file mapping could not be moved after an `mremap` of a part had failed | We had paged only that part, which cut the mapping in two. It is now paged whole |
 | `shmdt` unmapped more than Linux does, and in another order | Linux spares a later piece that has been grown past the segment's end |
 | A load from shared memory with `MADV_HUGEPAGE` hung | Read-ahead locks 4 MiB of pages and asks for them in parts. The first part waited for room, and eviction for a page of a later part |
+| A forked child at `vm.max_map_count` hung | Evicting by moves registers a part of the agent's area, which takes one more mapping. Then it now registers all of it |
 | Three errors with another number than Linux's | One fixed, and two [documented](../docs/differences.md#memory) |
 
 At `vm.max_map_count` a small process was killed when it needed an agent. An adoption cannot be undone halfway, so it now
