@@ -4,9 +4,12 @@ use sk_fuse::PageCacheLimits;
 use sk_protocol::size::{ByteSize, KIB, MIB};
 
 /// Below this, one write buffer and one read would not fit their shares.
-const BOUND_MIN: u64 = 32 * MIB;
+const BOUND_MIN: u64 = 48 * MIB;
+const SHARES: u64 = 29;
+/// Moving any amount of file data costs the monitor up to this much in stacks, requests and heap that it cannot return.
+const OVERHEAD_MIN: u64 = 16 * MIB;
 
-/// The parts add up to 29/32. The rest is for pages that the kernel has made but not yet asked us to fill.
+/// The parts add up to 29/32 at most. The rest is for overhead, and pages that the kernel has made but not yet asked us to fill.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     pub page_cache: PageCacheLimits,
@@ -21,7 +24,8 @@ pub struct Budget {
 
 impl Budget {
     pub fn within(bound: ByteSize) -> Self {
-        let share = bound.0.max(BOUND_MIN) / 32;
+        let bound = bound.0.max(BOUND_MIN);
+        let share = (bound / 32).min((bound - OVERHEAD_MIN) / SHARES);
         Self {
             page_cache: PageCacheLimits { target_bytes: 15 * share, limit_bytes: 17 * share },
             write_buffer_bytes: 5 * share,

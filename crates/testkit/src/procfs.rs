@@ -41,12 +41,18 @@ pub fn name_of(pid: u32) -> String {
 /// All that a compute monitor has started for jobs: their shims and their processes, but not the spare.
 pub fn for_jobs(monitor: u32) -> Vec<u32> {
     let mut found = descendants(monitor);
-    // A new shim has yet to take its name.
-    let is_spare = |pid: &u32| matches!(&*name_of(*pid), "spare-shim" | "exe");
-    let spares: Vec<_> = found.iter().copied().filter(is_spare).collect();
-    let of_spares: Vec<_> = spares.iter().flat_map(|&spare| descendants(spare)).collect();
-    found.retain(|pid| !spares.contains(pid) && !of_spares.contains(pid));
+    // There is one spare. A second would be a leak.
+    if let Some(spare) = spare_shim(monitor) {
+        let of_spare = descendants(spare);
+        found.retain(|pid| *pid != spare && !of_spare.contains(pid));
+    }
     found
+}
+
+/// The shim that waits for a compute node's next job.
+pub fn spare_shim(monitor: u32) -> Option<u32> {
+    // A new shim has yet to take its name.
+    descendants(monitor).into_iter().find(|&pid| matches!(&*name_of(pid), "spare-shim" | "exe"))
 }
 
 /// The processes that serve a compute node's jobs, one each.

@@ -232,7 +232,12 @@ impl Rack {
     /// The private memory of a node's monitor and shims, as the kernel counts it.
     pub fn monitor_resident_bytes(&self, name: &str) -> u64 {
         let monitor = self.pid(name);
-        procfs::shims(monitor).into_iter().chain([monitor]).map(procfs::private_bytes).sum()
+        procfs::shims(monitor)
+            .into_iter()
+            .chain(procfs::spare_shim(monitor))
+            .chain([monitor])
+            .map(procfs::private_bytes)
+            .sum()
     }
 
     pub fn log(&self, name: &str) -> String {

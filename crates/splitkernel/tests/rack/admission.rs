@@ -29,8 +29,10 @@ fn assert_waits(rack: &Rack, id: &str, words: &str) {
 #[test]
 fn a_job_that_could_never_fit_is_refused_at_once() {
     let rack = rack_of_a_gibibyte("");
+    let reservable_mib = rack.json("status")["reservable_bytes"].as_u64().unwrap() / MIB;
+    let barely_too_much = format!("--mem {}M", reservable_mib + 1);
     for (options, words) in [
-        ("--mem 1088M", "this rack holds 1"),
+        (&*barely_too_much, "this rack holds 1"),
         ("-c 10000", "CPUs"),
         ("--cache 2G", "a cache of 1G"),
         ("-w compute-9", "no compute node called compute-9"),
@@ -38,7 +40,7 @@ fn a_job_that_could_never_fit_is_refused_at_once() {
         let refused = rack.run(options, &["true"]);
         assert!(refused.refusal().contains(words) && refused.status.code() == Some(125), "{refused:?}");
     }
-    rack.shell("", "true");
+    rack.shell(&format!("--mem {reservable_mib}M"), "true");
 }
 
 #[test]

@@ -2,6 +2,9 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use sk_membership::ManagerClient;
 use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, FromJob};
@@ -9,7 +12,7 @@ use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources, User};
 use sk_protocol::manager::JobFilter;
 use sk_protocol::size::ByteSize;
-use sk_testkit::{Fuzzer, PATIENCE, Rack, finish, start};
+use sk_testkit::{Fuzzer, PATIENCE, Rack, finish, network, start};
 use sk_transport::{CallError, Credential, Endpoint, Peer};
 
 use crate::garbage::services_of;
@@ -266,6 +269,15 @@ fn new_memory_is_zero_and_no_task_beside_a_job_is_privileged() {
 
 #[test]
 fn pages_and_files_are_encrypted_unless_the_network_is_declared_trusted() {
+    const SECRET: &str = "top-secret";
+    let was_seen = Arc::new(AtomicBool::new(false));
+    let seen = was_seen.clone();
+    network::enter_faulty(u16::MAX, move |packet| {
+        if !seen.load(Relaxed) && packet.windows(SECRET.len()).any(|bytes| bytes == SECRET.as_bytes()) {
+            seen.store(true, Relaxed);
+        }
+        1
+    });
     for (options, encrypted) in [("--encrypt", true), ("", false)] {
         let rack = Rack::up(options);
         // This client would gladly go on in the clear.
@@ -276,10 +288,14 @@ fn pages_and_files_are_encrypted_unless_the_network_is_declared_trusted() {
                 assert_eq!(link.is_encrypted(), encrypted || !service.bulk, "{name} {service:?}");
             }
         }
+        let lines = format!("seq 1000000 | sed 's/$/ {SECRET}/'");
         let sort =
-            "seq 1000000 -1 1 > /rack/numbers; sort -n -S 200M /rack/numbers | cksum; seq 1000000 | cksum";
-        let sums = rack.shell("--cache 32M", sort);
+            format!("{lines} | shuf > /rack/lines; sort -n -S 200M /rack/lines | cksum; {lines} | cksum");
+        let (job, report) = rack.run_with_report("--cache 32M", &["sh", "-c", &sort]);
+        let sums = job.succeeded();
         assert_eq!(sums.lines().next(), sums.lines().nth(1));
+        assert!(report["fetched_bytes"].as_u64().unwrap() > 32 << 20, "it hardly paged: {report}");
+        assert_eq!(was_seen.load(Relaxed), !encrypted, "whether a packet showed the job's data");
     }
     assert!(!sk_protocol::config::RackConfig::default().trusted_network);
 }

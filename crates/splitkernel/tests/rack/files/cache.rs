@@ -7,22 +7,30 @@ use super::Puppet;
 
 #[test]
 fn cached_file_data_stays_within_its_bound() {
-    const BOUND: u64 = 128 * MIB;
+    stays_within(64 * MIB);
+}
+
+#[test]
+fn cached_file_data_stays_within_the_smallest_bound() {
+    stays_within(48 * MIB);
+}
+
+fn stays_within(bound: u64) {
     let rack = Rack::up("");
-    rack.reconfigure(|config| config.file_cache = ByteSize(BOUND));
+    rack.reconfigure(|config| config.file_cache = ByteSize(bound));
     rack.shell("", "echo warm > /rack/warm; echo warm > /tmp/warm; sync /tmp/warm");
     let idle_bytes = rack.monitor_resident_bytes("compute-0");
 
     // Such a cache has nothing to lend to files.
     let mut job = rack.spawn(
         "-c 2 --cache 64M",
-        &["python3", "-u", "-c", include_str!("cache.py"), &(BOUND * 3 / 2).to_string()],
+        &["python3", "-u", "-c", include_str!("cache.py"), &(2 * bound).to_string()],
     );
     while let Some((phase, kernel_bytes)) = job.read_line().split_once(": ") {
         let kernel_bytes: u64 = kernel_bytes.parse().unwrap();
         let monitor_bytes = rack.monitor_resident_bytes("compute-0").saturating_sub(idle_bytes);
         println!("{phase}: kernel {}, monitor {}", ByteSize(kernel_bytes), ByteSize(monitor_bytes));
-        assert!(kernel_bytes + monitor_bytes <= BOUND, "{phase}: {kernel_bytes} + {monitor_bytes} bytes");
+        assert!(kernel_bytes + monitor_bytes <= bound, "{phase}: {kernel_bytes} + {monitor_bytes} bytes");
         job.write_line("go on");
     }
     job.finish().succeeded();
