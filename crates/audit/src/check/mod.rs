@@ -11,6 +11,7 @@ mod summary;
 mod tests;
 mod timeline;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -21,7 +22,8 @@ pub use self::timeline::NEWS_SECONDS;
 use self::timeline::Timeline;
 use crate::record::{Record, Time};
 
-const VIOLATIONS_SHOWN: usize = 30;
+/// Of each promise, so that a flood of late answers cannot hide a wrong one.
+const VIOLATIONS_SHOWN: usize = 15;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -31,7 +33,7 @@ pub struct Options {
 }
 
 /// As they are named in `docs/promises.md`.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     LatestStore,
     SyncedData,
@@ -64,21 +66,25 @@ impl Findings {
 
 pub fn run(folders: &[PathBuf], options: &Options) -> Result<()> {
     let records = folders.iter().map(|folder| Record::read(folder)).collect::<Result<Vec<_>>>()?;
-    let mut count = 0;
+    let mut counts = BTreeMap::<Promise, usize>::new();
     for (record, folder) in records.iter().zip(folders) {
         let found = violations(record, options.busy_host);
         let timeline = Timeline::of(record);
-        for Violation { promise, at, evidence } in found.iter().take(VIOLATIONS_SHOWN) {
+        for Violation { promise, at, evidence } in &found {
+            let count = counts.entry(*promise).or_default();
+            *count += 1;
+            if *count > VIOLATIONS_SHOWN {
+                continue;
+            }
             println!(
                 "VIOLATION of {promise:?} in {} at {at:.3}, {}: {evidence}",
                 folder.display(),
                 timeline.describe(*at)
             );
         }
-        count += found.len();
     }
     summary::print(&records);
-    ensure!(count == 0, "{count} violations");
+    ensure!(counts.is_empty(), "violations: {counts:?}");
     println!("no violations");
     Ok(())
 }
