@@ -66,3 +66,18 @@ here, and not the seconds.** All runs are at a 25% cache, on 8-CPU EPYC virtual 
   five processes of 1 GB takes some 20 ms, in which they can copy 200 MB more.
 - **One agent drops all of a process's pages,** at about 1 µs each, which bounds a process near a million evictions a second.
 - **Shared memory still has a pager of its own,** and there is no replay.
+
+## One wrong hash in a million operations
+
+The differential fuzzer ended one round of 1,000 with a wrong hash over 84 pages, and 75 replays were right. The pages were a private
+mapping of a memfd, so we suspected fills from files, and then the zeros that the simulator had just found. Both guesses were wrong: no
+combination of zeroed, shifted or poisoned pages gave that hash.
+
+Running the fuzzer on 16 more machines gave a second case within a minute, in anonymous memory. Its page had exactly its contents from
+before a `process_vm_writev`. With that, the first hash was explained too: the write had stopped at word 308 of its first page, where
+its source crossed into a page that was missing. Both mappings were executable.
+
+`UFFDIO_MOVE` refuses a pinned page, which is how eviction spares it. But it also fails, with `EINVAL`, whenever the two mappings'
+protections differ. Both pagers took that to mean "read-only, so not pinned for writing", and dropped the page. Now eviction asks whether the
+mapping is writable, and if so gives its target the same protection and moves the page, or leaves it.
+`a_remote_write_is_kept_whatever_the_protection_of_its_target` fails within 3 s without this, also on `2a0fa89`.

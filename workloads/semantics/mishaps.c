@@ -185,6 +185,38 @@ PROMISE(calls_that_meet_the_limit_on_mappings_lose_nothing) {
     }
 }
 
+PROMISE(a_child_that_has_all_the_mappings_it_may_is_paged_after_a_remote_write) {
+    char *a = map(32 * MIB, 0);
+    CHECK(status_of(IN_CHILD({
+              use_up_mappings();
+              struct iovec byte = {a, 1};
+              CHECK(process_vm_writev(getpid(), &byte, 1, &byte, 1, 0) == 1);
+              // Page by page and downwards, so that nothing else has split the agent's mappings.
+              for (long at = 32 * MIB - PAGE; at >= 0; at -= 3 * PAGE) a[at] = 1;
+              fill(a, 32 * MIB, 1);
+              CHECK(holds(a, 32 * MIB, 1));
+          })) == 0);
+}
+
+// The kernel pins the targets first, and then misses on the sources, which pushes the targets out of the cache.
+PROMISE(a_remote_write_is_kept_whatever_the_protection_of_its_target) {
+    enum { PARTS = 32, SOURCE = 32 * MIB, CALLS = SOURCE / PAGE / PARTS };
+    int protections[] = {READ_WRITE, READ_WRITE | PROT_EXEC, PROT_WRITE, PROT_WRITE | PROT_EXEC};
+    char *source = map(SOURCE, 0), *target = map(MIB, 0);
+    fill(source, SOURCE, 1);
+    for (long call = 0; call < 4 * CALLS; call++) {
+        if (call % CALLS == 0) CHECK(mprotect(target, MIB, protections[call / CALLS]) == 0);
+        struct iovec from[PARTS], to = {target, PARTS * PAGE};
+        long offsets[PARTS];
+        for (long part = 0; part < PARTS; part++) {
+            offsets[part] = (call * PARTS + part) * 2654435761 % (SOURCE / PAGE) * PAGE;
+            from[part] = (struct iovec){source + offsets[part], PAGE};
+        }
+        CHECK(process_vm_writev(getpid(), from, PARTS, &to, 1, 0) == PARTS * PAGE);
+        for (long part = 0; part < PARTS; part++) CHECK(holds_at(target + part * PAGE, PAGE, 1, offsets[part]));
+    }
+}
+
 PROMISE(a_memfd_can_be_sealed_where_a_writable_mapping_once_was) {
     int file = memfd_create("sealed", MFD_ALLOW_SEALING);
     char path[32];

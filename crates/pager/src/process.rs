@@ -32,6 +32,12 @@ const SLOTS: u8 = 31;
 const SLOTS_FOR_FAULTS: usize = 8;
 /// A space gives up on huge pages when its failures outnumber its successes by this many.
 const MOST_FAILURES: u32 = 16;
+/// The kernel moves pages only between writable mappings that have the same protection.
+const UNUSUAL_WRITABLE_PROTECTIONS: [i32; 3] = [
+    libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC,
+    libc::PROT_WRITE,
+    libc::PROT_WRITE | libc::PROT_EXEC,
+];
 
 pub struct Process {
     pub uffd: Userfaultfd,
@@ -69,6 +75,8 @@ impl Process {
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
         let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
         let _ = setpriority_process(Pid::from_raw(agent.pid()), NICENESS);
+        // This makes it a mapping of its own. Later the process, or a child, may have none to spare.
+        agent.run(&[advise(&move_area(&agent), libc::MADV_NOHUGEPAGE)], &[])?;
         let inside = Inside {
             memory: ProcessMemory::of(&agent),
             pagemap: agent.by_pid(Pagemap::open)?,
@@ -169,7 +177,7 @@ impl sk_cache::Process for Process {
     fn move_out(&self, pages: &[Page], into: &mut [u8]) -> io::Result<Vec<Moved>> {
         let inside = self.inside()?;
         let (_target, agent) = (inside.move_target.write(), &inside.agent);
-        let area = agent.staging().end - REGION_BYTES as u64..agent.staging().end;
+        let area = move_area(agent);
         let runs: Vec<_> = runs(pages.iter().copied()).iter().map(addresses_of).collect();
         let unprotected = runs.iter().try_for_each(|run| self.uffd.unprotect(run.clone()));
         // Registering a part cuts a mapping in two, which fails at `vm.max_map_count`.
@@ -188,17 +196,43 @@ impl sk_cache::Process for Process {
             .map(|(index, page)| [slot(index), page * PAGE, PAGE, MOVE_WITHOUT_WAKING, 0])
             .collect();
         let argument = |index: usize| agent.data_address() + (index * size_of::<[u64; 5]>()) as u64;
-        let call =
-            |index| Syscall::new(libc::SYS_ioctl, &[agent.uffd_number() as u64, MOVE, argument(index)]);
-        let results = agent.run(&(0..pages.len()).map(call).collect::<Vec<_>>(), moves.as_bytes())?;
+        let mut moved = vec![Moved::Refused; pages.len()];
+        // Returns those whose mappings are unlike the target's.
+        let mut try_moving = |indices: Vec<usize>| -> io::Result<Vec<usize>> {
+            let call =
+                |&index| Syscall::new(libc::SYS_ioctl, &[agent.uffd_number() as u64, MOVE, argument(index)]);
+            let results = agent.run(&indices.iter().map(call).collect::<Vec<_>>(), moves.as_bytes())?;
+            with_result(&indices, &results, 0).into_iter().for_each(|index| moved[index] = Moved::Out);
+            Ok(with_result(&indices, &results, libc::EINVAL))
+        };
+        let unlike = try_moving((0..pages.len()).collect())?;
+
+        // A writable page may be pinned, so it must leave by a move or not at all.
+        let write = |&index: &usize| {
+            advise(&addresses_of(&(pages[index]..pages[index] + 1)), libc::MADV_POPULATE_WRITE)
+        };
+        let written = agent.run(&unlike.iter().map(write).collect::<Vec<_>>(), &[])?;
+        let mut writable = with_result(&unlike, &written, 0);
+        let protect_area = |protection: i32| {
+            agent.run(
+                &[Syscall::new(libc::SYS_mprotect, &[area.start, REGION_BYTES as u64, protection as u64])],
+                &[],
+            )
+        };
+        for protection in UNUSUAL_WRITABLE_PROTECTIONS {
+            if !writable.is_empty() {
+                protect_area(protection)?;
+                writable = try_moving(writable)?;
+                protect_area(libc::PROT_READ | libc::PROT_WRITE)?;
+            }
+        }
+        with_result(&unlike, &written, libc::EINVAL)
+            .into_iter()
+            .for_each(|index| moved[index] = Moved::ReadOnly);
+
         inside.memory.gather(std::slice::from_ref(&(area.start..slot(pages.len()))), into)?;
         inside.drop_runs(&[area])?;
-        let moved = |result: i64| match -result as i32 {
-            0 => Moved::Out,
-            libc::EINVAL => Moved::ReadOnly,
-            _ => Moved::Refused,
-        };
-        Ok(results.into_iter().map(moved).collect())
+        Ok(moved)
     }
 
     /// From outside a process the kernel installs only 4 KiB pages, at twice the cost of fetching them.
@@ -251,6 +285,20 @@ impl sk_cache::Process for Process {
             })
             .collect())
     }
+}
+
+/// Those of `indices` whose calls failed with `error`, or succeeded if that is 0.
+fn with_result(indices: &[usize], results: &[i64], error: i32) -> Vec<usize> {
+    indices
+        .iter()
+        .zip(results)
+        .filter(|(_, result)| **result == -i64::from(error))
+        .map(|(index, _)| *index)
+        .collect()
+}
+
+fn move_area(agent: &Agent) -> Range<u64> {
+    agent.staging().end - REGION_BYTES as u64..agent.staging().end
 }
 
 fn advise(range: &Range<u64>, advice: i32) -> Syscall {

@@ -132,6 +132,8 @@ promises! {
         what_a_stack_has_grown_into_can_be_moved_and_replaced_untouched,
         a_small_process_that_has_all_the_mappings_it_may_goes_on,
         calls_that_meet_the_limit_on_mappings_lose_nothing,
+        a_child_that_has_all_the_mappings_it_may_is_paged_after_a_remote_write,
+        a_remote_write_is_kept_whatever_the_protection_of_its_target,
         a_memfd_can_be_sealed_where_a_writable_mapping_once_was,
         another_process_reads_no_wrong_byte_while_a_file_mapping_becomes_paged,
         a_file_mapping_moves_as_one_after_a_part_of_it_has_failed_to_grow,
