@@ -180,10 +180,9 @@ impl sk_cache::Process for Process {
         let area = move_area(agent);
         let runs: Vec<_> = runs(pages.iter().copied()).iter().map(addresses_of).collect();
         let unprotected = runs.iter().try_for_each(|run| self.uffd.unprotect(run.clone()));
-        // Registering a part cuts a mapping in two, which fails at `vm.max_map_count`.
-        let register_all = |_| self.uffd.register_for_moves(agent.area().entry() + PAGE..area.end);
-        let register = |()| self.uffd.register_for_moves(area.clone()).or_else(register_all);
-        if !self.features.can_move || unprotected.and_then(register).is_err() {
+        if !self.features.can_move
+            || unprotected.and_then(|()| self.uffd.register_for_moves(area.clone())).is_err()
+        {
             return Ok(vec![Moved::Refused; pages.len()]);
         }
         // A page that a fork once shared cannot be moved until it has been written.
