@@ -98,9 +98,9 @@ async fn another_protocol_or_disk_format_is_refused_clearly() {
     );
 
     rack.kill("storage-0");
-    let mut label = rack.disk("storage-0").join("storage-0.format-3");
+    let mut label = rack.disk("storage-0").join("storage-0.format-4");
     for (name, complaint) in
-        [("storage-0.format-1", "has format 1"), ("storage-1.format-3", "belongs to storage-1")]
+        [("storage-0.format-1", "has format 1"), ("storage-1.format-4", "belongs to storage-1")]
     {
         fs::rename(&label, label.with_file_name(name)).unwrap();
         label.set_file_name(name);
