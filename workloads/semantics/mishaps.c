@@ -187,12 +187,13 @@ PROMISE(calls_that_meet_the_limit_on_mappings_lose_nothing) {
 
 PROMISE(a_child_that_has_all_the_mappings_it_may_is_paged_after_a_remote_write) {
     char *a = map(32 * MIB, 0);
+    CHECK(mprotect(a, 32 * MIB, READ_WRITE | PROT_EXEC) == 0);
+    use_up_mappings();
+    // `mmap` goes one further than calls that split a mapping.
+    for (int i = 0; mmap(NULL, PAGE, i % 2 ? PROT_READ : PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED; i++) {}
     CHECK(status_of(IN_CHILD({
-              use_up_mappings();
               struct iovec byte = {a, 1};
               CHECK(process_vm_writev(getpid(), &byte, 1, &byte, 1, 0) == 1);
-              // Page by page and downwards, so that nothing else has split the agent's mappings.
-              for (long at = 32 * MIB - PAGE; at >= 0; at -= 3 * PAGE) a[at] = 1;
               fill(a, 32 * MIB, 1);
               CHECK(holds(a, 32 * MIB, 1));
           })) == 0);

@@ -75,8 +75,6 @@ impl Process {
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
         let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
         let _ = setpriority_process(Pid::from_raw(agent.pid()), NICENESS);
-        // This makes it a mapping of its own. Later the process, or a child, may have none to spare.
-        agent.run(&[advise(&move_area(&agent), libc::MADV_NOHUGEPAGE)], &[])?;
         let inside = Inside {
             memory: ProcessMemory::of(&agent),
             pagemap: agent.by_pid(Pagemap::open)?,
@@ -177,11 +175,14 @@ impl sk_cache::Process for Process {
     fn move_out(&self, pages: &[Page], into: &mut [u8]) -> io::Result<Vec<Moved>> {
         let inside = self.inside()?;
         let (_target, agent) = (inside.move_target.write(), &inside.agent);
-        let area = move_area(agent);
+        let area = agent.staging().end - REGION_BYTES as u64..agent.staging().end;
+        // To change only `area` cuts a mapping in two, which fails at `vm.max_map_count`.
+        let whole = agent.area().entry() + PAGE..area.end;
         let runs: Vec<_> = runs(pages.iter().copied()).iter().map(addresses_of).collect();
         let unprotected = runs.iter().try_for_each(|run| self.uffd.unprotect(run.clone()));
+        let register = |range: &Range<u64>| self.uffd.register_for_moves(range.clone());
         if !self.features.can_move
-            || unprotected.and_then(|()| self.uffd.register_for_moves(area.clone())).is_err()
+            || unprotected.and_then(|()| register(&area).or_else(|_| register(&whole))).is_err()
         {
             return Ok(vec![Moved::Refused; pages.len()]);
         }
@@ -212,17 +213,17 @@ impl sk_cache::Process for Process {
         };
         let written = agent.run(&unlike.iter().map(write).collect::<Vec<_>>(), &[])?;
         let mut writable = with_result(&unlike, &written, 0);
-        let protect_area = |protection: i32| {
-            agent.run(
-                &[Syscall::new(libc::SYS_mprotect, &[area.start, REGION_BYTES as u64, protection as u64])],
-                &[],
-            )
+        let protect = |range: &Range<u64>, protection: i32| {
+            let call =
+                Syscall::new(libc::SYS_mprotect, &[range.start, range.end - range.start, protection as u64]);
+            checked(agent.run(&[call], &[])?[0])
         };
         for protection in UNUSUAL_WRITABLE_PROTECTIONS {
-            if !writable.is_empty() {
-                protect_area(protection)?;
+            if !writable.is_empty()
+                && protect(&area, protection).or_else(|_| protect(&whole, protection)).is_ok()
+            {
                 writable = try_moving(writable)?;
-                protect_area(libc::PROT_READ | libc::PROT_WRITE)?;
+                protect(&whole, libc::PROT_READ | libc::PROT_WRITE)?;
             }
         }
         with_result(&unlike, &written, libc::EINVAL)
@@ -294,10 +295,6 @@ fn with_result(indices: &[usize], results: &[i64], error: i32) -> Vec<usize> {
         .filter(|(_, result)| **result == -i64::from(error))
         .map(|(index, _)| *index)
         .collect()
-}
-
-fn move_area(agent: &Agent) -> Range<u64> {
-    agent.staging().end - REGION_BYTES as u64..agent.staging().end
 }
 
 fn advise(range: &Range<u64>, advice: i32) -> Syscall {
