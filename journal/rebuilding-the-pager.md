@@ -81,3 +81,9 @@ its source crossed into a page that was missing. Both mappings were executable.
 protections differ. Both pagers took that to mean "read-only, so not pinned for writing", and dropped the page. Now eviction asks whether the
 mapping is writable, and if so gives its target the same protection and moves the page, or leaves it.
 `a_remote_write_is_kept_whatever_the_protection_of_its_target` fails within 3 s without this, also on `2a0fa89`.
+
+## What it came to
+
+[Timed alternately](../docs/performance.md#the-present-pager) with the old pager, the mean at 25% went from 6.04x to 5.76x, and at 50% from 2.02x to 2.17x. So the rebuild bought
+structure and a simulator, and no speed. Single runs on the way had shown gains of 10 to 17% on most jobs, and those were noise. The pool's faults fell
+severalfold and its time did not. We have not found where the 7% at 50% goes: the pager uses no more CPU time there, and memory nodes a little more.
