@@ -154,6 +154,35 @@ Nor, in three runs each, did undoing the parties and deeper trips, or the larger
 So these rounds gain from neighbours that the higher bar leaves out. We keep that bar, because [the JVM fetches far less with it](unit-of-transfer.md),
 and a whole rack on four CPUs is not what it is for.
 
+## An audit on an overloaded host
+
+After the pager, the read path, failure detection and leases had all been rebuilt, we audited `a81203a` on a machine whose load was 117 to 287,
+on 32 CPUs. It gave 571 violations. The checker printed the first 30 of each record, all of them late answers, so a wrong load in the second half would have gone
+unseen. It now prints some of each promise, and counts them. None was about data or deaths.
+
+It is tempting to put all 571 down to the load. 608 of the 19,765 file operations that were clear of every fault took over 3 s too. But the logs show that the rack adds to such trouble.
+Its leaders handed over 168 times, and 108 of those were during no fault nor in the 3 s after one: a leader that waits for a CPU looks like one with a slow link. Two at
+once left both groups without a leader, for 5 and 6.5 s. The one `NoHang` began then, when a file was being replaced on a compute node that went on to flap for 17 s, and took 41 s.
+We did not trace the 10 s after the flapping had ended. At a load of 63 to 148, two racks handed over five times in twelve faults. We left the rule alone, because
+holding back a second handover would also slow the cure of a sick leader, and we had no quiet machine to measure that on.
+
+## Were the tests made easier?
+
+Somebody who changed none of them compared every test with `2a0fa89`'s, and looked at two older changes.
+
+| Test | Finding |
+|---|---|
+| `cached_file_data_stays_within_its_bound` | **It hid a broken promise.** `c6a81b0` raised its bound from 64M to 128M. Put back, it failed with 65.4M, and at the least that the documents allowed, 32M, with 35.5M. The monitor's overhead was in no share. Reserving 11M failed again, with 40.4M of 40M. With 16M, and 48M as the least, the worst is 57M of 64M and 44M of 48M. The default's shares are as before |
+| `pages_and_files_are_encrypted_unless_the_network_is_declared_trusted` | `95ff3c5` gave it a sorted input, and neither version checked that it paged, or looked at a packet. It now shuffles, must page, and watches every packet for the job's data, which must show on a trusted network and only there |
+| The others of `95ff3c5`, in `small_cache.rs` | They miss less, but still insist on a quarter of the peak, the native output and real paging. The mix's own programs run in `workloads.rs`. Left alone |
+| `a_job_that_could_never_fit_is_refused_at_once` | It had come to ask for up to 64M too much. Now 1M too much is refused, and the limit itself runs |
+| "No process is left", and the monitor's memory | They ignored any number of spare shims. A second now counts as a leak, and the spare's memory is counted |
+| The two tests of a fenced node that has not heard | They now wait out the lease's term, which is a weaker promise, and the documented one. With the holder's check of its clock taken out, both fail, as does `a_frozen_holder_answers_nothing_from_its_leases_once_another_nodes_commit_has_returned`. That one also fails if storage nodes do not wait for the term |
+| `earn_leases`, the names group's tests, core files, the home's two inodes, the log line for runahead, the benchmark's bound on files | As strict or stricter, by reading |
+| The pager's table test | The cache's simulator checks the same things, with contents, on 100 seeds. `a_page_whose_use_is_foreseen…` has no successor: the simulator evicts among foreseen pages, but nothing checks that they go last |
+| `check_last_copy` in the simulator | New. It excuses a reader that complained of the node within the last second |
+| The manager's tests of cuts, repair and time limits | They follow new rules. One case went with the old ones: a job whose node fails after its time limit, but before it has ended, was not requeued, and no test now says what happens to it |
+
 ## Where the audit was wrong, or is weak
 
 - It took `run`'s reason for waiting, printed before a job began, for a second line about the job's death. Now it ignores
@@ -164,5 +193,6 @@ and a whole rack on four CPUs is not what it is for.
   scratch folder has eleven inodes.
 - Leaks are looked for at the end of a round, and restarting a memory node hides them. So the long audit has extra rounds
   in which no memory node fails.
-- It does not cover shared memory, `--requeue`, full disks, slow or lossy links, or clocks that jump.
+- It does not cover shared memory, `--requeue`, full disks, lossy links, or clocks that jump.
+- On a busy host the outages of a flapping node can exceed 2.6 s, and then its jobs' deaths would be excused.
 - It replaced `sk-bench file-history` (removed in b36eea0), whose file clients, checks and disks it took over.
