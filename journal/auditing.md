@@ -166,6 +166,10 @@ once left both groups without a leader, for 5 and 6.5 s. The one `NoHang` began 
 We did not trace the 10 s after the flapping had ended. At a load of 63 to 148, two racks handed over five times in twelve faults. We left the rule alone, because
 holding back a second handover would also slow the cure of a sick leader, and we had no quiet machine to measure that on.
 
+We repeated it on `509908f`, with the same faults dealt out so that two racks restart no memory node before the search for leaks. The racks alone made a load of up to 125. Seven requests were late, by up to 1.4 s,
+all at the start of a sickness. In the four cases with a delayed names leader its successor was there after 1.6 s, and requests that had begun as the delay did took another 1.5 to 2.3 s. So a
+quicker handover would not be enough. Our guess, untested, is that they wait for the old leader's answer before they try the new one. We changed no limit, and did not run those faults again.
+
 ## Were the tests made easier?
 
 Somebody who changed none of them compared every test with `2a0fa89`'s, and looked at two older changes.
