@@ -95,3 +95,9 @@ autogroup. So small file requests became about three times dearer, until those t
 An audit with shims among the killed pagers, two rounds of 14 faults on compute and memory nodes, found no violation. It ran before the pager was rewritten.
 
 The test of the stale pid is a race. It failed on `2a0fa89` in one run of two, on a busy host.
+
+## Measured again, at full size
+
+With 128 nodes on one host of 32 CPUs, the cost is far higher than the small rack showed: 262 to 363 empty jobs a second, where there were 1,349 or more, and a p99 of 930 ms
+for a start, where it was 21. That is one short run. A profile of empty jobs has no single culprit: a sixth of all time is spent waiting for a readers' lock in the kernel, and
+the rest is the making and ending of processes. Jobs that page also connect to their memory nodes anew, which we did not profile.
