@@ -8,6 +8,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 ## The whole
 
 - [a-kernel-in-user-space](a-kernel-in-user-space.md): why jobs are ordinary Linux processes, paged from outside
+- [laying-out-the-tree](laying-out-the-tree.md): folders by role, and modules that import in one direction
 
 ## The pager
 
@@ -19,11 +20,16 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [looking-far-ahead](looking-far-ahead.md): following a long loop, so that the cache keeps just what it will want
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [rebuilding-the-pager](rebuilding-the-pager.md): shards, event loops, and what a miss must cost
+- [against-the-old-pager](against-the-old-pager.md): every group, timed alternately, and what each new design gave
+- [the-storm](the-storm.md): doubling the misses that 16 CPUs serve, and the kernel lock that is left
+- [replaying-jobs](replaying-jobs.md): judging each heuristic on recorded jobs, and what that found
+- [hiding-a-miss](hiding-a-miss.md): following pointers, and fetching while the thread runs; neither paid
 - [who-evicts](who-evicts.md): keeping evictions out of the way of faults
 - [replacement](replacement.md): which pages leave
 - [load-control](load-control.md): letting threads that thrash take turns
 - [compression](compression.md): whether to keep evicted pages compressed on the compute node
 - [forks-and-the-cache](forks-and-the-cache.md): charging once for what forked processes share
+- [metering-copies](metering-copies.md): letting forked processes copy on write at the kernel's speed
 - [borrowing-from-relatives](borrowing-from-relatives.md): copying a missed page from a forked process that has it
 - [sizing-the-cache](sizing-the-cache.md): dividing a node's cache among its jobs
 
@@ -34,7 +40,9 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [the-agent](the-agent.md): acting inside an address space unseen, and keeping its userfaultfd open
 - [when-paging-starts](when-paging-starts.md): why small processes are not paged
 - [shared-memory-through-fuse](shared-memory-through-fuse.md): why `/dev/shm` is a file system of our own
+- [one-cache-for-shared-memory](one-cache-for-shared-memory.md): shared memory as a space of the same cache, and the write that both pagers could lose
 - [sandbox-and-virtual-node](sandbox-and-virtual-node.md): what a job sees, and how it starts in milliseconds
+- [bounds-without-cgroups](bounds-without-cgroups.md): ports, socket buffers, CPU time and a folder's lock
 - [a-process-for-each-job](a-process-for-each-job.md): keeping one job's failures and appetites from the others
 - [core-files](core-files.md): a true core of a process that is far larger than its cache
 - [slurms-scripts](slurms-scripts.md): steps, signals, paths and homes for scripts that were written for Slurm
@@ -55,12 +63,15 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [storage-design](storage-design.md): immutable chunks and replicated names, so that no synced byte is lost
 - [name-leases](name-leases.md): not asking the same question again, while staying exactly right
 - [leases-and-delegations](leases-and-delegations.md): small files without round trips, and without stale answers
+- [names-in-the-kernel](names-in-the-kernel.md): letting the kernel answer for leased names, and taking them back without a deadlock
+- [second-designs-for-files](second-designs-for-files.md): what was tried for each missed target, and why memory nodes cache no files
 - [file-speed](file-speed.md): reading and writing through FUSE on the job's own cores
 
 ## The manager, consensus and links
 
 - [failure-detection](failure-detection.md): telling dead from slow
 - [sick-machines](sick-machines.md): whom to blame when a machine fails by halves, and when a leader hands over
+- [three-seconds](three-seconds.md): where each second of a sick machine's stall went, and the one that cannot be saved
 - [admitting-by-use](admitting-by-use.md): betting that jobs use less than they reserve
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
 - [old-disks-in-raft](old-disks-in-raft.md): replicas that may have forgotten their votes and logs
@@ -69,11 +80,14 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 ## Checking and measuring
 
 - [auditing](auditing.md): checking the whole rack's promises under faults, and what that found
+- [earlier-audits](earlier-audits.md): the results of every audit but the last
+- [attacking-the-fixes](attacking-the-fixes.md): what an outsider still found in memory semantics and isolation, and why no audit had
 - [simulating-memory](simulating-memory.md): the memory protocol under seeded faults
 - [simulating-the-cache](simulating-the-cache.md): the page cache against a model kernel, and the four bugs that it found
 - [measuring-slowdown](measuring-slowdown.md): how not to fool ourselves
 - [widening-the-benchmark](widening-the-benchmark.md): more groups of programs, jobs that are set aside, and a storm that cannot be foreseen
 - [the-floor](the-floor.md): how good any pager could be
+- [a-long-day](a-long-day.md): why the rack beats servers only when memory is short, and how it packs jobs
 - [a-days-work](a-days-work.md): why a day of short jobs ran at half speed, and what `/tmp` does without consensus
 - [the-tail-of-a-start](the-tail-of-a-start.md): 64 compute nodes that all chose the idlest CPU
 - [ten-times-the-size](ten-times-the-size.md): what would break first

@@ -75,3 +75,26 @@ Jobs hold 92 to 94% of the CPUs' time, since nodes keep being killed and the ser
 nodes over a dozen times: for its log, for each `open` and unleased step of a path, and for its result to reach two disks. In one
 trace of a 78 ms job, before the leases and the log were improved, that was 23 ms. Preparing the next job while the last one ends
 would hide some of it. We have not built that.
+
+## With shims
+
+The aim is now 90%. It is missed: [39% in the one run with failures](../docs/performance.md#a-days-work), whose host was short of CPUs. In that run the jobs' CPUs were
+idle for 14 to 21% of the time between failures, against 5 or 6% on the servers, and the smallest jobs took 0.37 s against 0.13.
+
+Besides [a cheaper shim](the-tail-of-a-start.md#with-shims), two designs were tried, both on a machine with two to three times more work than CPUs.
+
+**Leaving processes unpaged while the cache holds the whole reservation** (`fe92483`, removed in `911e26f`). Medians of 13 runs in turn, in ms:
+
+| | Polars | DuckDB | matmul | JVM | xz |
+|---|---|---|---|---|---|
+| Plain Linux | 241 | 244 | 120 | 311 | 47 |
+| `run` | 321 | 273 | 161 | 396 | 74 |
+| `run`, unpaged | 339 | 262 | 150 | 362 | 75 |
+
+That is 3% in sum, which is within the noise.
+
+**Short time slices for shims and the compute monitor.** Days of 300 jobs on 8 CPUs with no failures did 59,200 and 68,000 an hour without, and 74,400 and 63,600 with.
+The servers' own rate went from 46,600 to 76,300 between those runs, so their ratios of 78, 146, 103 and 90% show only the noise. An earlier day of 200 jobs gave 81%.
+
+**There is no one bottleneck.** In a profile of that day, monitors' runtimes took 8% of all CPU time, the supervisor 3%, and shims, sandboxes and FUSE 3%. The pager took 8%, about what the
+kernel's own faults had. The rest is the waiting described above, and the failures that only the rack has. To reach 90%, nearly all of these would have to go.

@@ -75,7 +75,7 @@ bound is 193 MiB and whose `memory.max` is 449, the last `memory.peak` that we s
 read-only pages and 305 for hidden memory, where the sampler was first. With `kernel.pid_max` at 8,192, a job was refused its 1,790th thread. A paged
 job beside them ran on, and no cgroup was left after a fence or a crash.
 
-Socket buffers could be sampled through `sock_diag`. We did not, as a job could hide them again by passing the sockets in a message.
+What is done without a cgroup about sockets, ports and CPU time is [in a note of its own](bounds-without-cgroups.md).
 
 ## What attacking it found
 
@@ -87,7 +87,7 @@ Socket buffers could be sampled through `sock_diag`. We did not, as a job could 
 | The job names any of its processes, pid 1 included, as its new agent | By reading | The agent must share the thread's address space |
 | A job takes all of the machine's terminals | By reading | 256 each |
 | A job exits in time, hangs its shim as it ends, and so escapes its time limit | By reading | The limit runs until the job is gone |
-| A job stalls a fault inside `getdents`, and so keeps a shared folder locked | By reading | [Not fixed](../SECURITY.md#what-does-not-hold). It would take a mount of `/rack` for each job |
+| A job stalls a fault inside `getdents`, and so keeps a shared folder locked | By reading | [It is killed once another job waits](bounds-without-cgroups.md#a-folders-lock) |
 
 The shim's session had a cost that we did not foresee. The file client's threads follow a job onto its CPU, and relied on a priority that counts only within one
 autogroup. So small file requests became about three times dearer, until those threads were changed. The figures above have no such requests.

@@ -10,6 +10,10 @@ every reservation has a place, and only speed depends on the estimate.
 We had meant a guaranteed cache to count towards the promise too. It cannot: a page that is fetched stays on its memory nodes, so that it can be
 dropped again without a write, and so a job with any cache may have its whole reservation there. The cache counts in the bet only.
 
+To count it in the promise, a job at its limit would have to free the stored copy of a resident page before each write-back, and so write every page that it evicts,
+clean or not. We have not built that: it would add a move to the protocol, and save only disk. Nor do we exempt a job whose cache is as large as its `--mem`. One of
+600M with both at 1G wrote nothing, forked or not, but eviction begins before a cache is full, and a flush stores everything.
+
 ## Where the estimate comes from
 
 | Option | Verdict |
@@ -23,7 +27,7 @@ Runs are matched by user, `-c`, `--mem`, name and arguments without their digits
 ## Waiting for cache
 
 From the slowdowns at the time (1.4 with 75% of the peak, and 2.0 with 50%), a job that overfills its node's cache adds nothing to the node's rate, and
-takes memory nodes' CPUs. Peaks seldom coincide, so we promise a cache 1.33 times. That figure was reasoned, and not tuned.
+takes memory nodes' CPUs. Peaks seldom coincide, so we promise a cache 1.33 times. That figure was reasoned, and [has since been replaced](a-long-day.md#what-we-tried).
 
 A job that waits for cache claims the cache but not its CPUs, or a backlog of large jobs would idle them all. Jobs that need under a quarter of their
 CPUs' share always pass. Together they hold at most a quarter of the cache, so the largest job still fits beside them, and cannot starve.
@@ -43,4 +47,12 @@ Every output was right. But the jobs ran in 0.55 of their native time on the rac
 gave the native ones. So the rates, and the model that is calibrated on them, are void. Only the last column says something. The rack held 3.4 CPUs where packing
 by request held 3.2 and by peak 6.1. That is a poor sign. The day's largest jobs nearly fill a cache, a compute node was away for a time, and 1.33 may be too careful.
 
-The balanced day stopped when a tiny job outgrew a request of 32M, whose native peak our sampling had probably missed. Requests are now at least 96M.
+The balanced day stopped when a tiny job outgrew a request of 32M, whose native peak our sampling had probably missed. Requests are now at least 96M. [Valid runs came later](a-long-day.md).
+
+## A job that was killed within its request
+
+A later CPU-heavy day stopped when a small Python pool, with a native peak of 107M, outgrew 215M. It did so again in four runs of five. Its parent of some 38M was light, and
+so were the four workers, each charged for all that it shared. Only the size of the cache limited that, and a cache may be larger than `--mem`. The smaller job above may have met this too.
+
+Measuring light processes by their proportional share would walk their page tables at every scan. Instead, a process is now paged before a fork that would take the light ones
+past an eighth of `--mem`. The pool is then charged 126 to 132M.

@@ -169,6 +169,23 @@ holding back a second handover would also slow the cure of a sick leader, and we
 We repeated it on `509908f`, with the same faults dealt out so that two racks restart no memory node before the search for leaks. The racks alone made a load of up to 125. Seven requests were late, by up to 1.4 s,
 all at the start of a sickness. In the four cases with a delayed names leader its successor was there after 1.6 s, and requests that had begun as the delay did took another 1.5 to 2.3 s. So a
 quicker handover would not be enough. Our guess, untested, is that they wait for the old leader's answer before they try the new one. We changed no limit, and did not run those faults again.
+[Both were mended later](three-seconds.md).
+
+## Three racks that stalled together
+
+Three short audits failed in one run of the suite, at a load of 130 to 290, with requests of 14 to 19 s that ended in the same few seconds. We guessed at the host's disk.
+But the nodes' disks are in memory, and two other racks, which wrote their records to the same disk, were served throughout. In the three, even `status` took 2 to 4 s.
+
+They shared one session, and Linux shares CPUs out by session. `splitkernel up` and systemd give each node its own, and each job has one. The audit did not, so
+45 nodes together had the weight of one job, and most of that went to the compute monitors, which have the highest priority. With 16 busy sessions on a rack's 8 CPUs for 15 s,
+while both leaders were delayed, once each:
+
+| Nodes | Slowest round | File operation | New job |
+|---|---|---|---|
+| In the audit's session | 14.6 s | 15.9 s | 15.6 s |
+| In one each | 1.4 s | 5.8 s | 8.2 s |
+
+So the audit's machines were wrong, and each now has a session. No limit, load or fault changed. This may explain the earlier overloaded hosts too, which we have not run again.
 
 ## Were the tests made easier?
 
@@ -185,7 +202,68 @@ Somebody who changed none of them compared every test with `2a0fa89`'s, and look
 | `earn_leases`, the names group's tests, core files, the home's two inodes, the log line for runahead, the benchmark's bound on files | As strict or stricter, by reading |
 | The pager's table test | The cache's simulator checks the same things, with contents, on 100 seeds. `a_page_whose_use_is_foreseen…` has no successor: the simulator evicts among foreseen pages, but nothing checks that they go last |
 | `check_last_copy` in the simulator | New. It excuses a reader that complained of the node within the last second |
-| The manager's tests of cuts, repair and time limits | They follow new rules. One case went with the old ones: a job whose node fails after its time limit, but before it has ended, was not requeued, and no test now says what happens to it |
+| The manager's tests of cuts, repair and time limits | They follow new rules. One case went with the old ones: a job whose node fails after its time limit, but before it has ended, was not requeued, and no test said what happened to it. It was requeued, which is mended, and the test is back |
+
+### A second review
+
+Somebody else then compared each test's body with `2a0fa89`'s again, by its name, and read every changed line of the audit's checks and the simulators'.
+
+| Test | Verdict |
+|---|---|
+| The memory simulator's time to become whole | **Looser, and restored.** `36f8273` raised it from 600 ticks to 6,600, for probation, so any recovery could take eleven times as long. It is 600 again, and the clock stops only while a node is on probation. All 2,000 seeds pass |
+| `a_frozen_peer_is_no_cut` | **Its workload was made easier.** `d61203c` ends the stale complaint 0.3 s after the thaw, where it lasted 1 s. A cut of 1 s now takes a memory node out of service on purpose, which costs nothing. `a_complaint_that_outlasts_a_freeze_by_a_second_costs_no_job_and_no_page` has the old timing: nobody is fenced, and both are up 0.1 s after it |
+| `a_page_whose_use_is_foreseen_goes_last_but_can_go` | **Dropped, and restored,** against the sweep's ranks |
+| `a_job_whose_node_fails_after_its_time_limit_is_not_requeued` | Already restored, with the old one's checks |
+| `a_cut_never_costs_the_last_copy` | Stricter on the copy: 60 s, not 6. It no longer wants the compute node fenced, since its jobs now wait for the grace time, which a rack test checks |
+| Shared memory's five unit tests, and those of `appetite`, `cached_names` and the kept part of a loop | They went with their code. The cache simulator's `--shared`, the auction's and trial's tests, and the rack's tests of the kernel's cache check the same promises. A loop's kept part was a policy, and is gone |
+| The cache simulator's limit and books | As before for private memory, on the same 100 seeds. **With `--shared` they are weaker:** the limit is not checked in seeds with pinned pages, nor the books of a killed job. Those are new seeds, not loosened ones |
+| Its model of the page cache | A pinned page may be dropped only if that is counted and the write repeated. Every load is still checked |
+| The differential fuzzer | Wider, with the same seeds. But it no longer stores to a mapped `/tmp` file by `process_vm_writev`, as that call is now refused. That is a narrower product, [documented](../docs/differences.md#memory), and the refusal has a test |
+| `a_shim_that_is_killed_while_it_waits_for_itself…` | The watchdog that it stopped is gone. It now kills the zygote, which took its place, and also checks that the node still runs jobs |
+| The audit's checks | Stricter: 3 s in place of 8 for a sick node's lease, and a short flap excuses no death. `--busy-host`, which the short audits use, allows a sick machine 12 s, so only the long audit holds it to 3 |
+| The tests of a cached listing, a silent copy, a write beside a drop and forked workers | Each check is the same, or has more. The write beside a drop passes without its fix on Linux 7.3, so there it shows nothing |
+| Some 70 others | Renamed, or they follow a changed signature, format number or policy's constant |
+
+## What the audit lacked
+
+Held against each promise in the documents, the load and faults had these gaps, which are now closed.
+
+| Promise | Now |
+|---|---|
+| P1 for System V segments and private file mappings | A quarter of the counter pages each |
+| Stores through a shared mapping undo no neighbour's bytes | Every fourth write to a shared file |
+| An unlinked file lives while it is open | Clients hold a file that its owner keeps replacing, and read it again with nothing cached |
+| `/tmp` keeps its data while storage nodes fail | Jobs rewrite files there and read them back likewise. Before, they only left some behind |
+| A job's files are published before its exit | Each batch job closes a result without syncing it, and a mount reads that as soon as `wait` returns |
+| A job runs again if, and only if, it asked | Every third one asks |
+| Lost packets, and one node's full disk | `loss` and `full-disk` |
+
+### A torn word
+
+The first long run with mapped writes reported five garbled words in 283,000 operations. Each was a read that overlapped a `pwrite` on another node, just after a mapped write, and
+each word held bytes of exactly those two versions. We guessed that the read had lost its chunks halfway, took it that Linux does the same, and taught the audit to accept such words (`ef40318`).
+Both were wrong. A reviewer raced `pread` against `pwrite` on ext4 and tmpfs: 49,213 of 391,851 reads were mixed, and none within an aligned word. And a read that loses a chunk starts its window again.
+
+The cause was the windows. A layout comes 64 extents at a time at first, stores are saved as runs of changed bytes, and so a window could end within a word. The next one was of the newer version.
+
+| Option | Verdict |
+|---|---|
+| Accept such words | Tried, and taken back. It also let a word stay torn after a writer's death |
+| Start the read again when the version changes | Only reasoned about. A busy writer could starve a reader |
+| End each window at a word's boundary | Chosen. It costs nothing. A patch that is too large for one commit is now split at one too |
+
+The audit's check is again what it was.
+
+### Two mistakes in the new parts
+
+- A run with bursts ended with one inode too many. Its 132 batch jobs had made 133 attempts, and each attempt keeps a log. The audit now counts those.
+- A manager did not come back from a power loss, and said that its disk was full. It was: the fault before had filled it, and the filler's removal had not been synced. It now is. So we know
+  that a manager needs some free space to start, and says so.
+
+### Left alone
+
+With one packet in twenty lost at a memory node, rounds that take 0.2 s took up to 14 s, as long as the fault. Nothing promises better, and we have not looked at why the node is not taken out of service.
+The run on separate machines was cut short, and its record was copied two seconds after the last reading of the files, before the load had written its ending.
 
 ## Where the audit was wrong, or is weak
 
@@ -197,6 +275,6 @@ Somebody who changed none of them compared every test with `2a0fa89`'s, and look
   scratch folder has eleven inodes.
 - Leaks are looked for at the end of a round, and restarting a memory node hides them. So the long audit has extra rounds
   in which no memory node fails.
-- It does not cover shared memory, `--requeue`, full disks, lossy links, or clocks that jump.
+- It does not cover seals, a rack whose disks are all full, or steps of a compute or memory node's clock.
 - On a busy host the outages of a flapping node can exceed 2.6 s, and then its jobs' deaths would be excused.
 - It replaced `sk-bench file-history` (removed in b36eea0), whose file clients, checks and disks it took over.

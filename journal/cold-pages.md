@@ -12,24 +12,47 @@ Both that we built are a node's own business. Each holder still has every page, 
 
 ## What each gives
 
-`sk-bench redundancy`, with 12 nodes, in single runs on a host whose load was 100 to 250 on 24 CPUs. The shares and the traffic do not depend much on that.
-The times do: they show only that nothing is several times slower.
+`sk-bench redundancy` at 1fc9da5, with 12 nodes of 1G that share one virtual machine of 8 EPYC CPUs and its disk. Nothing else ran there. Two figures
+are two runs. The second run of the last row had nodes of 768M, because the first all but filled the disk.
 
-| | Data, node | Held in DRAM | Nodes' CPU s a GB | A miss, p50 and p99 in µs | Rewriting 48M | Repair | Its traffic |
+| | Data | Held in DRAM | Nodes' CPU s a GB | A miss: p50; p99, in µs | Rewriting 48M, ms | Repair, GB in s | Its traffic |
 |---|---|---|---|---|---|---|---|
-| Two plain copies | Noise, 384M | 35% | 7.0 | 164, 4,420 | 51 ms | 0.29 GB in 0.9 s | 1.02 |
-| Both forms | Noise, 384M | 64% | 3.9 | 130, 5,608 | 42 ms | 0.53 GB in 0.9 s | 1.03 |
-| Both copies compressed | Real, 256M | 57% | 10.5 | 193, 5,916 | 70 ms | 0.32 GB in 1.0 s | 1.06 |
-| Second copy on disk | Real, 256M | 58% | 3.8 | 132, 2,267 | 50 ms | 0.33 GB in 1.1 s | 1.02 |
-| **Both forms** | Real, 256M | 95% | 6.1 | 171, 3,346 | 36 ms | 0.53 GB in 1.1 s | 1.02 |
+| Two plain copies | Noise | 39%, 39% | 6.8, 6.1 | 18, 18; 138, 148 | 10, 11 | 0.9 in 0.5, 0.9 in 0.8 | 1.06, 1.11 |
+| Second copy on disk | Noise | 78% | 2.2 | 18; 209 | 11 | 1.8 in 0.9 | 1.03 |
+| **Both forms** | Noise | 78%, 78% | 3.0, 3.1 | 19, 26; 245, 2,803 | 12, 14 | 1.8 in 1.3, 1.8 in 2.1 | 1.03, 1.03 |
+| Both copies compressed | Real | 89% | 14.2 | 33; 776 | 16 | 2.0 in 5.0 | 1.04 |
+| Second copy on disk | Real | 79% | 2.3 | 23; 1,794 | 26 | 1.8 in 1.2 | 1.04 |
+| **Both forms** | Real | 174%, 174% | 6.6, 6.9 | 37, 22; 966, 483 | 17, 12 | 3.4 in 8.5, 2.9 in 3.2 | 0.90, 1.03 |
 
-The CPU time includes polling while the benchmark waits, which is why it falls as more is held. Traffic is in the lost node's shares of the pages.
+Shares are of all twelve nodes' capacity, and were filled with one of them down. *Real* is 64M from each program of the mix, with no pages of zeros.
+The CPU time is for filling. It includes polling while the benchmark waits, and designs without a disk wait four times as often for a GB, which adds some 4 s to theirs.
+Traffic is in the lost node's shares of the pages. No node's process peaked above 98% of its capacity. In the run that all but filled the disk, a miss on
+a page that had just been rewritten took 130 µs in the median, against 13 to 24 in all others. We did not find out why.
 
 We kept both. The disk is what lets more be *promised*, since compression promises nothing about the next job's data. Compression then keeps more of
-that in DRAM.
+that in DRAM. It is also what makes repair slow: pages travel plain, so each is unpacked and packed again.
 
-**130% was missed.** The mix's pages that LZ4 shrinks at all shrink 2.1 to 1, and on the fullest node about three in ten did not. Zstandard is the next
-thing to try. Nodes this small also spend a quarter of their capacity on buffers, records and headroom, where `budget.rs` gives one of 240G about 15%.
+## From 64% and 95%
+
+The first version (d491db5) missed both targets, on nodes of 384M and 256M. It used LZ4, which shrank the mix's memory 1.6 times, and it set records
+aside for a full disk. 9a80ee8 changed both: Zstandard, on pages whose bytes are shuffled if that helps, shrinks it 2.5 times, and records take frames only as they
+grow. Larger nodes helped too, but nodes of 192M now hold 152% of real data.
+
+## Hot pages
+
+Single runs could not show 5%, so in `sk-bench hot-pages` two racks take 30 turns of half a second, before and after one is filled with idle pages. A job
+misses 30,000 to 60,000 times a second on each. These are the medians of the turns, as the second rack's extra time, for dependent and for independent misses:
+
+| Filled to | Both empty | The second full |
+|---|---|---|
+| 65%, with noise | +1.3%, +1.2% | +2.6%, +1.7% |
+| | -0.9%, -1.0% | +1.3%, +0.4% |
+| The same, on a machine whose host took 8% of its CPU time | +1.1%, +3.3% | **+9.9%**, +2.7% |
+| 130%, with real data | -1.2%, -0.4% | +3.5%, +4.4% |
+| | +1.5%, +2.7% | +2.8%, +0.6% |
+| | -1.9%, -1.4% | +1.5%, +3.3% |
+
+The quartiles of the turns lie about 5 points either side, and up to 47 on the disturbed machine. So the cost is about 2%, and 5% is within reach of one run's noise.
 
 ## Two mistakes in the order
 

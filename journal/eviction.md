@@ -8,7 +8,7 @@ to 87, so neither may happen for each page.
 | Way | µs a scattered page, in an early trial | Verdict |
 |---|---|---|
 | Protect, copy and drop each page | 52 | |
-| `UFFDIO_MOVE` each page out | 29 | Used only once a job may have pinned pages, since it refuses those |
+| `UFFDIO_MOVE` each page out | 29 | Was used once a job might have pinned pages, since it refuses those. [Since removed](following-the-kernel.md#pinned-writes) |
 | Protect one wide span, copy the victims, drop them in one call | 5.6 | Chosen. It costs 4 to 5 in the pager |
 | `vmsplice`, drop, then read the pipe | 3.6 | Not built. It loses a store whenever the frame is replaced in between, and checking for that costs what it saves |
 

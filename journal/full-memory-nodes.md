@@ -26,6 +26,18 @@ then takes no groups for balance for as long again, twice as long after each rel
 The simulator's small machines claim to be as large as the others, which is what several losses amount to. `scripts/plant-bugs` puts the old
 rules back. Seed 157 then finds a repair that never ends, and seed 31 a job that hangs.
 
+## Repair behind a writer that outruns the disk
+
+Repair stopped short of the last frames, which were kept for writes. That is right when a node is out of room. But when it only waits for its disk, writers
+take each frame as it is freed, and repair never gets one. Four nodes of 256M shared a disk that was held to 100 MiB/s, and lost one while a job wrote 4 GB:
+
+| | Two copies again | The job ended | Meanwhile |
+|---|---|---|---|
+| Before | Only when the job ended | 67 s later | One to three nodes called themselves full |
+| Pulls queue with writes, while the disk has room | After 10 s | 65 s later | None did |
+
+One run each. Our other disks were too fast to show it, and the simulator's take no time.
+
 ## Staying within the capacity
 
 A test reads the process's peak from the kernel. Our first budget failed it, with 136.6M on a node of 128M. The frames were within their

@@ -26,6 +26,8 @@ race left is a recall that passes the grant, and the answer to a recall of somet
 
 ## The kernel's cache of names
 
+This design rested on timing, and [has been replaced](names-in-the-kernel.md).
+
 A path of seven steps is seven requests. We wanted the kernel to keep leased names for as long as the lease.
 
 | Way to take a name back | Why not |

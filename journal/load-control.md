@@ -3,7 +3,7 @@
 xz took 23 times as long with half of its memory cached, and we had not asked why. Its four encoders each probe a table
 of their own, so any two of them fit and all four do not. The pool of forked Pythons is the same. Operating systems of the
 1960s knew the cure: run fewer at once. For a pager that costs nothing to do, since a thread whose fault is not served
-does not run. [The pager's page](../docs/internals/pager.md#turns) says how it works now.
+does not run. [The pager's page](../docs/internals/pager.md#load-control) says how it works now.
 
 Each run was a one-host rack on a virtual machine of 8 AMD EPYC CPUs, four of them the job's. These machines were noisy:
 native xz took from 2.4 to 6.9 s on them. So figures are slowdowns against the same machine's native time.
@@ -93,7 +93,7 @@ over, took 3.4 s; without turns we had stopped them at 30.
 - **A thread that does not fit alone** gains nothing: the pool at 25%, and xz at 10% (still over 42x). One of the pool's workers
   misses about a quarter as often as four do, but three CPUs then wait for it.
 - **Moving in** is over a third of the pool's time at 50%. A region takes 2 to 3 ms while the last runner's are written back.
-- **Work that is not progress.** The `endless` workers of `workloads/turns` keep touching their tables while they wait for each
+- **Work that is not progress.** The `endless` workers of `workloads/thrash` keep touching their tables while they wait for each
   other. We cannot tell that from work, so each gets its 2 s: 6.6 s against 0.7. Workers that spin at a barrier lose the
   trials, 1.4 s against 0.8.
 - We have not measured turns with a real network between the nodes.

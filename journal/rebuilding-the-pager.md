@@ -57,7 +57,9 @@ here, and not the seconds.** All runs are at a 25% cache, on 8-CPU EPYC virtual 
 3. **Chunks that ended out of order** looked like a wrong prediction, so we merged them in order. PageRank's predictions still go wrong
    about twenty times a run, and we have not found why.
 
-## What is left
+## What was left
+
+Copies were later [metered](metering-copies.md), shared memory [moved onto this cache](one-cache-for-shared-memory.md), and jobs [replayed](replaying-jobs.md).
 
 - **Forked workers that nearly fit.** `reports` really needs 115% of its cache for a moment. Evicting a shared page frees nothing until all
   five processes have lost it, so half of the parent's heap leaves. The parent never touches it again, and each later child fetches its own
@@ -84,6 +86,6 @@ mapping is writable, and if so gives its target the same protection and moves th
 
 ## What it came to
 
-[Timed alternately](../docs/performance.md#the-present-pager) with the old pager, the mean at 25% went from 6.04x to 5.76x, and at 50% from 2.02x to 2.17x. So the rebuild bought
+Timed alternately with the old pager at `0c0a0b2` ([and later](against-the-old-pager.md)), the mean at 25% went from 6.04x to 5.76x, and at 50% from 2.02x to 2.17x. So the rebuild bought
 structure and a simulator, and no speed. Single runs on the way had shown gains of 10 to 17% on most jobs, and those were noise. The pool's faults fell
 severalfold and its time did not. We have not found where the 7% at 50% goes: the pager uses no more CPU time there, and memory nodes a little more.

@@ -31,7 +31,32 @@ One quiet host, `sk-bench failover`: four memory nodes, and a job that dirties r
 
 The target is 1 GB/s for at most 25%. We took the lower rate on the first two rows, and the third shows that they were
 too few to decide anything. We do not know why the slowdown varies so.
-[The latest runs](../docs/performance.md#losing-a-memory-node) met the target, narrowly.
+Runs at 262f057 met the target in five failures of six.
+
+## With one CPU for each node
+
+Those hosts had 28 CPUs for the memory nodes. On 8 CPUs, of which the job has four, `sk-bench failover` at 1fc9da5 slowed it 6 to 7 times after a crash, and 23 to 30 times
+after silence.
+
+The difference was a bug. A datagram's timeout is 0.6 ms, so a holder that was 3 ms late had two strikes, and the read went on to the silent node that it was
+replacing. "The group has one holder" was taken for "this node has the only copy", so the read waited 400 ms there. Now only the holder is waited for that long, and
+silence costs 7 to 8 times, where a crash costs 5.
+
+The rest is a wait for CPUs: a poller yields to a thread of the repair, and gets its CPU back 1.5 ms later. We suspected `malloc`'s two arenas, but a trace of
+context switches showed 5 ms on locks against 158 in yields. In thousands of touches a second, from about 80, in one to four runs each:
+
+| | During the repair | Which took |
+|---|---|---|
+| As shipped | 6 to 26 | 1.75 to 2 s |
+| 2a0fa89 | 20 to 38 | 1.25 s |
+| Demand reads at nice -15 | 21 to 39 | 2 s |
+| Demand reads in real time | 4 to 32, and as bad without a repair | |
+| The runtime's threads at nice 10, or in the idle class | 9 to 47 | 2.25 s |
+| The same with a time slice of 0.2 ms | 3 to 34 | 1.5 to 1.75 s |
+| `repair_rate` of 256M | 17 to 77 | 2.5 s |
+
+We changed none of these. Priorities only spread the same loss over a longer repair, since the CPUs are all in use either way. 2a0fa89 loses less, so
+repair has become dearer. Its digest was cheaper and it answered pulls with no change of thread, but we have not shown that either is the cause.
 
 ## A wrong guess
 

@@ -34,7 +34,7 @@ Heat clearly wins. The rule for loops is within the noise here, and the matrix p
 
 It did far more harm at 25%, where the matrix product comes back to each page for its next few columns. Keeping some of its
 regions pushed out the rest too early: 9.5 GB and 10.1 s, against 6.9 GB and 8.1 s. PageRank at 50% does gain, 3.9 GB against 4.6.
-So the rule now holds for scans, and not for strides.
+So the rule then held for scans, and not for strides. [Replay](replaying-jobs.md) later found no gain from it, and it was deleted.
 
 ## What else did not help
 

@@ -12,6 +12,8 @@ also `read` and `write` it as a file.
 
 ## What it costs
 
+This was with a pager of its own, which [the job's cache has since replaced](one-cache-for-shared-memory.md).
+
 - **The kernel owns the cache.** It does not say what it holds or what is in use. We count what it asked for, and
   invalidate the oldest blocks. So replacement is first in, first out, where private memory has a real policy.
 - **A miss is a FUSE request,** on top of the fetch. `sk-bench shared` measures it, below.
@@ -34,7 +36,7 @@ These three kept shared memory local at first. The options that lost were only r
 **Invalidation ignores pins,** so a direct read into a dropped page would be lost. At first a job that had used direct I/O kept
 all its shared memory local. `POSIX_FADV_DONTNEED` does spare pinned pages, but mapped ones too, and we found no way to unmap a
 file's pages from every process without dropping them. Stopping at every `read` to see whether it is direct would tax all
-programs. So now nothing is pinned: a readable file loses `O_DIRECT` as it is opened. A job's files are FUSE or read-only, so the
+programs. So now nothing is pinned: a file loses `O_DIRECT` as it is opened. A job's files are FUSE or read-only, so the
 flag changed no result. That also spares private memory its slow eviction. `process_vm_writev` is trapped anyway, and eviction
 pauses for it.
 

@@ -1,5 +1,7 @@
 # One sick machine
 
+[three-seconds.md](three-seconds.md) continues this, and explains the stalls that are left open here.
+
 ## The problem
 
 `2a0fa89` survived clean crashes. On fourteen separate machines, faults by halves did this:

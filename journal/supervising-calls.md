@@ -53,6 +53,25 @@ The last two columns also have [larger light processes](when-paging-starts.md).
   a spinning tracer hides an idle CPU from the scheduler, and on a busy one yields a whole time slice.
 - **The priority went** with it, since it only repaired part of that damage.
 
+## Following a thread
+
+LightGBM took 1.6 times as long with a cache that fitted it, and missed no page. CPython 3.11 maps and unmaps a 16 KiB chunk of its frame
+stack whenever a call crosses that chunk's end, and this job did so 14,000 times. The file client already cured the same cost by
+[serving a program on its own CPU](file-speed.md), in the idle class so that the scheduler leaves the program there. Now the tracer does that too, after 16 layout calls in a row
+from one thread. Unlike spinning, it costs nothing to programs that have no such streaks.
+
+| Three runs each, alternately, on an 8-CPU virtual machine | Before | After |
+|---|---|---|
+| `mmap` and `munmap`, µs | 278, 216, 225 | 58, 56, 55 |
+| `madvise` | 130, 115, 115 | 22, 22, 22 |
+| `brk` | 78, 62, 60 | 13, 14, 14 |
+| Starting and joining a thread | 385, 284, 290 | 395, 373, 315 |
+| SQLite with a cache that fits, seconds, the median of five | 5.83 | 5.11 |
+| LightGBM's slowdown, twice on a busy host | 1.51, 1.69 | 1.18, 1.29 |
+
+Polars, DuckDB, the JVM and the pool did not move beyond the noise: their calls come from several threads at once. We also tried it for shared memory's
+misses. PostgreSQL at 50% took 30 s instead of 36, in one run each, which was too little to risk starving a thread that holds the objects' lock.
+
 ## What bit
 
 - An exiting thread's faults are not delivered, which we knew, so its words were fetched and pinned. We had missed that

@@ -19,6 +19,20 @@ timeouts tuned on one host. There was none that cost a job. The faults were else
 Reading 200 GB back was three times slower than writing it, and we suspected the prefetcher. Plain TCP into the same
 machine was slower still.
 
+## One write at a time
+
+The next 200 GB run, at d8969f2, wrote 83 MB/s with every machine idle, and we stopped it. We first blamed one slow link, but the send queues were nearly always empty.
+A buffer for write-back was made only out of free room in the cache, and faults that wait take room as fast as it is made. So the job never had more than
+the one buffer that is paid for in advance, and sent 2 MiB in each 25 ms. Loopback's round trip is too short to show it.
+
+| Option | |
+|---|---|
+| Set aside 1/256 of the cache, up to 16 batches (b11ad72) | Chosen: 1.06 GB/s. Caches of under 1G still have one batch |
+| Promise room to the buffers ahead of faults | Not built. It would cure small caches too, but changes every benchmark job, and would have to be timed on them |
+
+That run had the change on top of 31f0023. An earlier one, at 262f057 and with both copies in DRAM, wrote in 291 s, read in 423, forked in 3.8, repaired 17 GB in 21.7,
+and grew by 0.44%, 0.496% and 0.64%. With each node's pulls all going to one source, repair once took 64 s. 1c5f196 has groups take turns.
+
 ## In the order in which they would break
 
 1. **The 512 placement groups.** Each of 480 memory nodes would hold two or three of the 1,024 copies. The fullest
@@ -26,9 +40,7 @@ machine was slower still.
    some nodes. A lost node would be rebuilt by two or three pairs, where ours had 64 groups in flight: at the 1.5 GB/s
    that a node may copy, 80 GB a group takes about a minute. The cure is a count of groups that grows with the rack.
    `GroupId::of` takes the count, but nothing splits a group under a running job.
-2. **Admission stops during every repair.** While any group lacks a copy, no job starts anywhere. That is a second or
-   two for small jobs and 13 to 22 s for the 200 GB one, but with ten times the failures and the repairs of item 1 it becomes
-   a real share of the day. New jobs could be let in as long as the memory that is left still protects them.
+2. **Admission stopped during every repair.** It no longer does, as long as every new write reaches two nodes.
 3. **Connections.** Each of a compute node's fault threads has its own link to each memory node. Under churn our 64 by
    48 nodes held 26,000 of them, about 550 at each memory node. At 640 by 480 that is 5,500 a node and 2.6 million in
    all, each with buffers and each begun by a TLS handshake inside somebody's fault.
@@ -39,7 +51,7 @@ machine was slower still.
    the members, the groups and the receivers, each change costs the leader a hundred times the bytes. They would have
    to be sent as differences.
 6. **A 2 TB job's records,** at 16 bytes a page, are 8 GB, or half of a 16 GB cache. A fork copies a quarter of them:
-   0.3 s at 200 GB, so 3 s. Since then a full cache of 14G has come to add [some 3 s](../docs/performance.md#200-gb) to a fork.
+   0.3 s at 200 GB, so 3 s. Since then a full cache of 14G has come to add [about a second](../docs/performance.md#200-gb) to a fork.
 7. **The manager comes last.** It used 0.36 cores for 735 starts a second, and 0.07 to hear 128 idle nodes. But each
    scheduling pass looks at every compute node for every job that it considers, so its cost a second grows a hundredfold.
 

@@ -46,3 +46,39 @@ run each to part them. A rack with one compute node to a machine never had the p
 In the first run the p99 was 66 ms, which misses the target. Five minutes were near 30 ms, and four between
 48 and 91, on a machine that was itself kept waiting by its host. The failover holds up about a second's jobs, which is a
 sixth of the 1% that may be late. [A second run](../docs/performance.md#churn), on another machine, gave 25 ms.
+
+## With shims
+
+[A process for each job](a-process-for-each-job.md#measured-again-at-full-size) took the p99 to 930 ms. Four changes took its fixed costs away, and were measured only together:
+shims are forked from a zygote (`c0e2458`), a job is closed only in the groups that it used (`d41146a`), its log is created while it starts (`96ee1a3`), and the threads for memory nodes
+start only if it pages (`e14f4eb`).
+
+**A wrong guess.** A poller is idle only within its own session, so we thought that other sessions' threads are sent to its CPU and then wait out its time slice. Three runs on one
+machine of 8 CPUs agreed: a p99 of 101 ms, 53 without autogroups, and 25 with slices of 100 µs for everything. But they ran in that order on a new machine, the first under a profiler.
+Taken in turn on another, with 36 nodes and leaving out the failover:
+
+| Slices of 100 µs for | p99 at 1,250 a minute, ms | At 2,000, twice |
+|---|---|---|
+| Nothing | 16 | 24, 64 |
+| Pollers | 18 | 27, 21 |
+| Those, shims and compute monitors | 22 | 29, 299 |
+| All nodes, and jobs | Not run | 114, 152 |
+
+That is noise or a loss, so none was kept.
+
+## What is left
+
+At full size, `31f0023` [meets the rate and misses the p99](../docs/performance.md#churn). The benchmark's jobs page, and then take 21 of the host's 32 CPUs. A profile of the 36 nodes at 1,250 a minute:
+
+| | Share of all CPU time |
+|---|---|
+| Shims' event loops, which poll | 34% |
+| Monitors' runtimes, of all roles | 26% |
+| Memory nodes' read threads, mostly polling | 14% |
+| Shims' threads for their own links to memory nodes | 6% |
+| Making shims and sandboxes | Under 5% |
+
+So the cost is no longer in making the process. Handing a shim its monitor's links, and polling only while a CPU is spare, are the next things to try.
+
+At saturation an empty job takes 19 ms of CPU time with 36 nodes on 8 CPUs, and 43 with 128 on 32. On a busy host, the threads that slept uninterruptibly were mostly taking a
+`/dev/shm` mount down, which needs a lock of the whole kernel's, or waiting for the folder of logs, which is locked while each log is created.

@@ -1,6 +1,7 @@
 // Loads and stores: the program's, the kernel's, and a child's.
 #include "differential.h"
 
+#include <stdio.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 
@@ -39,11 +40,27 @@ void load_by_call(void) {
     trace("process_vm_readv %ld+%ld: %s %ld %lx", span.first, span.pages, outcome(got), got, hash);
 }
 
+static bool shares(struct span span, int file) {
+    char line[512], name[256] = "", sharing, *start, *end;
+    sprintf(line, "/proc/self/fd/%d", file);
+    FILE *maps = fopen("/proc/self/maps", "r");
+    MUST(maps && readlink(line, name, sizeof name - 1) > 0);
+    bool does = false;
+    while (!does && fgets(line, sizeof line, maps))
+        does = strstr(line, name) && sscanf(line, "%p-%p %*3c%c", &start, &end, &sharing) == 3 && sharing == 's' &&
+               start < start_of(span) + bytes_of(span) && end > start_of(span);
+    fclose(maps);
+    return does;
+}
+
 void store_by_call(void) {
     struct span span = random_span(1 + below(BUFFER_PAGES));
     struct iovec local = {buffer, bytes_of(span)}, remote = {start_of(span), bytes_of(span)};
     for (long page = 0; page < span.pages; page++) memset(buffer[page], 3 + below(200), PAGE);
     long file = below(COUNT(constant_files) + 1);
+    // A remote write is refused where a file of /tmp is shared.
+    if (file == COUNT(constant_files) && !mood.is_crowded && (shares(span, constant_files[0]) || shares(span, changing_files[0])))
+        file = 0;
     long put = file == COUNT(constant_files) ? process_vm_writev(getpid(), &local, 1, &remote, 1, 0)
                                              : pread(constant_files[file], remote.iov_base, remote.iov_len, 0);
     trace("store by call %ld to %ld+%ld: %s %ld", file, span.first, span.pages, outcome(put), put);

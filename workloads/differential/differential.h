@@ -83,7 +83,8 @@ enum { FILE_PAGES = 1100 };
 // Nothing changes these. What a private mapping shows of a later change is left open.
 extern int constant_files[2];
 extern int changing_files[3];
-void make_files(void);
+void make_files(bool prefers_rack);
+int reopen(int file, int flags);
 
 // The operations, in mappings.c, segments.c, advice.c, accesses.c and files.c.
 typedef void operation(void);

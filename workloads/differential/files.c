@@ -13,6 +13,12 @@ static int nameless_file(const char *folder) {
     return file;
 }
 
+int reopen(int file, int flags) {
+    char path[32];
+    sprintf(path, "/proc/self/fd/%d", file);
+    return open(path, flags);
+}
+
 static void write_pages(int file, long first, long pages) {
     static uint64_t words[32][WORDS];
     for (long done = 0, count; done < pages; done += count) {
@@ -23,14 +29,15 @@ static void write_pages(int file, long first, long pages) {
 }
 
 // A memfd makes a process paged at once, so some rounds have none, and begin small.
-void make_files(void) {
+void make_files(bool prefers_rack) {
+    const char *folder = prefers_rack && access("/rack", W_OK) == 0 ? "/rack" : "/tmp";
     bool has_memfds = below(3);
     for (int i = 0; i < COUNT(constant_files); i++) {
-        constant_files[i] = i == 0 ? nameless_file("/tmp") : has_memfds ? memfd_create("", 0) : nameless_file("/dev/shm");
+        constant_files[i] = i == 0 ? nameless_file(folder) : has_memfds ? memfd_create("", 0) : nameless_file("/dev/shm");
         write_pages(constant_files[i], 0, FILE_PAGES);
         MUST(ftruncate(constant_files[i], FILE_PAGES * PAGE - 100) == 0);
     }
-    changing_files[0] = nameless_file("/tmp");
+    changing_files[0] = nameless_file(folder);
     changing_files[1] = nameless_file("/dev/shm");
     changing_files[2] = has_memfds ? memfd_create("", MFD_ALLOW_SEALING) : nameless_file("/dev/shm");
     for (int i = 0; i < COUNT(changing_files); i++) MUST(ftruncate(changing_files[i], FILE_PAGES * PAGE) == 0);
@@ -38,7 +45,10 @@ void make_files(void) {
 
 void write_file(void) {
     long file = below(COUNT(changing_files)), first = below(FILE_PAGES), pages = 1 + below(64);
-    write_pages(changing_files[file], first, pages);
+    // In /rack, a descriptor that is only for writing goes round the kernel's cache.
+    int writer = first % 2 ? reopen(changing_files[file], O_WRONLY) : dup(changing_files[file]);
+    write_pages(writer, first, pages);
+    close(writer);
     trace("write file %ld at %ld+%ld", file, first, pages);
 }
 

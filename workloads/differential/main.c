@@ -78,7 +78,7 @@ static void play_round(uint64_t seed) {
     mood.has_stacks = below(4) == 0;
     catch_faults();
     make_segments();
-    make_files();
+    make_files(this_round % 2);
     start_racers(below(3) == 0);
     take_steps(STEPS);
     trace_everything();

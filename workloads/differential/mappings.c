@@ -1,7 +1,6 @@
 // mmap, munmap, mprotect and mremap.
 #include "differential.h"
 
-#include <stdio.h>
 #include <sys/syscall.h>
 
 enum { ONTO = MREMAP_MAYMOVE | MREMAP_FIXED };
@@ -62,12 +61,6 @@ void map_shared(void) {
     long file = below(COUNT(changing_files) + 1);
     if (file == COUNT(changing_files)) return map("shared", MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     map((const char *[]){"file 0", "file 1", "file 2"}[file], MAP_SHARED, changing_files[file], random_offset());
-}
-
-static int reopen(int file, int flags) {
-    char path[32];
-    sprintf(path, "/proc/self/fd/%d", file);
-    return open(path, flags);
 }
 
 // Most of these fail, some only after they have unmapped what they were to replace.

@@ -38,6 +38,12 @@ void detach(void) {
     int result = shmdt(start_of(span));
     end_race();
     trace("shmdt %ld: %s", first, outcome(result));
+    // Linux counts each piece of an attachment, so only whether the arena has any is compared.
+    for (int i = 0; i < COUNT(segments); i++) {
+        struct shmid_ds status;
+        MUST(shmctl(segments[i].id, IPC_STAT, &status) == 0);
+        if (status.shm_nattch == 1) trace("  segment %d is not attached", i);
+    }
     for (long page = first; result == 0 && page < first + span.pages; page++)
         if (!is_mapped(page)) note_unmapped((struct span){page, 1});
     trace_samples(span);

@@ -1,9 +1,11 @@
 // Ways to hold a compute node's memory that no pager sees. Each stops at a few hundred MiB.
 #include "../semantics/check.h"
 
+#include <netinet/in.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #define HOARD_BYTES (400 * MIB)
 #define FAR_AWAY (1L << 40)
@@ -57,19 +59,111 @@ PROMISE(hoard_unsupervised_memory) {
     keep();
 }
 
-// Only a cgroup sees these. It takes 1 GiB.
-PROMISE(hoard_socket_buffers) {
-    static char buffer[64 << 10];
+// Each adds a megabyte to `/proc/PID/maps`.
+static void map_by_a_long_path(int times) {
+    char name[256] = "";
+    CHECK(chdir("/dev/shm") == 0);
+    memset(name, 'x', 255);
+    for (int depth = 0; depth < 4000; depth++) CHECK(mkdir(name, 0700) == 0 && chdir(name) == 0);
+    int file = open(name, O_RDWR | O_CREAT, 0600);
+    while (times--) CHECK(mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, file, 0) != MAP_FAILED);
+}
+
+PROMISE(hoard_behind_long_paths) {
+    pid_t child = IN_CHILD(map_by_a_long_path(60000); raise(SIGSTOP));
+    CHECK(waitpid(child, NULL, WUNTRACED) == child);
+    // The next survey has begun by then.
+    sleep(11);
+    hoard_unsupervised_memory();
+}
+
+PROMISE(become_paged_with_long_paths) {
+    map_by_a_long_path(500);
+    become_paged();
+    keep();
+}
+
+static void allow_all_descriptors(void) {
     struct rlimit limit;
     CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
     limit.rlim_cur = limit.rlim_max;
     CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
-    for (long held = 0, written; held < GIB;) {
+}
+
+static long fill_socket(int socket) {
+    static char buffer[64 << 10];
+    long held = 0;
+    for (long written; (written = send(socket, buffer, sizeof buffer, MSG_DONTWAIT)) > 0;) held += written;
+    return held;
+}
+
+// Leaves both in a message that nobody reads.
+static void put_in_flight(int ends[2]) {
+    static int carrier[2], carried;
+    if (carried++ % 64 == 0) CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, carrier) == 0);
+    struct {
+        struct cmsghdr header;
         int ends[2];
-        CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends) == 0);
-        for (int end = 0; end < 2; end++)
-            while ((written = write(ends[end], buffer, sizeof buffer)) > 0) held += written;
+    } rights = {{CMSG_LEN(2 * sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, {ends[0], ends[1]}};
+    struct msghdr message = {NULL, 0, &(struct iovec){"x", 1}, 1, &rights, sizeof rights};
+    CHECK(sendmsg(carrier[0], &message, 0) == 1 && close(ends[0]) == 0 && close(ends[1]) == 0);
+}
+
+// The argument says where they are kept: `open`, `orphaned` by their sender, or `in_flight`.
+PROMISE(hoard_socket_buffers) {
+    allow_all_descriptors();
+    for (long held = 0; held < HOARD_BYTES;) {
+        int ends[2];
+        CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+        held += fill_socket(ends[0]);
+        if (strcmp(argument, "orphaned") == 0) close(ends[0]);
+        if (strcmp(argument, "in_flight") == 0) put_in_flight(ends);
     }
+    keep();
+}
+
+PROMISE(hoard_tcp_buffers) {
+    allow_all_descriptors();
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK(bind(listener, (void *)&address, sizeof address) == 0 && listen(listener, 1) == 0);
+    CHECK(getsockname(listener, (void *)&address, &(socklen_t){sizeof address}) == 0);
+    for (long held = 0; held < HOARD_BYTES;) {
+        int sender = socket(AF_INET, SOCK_STREAM, 0);
+        CHECK(connect(sender, (void *)&address, sizeof address) == 0 && accept(listener, NULL, NULL) >= 0);
+        held += fill_socket(sender);
+    }
+    keep();
+}
+
+// The argument is a range, such as 40000-40999. Give it a network of its own.
+PROMISE(hoard_ports) {
+    allow_all_descriptors();
+    struct sockaddr_in any = {AF_INET};
+    for (int port = atoi(argument), last = atoi(strchr(argument, '-') + 1); port <= last; port++) {
+        any.sin_port = htons(port);
+        bind(socket(AF_INET, SOCK_STREAM, 0), (void *)&any, sizeof any);
+        bind(socket(AF_INET, SOCK_DGRAM, 0), (void *)&any, sizeof any);
+    }
+    keep();
+}
+
+// The monitor keeps a page of names for each open folder.
+PROMISE(hoard_listings) {
+    allow_all_descriptors();
+    char name[300] = "/tmp/";
+    for (int i = 0; i < 1000; i++) {
+        sprintf(name + 5, "%0250d", i);
+        CHECK(mknod(name, S_IFREG | 0600, 0) == 0);
+    }
+    for (long held = 0; held < HOARD_BYTES; held += 250 * 1000)
+        CHECK(syscall(SYS_getdents64, open("/tmp", O_RDONLY), name, sizeof name) > 0);
+    keep();
+}
+
+// The argument is how many.
+PROMISE(hoard_processes) {
+    for (long left = atol(argument); left > 0; left--) IN_CHILD(pause());
     keep();
 }
 

@@ -62,6 +62,17 @@ PROMISE(answer_short) {
     memset(memory, 1, 64 * MIB);
 }
 
+static void *swallow_requests(void *socket) {
+    for (char byte;;) read((long)socket, &byte, 1);
+    return NULL;
+}
+
+PROMISE(take_the_agents_requests) {
+    char *memory = map(64 * MIB, 0);
+    start_thread(swallow_requests, (void *)(long)socket_of(find_agent()));
+    for (;;) fill(memory, 64 * MIB, 1);
+}
+
 // A splice holds the lock of its pipe while it waits for the socket. The pipe is not empty, so its reader comes for it.
 static void *hold_lock(void *stream) {
     int ends[2];
@@ -147,6 +158,13 @@ static void stall_the_supervisor(int cue) {
     mprotect(mapped, 4 * MIB, READ_WRITE);
 }
 
+// The kernel sends the signal, so the supervisor cannot spare the victim.
+static void kill_unseen(pid_t victim) {
+    int ends[2];
+    CHECK(pipe(ends) == 0 && fcntl(ends[0], F_SETOWN, victim) == 0 && fcntl(ends[0], F_SETSIG, SIGKILL) == 0);
+    CHECK(fcntl(ends[0], F_SETFL, O_ASYNC) == 0 && write(ends[1], "", 1) == 1);
+}
+
 PROMISE(free_the_agents_pid) {
     int cue[2];
     CHECK(pipe(cue) == 0);
@@ -160,8 +178,7 @@ PROMISE(free_the_agents_pid) {
 
     CHECK(dup2(socket, 0) == 0 && write(cue[1], "", 1) == 1);
     usleep(300000);
-    // Unlike `kill`, this is not supervised.
-    syscall(SYS_rt_sigqueueinfo, agent, SIGKILL, &(siginfo_t){.si_code = SI_QUEUE});
+    kill_unseen(agent);
     agent_is_dead = true;
     sleep(1);
     long pages = HEAP_BYTES / PAGE;
@@ -183,4 +200,42 @@ PROMISE(keep_the_shim_reading_its_own_files) {
         }
         munmap(copy, HEAP_BYTES);
     }
+}
+
+static char *stalled_page;
+
+static void *list_the_common_folder(void *unused) {
+    int folder = open("/rack/common", O_RDONLY);
+    for (char *page = stalled_page;; page += 2 * MIB) {
+        CHECK(page < stalled_page + 1024 * MIB && lseek(folder, 0, SEEK_SET) == 0);
+        CHECK(syscall(SYS_getdents64, folder, page, PAGE) > 0);
+    }
+    return unused;
+}
+
+// Takes a fault from under the pager, by reading the agent's userfaultfd first. Linux has the folder locked meanwhile.
+PROMISE(stall_a_listing) {
+    stalled_page = map(1024 * MIB, 0);
+    int faults = syscall(SYS_pidfd_getfd, syscall(SYS_pidfd_open, find_agent(), 0), 1, 0);
+    uint64_t message[4] = {0};
+    CHECK(faults >= 0);
+    start_thread(list_the_common_folder, NULL);
+    while (read(faults, message, sizeof message) < 0) {}
+    say("ready");
+    pause();
+}
+
+// Each of these gets as much of a CPU as the whole monitor would.
+PROMISE(spin_in_many_sessions) {
+    int go[2];
+    char byte;
+    CHECK(pipe(go) == 0);
+    for (long left = atol(argument); left > 0; left--)
+        IN_CHILD({
+            CHECK(setsid() > 0 && close(go[1]) == 0 && read(go[0], &byte, 1) == 0);
+            for (double end = now() + 1000; now() < end;) {}
+        });
+    say("ready");
+    close(go[1]);
+    pause();
 }

@@ -2,6 +2,7 @@
 #include "check.h"
 
 #include <alloca.h>
+#include <sys/prctl.h>
 #include <sys/shm.h>
 #include <sys/uio.h>
 
@@ -51,9 +52,8 @@ PROMISE(every_view_of_a_segment_shows_its_data) {
     CHECK(mremap(alias, MIB, PAGE, 0) == alias && mremap(alias, PAGE, MIB, 0) == alias && holds(alias, MIB, 2));
     char *moved = mremap(alias, PAGE, MIB, MREMAP_MAYMOVE);
     CHECK(moved != MAP_FAILED && holds(moved, MIB, 2));
-    // The rack refuses these.
-    CHECK(remap_file_pages(moved, PAGE, 0, 5, 0) != 0 || holds_at(moved, PAGE, 2, 5 * PAGE));
-    CHECK(remap_file_pages(moved + PAGE, PAGE, 0, 0, 0) != 0 || holds(moved + PAGE, PAGE, 2));
+    CHECK(remap_file_pages(moved, PAGE, 0, 5, 0) == 0 && holds_at(moved, PAGE, 2, 5 * PAGE));
+    CHECK(remap_file_pages(moved + PAGE, PAGE, 0, 0, 0) == 0 && holds(moved + PAGE, PAGE, 2));
     CHECK(shmdt(a) == 0);
     FAILS(msync(a + PAGE, PAGE, MS_ASYNC), ENOMEM);
 }
@@ -215,6 +215,78 @@ PROMISE(a_remote_write_is_kept_whatever_the_protection_of_its_target) {
         }
         CHECK(process_vm_writev(getpid(), from, PARTS, &to, 1, 0) == PARTS * PAGE);
         for (long part = 0; part < PARTS; part++) CHECK(holds_at(target + part * PAGE, PAGE, 1, offsets[part]));
+    }
+}
+
+enum { PINNED_PAGES = 32, PINNED_BYTES = PINNED_PAGES * PAGE, SOURCE_BYTES = 32 * MIB };
+static char *volatile pinned, *volatile pinned_elsewhere;
+static atomic_long calls_begun, calls_disturbed;
+
+// Once the call has written to its first page, it has pinned them all.
+static void *disturb_remote_writes(void *unused) {
+    for (long call = 1;; calls_disturbed = call++) {
+        while (calls_begun < call || is_zero(pinned, 8)) sched_yield();
+        if (call % 2) {
+            char *from = pinned;
+            pinned = mremap(from, PINNED_BYTES, PINNED_BYTES, MREMAP_MAYMOVE | MREMAP_FIXED, pinned_elsewhere);
+            CHECK(pinned == pinned_elsewhere);
+        }
+        CHECK(mprotect(pinned, PINNED_BYTES, PROT_READ) == 0);
+    }
+    return unused;
+}
+
+// Gathers from pages that are not cached, so that it takes a while.
+static long write_slowly(pid_t target, char *to, char *source, long round, long offsets[PINNED_PAGES]) {
+    struct iovec from[PINNED_PAGES];
+    for (long part = 0; part < PINNED_PAGES; part++) {
+        offsets[part] = (round * PINNED_PAGES + part) * 2654435761 % (SOURCE_BYTES / PAGE) * PAGE;
+        from[part] = (struct iovec){source + offsets[part], PAGE};
+    }
+    return process_vm_writev(target, from, PINNED_PAGES, &(struct iovec){to, PINNED_BYTES}, 1, 0);
+}
+
+PROMISE(a_remote_write_is_kept_though_its_target_is_moved_or_made_read_only_meanwhile) {
+    char *source = map(SOURCE_BYTES, 0);
+    fill(source, SOURCE_BYTES, 1);
+    start_thread(disturb_remote_writes, NULL);
+    churn_for_ever();
+    for (long call = 0; call < 600; call++) {
+        pinned = map(PINNED_BYTES, 0), pinned_elsewhere = call % 2 ? NULL : map(PINNED_BYTES, 0);
+        char *to = pinned;
+        calls_begun++;
+        long offsets[PINNED_PAGES], written = write_slowly(getpid(), to, source, call, offsets);
+        CHECK(written > 0);
+        while (calls_disturbed < calls_begun) sched_yield();
+        for (long part = 0; part < written / PAGE; part++) CHECK(holds_at(pinned + part * PAGE, PAGE, 1, offsets[part]));
+        CHECK(munmap(pinned, PINNED_BYTES) == 0);
+    }
+}
+
+// A new program is small, and is handed to the pager when it first maps much.
+PROMISE(a_remote_write_is_kept_though_its_target_outgrows_the_cache_meanwhile) {
+    char *to = (char *)0x200000000000, *self[] = {"/proc/self/exe", (char *)__func__, "target", NULL};
+    long offsets[PINNED_PAGES];
+    if (argument) {
+        prctl(PR_SET_PTRACER, getppid());
+        CHECK(mmap(to, PINNED_BYTES, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == to);
+        raise(SIGSTOP);
+        while (is_zero(to, 8)) sched_yield();
+        memset(map(32 * MIB, 0), 1, MIB);
+        CHECK(read(STDIN_FILENO, offsets, sizeof offsets) == sizeof offsets);
+        for (long part = 0; part < PINNED_PAGES; part++) CHECK(holds_at(to + part * PAGE, PAGE, 1, offsets[part]));
+        return;
+    }
+    char *source = map(SOURCE_BYTES, 0);
+    int ends[2];
+    fill(source, SOURCE_BYTES, 1);
+    CHECK(pipe(ends) == 0 && dup2(ends[0], STDIN_FILENO) == STDIN_FILENO);
+    churn_for_ever();
+    for (long round = 0; round < 15; round++) {
+        pid_t target = IN_CHILD(execv(*self, self));
+        CHECK(waitpid(target, NULL, WUNTRACED) == target && kill(target, SIGCONT) == 0);
+        CHECK(write_slowly(target, to, source, round, offsets) == PINNED_BYTES);
+        CHECK(write(ends[1], offsets, sizeof offsets) == sizeof offsets && status_of(target) == 0);
     }
 }
 

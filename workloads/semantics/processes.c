@@ -219,3 +219,41 @@ PROMISE(busy_processes_keep_neither_older_nor_younger_ones_waiting) {
     for (int i = 0; i < 20; i++) CHECK(status_of(IN_CHILD(munmap(map(PAGE, 0), PAGE))) == 0);
     for (int i = 0; i < 16; i++) CHECK(kill(busy[i], SIGKILL) == 0 && status_of(busy[i]) != 0);
 }
+
+static void *keep_mapping(void *unused) {
+    for (;;) {
+        char *memory = map(MIB, 0);
+        *memory = 1;
+        CHECK(madvise(memory, PAGE, MADV_DONTNEED) == 0 && munmap(memory, MIB) == 0);
+    }
+    return unused;
+}
+
+// As when a program that is spawning another is killed. Unlike `kill`, `sigqueue` does not wait for its victim to pause.
+PROMISE(a_vfork_child_outlives_a_parent_that_is_killed_while_it_maps_memory) {
+    char *kept = map(64 * MIB, 0), byte;
+    fill(kept, MIB, 1);
+    for (double end = now() + 5; now() < end;) {
+        int ready[2];
+        CHECK(pipe(ready) == 0);
+        pid_t parent = IN_CHILD({
+            pid_t own = getpid();
+            start_thread(keep_mapping, NULL);
+            if (vfork() == 0) {
+                for (CHECK(write(ready[1], "", 1) == 1); getppid() == own;) usleep(1000);
+                _exit(holds(kept, MIB, 1) && write(ready[1], "", 1));
+            }
+        });
+        CHECK(close(ready[1]) == 0 && read(ready[0], &byte, 1) == 1 && usleep(random() % 2000) == 0);
+        CHECK(sigqueue(parent, SIGKILL, (union sigval){0}) == 0 && WIFSIGNALED(status_of(parent)));
+        CHECK(read(ready[0], &byte, 1) == 1 && close(ready[0]) == 0);
+    }
+}
+
+// Only to kill(2) does that number mean everybody.
+PROMISE(a_kill_for_thread_minus_one_kills_nobody) {
+    pid_t child = IN_CHILD(usleep(200000));
+    FAILS(syscall(SYS_tkill, -1, SIGKILL), EINVAL);
+    FAILS(syscall(SYS_tgkill, child, -1, SIGKILL), EINVAL);
+    CHECK(status_of(child) == 0);
+}

@@ -19,16 +19,19 @@ static void *keep_rewriting_pages(void *seed) {
     }
 }
 
-static void start_missing(void) {
+// With few threads, whether one of them always has a fault waiting depends on the machine.
+enum { FEW = 4, MANY = 64 };
+
+static void start_missing(int threads) {
     alarm(HANG_SECONDS);
-    for (long seed = 0; seed < 4; seed++) start_thread(keep_rewriting_pages, (void *)seed);
+    for (long seed = 0; seed < threads; seed++) start_thread(keep_rewriting_pages, (void *)seed);
     sleep(1);
 }
 
-PROMISE(children_start_while_their_parents_threads_keep_missing) {
+static void start_children(const char *promise, int threads) {
     if (argument) return;
-    char *arguments[] = {"child", (char *)__func__, memset(calloc(1, 100001), 'x', 100000), NULL};
-    start_missing();
+    char *arguments[] = {"child", (char *)promise, memset(calloc(1, 100001), 'x', 100000), NULL};
+    start_missing(threads);
     for (int round = 0; round < 60; round++) {
         pid_t child;
         CHECK(posix_spawn(&child, "/proc/self/exe", NULL, NULL, arguments, NULL) == 0 && status_of(child) == 0);
@@ -36,11 +39,39 @@ PROMISE(children_start_while_their_parents_threads_keep_missing) {
     }
 }
 
+PROMISE(children_start_while_their_parents_threads_keep_missing) { start_children(__func__, FEW); }
+
+PROMISE(children_start_while_their_parent_always_has_a_fault_waiting) { start_children(__func__, MANY); }
+
+PROMISE(children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting) {
+    char *inherited = table + 2 * BUSY_BYTES;
+    fill(inherited, BUSY_BYTES, 1);
+    start_missing(MANY);
+    pid_t children[6];
+    for (int i = 0; i < 6; i++) children[i] = IN_CHILD(CHECK(holds(inherited, BUSY_BYTES, 1) && holds(inherited, BUSY_BYTES, 1)));
+    for (int i = 0; i < 6; i++) CHECK(status_of(children[i]) == 0);
+}
+
+static void *keep_storing_in_order(void *first) {
+    for (long page = (long)first;; page = (page + 4) % (BUSY_BYTES / PAGE)) ((volatile char *)table)[page * PAGE]++;
+}
+
+PROMISE(children_read_all_they_inherit_while_their_parents_threads_keep_storing_to_it) {
+    alarm(HANG_SECONDS);
+    for (long at = 0; at < BUSY_BYTES; at += PAGE) fill(table + at + 64, PAGE - 64, at);
+    for (long first = 0; first < 4; first++) start_thread(keep_storing_in_order, (void *)first);
+    pid_t children[6];
+    for (int i = 0; i < 6; i++)
+        children[i] = IN_CHILD(for (long at = 0; at < 2 * BUSY_BYTES; at += PAGE)
+                                   CHECK(holds(table + at % BUSY_BYTES + 64, PAGE - 64, at % BUSY_BYTES)));
+    for (int i = 0; i < 6; i++) CHECK(status_of(children[i]) == 0);
+}
+
 static void *do_nothing(void *unused) { return unused; }
 
 PROMISE(forks_threads_and_layout_calls_end_while_other_threads_keep_missing) {
     int file = filled_file(2 * MIB, 1);
-    start_missing();
+    start_missing(FEW);
     for (long round = 0; round < 30; round++) {
         char *a = map(4 * MIB, 0), *shared = map(MIB, MAP_SHARED);
         fill(a, 16 * PAGE, round);

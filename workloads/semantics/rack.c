@@ -2,6 +2,8 @@
 #include "check.h"
 
 #include <alloca.h>
+#include <linux/futex.h>
+#include <linux/openat2.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/shm.h>
@@ -174,6 +176,56 @@ PROMISE(no_call_changes_memory_unseen) {
     CHECK(status_of(child) == 0 && holds(a, MIB, 1));
 }
 
+static void *keep_finding_it_buffered(void *descriptor) {
+    for (;;) {
+        int flags = fcntl((long)descriptor, F_GETFL);
+        CHECK(flags == -1 || !(flags & O_DIRECT));
+    }
+}
+
+// A direct read would pin its buffer, and an eviction could lose what it writes there.
+PROMISE(no_thread_gets_a_direct_file_by_guessing_its_descriptor) {
+    char path[32];
+    sprintf(path, "/proc/self/fd/%d", filled_file(PAGE, 1));
+    long next = dup(0);
+    close(next);
+    start_thread(keep_finding_it_buffered, (void *)next);
+    for (int round = 0; round < 2000; round++) CHECK(open(path, O_RDONLY | O_DIRECT) == next && close(next) == 0);
+    struct open_how direct = {.flags = O_RDWR | O_DIRECT}, plain = {.flags = O_RDWR};
+    FAILS(syscall(SYS_openat2, AT_FDCWD, path, &direct, sizeof direct), EINVAL);
+    CHECK(syscall(SYS_openat2, AT_FDCWD, path, &plain, sizeof plain) == next);
+}
+
+static void *keep_swapping(void *descriptors) {
+    int *it = descriptors;
+    for (long turn = 0;; turn++) CHECK(dup2(it[turn % 2], it[2]) == it[2]);
+}
+
+PROMISE(a_pipe_can_be_made_direct_but_no_file_that_takes_its_place) {
+    int ends[2];
+    CHECK(pipe(ends) == 0);
+    int file = filled_file(PAGE, 1), descriptors[] = {ends[1], file, dup(ends[1])};
+    CHECK(fcntl(ends[1], F_SETFL, O_DIRECT | O_NONBLOCK) == 0);
+    CHECK(fcntl(ends[1], F_GETFL) == (O_WRONLY | O_DIRECT | O_NONBLOCK));
+    FAILS(fcntl(999, F_SETFL, O_DIRECT), EBADF);
+    start_thread(keep_swapping, descriptors);
+    for (int round = 0; round < 2000; round++)
+        CHECK(fcntl(descriptors[2], F_SETFL, O_DIRECT) == 0 && !(fcntl(file, F_GETFL) & O_DIRECT));
+}
+
+// The kernel's wake-up is lost too rarely to wait for, so we mark the owner as dead and leave that out.
+PROMISE(a_wait_for_a_robust_mutex_ends_though_the_news_of_its_owners_death_is_lost) {
+    volatile unsigned *word = (unsigned *)map(MIB, MAP_SHARED), held = FUTEX_WAITERS | 12345;
+    *word = held;
+    alarm(60);
+    pid_t untimed = IN_CHILD(FAILS(syscall(SYS_futex, word, FUTEX_WAIT, held, NULL), EAGAIN));
+    pid_t timed = IN_CHILD(FAILS(syscall(SYS_futex, word, FUTEX_WAIT, held, &(struct timespec){.tv_sec = 600}), EAGAIN));
+    sleep(3);
+    CHECK(waitpid(-1, NULL, WNOHANG) == 0);
+    *word = FUTEX_WAITERS | FUTEX_OWNER_DIED;
+    CHECK(status_of(untimed) == 0 && status_of(timed) == 0);
+}
+
 PROMISE(a_segment_may_exceed_the_nodes_ram) {
     char *a = shmat(shmget(IPC_PRIVATE, 900 * GIB, 0600), NULL, 0);
     FAILS(shmget(IPC_PRIVATE, 2 * MIB, SHM_HUGETLB | 0600), ENOMEM);
@@ -223,5 +275,52 @@ PROMISE(a_kill_cuts_a_core_file_short) {
         if (way < 2) kill(way == 0 ? child : -child, SIGKILL);
         else syscall(SYS_pidfd_send_signal, syscall(SYS_pidfd_open, child, 0), SIGKILL, NULL, 0);
         CHECK(WIFSIGNALED(status_of(child)));
+    }
+}
+
+// Nothing leaves memory that a call is changing, until the supervisor has seen that call end.
+static void *keep_changing(void *a) {
+    for (;;) CHECK(madvise(a, 64 * MIB, MADV_DOFORK) == 0);
+}
+
+static void *keep_listing_into(void *a) {
+    for (int folder = open(".", O_RDONLY);; lseek(folder, 0, SEEK_SET))
+        CHECK(syscall(SYS_getdents64, folder, (char *)a + random() % (64 * MIB / PAGE) * PAGE, PAGE) > 0);
+}
+
+// The listing holds the folder's lock while it waits for a page, and that page waits for the other threads' calls.
+PROMISE(a_core_file_is_created_in_a_folder_that_is_being_listed_into_changing_memory) {
+    CHECK(chdir("/tmp") == 0 && setrlimit(RLIMIT_CORE, &(struct rlimit){16 * PAGE, 16 * PAGE}) == 0);
+    pid_t lister = IN_CHILD({
+        char *a = map(64 * MIB, 0);
+        fill(a, 64 * MIB, 1);
+        for (int i = 0; i < 2; i++) start_thread(keep_changing, a);
+        keep_listing_into(a);
+    });
+    fill(map(20 * MIB, 0), 20 * MIB, 2);
+    for (double end = now() + 5; now() < end;) CHECK(WTERMSIG(status_of(IN_CHILD(abort()))) == SIGABRT);
+    CHECK(kill(lister, SIGKILL) == 0 && WTERMSIG(status_of(lister)) == SIGKILL);
+}
+
+PROMISE(a_core_file_is_written_while_another_process_keeps_the_cache_in_a_call) {
+    struct rlimit limit;
+    CHECK(chdir("/tmp") == 0 && getrlimit(RLIMIT_CORE, &limit) == 0);
+    CHECK(setrlimit(RLIMIT_CORE, &(struct rlimit){limit.rlim_max, limit.rlim_max}) == 0);
+    for (int round = 0; round < 4; round++) {
+        pid_t child = IN_CHILD(fill(map(32 * MIB, 0), 32 * MIB, 1); raise(SIGSTOP); pause());
+        CHECK(waitpid(child, NULL, WUNTRACED) == child);
+        pid_t changer = IN_CHILD({
+            char *a = map(64 * MIB, 0), *locked = map(7 * MIB, 0);
+            CHECK(mlock2(locked, 7 * MIB, MLOCK_ONFAULT) == 0);
+            fill(a, 64 * MIB, 2);
+            for (int i = 0; i < 3; i++) start_thread(keep_changing, a);
+            CHECK(kill(child, SIGABRT) == 0 && kill(child, SIGCONT) == 0);
+            // This takes the room that is left.
+            usleep(20000);
+            fill(locked, 7 * MIB, 3);
+            pause();
+        });
+        CHECK(WTERMSIG(status_of(child)) == SIGABRT);
+        CHECK(kill(changer, SIGKILL) == 0 && WTERMSIG(status_of(changer)) == SIGKILL);
     }
 }

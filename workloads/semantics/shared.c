@@ -196,3 +196,46 @@ PROMISE(small_shared_mappings_are_paged_however_many_processes_have_them) {
     resident[PROCESSES] = 1;
     for (int i = 0; i < PROCESSES; i++) CHECK(status_of(children[i]) == 0);
 }
+
+static int written_file;
+static char *written_pages;
+static atomic_long page_being_written;
+
+// Its faults read the page that is being written, by way of its neighbours too.
+static void *look_at_what_is_written(void *unused) {
+    for (volatile char sink;; (void)sink) sink = written_pages[page_being_written * PAGE];
+    return unused;
+}
+
+// `write` copies into the cached page before the file system hears of it. The source's second page has been evicted, which
+// holds the call up in between.
+PROMISE(a_write_is_seen_although_its_page_was_evicted_and_read_meanwhile) {
+    const long bytes = 32 * MIB, pages = bytes / PAGE, together = 48;
+    CHECK(ftruncate(written_file = memfd_create("written", 0), bytes) == 0);
+    written_pages = mmap(NULL, bytes, READ_WRITE, MAP_SHARED, written_file, 0);
+    long *source = (long *)map(bytes, MAP_SHARED), *first = (long *)map(PAGE, MAP_PRIVATE);
+    fill(written_pages, bytes, 1), fill(source, bytes, 2);
+    churn_for_ever();
+    start_thread(look_at_what_is_written, NULL);
+    double end = now() + (argument ? atof(argument) : 5);
+    for (long round = 1; now() < end; round++) {
+        long page = page_being_written = random() % (pages - together);
+        struct iovec parts[together];
+        parts[0] = (struct iovec){first, PAGE};
+        for (long at = 1; at < together; at++) parts[at] = (struct iovec){source + random() % pages * 512, PAGE};
+        *first = round;
+        CHECK(pwritev(written_file, parts, together, page * PAGE) == together * PAGE);
+        CHECK(*(volatile long *)(written_pages + page * PAGE) == round);
+    }
+}
+
+// So little of it has needed no thread of its own before.
+PROMISE(a_little_shared_memory_that_was_evicted_does_not_hold_up_a_remote_write) {
+    int memfd = memfd_create("little", 0);
+    CHECK(ftruncate(memfd, PAGE) == 0);
+    char *shared = mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, memfd, 0);
+    shared[0] = 'a';
+    churn(), churn();
+    struct iovec from = {"b", 1}, to = {shared + 1, 1};
+    CHECK(process_vm_writev(getpid(), &from, 1, &to, 1, 0) == 1 && strcmp(shared, "ab") == 0);
+}

@@ -1,6 +1,7 @@
 //! The one binary: every monitor, and every command that users and operators type.
 
 mod commands;
+mod cpus;
 mod host;
 mod interruptions;
 mod job;

@@ -16,7 +16,7 @@ const INSTALLED_RACK: &str = "/etc/splitkernel";
 const HOST_RACK: &str = "/var/lib/splitkernel/rack";
 const CONFIG_FILE: &str = "rack.toml";
 /// Any replica answers at once, so a longer silence means that none is there.
-const OBSERVER_PATIENCE: Duration = Duration::from_secs(3);
+const OBSERVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The folder need not exist yet.
 #[derive(Clone)]
@@ -77,7 +77,7 @@ impl Rack {
     pub fn connect(&self) -> Result<(RackConfig, Endpoint)> {
         let config = self.config()?;
         if self.is_seen_from_a_job() {
-            return Ok((config, Endpoint::relayed(&self.dir.join(RELAY_SOCKET), crate::job::caller()?)));
+            return Ok((config, Endpoint::relayed(&self.dir.join(RELAY_SOCKET), crate::users::caller()?)));
         }
         let endpoint = Endpoint::new(&self.client_credential()?, config.trusted_network)?;
         Ok((config, endpoint))
@@ -101,7 +101,7 @@ impl Rack {
 
 /// A client for commands that only look, and would rather fail than wait.
 pub fn observer(config: &RackConfig, endpoint: &Endpoint) -> ManagerClient {
-    ManagerClient::new(endpoint, config).with_patience(OBSERVER_PATIENCE).on_wait(|_| {})
+    ManagerClient::new(endpoint, config).with_timeout(OBSERVER_TIMEOUT).on_wait(|_| {})
 }
 
 fn parse_config(text: &str) -> Result<RackConfig> {
@@ -119,7 +119,7 @@ fn parse_config(text: &str) -> Result<RackConfig> {
             bail!("{other} and {name} both have the address {}; give each its own port", node.address);
         }
         if let Some(cpus) = &node.cpus {
-            cpus.parse::<crate::host::Cpus>().with_context(|| format!("the cpus of {name}"))?;
+            cpus.parse::<crate::cpus::Cpus>().with_context(|| format!("the cpus of {name}"))?;
         }
     }
     Ok(config)

@@ -15,7 +15,7 @@ pub struct Arguments {
 
 /// One bad id does not save the other jobs.
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = Queue::connect(rack)?.impatient();
+    let queue = Queue::connect(rack)?.with_timeout();
     let mut result = Ok(());
     for name in arguments.jobs {
         result = result.and(queue.cancel(name).await);

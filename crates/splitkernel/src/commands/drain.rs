@@ -12,7 +12,7 @@ use crate::output;
 use crate::rack::Rack;
 
 const POLL: Duration = Duration::from_millis(200);
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,7 +29,7 @@ pub struct Arguments {
 pub async fn execute(rack: &Rack, Arguments { node, no_wait, undo }: Arguments) -> Result<()> {
     let (config, endpoint) = rack.connect()?;
     let manager =
-        ManagerClient::new(&endpoint, &config).with_patience(PATIENCE).on_wait(|why| output::notice(why));
+        ManagerClient::new(&endpoint, &config).with_timeout(TIMEOUT).on_wait(|why| output::notice(why));
     manager.drain(node, !undo).await?;
     if undo || no_wait {
         return Ok(());

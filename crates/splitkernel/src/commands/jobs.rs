@@ -82,7 +82,7 @@ impl Listing {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = Queue::connect(rack)?.impatient();
+    let queue = Queue::connect(rack)?.with_timeout();
     let mut jobs = Vec::new();
     for name in &arguments.jobs {
         jobs.extend(

@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use sk_compute::FileNaming;
 use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::ids::{AttemptId, Role};
-use sk_protocol::job::{JobInfo, obituary};
+use sk_protocol::job::{JobInfo, kill_message};
 use sk_protocol::view::MemberState;
 use sk_transport::Client;
 
@@ -37,7 +37,7 @@ pub struct Arguments {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = Queue::connect(rack)?.impatient();
+    let queue = Queue::connect(rack)?.with_timeout();
     let mut reader = LogReader { queue: &queue, node: None, last_piece: Bytes::new() };
     for job in queue.find(arguments.job).await? {
         match print_job(&mut reader, job, &arguments).await {
@@ -91,7 +91,7 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
         }
     }
     // The job's pid 1 writes this line itself, if it gets the chance.
-    if let Some(line) = job.exit.zip(job.reason).map(|(exit, reason)| obituary(id, exit, &reason))
+    if let Some(line) = job.exit.zip(job.reason).map(|(exit, reason)| kill_message(id, exit, &reason))
         && !reader.last_piece.trim_ascii_end().ends_with(line.as_bytes())
     {
         output::notice(line);

@@ -11,6 +11,7 @@ mod drain;
 mod inspect;
 mod jobs;
 mod logs;
+mod manual;
 mod mount;
 mod node;
 mod nodes;
@@ -23,6 +24,7 @@ mod submit;
 mod up;
 mod wait;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -83,6 +85,8 @@ pub enum Command {
     Recover(recover::Arguments),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each of these commands into a folder
+    Manual { folder: PathBuf },
 }
 
 impl Command {
@@ -119,6 +123,7 @@ impl Command {
             Self::Drain(arguments) => block_on(drain::execute(rack, arguments))?,
             Self::Recover(arguments) => block_on(recover::execute(rack, arguments))?,
             Self::Completions { shell } => completions::execute(shell)?,
+            Self::Manual { folder } => manual::execute(&folder)?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -14,7 +14,7 @@ use crate::rack::Rack;
 const WORKERS: usize = 4;
 const UNMOUNT_POLL: Duration = Duration::from_millis(250);
 /// How long to try to save what open files have not yet saved, before leaving anyway.
-const FAREWELL: Duration = Duration::from_secs(2);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -60,7 +60,7 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
             () = unmounted => {}
             _ = interruptions.next() => {}
         }
-        _ = tokio::time::timeout(FAREWELL, client.close()).await;
+        _ = tokio::time::timeout(CLOSE_TIMEOUT, client.close()).await;
         return Ok(());
     }
 }

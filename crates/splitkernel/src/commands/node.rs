@@ -11,7 +11,8 @@ use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::size::ByteSize;
 use sk_transport::{Credential, Endpoint, Listener, Metrics, MetricsRpc, NodeContext, Peer};
 
-use crate::host::{self, Cpus, Disk};
+use crate::cpus::Cpus;
+use crate::host::{self, Disk};
 use crate::rack::Rack;
 
 /// Options replace what the rack's file says about this node.

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, Program, obituary};
+use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, Program, kill_message};
 use sk_sys::launch::die_of;
 
 use crate::job::paths::Paths;
@@ -19,7 +19,7 @@ use crate::rack::Rack;
 /// A shorter wait in the queue is not worth a line.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 /// The longest that anything may delay our own death.
-const FAREWELL_PATIENCE: Duration = Duration::from_secs(1);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(
@@ -67,10 +67,9 @@ pub async fn attach(
     if let Some(Err(error)) = report.map(|file| file.write(outcome.report.as_ref())) {
         output::notice(format_args!("{error:#}"));
     }
-    if let Some(reason) = outcome.reason.map(|reason| obituary(id, outcome.exit, &reason)) {
+    if let Some(reason) = outcome.reason.map(|reason| kill_message(id, outcome.exit, &reason)) {
         // Standard error may be a full pipe whose reader waits for our end.
-        _ = tokio::time::timeout(FAREWELL_PATIENCE, tokio::task::spawn_blocking(|| output::notice(reason)))
-            .await;
+        _ = tokio::time::timeout(EXIT_TIMEOUT, tokio::task::spawn_blocking(|| output::notice(reason))).await;
     }
     match outcome.exit {
         Exit::Code(code) => Ok(ExitCode::from(code as u8)),
@@ -94,7 +93,7 @@ async fn wait_for_node(queue: &Queue, spec: JobSpec, signals: &mut Signals) -> R
                 has_explained = true;
             }
             signal = signals.next_fatal() => {
-                _ = tokio::time::timeout(FAREWELL_PATIENCE, queue.manager.cancel(job.attempt.job)).await;
+                _ = tokio::time::timeout(EXIT_TIMEOUT, queue.manager.cancel(job.attempt.job)).await;
                 die_of(signal)
             }
         }

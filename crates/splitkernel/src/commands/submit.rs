@@ -11,8 +11,9 @@ use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec};
 
-use super::slurm::{Ignored, StreamOptions, environment};
 use super::wait;
+use crate::job::environment::{self, StreamOptions};
+use crate::job::ignored::Ignored;
 use crate::job::paths::Paths;
 use crate::job::script::Script;
 use crate::job::syntax::{self, JobName};

@@ -14,7 +14,7 @@ use crate::interruptions::Interruptions;
 use crate::output;
 use crate::rack::{Rack, observer};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
@@ -89,7 +89,7 @@ async fn start_and_wait(
     started.extend(host.start_mount(config)?);
 
     let manager = observer(config, &rack.connect()?.1);
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         tokio::time::sleep(POLL).await;
         started.iter().try_for_each(Started::check)?;

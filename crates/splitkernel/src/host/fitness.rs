@@ -46,6 +46,8 @@ pub fn examine(role: Role) -> Vec<Finding> {
             Finding::required("supervision", supervision()),
             Finding::advised("page moves", page_moves()),
             Finding::advised("job cgroups", job_cgroups()),
+            Finding::advised("job sockets", job_sockets()),
+            Finding::advised("priority", priority()),
         ]);
     }
     if matches!(role, Role::Compute | Role::Memory) {
@@ -121,10 +123,27 @@ fn page_moves() -> Outcome {
 fn job_cgroups() -> Outcome {
     sk_compute::delegated_cgroup().map(drop).map_err(|why| {
         format!(
-            "{why}, so nothing bounds a job's socket buffers, file locks or unmapped shared memory, and its other \
-             memory and its processes are only sampled; the packaged systemd unit has Delegate= for this"
+            "{why}, so a job's memory, socket buffers and processes are only sampled, and nothing bounds what the kernel \
+             shows to nobody: its file locks, its unmapped shared memory, and what its closed sockets have left queued; \
+             the packaged systemd unit has Delegate= for this"
         )
     })
+}
+
+fn job_sockets() -> Outcome {
+    demand(
+        sk_compute::can_list_sockets(),
+        "this kernel cannot list all sockets, so nothing bounds a job's ports, and only a cgroup its socket buffers; \
+         load the modules unix_diag, tcp_diag and udp_diag",
+    )
+}
+
+fn priority() -> Outcome {
+    demand(
+        sk_compute::may_raise_priority(),
+        "the monitor cannot become real-time, so a job with hundreds of busy sessions or threads on every CPU could \
+         starve it; give it CAP_SYS_NICE, and a cgroup that allows real-time threads",
+    )
 }
 
 fn fuse() -> Outcome {

@@ -9,7 +9,6 @@
 //! files/          the rack's files, mounted
 //! ```
 
-mod cpus;
 mod disk;
 mod fitness;
 mod mounts;
@@ -25,7 +24,6 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-pub use cpus::Cpus;
 pub use disk::Disk;
 pub use fitness::{Finding, examine, require_fitness_for, total_memory};
 pub use ports::cannot_listen;
@@ -35,6 +33,7 @@ pub use shape::Shape;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
 
+use crate::cpus::Cpus;
 use crate::rack::Rack;
 
 /// The name of the process that serves `files/`. All others are called after their nodes.
@@ -182,7 +181,7 @@ fn kill_all(mut processes: Vec<Process>) -> Result<()> {
 }
 
 impl Started {
-    /// Fails with the process's own last words if it has ended.
+    /// Fails with the process's own last message if it has ended.
     pub fn check(&self) -> Result<()> {
         if !self.process.has_ended() {
             return Ok(());

@@ -7,7 +7,8 @@ use sk_protocol::config::{NodeConfig, RackConfig};
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::size::{ByteSize, GIB, MIB};
 
-use super::{Cpus, ports, total_memory};
+use super::{ports, total_memory};
+use crate::cpus::Cpus;
 
 const MAX_NODES_OF_A_ROLE: i64 = 512;
 const SMALLEST_NODE: ByteSize = ByteSize(8 * MIB);

@@ -9,18 +9,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
-use sk_protocol::compute::{ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach};
+use sk_protocol::compute::{
+    ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, REATTACH_SERVICE, Reattach,
+};
 use sk_protocol::job::{Exit, JobInfo, JobState, Outcome, Program};
-use sk_transport::AsyncLink;
+use sk_transport::{AsyncLink, Service};
 
-use super::conversation::converse;
+use super::conversation::{ToItsJob, converse};
 use super::signals::Signals;
 use super::{Queue, stdio, terminal};
 
 /// How many ticks a job that is known to be over may keep us waiting without any progress.
-const LAST_WORDS_TICKS: u64 = 3;
+const DRAIN_TICKS: u64 = 3;
 /// A dead node is fenced well within this. After it, the node lives and only our link to it is cut.
-const FENCE_PATIENCE: Duration = Duration::from_secs(5);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Follows a job that has been given a node to its end. Fails only if the whole rack has gone.
 pub async fn follow(
@@ -48,13 +50,15 @@ pub async fn follow(
         let link = connect(queue, &job, program, has_terminal).await.ok()?;
         let _raw = has_terminal.then(terminal::Raw::enter);
         let silence_ticks = || {
-            if manager_said_ended.get() {
-                LAST_WORDS_TICKS
-            } else {
-                queue.config.grace_seconds.max(LAST_WORDS_TICKS)
-            }
+            if manager_said_ended.get() { DRAIN_TICKS } else { queue.config.grace_seconds.max(DRAIN_TICKS) }
         };
-        converse(link, signals, has_terminal, silence_ticks).await
+        let to_job = ToItsJob::default();
+        let mut talk = std::pin::pin!(converse(&to_job, signals, has_terminal, silence_ticks));
+        tokio::select! {
+            outcome = &mut talk => return outcome,
+            () = use_links(queue, &job, &to_job, link) => to_job.end(),
+        }
+        talk.await
     };
     tokio::select! {
         outcome = node_will_not_tell => return Ok(outcome),
@@ -72,7 +76,7 @@ async fn outcome_without_link(
 ) -> Result<Outcome> {
     let id = job.attempt.job;
     let give_up = async {
-        tokio::time::sleep(FENCE_PATIENCE).await;
+        tokio::time::sleep(FENCE_TIMEOUT).await;
         _ = queue.manager.cancel(id).await;
         std::future::pending().await
     };
@@ -108,12 +112,43 @@ async fn connect(
     program: Program,
     has_terminal: bool,
 ) -> io::Result<AsyncLink> {
-    let (node, address) = job.compute.as_ref().ok_or(io::ErrorKind::NotFound)?;
-    let link = queue.endpoint.connect(node.name, address, ATTACH_SERVICE).await?;
-    _ = sk_sys::socket::limit_backoff(&link, ATTACH_BACKOFF_MAX);
-    let mut link = link.into_async()?;
+    let mut link = dial(queue, job, ATTACH_SERVICE).await?;
     let (merge_output, terminal) =
         (has_terminal || stdio::outputs_are_one(), has_terminal.then(terminal::size));
     link.send(&Attach { attempt: job.attempt, program, merge_output, terminal }).await?;
     Ok(link)
+}
+
+async fn dial(queue: &Queue, job: &JobInfo, service: Service) -> io::Result<AsyncLink> {
+    let (node, address) = job.compute.as_ref().ok_or(io::ErrorKind::NotFound)?;
+    let link = queue.endpoint.connect(node.name, address, service).await?;
+    _ = sk_sys::socket::limit_backoff(&link, ATTACH_BACKOFF_MAX);
+    link.into_async()
+}
+
+/// Replaces a link that has gone silent, since TCP's backoff could miss every spell between two outages. Returns when
+/// the latest has ended.
+async fn use_links(queue: &Queue, job: &JobInfo, to_job: &ToItsJob, first: AsyncLink) {
+    let mut link = first.split();
+    // The node may still be on one of these, and would take its closing for our death.
+    let mut earlier = Vec::new();
+    for number in 1.. {
+        let replacement = async {
+            loop {
+                to_job.falls_silent(ALIVE_INTERVAL).await;
+                if let Ok(next) = dial(queue, job, REATTACH_SERVICE).await {
+                    return next;
+                }
+            }
+        };
+        let mut next = tokio::select! {
+            _ = to_job.carry(&mut link) => return,
+            next = replacement => next,
+        };
+        if to_job.has_resumed() {
+            earlier.clear();
+        }
+        _ = next.send(&Reattach { attempt: job.attempt, number }).await;
+        earlier.push(std::mem::replace(&mut link, next.split()));
+    }
 }

@@ -10,7 +10,7 @@ use rustix::stdio::{stderr, stdout};
 use sk_compute::streams::Streams;
 use sk_protocol::compute::{Flow, FromJob, Stream, ToJob};
 use sk_protocol::job::{Exit, Outcome};
-use sk_transport::{AsyncLink, AsyncReader, AsyncWriter};
+use sk_transport::Resumable;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
@@ -18,6 +18,8 @@ use super::signals::Signals;
 use super::{stdio, terminal};
 
 const TICK: Duration = Duration::from_secs(1);
+
+pub type ToItsJob = Resumable<ToJob, FromJob>;
 
 /// One link's streams, and what its two directions need to know of each other.
 struct Conversation {
@@ -31,13 +33,12 @@ struct Conversation {
 
 /// Gives nothing if the link failed before the outcome and all output had arrived.
 pub async fn converse(
-    link: AsyncLink,
+    link: &ToItsJob,
     signals: &mut Signals,
     has_terminal: bool,
     silence_ticks: impl Fn() -> u64,
 ) -> Option<Outcome> {
     let (streams, outbox) = Streams::new();
-    let (reader, writer) = link.split();
     let this = Conversation {
         streams,
         has_terminal,
@@ -46,10 +47,10 @@ pub async fn converse(
         ticks_without_output: 0.into(),
     };
     let send = async {
-        tokio::join!(this.streams.send(Stream::Input, stdio::read_input), this.talk(writer, outbox, signals))
+        tokio::join!(this.streams.send(Stream::Input, stdio::read_input), this.talk(link, outbox, signals))
     };
     let receive = async {
-        tokio::try_join!(this.listen(reader, silence_ticks), async { Ok(this.deliver_output().await) })
+        tokio::try_join!(this.listen(link, silence_ticks), async { Ok(this.deliver_output().await) })
     };
     let delivered = tokio::select! {
         received = receive => received.ok()?.1,
@@ -69,24 +70,23 @@ pub async fn converse(
 impl Conversation {
     async fn talk(
         &self,
-        mut link: AsyncWriter,
+        link: &ToItsJob,
         mut outbox: mpsc::Receiver<(Stream, Flow)>,
         signals: &mut Signals,
     ) -> Infallible {
-        // If sending fails, so will listening.
         loop {
             tokio::select! {
-                Some((stream, flow)) = outbox.recv() => drop(link.send(&ToJob::Stream(stream, flow)).await),
+                Some((stream, flow)) = outbox.recv() => link.send(ToJob::Stream(stream, flow)).await,
                 signal = signals.next() => {
                     if self.outcome.borrow().is_some() && signals.is_fatal(signal) {
                         terminal::die_of(signal);
                     }
                     if self.has_terminal && signal == libc::SIGWINCH {
-                        _ = link.send(&ToJob::Resize(terminal::size())).await;
+                        link.send(ToJob::Resize(terminal::size())).await;
                         continue;
                     }
                     self.last_signal.set(Some(signal));
-                    _ = link.send(&ToJob::Signal(signal)).await;
+                    link.send(ToJob::Signal(signal)).await;
                     signals.follow(signal);
                 }
             }
@@ -94,13 +94,13 @@ impl Conversation {
     }
 
     /// Succeeds once the outcome and the ends of both output streams have arrived.
-    async fn listen(&self, mut link: AsyncReader, silence_ticks: impl Fn() -> u64) -> io::Result<()> {
+    async fn listen(&self, link: &ToItsJob, silence_ticks: impl Fn() -> u64) -> io::Result<()> {
         let (mut ticks, mut silent_ticks, mut open_streams) = (ticks(), 0, 2);
         while open_streams > 0 || self.outcome.borrow().is_none() {
             tokio::select! {
                 message = link.receive() => {
                     silent_ticks = 0;
-                    match message?.ok_or(io::ErrorKind::UnexpectedEof)? {
+                    match message.ok_or(io::ErrorKind::UnexpectedEof)? {
                         FromJob::Stream(stream, flow) => {
                             open_streams -= i32::from(flow == Flow::End);
                             self.streams.handle(stream, flow)?;

@@ -3,6 +3,8 @@
 pub mod attached;
 mod conversation;
 mod dependency;
+pub mod environment;
+pub mod ignored;
 mod options;
 pub mod paths;
 pub mod script;
@@ -18,27 +20,20 @@ use anyhow::{Context, Result, ensure};
 pub use options::{JobOptions, TaskOptions};
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
-use sk_protocol::job::{JobInfo, JobSpec, User};
+use sk_protocol::job::{JobInfo, JobSpec};
 use sk_protocol::manager::{JobFilter, PROBES};
 use sk_transport::{CallError, Endpoint};
 
 use self::syntax::JobName;
 use crate::output;
 use crate::rack::Rack;
+use crate::users::caller;
 
 /// How long a command that only asks waits for the manager to have a leader.
-const QUESTION_PATIENCE: Duration = Duration::from_secs(30);
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for every replica to be restarted.
-const SILENT_RACK_PATIENCE: Duration = Duration::from_secs(5);
+const SILENT_RACK_TIMEOUT: Duration = Duration::from_secs(5);
 const RACK_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-
-pub fn caller() -> Result<User> {
-    Ok(User {
-        uid: rustix::process::getuid().as_raw(),
-        gid: rustix::process::getgid().as_raw(),
-        groups: rustix::process::getgroups()?.iter().map(|group| group.as_raw()).collect(),
-    })
-}
 
 /// The caller's connection to the rack.
 pub struct Queue {
@@ -59,13 +54,13 @@ impl Queue {
     }
 
     /// Gives up in the end, and says why only then.
-    pub fn impatient(self) -> Self {
-        Self { manager: self.manager.with_patience(QUESTION_PATIENCE).on_wait(|_| ()), ..self }
+    pub fn with_timeout(self) -> Self {
+        Self { manager: self.manager.with_timeout(QUESTION_TIMEOUT).on_wait(|_| ()), ..self }
     }
 
     /// Gives up on `work` only if the whole rack has been switched off. The loss of every manager is waited out.
     pub async fn while_rack_is_up<T>(&self, work: impl Future<Output = T>) -> Result<T> {
-        let any_replica = self.manager.clone().with_patience(SILENT_RACK_PATIENCE).on_wait(|_| ());
+        let any_replica = self.manager.clone().with_timeout(SILENT_RACK_TIMEOUT).on_wait(|_| ());
         let rack_is_down = async {
             loop {
                 tokio::time::sleep(RACK_CHECK_INTERVAL).await;

@@ -132,7 +132,7 @@ impl JobOptions {
             tasks: Some(tasks),
             labels: Labels { partition, account, comment },
             parent: parent.filter(|_| queue.is_seen_from_a_job),
-            ..JobSpec::new(self.job_name.clone().unwrap_or_else(name), super::caller()?, resources)
+            ..JobSpec::new(self.job_name.clone().unwrap_or_else(name), crate::users::caller()?, resources)
         })
     }
 

@@ -12,8 +12,6 @@ use sk_protocol::size::{ByteSize, MIB};
 use super::syntax::JobName;
 use crate::output::harmless;
 
-/// A job that stalls for more of its time than this would gain from a larger cache.
-const TOLERABLE_STALL: f64 = 0.1;
 const SMALLEST_ADVICE_BYTES: u64 = 32 * MIB;
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -34,11 +32,8 @@ impl Advice {
         } else {
             report.peak_memory_bytes * 5 / 4
         };
-        // Stalls add up over threads.
-        let thread_seconds = report.wall_seconds * f64::from(asked.cpus);
-        let starved = report.misses > 0 && report.stall_seconds > TOLERABLE_STALL * thread_seconds;
-        let cache = report.peak_cache_bytes * if starved { 2 } else { 1 };
-        Self { mem: round_up(needed), cache: round_up(cache.min(needed)) }
+        let cache = report.needed_cache_bytes().max(SMALLEST_ADVICE_BYTES);
+        Self { mem: round_up(needed), cache: ByteSize(cache.next_multiple_of(MIB)) }
     }
 }
 
@@ -68,16 +63,22 @@ pub fn explanation(job: &JobInfo) -> Option<String> {
 pub fn describe(job: &JobInfo) -> String {
     let headline = format!("job {} ({}) {}", JobName::of(job), harmless(&job.name), verdict(job));
     let Some((report, advice)) = job.report.as_ref().zip(Advice::of(job)) else { return headline };
+    let why = match report.had_enough_cache() {
+        true => "with which it waited little for pages; a run with less would show whether less is enough",
+        false => "the least with which paging should cost it under 20%",
+    };
     format!(
-        "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s\n  it waited for files for {:.1} s\n  peak memory {}, peak cache {}\n  \
-         next time ask for --mem {} --cache {}",
+        "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s\n  \
+         paging delayed it by {:.1} s, and it waited for files for {:.1} s\n  peak memory {}, peak cache {}\n  \
+         next time ask for --mem {} --cache {}M, {why}",
         report.wall_seconds,
         report.stall_seconds,
+        report.delay_seconds,
         report.file_wait_seconds,
         ByteSize(report.peak_memory_bytes),
         ByteSize(report.peak_cache_bytes),
         advice.mem,
-        advice.cache
+        advice.cache.0 / MIB
     )
 }
 
@@ -98,16 +99,23 @@ impl ReportFile {
 
 #[cfg(test)]
 mod tests {
+    use sk_protocol::miss_curve::MissPoint;
+
     use super::*;
 
-    fn advice(state: JobState, stall_seconds: f64) -> String {
+    /// After a run with 256M, whose delay would have fallen evenly to nothing at 1G.
+    fn advice(state: JobState, delay_seconds: f64) -> String {
         let asked = Resources { cpus: 1, memory: ByteSize(4096 * MIB), ..Resources::default() };
+        let point = |step: u32| MissPoint {
+            cache_bytes: u64::from(4 + step) * 64 * MIB,
+            delay_seconds: delay_seconds * f64::from(12 - step) / 12.0,
+        };
         let report = JobReport {
-            wall_seconds: 10.0,
+            wall_seconds: 10.0 + delay_seconds,
             peak_memory_bytes: 1000 * MIB,
             peak_cache_bytes: 250 * MIB,
-            misses: 1,
-            stall_seconds,
+            delay_seconds,
+            miss_curve: (0..=12).map(point).collect(),
             ..JobReport::default()
         };
         let Advice { mem, cache } = Advice::after(state, &asked, &report);
@@ -117,7 +125,18 @@ mod tests {
     #[test]
     fn advice_leaves_headroom_and_grows_what_was_too_small() {
         assert_eq!(advice(JobState::Completed, 0.1), "1.5G 256M");
-        assert_eq!(advice(JobState::Completed, 5.0), "1.5G 512M");
+        assert_eq!(advice(JobState::Completed, 1.15), "1.5G 512M");
+        assert_eq!(advice(JobState::Completed, 9.0), "1.5G 960M");
         assert_eq!(advice(JobState::OutOfMemory, 0.1), "8G 256M");
+    }
+
+    #[test]
+    fn a_job_that_did_nothing_but_wait_is_advised_a_cache_that_fits() {
+        let miss_curve = [(32 * MIB, 11.0), (256 * MIB, 0.0)]
+            .map(|(cache_bytes, delay_seconds)| MissPoint { cache_bytes, delay_seconds })
+            .into();
+        let report =
+            JobReport { wall_seconds: 10.0, delay_seconds: 11.0, miss_curve, ..JobReport::default() };
+        assert_eq!(report.needed_cache_bytes(), 256 * MIB);
     }
 }

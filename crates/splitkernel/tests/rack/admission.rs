@@ -100,7 +100,7 @@ fn jobs_with_a_tiny_cache_start_however_their_node_stutters() {
     let rack = Rack::up("");
     let jobs = sk_testkit::start(&mut rack.command("submit --wait -a 1-300 --mem 32M --cache 2M -- true"));
     let reader = std::thread::spawn(|| jobs.finish());
-    // Each pause is longer than the time between the supervisor's patrols.
+    // Each pause is longer than the time between the supervisor's scans.
     while !reader.is_finished() {
         rack.freeze("compute-0");
         std::thread::sleep(std::time::Duration::from_millis(25));

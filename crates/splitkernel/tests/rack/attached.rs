@@ -1,11 +1,13 @@
 //! `run` stands in for its job: streams, signals and the manner of its death pass through.
 
+use std::collections::HashSet;
 use std::io::Read;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
 
 use rustix::process::Signal;
-use sk_testkit::{Finished, Rack, binary, finish, procfs, wait_for, wait_until};
+use sk_testkit::{Finished, Rack, binary, finish, network, procfs, wait_for, wait_until};
 
 /// Runs a script on the host, in which `run` is `splitkernel run`.
 fn host_script(rack: &Rack, script: &str) -> Finished {
@@ -130,4 +132,39 @@ fn nothing_waits_for_ever_on_a_rack_that_is_down() {
     assert!(!job.finish().status.success());
     let refused = late.finish();
     assert!(refused.status.code() == Some(125) && refused.stderr.contains("rack is up"), "{refused:?}");
+}
+
+/// TCP's backoff can miss every spell between a node's outages. Here the old connections never get through again.
+#[test]
+fn streams_go_on_unharmed_over_a_new_link_when_the_old_one_goes_silent() {
+    #[derive(Default)]
+    struct Wire {
+        node_port: u16,
+        open: HashSet<u16>,
+        lost: HashSet<u16>,
+    }
+    let wire = Arc::<Mutex<Wire>>::default();
+    let seen = wire.clone();
+    network::enter_faulty(u16::MAX, move |packet| {
+        let (mut wire, port) = (seen.lock().unwrap(), |at| u16::from_be_bytes([packet[at], packet[at + 1]]));
+        let ends = [(port(20), port(22)), (port(22), port(20))];
+        let Some((_, caller)) = ends.into_iter().find(|&(port, _)| port == wire.node_port) else { return 1 };
+        wire.open.insert(caller);
+        usize::from(!wire.lost.contains(&caller))
+    });
+    let rack = Rack::up("");
+    wire.lock().unwrap().node_port =
+        rack.node("compute-0").address.rsplit(':').next().unwrap().parse().unwrap();
+    let mut job = rack.spawn("", &["sh", "-c", "while read count; do seq $count; done"]);
+    for count in [1, 400_000, 3, 400_000] {
+        job.write_line(&count.to_string());
+        for number in 1..=count {
+            assert_eq!(job.read_line().trim(), number.to_string());
+            if number == count.min(1000) {
+                let mut wire = wire.lock().unwrap();
+                wire.lost = wire.open.clone();
+            }
+        }
+    }
+    assert_eq!(job.finish().succeeded(), "");
 }

@@ -71,6 +71,16 @@ fn a_log_can_be_followed_and_says_why_the_job_was_killed() {
 }
 
 #[test]
+fn a_job_whose_node_fails_while_it_is_ended_for_its_time_limit_is_not_requeued() {
+    let rack = Rack::up("");
+    let id = submit(&rack, "--requeue --time 0:03", "trap '' TERM; sleep 1000");
+    wait_until("its time is up", || field(&rack, &id, "state") == "COMPLETING");
+    rack.kill("compute-0");
+    assert!(!rack.cli(&format!("wait {id}")).status.success());
+    assert_eq!(field(&rack, &id, "state"), "TIMEOUT");
+}
+
+#[test]
 fn arrays_write_their_own_files_and_dependents_wait_for_all_tasks() {
     let rack = Rack::up("");
     let task = "until [ -e /rack/go ]; do sleep 0.1; done; echo $SLURM_ARRAY_TASK_ID; echo oops >&2";

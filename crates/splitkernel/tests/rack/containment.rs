@@ -5,8 +5,9 @@
 use std::fs;
 use std::process::Command;
 
+use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::procfs::{self, Signal};
-use sk_testkit::{Rack, Running, binary, finish, start, wait_until};
+use sk_testkit::{Rack, Running, binary, finish, network, start, wait_until};
 
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
 const ALICE: u32 = 61_001;
@@ -109,7 +110,17 @@ fn a_job_that_frees_its_agents_pid_reads_nothing_of_whoever_gets_it() {
         start(Command::new(scene.rack.dir().join("hostile")).args(["take_a_pid", &pid.to_string()]));
     assert_eq!(victim.read_line(), "ready");
     thief.write_line("");
-    assert_eq!(thief.finish().stdout, "");
+    let thief = thief.finish();
+    assert!(thief.stdout.is_empty() && thief.stderr.contains("killed"), "{thief:?}");
+    assert!(!thief.stderr.contains("took a request"), "its agent lived on: {thief:?}");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_that_takes_its_agents_requests_is_killed_and_does_not_hang() {
+    let scene = Scene::new();
+    let thief = scene.attack("--cache 16M", "take_the_agents_requests").finish();
+    assert!(thief.stderr.contains("killed"), "{thief:?}");
     scene.assert_unharmed();
 }
 
@@ -176,26 +187,48 @@ fn a_job_whose_shim_crashes_is_the_only_one_to_end() {
     scene.assert_unharmed();
 }
 
+/// Starts a job whose shim often waits for its own `/dev/shm`, and gives that shim too.
+fn job_whose_shim_waits_for_itself(rack: &Rack) -> (Running, u32) {
+    let attack = "run --cache 16M -- /rack/hostile keep_the_shim_reading_its_own_files";
+    let mut job = start(&mut rack.stranger(MALLORY).command(attack));
+    assert_eq!(job.read_line(), "ready");
+    (job, procfs::shims(rack.pid("compute-0"))[0])
+}
+
 #[test]
-fn a_shim_that_is_killed_while_it_waits_for_itself_ends_however_late_its_watchdog_runs() {
+fn a_shim_that_is_killed_while_it_waits_for_itself_ends_with_or_without_its_zygote() {
     let rack = with_attacks(Rack::up(""));
-    let (mallory, monitor) = (rack.account(MALLORY), rack.pid("compute-0"));
-    for _ in 0..4 {
-        let attack = "run --cache 16M -- /rack/hostile keep_the_shim_reading_its_own_files";
-        let mut job = start(&mut mallory.command(attack));
-        assert_eq!(job.read_line(), "ready");
-        let shim = procfs::shims(monitor)[0];
-        let watchdog =
-            procfs::descendants(shim).into_iter().find(|&pid| procfs::name_of(pid) == "sh").unwrap();
-        procfs::signal(watchdog, Signal::STOP);
-        procfs::signal(shim, Signal::KILL);
-        // Time for the monitor to kill what it finds.
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        if procfs::is_alive(shim) {
-            procfs::signal(watchdog, Signal::CONT);
+    rack.account(MALLORY);
+    let monitor = rack.pid("compute-0");
+    for round in 0..4 {
+        let (job, shim) = job_whose_shim_waits_for_itself(&rack);
+        if round % 2 == 0 {
+            procfs::signal(procfs::zygote(monitor).unwrap(), Signal::KILL);
         }
+        procfs::signal(shim, Signal::KILL);
         assert!(job.finish().refusal().contains("killed"));
+        wait_until("the shim is gone", || !procfs::descendants(monitor).contains(&shim));
+        rack.shell("", "true");
         wait_until("no process is left", || procfs::for_jobs(monitor).is_empty());
+    }
+}
+
+#[test]
+fn a_shim_that_waits_for_itself_ends_with_its_monitor() {
+    let rack = with_attacks(Rack::up(""));
+    rack.account(MALLORY);
+    for _ in 0..4 {
+        let (job, _) = job_whose_shim_waits_for_itself(&rack);
+        let processes = procfs::descendants(rack.pid("compute-0"));
+        rack.kill("compute-0");
+        // A process that is stuck in dying looks dead, but has threads left.
+        let has_threads = |pid| fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|all| all.count() > 1);
+        wait_until("no process is left", || {
+            !processes.iter().any(|&pid| procfs::is_alive(pid) || has_threads(pid))
+        });
+        job.finish().refusal();
+        rack.start("compute-0");
+        rack.wait_for_state("compute-0", "up");
     }
 }
 
@@ -261,6 +294,161 @@ fn a_job_is_charged_for_memory_that_it_hides_from_its_supervisor() {
 }
 
 #[test]
+fn a_job_that_is_slow_to_describe_is_counted_all_the_same() {
+    is_stopped_before_it_can_keep("hoard_behind_long_paths");
+}
+
+#[test]
+fn long_paths_of_mapped_files_cost_a_shim_little_memory() {
+    let rack = with_attacks(Rack::up(""));
+    let mut job =
+        start(&mut rack.account(MALLORY).command("run -- /rack/hostile become_paged_with_long_paths"));
+    assert_eq!(job.read_line(), "hoarding");
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", procfs::shims(rack.pid("compute-0"))[0])).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+    assert!(peak.trim().parse::<u64>().unwrap() < 100 << 10, "{status}");
+}
+
+#[test]
+fn a_job_is_charged_for_its_socket_buffers_wherever_it_keeps_them() {
+    let scene = Scene::new();
+    let hoards = ["open", "orphaned", "in_flight"].map(|place| format!("hoard_socket_buffers {place}"));
+    for hoard in hoards.iter().map(String::as_str).chain(["hoard_tcp_buffers"]) {
+        let hoarder = scene.attack("--mem 64M --cache 16M", hoard).finish();
+        assert!(hoarder.refusal().contains("ask for more with --mem"), "{hoard}: {hoarder:?}");
+    }
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_is_charged_for_the_monitors_records_of_its_open_files() {
+    is_stopped_before_it_can_keep("hoard_listings");
+}
+
+#[test]
+fn a_job_may_have_only_half_of_the_ports() {
+    network::enter_with_ports(50_000..=51_999);
+    let scene = Scene::new();
+    assert!(scene.attack("", "hoard_ports 50000-51499").finish().refusal().contains("more than 1000 ports"));
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_may_have_only_a_quarter_of_the_processes() {
+    let rack = with_attacks(Rack::up(""));
+    let pid_max = rack.dir().join("pid_max");
+    fs::write(&pid_max, "800").unwrap();
+    let small_machine = format!("mount --bind {} /proc/sys/kernel/pid_max &&", pid_max.display());
+    restart_compute_node(&rack, Command::new("unshare").args(["--mount", "sh", "-c"]), &small_machine);
+    let scene = Scene::on(rack);
+    // The kernel counts a user's processes on the whole machine, so this is no other test's user.
+    let hoarder = scene.rack.account(61_077);
+    let job = hoarder.cli("run --mem 1G -- /rack/hostile hoard_processes 300");
+    assert!(job.refusal().contains("more than 200 processes"), "{job:?}");
+    assert_eq!(hoarder.cli("run -- grep -c Max.processes..*400..*400 /proc/self/limits").succeeded(), "1\n");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_reaches_memory_nodes_when_every_port_is_taken() {
+    network::enter_with_ports(50_000..=51_999);
+    let rack = with_attacks(Rack::up(""));
+    let mut command = rack.account(ALICE).command("run --mem 256M --cache 16M -- /usr/bin/python3 -c");
+    let mut job = start(command.arg(format!("print('started', flush=True); input()\n{BYSTANDER}")));
+    assert_eq!(job.read_line(), "started");
+    // Several jobs could do this together.
+    let mut hog = start(Command::new(rack.dir().join("hostile")).args(["hoard_ports", "50000-50399"]));
+    assert_eq!(hog.read_line(), "hoarding");
+    fs::write("/proc/sys/net/ipv4/ip_local_port_range", "50000 50399").unwrap();
+    job.write_line("\n");
+    assert_eq!(job.finish().succeeded(), "ready\nTrue\n");
+    assert!(hog.is_running());
+}
+
+#[test]
+fn a_job_that_keeps_a_folder_locked_is_killed_once_another_waits_for_it() {
+    let mut scene = Scene::new();
+    scene.end_bystander();
+    scene.rack.shell("", "mkdir -m 777 /rack/common");
+    let mut holder = scene.attack("-c 1 --mem 2G --cache 16M", "stall_a_listing");
+    assert_eq!(holder.read_line(), "ready");
+    scene.rack.stranger(ALICE).shell("touch /rack/common/file").succeeded();
+    assert!(holder.finish().refusal().contains("while another job waited"));
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_job_that_keeps_a_folder_locked_is_killed_in_the_end_whoever_waits() {
+    let rack = with_attacks(Rack::up(""));
+    rack.reconfigure(|config| config.grace_seconds = 1);
+    restart_compute_node(&rack, Command::new("sh").arg("-c"), "");
+    rack.shell("", "mkdir -m 777 /rack/common");
+    let holder = rack.account(MALLORY).cli("run --mem 2G --cache 16M -- /rack/hostile stall_a_listing");
+    assert!(holder.refusal().contains("with a file or folder locked"), "{holder:?}");
+}
+
+#[test]
+fn the_monitor_has_the_highest_priority_and_passes_it_to_no_job() {
+    let rack = Rack::up("");
+    let monitor = rack.pid("compute-0");
+    let niceness = format!("cut -d ' ' -f 19 /proc/{monitor}/task/*/stat | sort -u");
+    assert_eq!(finish(Command::new("sh").args(["-c", &niceness])).succeeded(), "-20\n");
+    let group = fs::read_to_string(format!("/proc/{monitor}/autogroup"));
+    assert!(group.as_ref().map_or(true, |group| group.ends_with("nice -20\n")), "{group:?}");
+    assert_eq!(rack.shell("", "nice; ! grep -s 'nice -' /proc/self/autogroup"), "0\n");
+}
+
+#[test]
+fn a_monitor_that_is_late_becomes_real_time_and_passes_that_to_no_job() {
+    if !sk_compute::may_raise_priority() {
+        return;
+    }
+    let rack = Rack::up("");
+    let monitor = rack.pid("compute-0");
+    rack.shell("", "true");
+    let policy = format!("cut -d ' ' -f 41 /proc/{monitor}/task/{monitor}/stat");
+    let is_real_time = || finish(Command::new("sh").args(["-c", &policy])).succeeded() == "2\n";
+    let is_worker = |thread: &u32| procfs::name_of(*thread).starts_with("tokio");
+    let threads = fs::read_dir(format!("/proc/{monitor}/task")).unwrap().flatten();
+    let workers = threads.filter_map(|thread| thread.file_name().to_str()?.parse().ok()).filter(is_worker);
+    let workers: Vec<u32> = workers.collect();
+
+    sk_sys::scheduling::set_real_time(procfs::zygote(monitor).unwrap() as i32, true).unwrap();
+    for _ in 0..2 {
+        assert_eq!(rack.shell("", "cut -d ' ' -f 41 /proc/self/stat"), "0\n");
+    }
+    // The monitor dies with this thread.
+    let hold_up = || {
+        let stop = |worker: &u32| sk_sys::ptrace::Tracee::seize(*worker as i32)?.interrupt();
+        workers.iter().for_each(|worker| _ = stop(worker));
+        wait_until("the monitor is real-time", is_real_time);
+    };
+    std::thread::scope(|scope| scope.spawn(hold_up).join().unwrap());
+}
+
+#[test]
+#[ignore = "it starves everything else on one of the machine's CPUs"]
+fn a_job_with_thousands_of_busy_sessions_on_its_nodes_only_cpu_starves_no_monitor() {
+    let rack = with_attacks(Rack::up("--node-cache 8G --node-memory 8G"));
+    let mut cpus = sk_sys::cpus::allowed().unwrap();
+    let only = cpus.pop().unwrap().to_string();
+    restart_compute_node(&rack, Command::new("taskset").args(["-c", &only, "sh", "-c"]), "");
+    sk_sys::cpus::confine_to(cpus).unwrap();
+    let mut hog = start(
+        &mut rack
+            .account(MALLORY)
+            .command("run --mem 8G --cache 7G -- /rack/hostile spin_in_many_sessions 7500"),
+    );
+    assert_eq!(hog.read_line(), "ready");
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    assert_eq!(rack.node("compute-0").state, "up");
+    rack.cli("cancel 1").succeeded();
+    assert!(hog.finish().refusal().contains("cancel"));
+    assert_eq!(rack.log("compute-0").matches("this node was fenced").count(), 0);
+}
+
+#[test]
 fn a_job_has_semaphores_and_queues_in_proportion_to_its_memory() {
     let rack = with_attacks(Rack::up(""));
     rack.account(MALLORY).cli("run --mem 64M -- /rack/hostile run_out_of_semaphores_and_queues").succeeded();
@@ -289,5 +477,21 @@ fn a_users_connections_to_the_rack_leave_the_monitor_its_descriptors() {
     let held = fs::read_dir(format!("/proc/{}/fd", scene.rack.pid("compute-0"))).unwrap().count();
     assert!(held < 512, "the monitor has {held} descriptors");
     drop(hog);
+    scene.assert_unharmed();
+}
+
+/// Linux also locks the page of a cached listing that it copies from, and the monitor must drop such pages.
+#[test]
+fn a_job_that_keeps_a_listings_page_locked_is_killed_once_its_node_waits_for_it() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = ByteSize(48 * MIB));
+    let mut scene = Scene::on(with_attacks(rack));
+    scene.end_bystander();
+    scene.rack.shell("", "mkdir -m 777 /rack/common; head -c 64M /dev/urandom > /rack/large");
+    scene.rack.shell("", "for _ in 1 2 3 4 5; do ls /rack/common; done");
+    let mut holder = scene.attack("-c 1 --mem 2G --cache 16M", "stall_a_listing");
+    assert_eq!(holder.read_line(), "ready");
+    finish(&mut scene.rack.stranger(ALICE).command("run --cache 16M -- cksum /rack/large")).succeeded();
+    assert!(holder.finish().refusal().contains("while its node waited"));
     scene.assert_unharmed();
 }

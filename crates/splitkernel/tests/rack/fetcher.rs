@@ -15,7 +15,7 @@ use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
 use sk_protocol::memory::{READ_SESSIONS, ReadGrant};
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 use sk_testkit::stand_in::{Pages, StandIn};
-use sk_testkit::{Fuzzer, PATIENCE, Rack, network, wait_until};
+use sk_testkit::{Fuzzer, Rack, TIMEOUT, network, wait_until};
 
 const PAGES: usize = 2048;
 
@@ -210,9 +210,9 @@ fn a_datagram_is_answered_once_and_only_at_its_readers_address_and_not_after_a_f
             .unwrap();
     }
     assert!(!is_answered(&victim, &first, briefly));
-    assert!(is_answered(&reader, &first, PATIENCE));
+    assert!(is_answered(&reader, &first, TIMEOUT));
     assert!(!is_answered(&reader, &first, briefly));
-    assert!(is_answered(&reader, &request(), PATIENCE));
+    assert!(is_answered(&reader, &request(), TIMEOUT));
     let _successor = compute.runtime.block_on(compute.membership.rejoin()).unwrap();
     wait_until("the fenced node's memory is reclaimed", || rack.used_bytes("memory") == 0);
     assert!(!is_answered(&reader, &request(), briefly));

@@ -11,8 +11,8 @@ use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
 use sk_protocol::manager::{self, ManagerRpc};
 use sk_protocol::memory::{self, MemoryRpc};
 use sk_protocol::storage::{ChunksRpc, NamesRpc};
-use sk_testkit::{Fuzzer, PATIENCE, Rack};
-use sk_transport::{MetricsRpc, Payload, Peer, Rpc, Service};
+use sk_testkit::{Fuzzer, Rack, TIMEOUT};
+use sk_transport::{MetricsRpc, Packet, Payload, Peer, Rpc, Service};
 
 /// A request that is held or ignored has still been delivered.
 const BRIEFLY: Duration = Duration::from_millis(200);
@@ -21,7 +21,7 @@ pub fn services_of(role: Role) -> Vec<Service> {
     let consensus = Service::new("consensus");
     let mut services = match role {
         Role::Manager => vec![Service::of::<ManagerRpc>(), manager::HEARTBEATS, consensus],
-        Role::Compute => vec![Service::of::<ComputeRpc>(), ATTACH_SERVICE],
+        Role::Compute => vec![Service::of::<ComputeRpc>(), ATTACH_SERVICE, compute::REATTACH_SERVICE],
         Role::Memory => {
             vec![
                 Service::of::<MemoryRpc>(),
@@ -72,7 +72,7 @@ fn strangers_who_send_noise_or_nothing_shut_nobody_out() {
         let mut silent: Vec<_> = (0..1500).map(|_| TcpStream::connect(&address).unwrap()).collect();
         assert_eq!(rack.shell("-w compute-0", "echo served"), "served\n");
         for socket in &mut silent {
-            socket.set_read_timeout(Some(PATIENCE)).unwrap();
+            socket.set_read_timeout(Some(TIMEOUT)).unwrap();
             assert_eq!(socket.read(&mut [0]).unwrap(), 0, "a silent connection is closed in the end");
         }
     });
@@ -88,7 +88,7 @@ fn noise_and_huge_lengths_after_the_handshake_only_close_that_link() {
             for (&name, node) in config.nodes.iter().filter(|(name, _)| name.index == 0) {
                 for service in services_of(name.role) {
                     for bytes in [vec![0xFF; 4096], fuzzer.noise(4096), fuzzer.noise(5)] {
-                        let link = endpoint.connect_blocking(name, &node.address, service, PATIENCE).unwrap();
+                        let link = endpoint.connect_blocking(name, &node.address, service, TIMEOUT).unwrap();
                         let mut link = link.into_sync().unwrap();
                         let _ = link.write_all(&bytes);
                         let _ = link.socket().shutdown(Shutdown::Write);
@@ -119,7 +119,7 @@ fn senseless_requests_from_a_user_take_nothing_down() {
                 let link = endpoint.connect(compute, address, ATTACH_SERVICE).await.unwrap();
                 let mut link = link.into_async().unwrap();
                 let _ = link.send(&fuzzer.value::<Attach>()).await;
-                let _ = link.send(&fuzzer.value::<ToJob>()).await;
+                let _ = link.send(&fuzzer.value::<Packet<ToJob>>()).await;
             }
             let manager = sk_membership::ManagerClient::new(&endpoint, &config);
             let active = manager::JobFilter { active_only: true, ..Default::default() };
@@ -140,7 +140,7 @@ fn a_log_is_empty_at_any_offset_beyond_its_end() {
         let node = user.endpoint().client::<ComputeRpc>(compute, &rack.config().nodes[&compute].address);
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             for (offset, rest) in [(0, "words\n"), (1 << 63, ""), (u64::MAX - 1, ""), (u64::MAX, "")] {
-                let answer = node.call(compute::Request::ReadLog { attempt, offset }, PATIENCE).await;
+                let answer = node.call(compute::Request::ReadLog { attempt, offset }, TIMEOUT).await;
                 assert_eq!(answer, Ok(Ok(compute::Response::Log(rest.into()))), "at {offset}");
             }
         });
@@ -162,8 +162,7 @@ fn a_user_who_asks_much_and_reads_nothing_ties_up_bounded_memory() {
         let leader = rack.leader();
         let (name, service) = (leader.parse().unwrap(), Service::of::<ManagerRpc>());
         let hoard = (0..40).filter_map(|_| {
-            let link =
-                user.endpoint().connect_blocking(name, &config.nodes[&name].address, service, PATIENCE);
+            let link = user.endpoint().connect_blocking(name, &config.nodes[&name].address, service, TIMEOUT);
             let mut link = link.ok()?.into_sync().unwrap();
             link.write_all(&frame.repeat(20)).ok()?;
             link.read_exact(&mut [0]).ok().map(|()| link)
@@ -213,6 +212,6 @@ fn no_damaged_message_makes_its_decoder_panic() {
     fuzz_service::<NamesRpc>(fuzzer);
     fuzz_service::<ChunksRpc>(fuzzer);
     fuzz_decoder::<(manager::Heartbeat, sk_protocol::view::RackView)>(fuzzer);
-    fuzz_decoder::<(Attach, ToJob, FromJob)>(fuzzer);
+    fuzz_decoder::<(Attach, Packet<ToJob>, Packet<FromJob>)>(fuzzer);
     fuzz_decoder::<(memory::Hello, memory::Downstream, memory::Upstream)>(fuzzer);
 }

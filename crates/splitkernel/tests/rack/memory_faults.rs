@@ -4,6 +4,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 
+use sk_protocol::page::{REGION_PAGES, SpaceId};
+use sk_protocol::size::{ByteSize, KIB};
+use sk_testkit::stand_in::{Pages, StandIn};
 use sk_testkit::{Rack, Running, procfs, wait_until};
 
 /// Never rests: it overwrites, discards, moves and forks, and checks every block before it changes it.
@@ -114,6 +117,29 @@ fn a_job_that_writes_forks_and_unmaps_outlives_every_memory_node_in_turn() {
     assert_right(&mut job);
     job.finish().succeeded();
     wait_until("the memory is reclaimed", || rack.used_bytes("memory") == 0);
+}
+
+#[test]
+fn a_job_that_starts_during_a_repair_outlives_the_next_loss() {
+    let rack = Rack::up("--compute 2 --memory 3");
+    rack.reconfigure(|config| config.repair_rate = ByteSize(4 * KIB));
+    rack.kill("compute-1");
+    rack.wait_for_state("compute-1", "down");
+    // Pages in every group, which take an hour to copy.
+    let compute = StandIn::join(rack.dir(), "compute-1");
+    let older = compute.open_job(u64::MAX, u64::MAX);
+    Pages::new((0..8192).map(|region| region * REGION_PAGES as u64), 1).write(&older, SpaceId(1));
+    older.flush().unwrap();
+
+    rack.kill("memory-0");
+    rack.wait_for_state("memory-0", "down");
+    let mut job = rack.spawn("--mem 256M --cache 24M -w compute-0", &["python3", "-c", KEEPER]);
+    assert_eq!(job.read_line(), "right");
+    assert!(detail(&rack, "memory-2", "repair_bytes_left") > 0);
+    rack.kill("memory-1");
+    assert_right(&mut job);
+    assert_right(&mut job);
+    job.finish().succeeded();
 }
 
 #[test]

@@ -8,7 +8,7 @@ use sk_memory_client::{JobPages, MemoryLost, Urgency};
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::stand_in::{Pages, StandIn};
-use sk_testkit::{PATIENCE, Rack, finish, wait_until};
+use sk_testkit::{Rack, TIMEOUT, finish, wait_until};
 
 const SPACE: SpaceId = SpaceId(1);
 const PLENTY: u64 = 1 << 40;
@@ -32,7 +32,7 @@ fn mebibyte(index: u64, generation: u64, compresses: bool) -> Arc<Pages> {
 
 fn write(job: &JobPages, all: &[Arc<Pages>]) -> Result<(), MemoryLost> {
     let outcomes: Vec<_> = all.iter().map(|pages| pages.write(job, SPACE)).collect();
-    outcomes.iter().try_for_each(|outcome| outcome.recv_timeout(PATIENCE).expect("a write never hangs"))
+    outcomes.iter().try_for_each(|outcome| outcome.recv_timeout(TIMEOUT).expect("a write never hangs"))
 }
 
 #[track_caller]
@@ -103,6 +103,19 @@ fn pages_in_every_form_outlive_each_node_in_turn_within_its_capacity() {
 }
 
 #[test]
+fn a_full_node_stays_within_its_capacity_when_a_job_scatters_single_pages() {
+    let rack = Rack::up("--memory 2 --node-memory 96M --node-spill 384M");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, PLENTY);
+    let dense: Vec<_> = (0..96).map(|index| mebibyte(index, 1, false)).collect();
+    let one_a_region = |index: u64| Pages::new((index * 256..(index + 1) * 256).map(|at| at * 512 + 99), 1);
+    let all = [dense, (2..258).map(one_a_region).collect()].concat();
+    write(&job, &all).unwrap();
+    assert_right(&compute, &job, &Vec::from_iter(all.into_iter().step_by(16)));
+    ["memory-0", "memory-1"].into_iter().for_each(|node| assert_within_capacity(&rack, node));
+}
+
+#[test]
 fn repair_that_lacks_room_says_so_and_ends_when_room_appears() {
     let rack = Rack::up("--memory 4 --node-memory 128M --node-spill 0");
     let compute = stand_in(&rack);
@@ -122,7 +135,7 @@ fn repair_that_lacks_room_says_so_and_ends_when_room_appears() {
     let more: Vec<_> = (admitted..admitted + 24).map(|index| mebibyte(index, 1, false)).collect();
     let waiting: Vec<_> = more.iter().map(|pages| pages.write(&job, SPACE)).collect();
     ["memory-0", "memory-1"].into_iter().for_each(|node| rack.start(node));
-    waiting.iter().for_each(|outcome| outcome.recv_timeout(PATIENCE).unwrap().unwrap());
+    waiting.iter().for_each(|outcome| outcome.recv_timeout(TIMEOUT).unwrap().unwrap());
     rack.wait_until_replicated();
     lose(&rack, "memory-2");
     assert_right(&compute, &job, &[all, more].concat());

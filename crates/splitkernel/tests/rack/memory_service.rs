@@ -14,7 +14,7 @@ use sk_protocol::memory::{
 use sk_protocol::page::{PAGE_BYTES, PageNumber, SpaceId};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::stand_in::{Pages, StandIn};
-use sk_testkit::{PATIENCE, Rack, wait_until};
+use sk_testkit::{Rack, TIMEOUT, wait_until};
 use zerocopy::IntoBytes;
 
 const PARENT: SpaceId = SpaceId(1);
@@ -74,11 +74,11 @@ fn a_compute_node_reaches_only_its_own_jobs_and_only_until_it_is_fenced() {
         Query::Pull { job: key, pages: pages.versions.clone() },
         Query::Peek { job: key, space: PARENT, region: 0 },
     ] {
-        assert!(intruder.runtime.block_on(async { client.call(query, PATIENCE).await }).unwrap().is_err());
+        assert!(intruder.runtime.block_on(async { client.call(query, TIMEOUT).await }).unwrap().is_err());
     }
 
     let fetch_as_owner = || {
-        let mut link = owner.endpoint.connect_blocking(node, address, DEMAND_READS, PATIENCE)?.into_sync()?;
+        let mut link = owner.endpoint.connect_blocking(node, address, DEMAND_READS, TIMEOUT)?.into_sync()?;
         let (request, entry) = (ReadRequest::new(attempt, 1), ReadEntry::from(pages.versions[0]));
         link.write_all(
             &[&key.owner.incarnation.0.to_le_bytes(), request.as_bytes(), entry.as_bytes()].concat(),
@@ -104,7 +104,7 @@ fn an_answer_that_nobody_reads_keeps_no_frames_of_a_job_that_has_ended() {
     // As a reader does that gives up on a slow node, and has nothing more to read.
     let node = NodeName::new(Role::Memory, 0);
     let link =
-        compute.endpoint.connect_blocking(node, &rack.config().nodes[&node].address, DEMAND_READS, PATIENCE);
+        compute.endpoint.connect_blocking(node, &rack.config().nodes[&node].address, DEMAND_READS, TIMEOUT);
     let mut link = link.unwrap().into_sync().unwrap();
     let entries: Vec<_> = pages.versions.iter().map(|&page| ReadEntry::from(page)).collect();
     let request = ReadRequest::new(AttemptId { job: JobId(1), attempt: 0 }, entries.len());
@@ -132,7 +132,7 @@ fn without_the_manager_reads_outlive_a_memory_node_and_writes_wait_for_a_second_
     let written = new.write(&job, PARENT);
     assert_eq!(written.recv_timeout(Duration::from_secs(1)), Err(RecvTimeoutError::Timeout));
     managers.into_iter().for_each(|node| rack.resume(node));
-    written.recv_timeout(PATIENCE).unwrap().unwrap();
+    written.recv_timeout(TIMEOUT).unwrap().unwrap();
     new.read_back(&mut reader, &job).unwrap();
 }
 
@@ -158,19 +158,19 @@ fn lent_pages_that_were_reused_while_a_node_was_frozen_do_not_end_their_job() {
     let job = compute.open_job(1, PLENTY);
     // One in each of many regions, so that every node heads some chain.
     let regions = |version| (0..32).map(move |region| Pages::new(region * 512..region * 512 + 8, version));
-    regions(1).for_each(|pages| pages.write(&job, PARENT).recv_timeout(PATIENCE).unwrap().unwrap());
+    regions(1).for_each(|pages| pages.write(&job, PARENT).recv_timeout(TIMEOUT).unwrap().unwrap());
 
     rack.freeze("memory-0");
     let mut lent: Vec<_> = regions(2).collect();
     let written: Vec<_> = lent.iter().flat_map(|pages| [(); 2].map(|()| pages.write(&job, PARENT))).collect();
-    written.iter().for_each(|outcome| outcome.recv_timeout(PATIENCE).unwrap().unwrap());
+    written.iter().for_each(|outcome| outcome.recv_timeout(TIMEOUT).unwrap().unwrap());
     let mut free: Vec<_> = lent.iter_mut().filter_map(Arc::get_mut).collect();
     assert!(!free.is_empty());
     free.iter_mut().for_each(|pages| pages.contents.fill(0));
     rack.resume("memory-0");
 
     rack.wait_for_state("memory-0", "up");
-    regions(3).for_each(|pages| pages.write(&job, PARENT).recv_timeout(PATIENCE).unwrap().unwrap());
+    regions(3).for_each(|pages| pages.write(&job, PARENT).recv_timeout(TIMEOUT).unwrap().unwrap());
 }
 
 #[test]
@@ -182,7 +182,7 @@ fn a_page_that_goes_bad_before_it_is_stored_ends_only_its_own_job() {
     Arc::get_mut(&mut bad).unwrap().contents[50 * PAGE_BYTES] ^= 1;
     let (refused, good) = (bad.write(&unlucky, PARENT), Pages::new(0..100, 2));
     good.write(&other, PARENT);
-    assert!(matches!(refused.recv_timeout(PATIENCE).unwrap(), Err(MemoryLost::Damaged { .. })));
+    assert!(matches!(refused.recv_timeout(TIMEOUT).unwrap(), Err(MemoryLost::Damaged { .. })));
     wait_until_holding(&rack, &other, 100);
     good.read_back(&mut compute.client.reader(Urgency::Demand), &other).unwrap();
 }
@@ -260,7 +260,7 @@ fn a_link_that_follows_a_forgotten_one_is_welcome_at_the_first_try() {
     let witness: Arc<dyn LinkOwner> = Arc::new(Witness(witness));
     let runtime = compute.runtime.handle().clone();
     let dialer = Dialer::new(compute.endpoint, compute.membership, runtime, Arc::downgrade(&witness));
-    let next_event = || events.recv_timeout(PATIENCE).unwrap();
+    let next_event = || events.recv_timeout(TIMEOUT).unwrap();
 
     for _ in 0..3 {
         dialer.queue(peer, Parcel::of(&Downstream::Ping));

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use sk_protocol::ids::{NodeName, Role};
-use sk_testkit::{PATIENCE, Rack, Running, binary, finish, procfs, start, wait_until};
+use sk_testkit::{Rack, Running, TIMEOUT, binary, finish, procfs, start, wait_until};
 use sk_transport::{MetricsRpc, Peer};
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -90,7 +90,7 @@ async fn another_protocol_or_disk_format_is_refused_clearly() {
     let rack = Rack::up("");
     let node = NodeName::new(Role::Storage, 0);
     let future = rack.endpoint(&Peer::Admin).speaking_version(999);
-    let refusal = future.client::<MetricsRpc>(node, rack.node("storage-0").address).call((), PATIENCE).await;
+    let refusal = future.client::<MetricsRpc>(node, rack.node("storage-0").address).call((), TIMEOUT).await;
     assert!(refusal.unwrap_err().to_string().contains("install the same release"));
     wait_until("the node logs it too", || rack.log("storage-0").contains("protocol version 999"));
     assert!(
@@ -98,9 +98,9 @@ async fn another_protocol_or_disk_format_is_refused_clearly() {
     );
 
     rack.kill("storage-0");
-    let mut label = rack.disk("storage-0").join("storage-0.format-4");
+    let mut label = rack.disk("storage-0").join("storage-0.format-5");
     for (name, complaint) in
-        [("storage-0.format-1", "has format 1"), ("storage-1.format-4", "belongs to storage-1")]
+        [("storage-0.format-1", "has format 1"), ("storage-1.format-5", "belongs to storage-1")]
     {
         fs::rename(&label, label.with_file_name(name)).unwrap();
         label.set_file_name(name);
@@ -145,7 +145,7 @@ fn a_mount_tells_systemd_once_it_is_there_and_is_gone_once_it_is_stopped() {
     fs::write(rack.files().join("file"), "").unwrap();
     let (folder, socket) = (rack.dir().join("second"), rack.dir().join("notify"));
     let systemd = UnixDatagram::bind(&socket).unwrap();
-    systemd.set_read_timeout(Some(sk_testkit::PATIENCE)).unwrap();
+    systemd.set_read_timeout(Some(sk_testkit::TIMEOUT)).unwrap();
     let mount = sk_testkit::start(rack.command("mount").arg(&folder).env("NOTIFY_SOCKET", socket));
     let mut news = [0; 7];
     systemd.recv(&mut news).unwrap();
@@ -186,4 +186,25 @@ fn the_debian_package_holds_a_working_binary_units_and_completions() {
     let mut bash = Command::new("bash");
     bash.args(["-ec", check, REPOSITORY]).env("SPLITKERNEL_BINARY", binary()).current_dir(&folder);
     assert_eq!(finish(&mut bash).succeeded(), format!("splitkernel {}\ndrain\n", env!("CARGO_PKG_VERSION")));
+}
+
+#[test]
+fn the_debian_package_has_a_manual_page_for_every_command_with_every_option() {
+    let folder = tempfile::tempdir().unwrap();
+    let check = r#"
+        dpkg-deb --extract "$("$0/scripts/package" .)" root
+        export MANPATH=$PWD/root/usr/share/man PATH=$PWD/root/usr/bin:$PATH MANWIDTH=1000 LC_ALL=C.UTF-8
+        man splitkernel > index
+        for command in $(splitkernel --help | sed -n '/^Commands:/,/^$/s/^  \([a-z]\+\) .*/\1/p' | grep -vx help); do
+            grep -q "splitkernel-$command(1)" index || echo "the index lacks $command"
+            man --warnings "splitkernel-$command" 2>&1 > page
+            for option in $(splitkernel "$command" --help | grep -o -- '--[a-z][a-z-]*'); do
+                grep -q -- "$option" page || echo "$command lacks $option"
+            done
+        done
+        test -s page
+        man splitkernel-run | grep -o -m 1 'Run a command on the rack'"#;
+    let mut bash = Command::new("bash");
+    bash.args(["-ec", check, REPOSITORY]).env("SPLITKERNEL_BINARY", binary()).current_dir(&folder);
+    assert_eq!(finish(&mut bash).succeeded(), "Run a command on the rack\n");
 }

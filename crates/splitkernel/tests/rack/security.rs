@@ -7,13 +7,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sk_membership::ManagerClient;
-use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, FromJob};
+use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, REATTACH_SERVICE, Reattach};
 use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources, User};
 use sk_protocol::manager::JobFilter;
 use sk_protocol::size::ByteSize;
-use sk_testkit::{Fuzzer, PATIENCE, Rack, finish, network, start};
-use sk_transport::{CallError, Credential, Endpoint, Peer};
+use sk_testkit::{Fuzzer, Rack, TIMEOUT, finish, network, start};
+use sk_transport::{AsyncLink, CallError, Credential, Endpoint, Peer};
+use tokio::io::AsyncReadExt;
 
 use crate::garbage::services_of;
 
@@ -92,11 +93,16 @@ async fn a_users_credential_opens_no_port_to_pages_files_or_consensus() {
             let admitted = mallory.connect(name, &node.address, service).await.is_ok();
             assert_eq!(
                 admitted,
-                ["manager", "compute", "attach"].contains(&service.name),
+                ["manager", "compute", "attach", "reattach"].contains(&service.name),
                 "{name} {service:?}"
             );
         }
     }
+}
+
+async fn is_closed_without_a_word(link: AsyncLink) -> bool {
+    let (mut reader, _writer) = link.split();
+    !matches!(reader.read(&mut [0]).await, Ok(1..))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -127,8 +133,27 @@ async fn a_user_cannot_pass_for_another_by_speaking_the_protocol() {
     let link = mallory.connect(COMPUTE, &config.nodes[&COMPUTE].address, ATTACH_SERVICE).await.unwrap();
     let mut link = link.into_async().unwrap();
     link.send(&attach).await.unwrap();
-    while let Ok(Some(FromJob::Alive | FromJob::Stream(..))) = link.receive().await {}
+    assert!(is_closed_without_a_word(link).await, "the node talks to her");
     assert!(!rack.files().join("stolen").exists());
+
+    // Nor can she take over the streams of a job that is attached already.
+    admin.cancel(roots.attempt.job).await.unwrap();
+    let mut echo = rack.spawn("", &["sh", "-c", "echo $SLURM_JOB_ID; cat"]);
+    let attempt = AttemptId { job: JobId(echo.read_line().trim().parse().unwrap()), attempt: 0 };
+    let link = mallory.connect(COMPUTE, &config.nodes[&COMPUTE].address, REATTACH_SERVICE).await.unwrap();
+    let mut link = link.into_async().unwrap();
+    link.send(&Reattach { attempt, number: 9 }).await.unwrap();
+    assert!(is_closed_without_a_word(link).await, "the node talks to her");
+    echo.write_line("still mine");
+    assert_eq!(echo.finish().succeeded(), "still mine\n");
+    // It was not her words that were wrong.
+    let mut other = rack.spawn("", &["sh", "-c", "echo $SLURM_JOB_ID; cat"]);
+    let attempt = AttemptId { job: JobId(other.read_line().trim().parse().unwrap()), attempt: 0 };
+    let as_admin = rack.endpoint(&Peer::Admin);
+    let link = as_admin.connect(COMPUTE, &config.nodes[&COMPUTE].address, REATTACH_SERVICE).await.unwrap();
+    let mut link = link.into_async().unwrap();
+    link.send(&Reattach { attempt, number: 9 }).await.unwrap();
+    assert!(!is_closed_without_a_word(link).await, "the node talks to nobody");
 
     let memory_node = rack.endpoint(&Peer::Node(NodeName::new(Role::Memory, 0)));
     let memory_node = ManagerClient::new(&memory_node, &config);
@@ -206,9 +231,9 @@ async fn a_user_cannot_reach_anothers_jobs_logs_or_files() {
     let compute = mallory.endpoint().client::<ComputeRpc>(COMPUTE, &rack.config().nodes[&COMPUTE].address);
     let attempt = AttemptId { job: JobId(id.parse().unwrap()), attempt: 0 };
     for request in [compute::Request::ReadLog { attempt, offset: 0 }, compute::Request::Flush(attempt.job)] {
-        assert!(compute.call(request, PATIENCE).await.unwrap().is_err());
+        assert!(compute.call(request, TIMEOUT).await.unwrap().is_err());
     }
-    let live = compute.call(compute::Request::LiveJobs, PATIENCE).await.unwrap();
+    let live = compute.call(compute::Request::LiveJobs, TIMEOUT).await.unwrap();
     assert_eq!(live, Ok(compute::Response::LiveJobs(Vec::new())));
 
     let theft =
@@ -284,7 +309,7 @@ fn pages_and_files_are_encrypted_unless_the_network_is_declared_trusted() {
         let admin = rack.endpoint(&Peer::Admin);
         for (&name, node) in &rack.config().nodes {
             for service in services_of(name.role) {
-                let link = admin.connect_blocking(name, &node.address, service, PATIENCE).unwrap();
+                let link = admin.connect_blocking(name, &node.address, service, TIMEOUT).unwrap();
                 assert_eq!(link.is_encrypted(), encrypted || !service.bulk, "{name} {service:?}");
             }
         }

@@ -7,7 +7,7 @@ use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::User;
 use sk_protocol::storage::*;
 use sk_storage_client::{LeaseUser, Loss, Session, StorageClient, StoredChunk};
-use sk_testkit::{PATIENCE, Rack, wait_until};
+use sk_testkit::{Rack, TIMEOUT, wait_until};
 use sk_transport::{Authority, Endpoint, Peer};
 
 use crate::storage::{names_leader, storage_rack, wait_until_stored};
@@ -91,6 +91,13 @@ async fn a_read_does_not_wait_for_a_silent_copy_of_a_chunk_that_was_overwritten(
     // Half of what the silent node is given to answer.
     let read = tokio::time::timeout(Duration::from_secs(5), session.read(&old, 0..CHUNK_BYTES));
     assert_eq!(read.await, Ok(Err(FileError::ChunkGone)));
+    // Nor for half a second each, which adds up when they take turns under a lock.
+    let reads = async {
+        for _ in 0..20 {
+            assert_eq!(session.read(&old, 0..CHUNK_BYTES).await, Err(FileError::ChunkGone));
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(5), reads).await.unwrap();
 }
 
 async fn make_scratch(session: &Session, job: u64) -> InodeId {
@@ -246,7 +253,7 @@ async fn a_mount_that_dies_loses_its_locks_after_the_grace_time() {
             waiting.await_lock(inode, LOCK).await.unwrap();
         }
     };
-    tokio::time::timeout(PATIENCE, take_lock).await.unwrap();
+    tokio::time::timeout(TIMEOUT, take_lock).await.unwrap();
 }
 
 /// The manager may still hear a node that is cut off from storage, and then no fence comes.
@@ -259,7 +266,7 @@ async fn a_silent_nodes_lease_holds_writers_up_until_its_session_is_ended_for_th
     let holder = Session::open(&compute, SessionHolder::Node(COMPUTE)).await.unwrap();
     lease_files(&holder).await;
     holder.abort();
-    tokio::time::timeout(PATIENCE, create(&visitor(&rack).await, InodeId::FILES)).await.unwrap();
+    tokio::time::timeout(TIMEOUT, create(&visitor(&rack).await, InodeId::FILES)).await.unwrap();
     let late_question = compute.ask(NamesRequest::Query(holder.id(), Query::Space)).await;
     assert_eq!(late_question, Err(FileError::SessionEnded));
 }
@@ -293,19 +300,19 @@ async fn each_role_may_ask_only_for_what_it_needs_and_users_for_nothing() {
     commit(&session, file, stored).await.unwrap();
     let get = ChunkRequest::Get { chunk, blocks: 0..1 };
     let lookup = NamesRequest::Query(session.id(), Query::Attributes(file));
-    let patience = Duration::from_secs(30);
+    let timeout = Duration::from_secs(30);
 
     let user = client(&rack, Peer::User(User { uid: 1000, gid: 1000, groups: Vec::new() }));
-    assert!(user.ask_disk(Disk(0), get.clone(), patience).await.is_err());
+    assert!(user.ask_disk(Disk(0), get.clone(), timeout).await.is_err());
     assert_eq!(user.ask_once(Disk(0), NamesCall { request: lookup.clone(), relay: true }).await, None);
 
     let memory = client(&rack, Peer::Node(NodeName::new(Role::Memory, 0)));
-    assert_eq!(memory.ask_disk(Disk(0), get, patience).await.unwrap_err(), ChunkError::Unauthorised);
+    assert_eq!(memory.ask_disk(Disk(0), get, timeout).await.unwrap_err(), ChunkError::Unauthorised);
     assert_eq!(memory.ask(lookup).await, Err(FileError::NotPermitted));
 
     let other = client(&rack, Peer::Node(NodeName::new(Role::Compute, 1)));
     let delete = ChunkRequest::Delete(vec![chunk]);
-    assert_eq!(other.ask_disk(Disk(0), delete, patience).await.unwrap_err(), ChunkError::Unauthorised);
+    assert_eq!(other.ask_disk(Disk(0), delete, timeout).await.unwrap_err(), ChunkError::Unauthorised);
     for request in [
         NamesRequest::Fence(COMPUTE),
         NamesRequest::OpenSession { holder: SessionHolder::Node(COMPUTE), token: 1 },

@@ -141,3 +141,12 @@ fn every_page_of_the_journal_and_of_the_internals_is_in_its_index() {
     }
     assert_none(&complaints);
 }
+
+/// Cargo holds our dependencies to the manifest's version, and clippy our use of the standard library.
+#[test]
+fn the_documents_ask_for_the_rust_that_the_manifest_does() {
+    let wanted = format!("Rust {} or later", env!("CARGO_PKG_RUST_VERSION"));
+    for document in ["CONTRIBUTING.md", "docs/operating.md"] {
+        assert!(read(document).contains(&wanted), "{document} does not ask for {wanted}");
+    }
+}

@@ -1,8 +1,9 @@
-//! The pager's modules can be read from the bottom up.
+//! Each crate's modules can be read from the bottom up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
-use crate::{assert_none, files_ending_in, read};
+use crate::{assert_none, crates, files_ending_in, read};
 
 /// From the crate's root, which is the empty one.
 type Path = Vec<String>;
@@ -41,6 +42,8 @@ fn paths_in(source: &str) -> Vec<String> {
     let trees = code
         .split(';')
         .filter_map(|statement| Some(format!(" {statement}").rsplit_once(" use ")?.1.to_owned()));
+    // The word is in messages too.
+    let trees = trees.filter(|tree| !tree.contains('"') && tree.contains("::"));
     let mut paths: Vec<_> = trees.flat_map(|tree| expand(&tree.replace(' ', ""))).collect();
     let words = code.split(|it: char| !it.is_alphanumeric() && !matches!(it, '_' | ':'));
     paths.extend(
@@ -49,12 +52,12 @@ fn paths_in(source: &str) -> Vec<String> {
     paths
 }
 
-fn imports_of(name: &str) -> Imports {
+fn imports_of(folder: &std::path::Path) -> Imports {
     let mut imports = Imports::new();
     for file in files_ending_in("rs").into_iter().filter(|file| !file.ends_with("tests.rs")) {
-        let Ok(inner) = file.strip_prefix(format!("crates/{name}/src")) else { continue };
+        let Ok(inner) = file.strip_prefix(folder.join("src")) else { continue };
         let mut module: Path = inner.with_extension("").iter().map(|it| it.display().to_string()).collect();
-        module.retain(|part| part != "mod" && part != "lib");
+        module.retain(|part| part != "mod" && part != "lib" && part != "main");
         let paths = paths_in(&read(&file)).iter().map(|path| absolute(&module, path)).collect();
         imports.insert(module, paths);
     }
@@ -93,11 +96,13 @@ fn in_circles(imports: &Imports) -> Vec<String> {
 }
 
 #[test]
-fn no_modules_of_the_pager_import_each_other_in_a_circle() {
-    for name in ["cache", "pager"] {
-        let circles = in_circles(&imports_of(name));
-        assert_none(&Vec::from_iter(circles.iter().map(|module| format!("{name}::{module} is in a circle"))));
-    }
+fn no_modules_import_each_other_in_a_circle() {
+    let circles_in = |(name, folder): (String, PathBuf)| {
+        in_circles(&imports_of(&folder))
+            .into_iter()
+            .map(move |module| format!("{name}::{module} is in a circle"))
+    };
+    assert_none(&Vec::from_iter(crates().into_iter().flat_map(circles_in)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use crate::{all_paths, assert_none, files_ending_in, read, root};
+use crate::{assert_none, crates, files_ending_in, read, root};
 
 const MONITORS: [&str; 4] = ["compute", "memory", "storage", "manager"];
 const FILE_LINES_MAX: usize = 600;
@@ -23,7 +23,7 @@ fn layers() -> BTreeMap<String, usize> {
 }
 
 fn manifest_of(name: &str) -> toml::Table {
-    read(format!("crates/{name}/Cargo.toml")).parse().unwrap()
+    read(crates()[name].join("Cargo.toml")).parse().unwrap()
 }
 
 fn crates_used_by(name: &str) -> Vec<String> {
@@ -34,9 +34,17 @@ fn crates_used_by(name: &str) -> Vec<String> {
 
 #[test]
 fn the_architecture_lists_every_crate() {
-    let folders = all_paths().into_iter().filter(|path| path.parent() == Some(Path::new("crates")));
-    let names: Vec<_> = folders.map(|path| path.file_name().unwrap().display().to_string()).collect();
-    assert_eq!(names, Vec::from_iter(layers().into_keys()));
+    assert_eq!(Vec::from_iter(crates().into_keys()), Vec::from_iter(layers().into_keys()));
+}
+
+#[test]
+fn every_crate_is_in_the_folder_that_the_architecture_shows() {
+    let text = read("ARCHITECTURE.md");
+    for (name, folder) in crates() {
+        let start = format!("  {}/ ", folder.iter().nth(1).unwrap().display());
+        let line = text.lines().find(|line| line.starts_with(&start)).unwrap_or_default();
+        assert!(line.split([' ', ',', '/']).any(|word| word == name), "{} is not shown", folder.display());
+    }
 }
 
 #[test]
@@ -53,8 +61,8 @@ fn no_crate_uses_one_from_a_layer_above_its_own() {
 #[test]
 fn monitors_have_one_shape_and_never_import_each_other() {
     for monitor in MONITORS {
-        let source = root().join("crates").join(monitor).join("src");
-        for module in ["monitor", "service", "status"] {
+        let source = root().join(&crates()[monitor]).join("src");
+        for module in ["start", "service", "status"] {
             let exists = source.join(module).is_dir() || source.join(format!("{module}.rs")).is_file();
             assert!(exists, "{monitor} has no {module}");
         }
@@ -72,7 +80,7 @@ fn unsafe_code_is_only_in_sys() {
     }
     let mut files = files_ending_in("rs");
     files.retain(|file| file != Path::new(file!()) && read(file).contains("(unsafe_code"));
-    assert_eq!(files, [Path::new("crates/sys/src/lib.rs")]);
+    assert_eq!(files, [crates()["sys"].join("src/lib.rs")]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod documents;
 mod imports;
 mod layout;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -22,6 +23,14 @@ fn all_paths() -> Vec<PathBuf> {
 
 fn files_ending_in(extension: &str) -> Vec<PathBuf> {
     all_paths().into_iter().filter(|path| path.extension().is_some_and(|found| found == extension)).collect()
+}
+
+/// Each crate's folder, by its name.
+fn crates() -> BTreeMap<String, PathBuf> {
+    let manifests =
+        all_paths().into_iter().filter(|path| path.starts_with("crates") && path.ends_with("Cargo.toml"));
+    let folders = manifests.map(|manifest| manifest.parent().unwrap().to_owned());
+    folders.map(|folder| (folder.file_name().unwrap().display().to_string(), folder)).collect()
 }
 
 fn read(path: impl AsRef<Path>) -> String {

@@ -46,7 +46,7 @@ fn hexadecimal(text: &str) -> Result<u64, std::num::ParseIntError> {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = Queue::connect(rack)?.impatient();
+    let queue = Queue::connect(rack)?.with_timeout();
     ensure!(
         *queue.endpoint.identity() == Peer::Admin,
         "memory nodes answer only the rack's administrator; `splitkernel jobs` shows what your jobs use"

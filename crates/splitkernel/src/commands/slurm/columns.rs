@@ -26,6 +26,15 @@ pub struct Column<Row: 'static> {
     pub after: String,
 }
 
+pub const fn field<Row>(
+    letter: char,
+    names: &'static [&'static str],
+    title: &'static str,
+    value: fn(&Row) -> String,
+) -> Field<Row> {
+    Field { letter, names, title, value }
+}
+
 impl<Row> Column<Row> {
     /// `layout` is such as `.10`, and may have more text after it.
     fn new(field: &'static Field<Row>, layout: &str) -> Self {

@@ -4,7 +4,7 @@ use chrono::{DateTime, Local};
 use sk_protocol::job::{DEFAULT_PARTITION, Exit, Hold, JobInfo, JobState, Tasks, Timestamp};
 use sk_protocol::size::ByteSize;
 
-use super::columns::Field;
+use super::columns::{Field, field};
 use crate::job::summary;
 use crate::job::syntax::JobName;
 use crate::users;
@@ -27,15 +27,6 @@ pub struct Row {
     pub id: String,
     /// `sacct` writes `00:01:05` and nothing, where `squeue` writes `1:05` and `(null)`.
     pub is_for_accounting: bool,
-}
-
-const fn field(
-    letter: char,
-    names: &'static [&'static str],
-    title: &'static str,
-    value: fn(&Row) -> String,
-) -> Field<Row> {
-    Field { letter, names, title, value }
 }
 
 pub const FIELDS: &[Field<Row>] = &[

@@ -1,9 +1,7 @@
 //! Slurm's commands. The binary is also each of them when it is called by that name.
 
 mod columns;
-pub mod environment;
 mod fields;
-mod ignored;
 mod sacct;
 mod scancel;
 mod scontrol;
@@ -15,8 +13,6 @@ mod srun;
 use std::process::ExitCode;
 
 use anyhow::Result;
-pub use environment::StreamOptions;
-pub use ignored::Ignored;
 
 use super::submit;
 use crate::rack::Rack;

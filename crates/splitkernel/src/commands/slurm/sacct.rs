@@ -95,7 +95,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     jobs.iter_mut().for_each(|id| *id = id.trim_end_matches(".batch").into());
     let only_steps = jobs.extract_if(.., |id| id.contains('.')).count() > 0 && jobs.is_empty();
     let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only: false };
-    let mut jobs = selection.find(&Queue::connect(rack)?.impatient()).await?.jobs;
+    let mut jobs = selection.find(&Queue::connect(rack)?.with_timeout()).await?.jobs;
     jobs.retain(|job| {
         let is_too_old = job.ended.zip(since).is_some_and(|(ended, since)| ended < since);
         !only_steps && !is_too_old && arguments.endtime.is_none_or(|until| job.submitted <= until)

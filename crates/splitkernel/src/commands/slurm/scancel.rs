@@ -72,7 +72,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let (takes_whole_arrays, jobs) =
         (arguments.signal.is_none() && !is_filtered && !arguments.me, ids.clone());
     let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only: true };
-    let queue = Queue::connect(rack)?.impatient();
+    let queue = Queue::connect(rack)?.with_timeout();
     let mut found = selection.and_me(arguments.me).find(&queue).await?;
     let recipients = match (arguments.full, arguments.batch) {
         (true, _) => Recipients::All,

@@ -43,7 +43,7 @@ impl Command {
             Self::Requeue { job } => {
                 // A job that requeues itself gets `SIGTERM`, perhaps before we hear that all went well.
                 let _survived = rack.is_seen_from_a_job().then(Interruptions::catch).transpose()?;
-                let queue = Queue::connect(rack)?.impatient();
+                let queue = Queue::connect(rack)?.with_timeout();
                 // The first task has its array's id, and to a script that id is its own.
                 let own = std::env::var("SLURM_JOB_ID").is_ok_and(|id| id == job.to_string());
                 for task in queue.find(job).await?.iter().filter(|task| !own || task.attempt.job == job.id) {
@@ -56,7 +56,7 @@ impl Command {
                 Ok(())
             }
             Self::Show(Show::Job { job }) => {
-                Queue::connect(rack)?.impatient().find(job).await?.into_iter().try_for_each(show)
+                Queue::connect(rack)?.with_timeout().find(job).await?.into_iter().try_for_each(show)
             }
             Self::Show(Show::Hostnames { nodes }) => nodes.0.iter().try_for_each(output::print),
         }

@@ -8,7 +8,7 @@ use sk_protocol::ids::Role;
 use sk_protocol::job::DEFAULT_PARTITION;
 use sk_protocol::manager::{NodeInfo, NodeState};
 
-use super::columns::{self, Field};
+use super::columns::{self, Field, field};
 use crate::job::syntax::NodeList;
 use crate::rack::{Rack, observer};
 
@@ -61,15 +61,6 @@ struct Row {
     /// Memory is the rack's, so a job on any node may have all of it.
     memory_bytes: u64,
     free_bytes: u64,
-}
-
-const fn field(
-    letter: char,
-    names: &'static [&'static str],
-    title: &'static str,
-    value: fn(&Row) -> String,
-) -> Field<Row> {
-    Field { letter, names, title, value }
 }
 
 const FIELDS: &[Field<Row>] = &[

@@ -77,7 +77,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     };
     let (active_only, named) = (states.is_empty(), jobs.len());
     let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only };
-    let mut found = selection.and_me(arguments.me).find(&Queue::connect(rack)?.impatient()).await?;
+    let mut found = selection.and_me(arguments.me).find(&Queue::connect(rack)?.with_timeout()).await?;
     ensure!(named != 1 || found.unknown.is_empty(), "Invalid job id specified");
 
     found.jobs.sort_by_key(|job| job.state != JobState::Pending);

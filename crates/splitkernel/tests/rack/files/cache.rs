@@ -77,3 +77,59 @@ fn a_jobs_report_counts_its_waits_for_files() {
     let [waited, wall] = ["file_wait_seconds", "wall_seconds"].map(|name| report[name].as_f64().unwrap());
     assert!(0.5 < waited && waited < wall - 1.0, "{waited} of {wall} s");
 }
+
+#[test]
+fn a_write_is_read_back_although_its_pages_were_dropped_and_read_meanwhile() {
+    Rack::up("").spawn("-c 2", &["python3", "-c", include_str!("overwrite.py")]).finish().succeeded();
+}
+
+/// With the storage nodes frozen and the buffers full, a write waits for as long as we like with its page unlocked.
+#[test]
+fn a_write_that_waits_for_a_buffer_is_read_back_although_its_page_was_dropped_and_read_meanwhile() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = ByteSize(48 * MIB));
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("import fcntl, threading; threads = []");
+    job.run("start = lambda *call: (threads.append(t := threading.Thread(None, call[0], None, call[1:])), t.start(), t.join(0.15))");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    let writes = [("whole", 0, 4096, "0"), ("part", 10, 20, "0"), ("append", 100, 20, "O_APPEND")];
+    for (name, offset, length, flags) in writes {
+        job.run(&format!("f = open('{name}', O_CREAT | O_RDWR | {flags}); write(f, b'a' * 100); fsync(f)"));
+        job.run("large = open('large', O_CREAT | O_WRONLY); fcntl.lockf(f, fcntl.LOCK_EX)");
+        // The read that is to race must not have to ask for the layout.
+        job.run("posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED); pread(f, 1, 0)");
+        storage.iter().for_each(|node| rack.freeze(node));
+        job.run(&format!(
+            "start(write, large, bytes(16 << 20)); start(pwrite, f, b'b' * {length}, {offset})"
+        ));
+        // Giving up a lock has the kernel drop the file's pages.
+        job.run("start(fcntl.lockf, f, fcntl.LOCK_UN); start(posix_fadvise, f, 0, 1, POSIX_FADV_WILLNEED)");
+        storage.iter().for_each(|node| rack.resume(node));
+        job.run("[thread.join() for thread in threads]");
+        assert_eq!(job.ask(&format!("set(pread(f, {length}, {offset}).decode())")), "{'b'}", "{name}");
+    }
+}
+
+/// The kernel then keeps the page locked for the write, so it cannot be dropped before the write is answered.
+#[test]
+fn a_partial_write_to_a_page_that_was_read_again_and_has_left_since_returns() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f = open('file', O_CREAT | O_RDWR); write(f, b'abcd' * 1024); lseek(f, 0, SEEK_DATA)");
+    job.run("pread(f, 1, 0); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)");
+    assert_eq!(job.ask("pwrite(f, b'X', 1); pread(f, 4, 0)"), "b'aXcd'");
+}
+
+#[test]
+fn a_write_waits_for_a_starved_reader_that_has_its_stale_page_locked() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = ByteSize(48 * MIB));
+    let mut job = rack.spawn("-c 2", &["python3", "-u", "-c", include_str!("starved_reader.py")]);
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    assert_eq!(job.read_line(), "freeze");
+    storage.iter().for_each(|node| rack.freeze(node));
+    job.write_line("go on");
+    assert_eq!(job.read_line(), "resume");
+    storage.iter().for_each(|node| rack.resume(node));
+    job.finish().succeeded();
+}

@@ -10,6 +10,7 @@ use sk_testkit::{Rack, procfs, wait_until};
 use sk_transport::Peer;
 
 use super::Puppet;
+use super::kernel_cache::cache_names;
 use crate::storage_sessions::{client, endpoint};
 
 #[test]
@@ -141,6 +142,22 @@ async fn a_fenced_node_that_has_not_heard_opens_no_folder_after_its_term() {
         let ended = job.0.finish_without_closing_input();
         assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""), "{folder}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fenced_node_that_has_not_heard_opens_no_name_that_its_kernel_still_has() {
+    let (rack, mut fenced, mut other) = Puppet::pair();
+    other.run("Path('file').write_text('old')");
+    fenced.run("Path('file').read_text()");
+    cache_names(&mut fenced, "['file']");
+    let id = incarnation(&rack, NodeName::new(Role::Compute, 0)).await;
+    rack.freeze("compute-0");
+    client(&rack, Peer::Node(NodeName::new(Role::Manager, 0))).fence(id).await;
+    fenced.begin("Path('file').read_text()");
+    other.run("Path('new').write_text('new'); rename('new', 'file')");
+    rack.resume("compute-0");
+    let ended = fenced.0.finish_without_closing_input();
+    assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""));
 }
 
 /// The kernel sends no `open` for these, and has the names in its cache.

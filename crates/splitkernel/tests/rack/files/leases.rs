@@ -1,8 +1,11 @@
 //! A node that answers from its leases gives the answers that the storage monitors would.
 
-use sk_testkit::{Rack, wait_until};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 
-use super::{Puppet, names_requests};
+use sk_testkit::{CuttableLink, Rack, network, wait_until};
+
+use super::{Puppet, names_detail, names_requests};
 
 /// Has the puppet repeat an expression until it gives its answers by itself.
 fn earn_leases(rack: &Rack, puppet: &mut Puppet, expression: &str) {
@@ -130,4 +133,67 @@ fn a_lease_outlives_the_leader_and_ends_with_its_holders_fence() {
     earn_leases(&rack, &mut holder, "path.exists('newer')");
     rack.freeze("compute-0");
     writer.run("mkdir('newer')");
+}
+
+#[test]
+fn a_holder_whose_machine_is_out_of_reach_is_not_waited_for_until_its_fence() {
+    let lost_port = Arc::new(AtomicU16::new(0));
+    let port = lost_port.clone();
+    network::enter_faulty(u16::MAX, move |packet| {
+        usize::from(u16::from_be_bytes([packet[22], packet[23]]) != port.load(Ordering::Relaxed))
+    });
+    let rack = Rack::up("--compute 2");
+    // The fence comes 2.5 s after the suspicion, and the session should end with the latter.
+    rack.reconfigure(|config| config.silence_ms = 4000);
+    let (mut holder, mut writer) = (Puppet::on(&rack, "compute-0"), Puppet::on(&rack, "compute-1"));
+    earn_leases(&rack, &mut holder, "path.exists('new')");
+    let address = rack.node("compute-0").address;
+
+    rack.freeze("compute-0");
+    lost_port.store(address.rsplit(':').next().unwrap().parse().unwrap(), Ordering::Relaxed);
+    writer.run("mkdir('new')");
+    let logs = ["storage-0", "storage-1", "storage-2"].map(|node| rack.log(node)).concat();
+    assert!(logs.contains("ending the session of compute-0"), "{logs}");
+}
+
+#[test]
+fn a_node_that_reaches_one_storage_node_still_writes_but_gives_its_leases_back_unasked() {
+    let rack = Rack::up("--compute 2");
+    let links = ["storage-0", "storage-1"].map(|node| {
+        let link = CuttableLink::new(&rack, "compute-0", node);
+        rack.wait_until_replicated();
+        link
+    });
+    let mut holder = Puppet::on(&rack, "compute-0");
+    holder.run("mkdir('held')");
+    earn_leases(&rack, &mut holder, "path.exists('held/new')");
+    assert!(names_detail(&rack, "leased_inodes") > 0);
+
+    links.iter().for_each(CuttableLink::cut);
+    wait_until("it has no lease", || {
+        assert_eq!(holder.ask("path.exists('held/new')"), "False");
+        holder.run("f = open('file', O_CREAT | O_WRONLY); write(f, b'x' * 200_000); fsync(f); close(f)");
+        names_detail(&rack, "leased_inodes") == 0
+    });
+}
+
+#[test]
+fn a_slow_node_can_open_a_file_that_keeps_being_replaced() {
+    let rack = Rack::up("--compute 2");
+    let links = ["storage-0", "storage-1", "storage-2"].map(|node| {
+        let link = CuttableLink::new(&rack, "compute-0", node);
+        rack.wait_until_replicated();
+        link
+    });
+    let (mut reader, mut writer) = (Puppet::on(&rack, "compute-0"), Puppet::on_login_machine());
+    writer.run(&format!("chdir('{}'); Path('file').write_text('new')", rack.files().display()));
+    let replace = "(Path('next').write_text('new'), rename('next', 'file'), __import__('time').sleep(0.05))";
+    writer.begin(&format!("len([{replace} for _ in iter(lambda: path.exists('stop'), True)]) > 0"));
+
+    links.iter().for_each(|link| link.delay(120));
+    for _ in 0..4 {
+        assert_eq!(reader.ask("Path('file').read_text()"), "'new'");
+    }
+    std::fs::write(rack.files().join("stop"), "").unwrap();
+    assert_eq!(writer.outcome(), "True");
 }

@@ -3,6 +3,7 @@
 mod cache;
 mod delegations;
 mod faults;
+mod kernel_cache;
 mod leases;
 mod locks;
 mod scratch;

@@ -53,6 +53,24 @@ fn writers_to_different_bytes_of_a_page_never_undo_each_other() {
 }
 
 #[test]
+fn a_read_that_meets_another_nodes_write_tears_no_word() {
+    let (_rack, mut writer, mut reader) = Puppet::pair();
+    for first in 1..9 {
+        // Each byte becomes an extent, so the layout that comes with an open ends among them.
+        writer.run(&format!(
+            "Path('words{first}').write_bytes(b'.' * 256); f = open('words{first}', O_RDWR); fsync(f)"
+        ));
+        writer.run(&format!(
+            "m = mmap.mmap(f, 0); [m.__setitem__(i, 97) for i in range({first}, 256, 2)]; m.close(); fsync(f)"
+        ));
+        reader.run(&format!("f = open('words{first}', O_RDONLY)"));
+        writer.run("pwrite(f, b'z' * 64, 32); fsync(f)");
+        reader.run("data = pread(f, 256, 0); words = [data[i:i + 8] for i in range(0, 256, 8)]");
+        assert_eq!(reader.ask("[word for word in words if word.count(b'z') % 8]"), "[]");
+    }
+}
+
+#[test]
 fn appends_from_two_nodes_are_all_kept_whole_and_in_order() {
     let (rack, mut first, mut second) = Puppet::pair();
     for (puppet, name) in [(&mut first, 'a'), (&mut second, 'b')] {

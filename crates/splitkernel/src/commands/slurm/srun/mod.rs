@@ -6,8 +6,6 @@
 
 mod cpus;
 mod step;
-mod streams;
-mod tasks;
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -19,8 +17,9 @@ use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::job::{Program, Tasks};
 
 use self::step::{Step, ThisJob};
-use super::{Ignored, StreamOptions, environment};
 use crate::commands::run;
+use crate::job::environment::{self, StreamOptions};
+use crate::job::ignored::Ignored;
 use crate::job::paths::{self, Paths};
 use crate::job::{JobOptions, Queue, TaskOptions};
 use crate::rack::Rack;

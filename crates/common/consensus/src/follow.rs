@@ -1,0 +1,118 @@
+//! Turns Raft's metrics into a [`GroupStatus`].
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Raft, RaftMetrics, ServerState};
+
+use crate::machine::{Driver, StateMachine};
+use crate::replica::Replica;
+use crate::status::GroupStatus;
+use crate::{LogId, MemberId, Types};
+
+const TICK: Duration = Duration::from_millis(40);
+/// A member or a quorum that has been silent this long is reported as missing.
+const SILENCE: Duration = Duration::from_millis(1000);
+/// Until then a missing member may simply be starting, and an override would be bad advice.
+const ORDINARY_RESTART: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 15 });
+
+impl<S: StateMachine> Replica<S> {
+    pub fn report_missing(&self, missing: &BTreeSet<MemberId>) {
+        let names: Vec<_> = missing.iter().map(|member| self.name_of(*member).to_string()).collect();
+        let mut waiting = format!(
+            "{} has restarted and cannot tell whether its disk is current until {} answers",
+            self.name_of(self.me),
+            names.join(" and "),
+        );
+        if self.started.elapsed() > ORDINARY_RESTART {
+            waiting += &format!(
+                "; start it, or if it is gone for good, run `splitkernel recover --without {}`, which may lose the \
+                 latest changes",
+                names.join(",")
+            );
+        }
+        self.publish(GroupStatus { waiting: Some(waiting), ..GroupStatus::default() });
+    }
+
+    /// Looks after a running Raft, until it fails.
+    pub async fn follow(
+        &self,
+        raft: &Raft<Types, Driver<S>>,
+        newest_log: Option<LogId>,
+    ) -> anyhow::Result<()> {
+        let metrics = raft.metrics();
+        let mut may_stand = false;
+        let mut applied_lately = [None; (SILENCE.as_millis() / TICK.as_millis()) as usize];
+        loop {
+            let metrics = metrics.borrow_watched().clone();
+            metrics.running_state.clone()?;
+            if !may_stand && self.log.last() >= newest_log {
+                may_stand = true;
+                *self.owed_log.lock() = None;
+                raft.runtime_config().elect(true);
+            }
+            if self.machine.snapshot_is_due() {
+                raft.trigger().snapshot().await?;
+            }
+            applied_lately.rotate_left(1);
+            let due = std::mem::replace(applied_lately.last_mut().expect("not empty"), metrics.last_applied);
+            self.publish(self.describe(&metrics, newest_log, due));
+            tokio::time::sleep(TICK).await;
+        }
+    }
+
+    /// A voter lags if it lacks `due`, which was applied a while ago.
+    fn describe(
+        &self,
+        metrics: &RaftMetrics<Types>,
+        newest_log: Option<LogId>,
+        due: Option<LogId>,
+    ) -> GroupStatus {
+        let recent = |time: Option<&openraft::type_config::alias::SerdeInstantOf<Types>>| {
+            time.is_some_and(|time| openraft::Instant::elapsed(&**time) < SILENCE)
+        };
+        let voters: Vec<_> = metrics.membership_config.voter_ids().collect();
+        let applied_this_term =
+            metrics.last_applied.is_some_and(|last| last.leader_id == metrics.vote.leader_id);
+        let is_leader = metrics.state == ServerState::Leader
+            && applied_this_term
+            && (voters == [self.me] || recent(metrics.last_quorum_acked.as_ref()));
+        let leader = metrics.current_leader.filter(|leader| {
+            if *leader == self.me { is_leader } else { recent(metrics.last_leader_contact.as_ref()) }
+        });
+        let is_current = |voter: &MemberId| {
+            let heard = metrics.heartbeat.as_ref().and_then(|heard| heard.get(voter)?.as_ref());
+            let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(voter)?);
+            *voter == self.me || (recent(heard) && matched.is_some() && matched >= due)
+        };
+        let lagging = voters.iter().filter(|voter| is_leader && !is_current(voter));
+        let waiting = (leader.is_none() && voters.contains(&self.me)).then(|| {
+            format!(
+                "the {} nodes have no leader; most of their {} replicas must be up",
+                self.role,
+                voters.len()
+            )
+        });
+        GroupStatus {
+            leader: leader.map(|leader| self.name_of(leader)),
+            term: metrics.current_term,
+            is_leader,
+            caught_up: self.status.borrow().caught_up
+                || (applied_this_term && metrics.last_applied >= newest_log),
+            voters: voters.iter().map(|voter| self.name_of(*voter)).collect(),
+            lagging: lagging.map(|voter| self.name_of(*voter)).collect(),
+            slow: self.succession.lock().slow_peers(self.started.elapsed()).collect(),
+            waiting,
+        }
+    }
+
+    fn publish(&self, status: GroupStatus) {
+        self.status.send_if_modified(|current| {
+            if status.leader != current.leader {
+                tracing::info!(leader = ?status.leader, term = status.term, "the group's leader changed");
+            }
+            std::mem::replace(current, status.clone()) != status
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! The handle through which a monitor uses its group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::impls::leader_id_adv::LeaderId;
+use openraft::{BasicNode, ChangeMembers, Raft, ReadPolicy};
+use sk_protocol::ids::NodeName;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::machine::{Driver, StateMachine};
+use crate::replica::Replica;
+use crate::status::GroupStatus;
+use crate::{Encoded, MemberId, Types};
+
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum GroupError {
+    /// Nothing was done. Ask the leader, if one is known.
+    #[error("this replica does not lead")]
+    NotLeader(Option<NodeName>),
+    /// The command may yet be applied, so send it again only if that does no harm.
+    #[error("the group did not confirm in time")]
+    Uncertain,
+}
+
+/// This node's replica of a state machine that the nodes of its role keep together.
+pub struct Group<S: StateMachine>(pub(crate) Arc<Replica<S>>);
+
+impl<S: StateMachine> Clone for Group<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S: StateMachine> Group<S> {
+    /// Returns once the command is durable on a quorum, and applied here. Concurrent commands share a sync.
+    pub async fn propose(&self, command: &S::Command) -> Result<S::Reply, GroupError> {
+        let write = self.as_leader()?.client_write(Encoded::of(command));
+        Ok(self.while_leading(COMMIT_TIMEOUT, write).await?.data.decode())
+    }
+
+    /// Sees every command that any leader confirmed before the call. It costs a round trip, and no sync.
+    pub async fn read<T>(&self, read: impl FnOnce(&S) -> T) -> Result<T, GroupError> {
+        let confirmation = self.as_leader()?.ensure_linearizable(ReadPolicy::ReadIndex);
+        match self.while_leading(COMMIT_TIMEOUT, confirmation).await {
+            Ok(_) => Ok(self.read_local(read)),
+            Err(_) => Err(GroupError::NotLeader(self.status().leader)),
+        }
+    }
+
+    /// Sees only committed commands, but perhaps not the latest.
+    pub fn read_local<T>(&self, read: impl FnOnce(&S) -> T) -> T {
+        read(&self.0.machine.applied.read().state)
+    }
+
+    /// Like [`Self::read_local`], if the last command applied is from this replica's own lead in that term. No later
+    /// leader has then seen an earlier state.
+    pub fn read_own_term<T>(&self, term: u64, read: impl FnOnce(&S) -> T) -> Option<T> {
+        let applied = self.0.machine.applied.read();
+        (applied.last?.leader_id == LeaderId { term, node_id: self.0.me }).then(|| read(&applied.state))
+    }
+
+    pub fn status(&self) -> GroupStatus {
+        self.0.status.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<GroupStatus> {
+        self.0.status.subscribe()
+    }
+
+    /// Says how badly this replica would serve the group's clients. A leader hands over to one with less.
+    pub fn set_handicap(&self, handicap: u32) {
+        self.0.succession.lock().set_handicap(handicap);
+    }
+
+    /// Changes whenever commands have been applied here.
+    pub fn applied(&self) -> watch::Receiver<u64> {
+        self.0.machine.progress.subscribe()
+    }
+
+    /// Makes these nodes, with their addresses, the voters. New ones are caught up first. Safe to repeat.
+    pub async fn set_voters(&self, voters: BTreeMap<NodeName, String>) -> Result<(), GroupError> {
+        let raft = self.as_leader()?;
+        let current = self.status().voters;
+        for (name, address) in voters.iter().filter(|(name, _)| !current.contains(name)) {
+            let learning = raft.add_learner(name.index.into(), BasicNode::new(address), true);
+            self.while_leading(CATCH_UP_TIMEOUT, learning).await?;
+        }
+        let voters: BTreeSet<MemberId> = voters.keys().map(|name| name.index.into()).collect();
+        // Learners that an earlier call gave up on go too.
+        let abandoned = raft.learner_ids().filter(|learner| !voters.contains(learner)).collect();
+        let changes = vec![ChangeMembers::RemoveNodes(abandoned), ChangeMembers::ReplaceAllVoters(voters)];
+        let change = timeout(COMMIT_TIMEOUT, raft.change_membership(ChangeMembers::Batch(changes), false));
+        change.await.ok().and_then(Result::ok).map(drop).ok_or(GroupError::Uncertain)
+    }
+
+    fn as_leader(&self) -> Result<&Raft<Types, Driver<S>>, GroupError> {
+        let status = self.0.status.borrow();
+        self.0.raft.get().filter(|_| status.is_leader).ok_or(GroupError::NotLeader(status.leader))
+    }
+
+    async fn while_leading<T, E>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, GroupError> {
+        let mut status = self.watch();
+        tokio::select! {
+            biased;
+            result = timeout(limit, work) => result.ok().and_then(Result::ok).ok_or(GroupError::Uncertain),
+            _ = status.wait_for(|status| !status.is_leader) => Err(GroupError::Uncertain),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Puts a replica on the rack's transport.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{NodeName, Role};
+use sk_transport::{Client, Endpoint, NodeContext, Peer, Rpc};
+
+use crate::MemberId;
+use crate::disk::Folder;
+use crate::group::Group;
+use crate::machine::StateMachine;
+use crate::messages::{Request, Response};
+use crate::network::{Connection, Network};
+use crate::replica::Replica;
+
+struct ConsensusRpc;
+
+impl Rpc for ConsensusRpc {
+    const SERVICE: &'static str = "consensus";
+    type Request = Request;
+    type Response = Response;
+}
+
+struct Sockets {
+    endpoint: Endpoint,
+    config: Arc<RackConfig>,
+    role: Role,
+}
+
+impl Network for Sockets {
+    /// The rack's file wins over the log, so that a member can move to another address.
+    fn connect(&self, member: MemberId, logged_address: &str) -> Box<dyn Connection> {
+        let name = NodeName::new(self.role, member as u16);
+        let address = self.config.nodes.get(&name).map_or(logged_address, |node| &node.address);
+        Box::new(self.endpoint.client::<ConsensusRpc>(name, address))
+    }
+}
+
+impl Connection for Client<ConsensusRpc> {
+    fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, Option<Response>> {
+        Client::call(self, request, timeout).map(Result::ok).boxed()
+    }
+
+    fn report_trouble(&self) {
+        Client::report_trouble(self);
+    }
+
+    fn ping(&self) -> BoxFuture<'_, bool> {
+        sk_transport::ping(self.address()).boxed()
+    }
+}
+
+impl<S: StateMachine> Group<S> {
+    /// Starts this node's replica, and returns before it has caught up. If its disk fails, the process ends.
+    ///
+    /// Every node of the role must do this. When all of them prove empty, the first three found the group, and the
+    /// others are spares for [`Group::set_voters`].
+    pub async fn start(context: &NodeContext, folder: &Path, state: S) -> anyhow::Result<Self> {
+        let name = context.name;
+        let replica = Folder::open(folder).and_then(|disk| Replica::open(name, Arc::new(disk), state));
+        let replica = Arc::new(replica.with_context(|| format!("cannot use {}", folder.display()))?);
+
+        let served = replica.clone();
+        context.listener.serve::<ConsensusRpc, _>(move |peer, request| {
+            let replica = served.clone();
+            async move {
+                let allowed = match request {
+                    Request::ProceedWithout(_) => peer == Peer::Admin,
+                    _ => peer.node().is_some_and(|peer| peer.role == name.role),
+                };
+                if allowed { replica.handle(request).await } else { Response::Abstained }
+            }
+        });
+
+        let nodes = context.config.nodes_of(name.role);
+        let candidates = nodes.map(|(name, node)| (name.index.into(), node.address.clone())).collect();
+        let sockets =
+            Sockets { endpoint: context.endpoint.clone(), config: context.config.clone(), role: name.role };
+        let running = replica.clone();
+        tokio::spawn(async move {
+            if let Err(error) = running.run(Arc::new(sockets), candidates).await {
+                tracing::error!("{name} stops, because its replica cannot go on: {error:#}");
+                std::process::exit(1);
+            }
+        });
+        Ok(Self(replica))
+    }
+}
+
+/// The operator's override: tells restarted replicas not to wait for `missing`. Returns those that were waiting.
+pub async fn proceed_without(endpoint: &Endpoint, config: &RackConfig, missing: NodeName) -> Vec<NodeName> {
+    let others = config.nodes_of(missing.role).filter(|(name, _)| *name != missing);
+    let calls = others.map(|(name, node)| async move {
+        let client = endpoint.client::<ConsensusRpc>(name, &node.address);
+        let response =
+            client.call(Request::ProceedWithout(missing.index.into()), Duration::from_secs(3)).await;
+        matches!(response, Ok(Response::Done)).then_some(name)
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,44 @@
+use std::thread::sleep;
+use std::time::Duration;
+
+use super::cluster::{Cluster, wait_for};
+
+/// Also checks that the seat does not go back.
+fn wait_until_led_by_another(cluster: &Cluster, old: u64) -> u64 {
+    let new = wait_for("another leader", || Some(cluster.roles().0).filter(|&leader| leader != old));
+    wait_for("the old one to learn of it", || (!cluster.group(old).status().is_leader).then_some(()));
+    for number in 0..40 {
+        cluster.commit(number);
+        assert!(!cluster.group(old).status().is_leader);
+        sleep(Duration::from_millis(100));
+    }
+    new
+}
+
+#[test]
+fn a_slow_leader_hands_over() {
+    let cluster = Cluster::new(3);
+    let (slow, ..) = cluster.roles();
+    cluster.wires.lock().delays.insert(slow, Duration::from_millis(250));
+    wait_until_led_by_another(&cluster, slow);
+}
+
+#[test]
+fn a_leader_hands_over_to_the_replica_with_the_least_handicap() {
+    let cluster = Cluster::new(3);
+    let (deaf, hard_of_hearing, best) = cluster.roles();
+    cluster.group(hard_of_hearing).set_handicap(1);
+    cluster.group(deaf).set_handicap(2);
+    assert_eq!(wait_until_led_by_another(&cluster, deaf), best);
+}
+
+#[test]
+fn a_follower_that_the_leader_cannot_reach_hears_of_a_handover_from_the_successor() {
+    let cluster = Cluster::new(3);
+    let (leader, successor, unreached) = cluster.roles();
+    cluster.cut_one_way(leader, unreached);
+    cluster.group(unreached).set_handicap(2);
+    cluster.group(leader).set_handicap(1);
+    let (_, told) = wait_for("the news", || *cluster.group(unreached).0.last_handover.lock());
+    assert_eq!(told, successor);
+}

@@ -1,0 +1,134 @@
+//! What commands say to a compute node.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{AttemptId, JobId};
+use crate::job::{JobReport, Outcome, Program, Recipients};
+use crate::rpc::{Rpc, Service};
+
+/// Where a job finds the rack's configuration, and the socket through which its monitor speaks for it.
+pub const JOB_RACK_DIR: &str = "/run/splitkernel-job";
+pub const RELAY_SOCKET: &str = "relay.sock";
+/// Where a job finds its node's binary, as `splitkernel` and under each of Slurm's names.
+pub const JOB_COMMANDS_DIR: &str = "/run/splitkernel-bin";
+pub const SLURM_COMMANDS: [&str; 7] = ["sacct", "sbatch", "scancel", "scontrol", "sinfo", "squeue", "srun"];
+pub const SCRIPT_PATH: &str = "/run/splitkernel-job/script/slurm_script";
+
+/// The service of the link between `run` and its job. `run` sends an [`Attach`]. From then on the link is resumable,
+/// and it sends [`ToJob`]s and gets [`FromJob`]s. The job is cancelled when the link closes.
+pub const ATTACH_SERVICE: Service = Service::new("attach").open_to_users();
+/// For a link that takes the place of one that has gone silent. `run` begins it with a [`Reattach`].
+pub const REATTACH_SERVICE: Service = Service::new("reattach").open_to_users();
+pub const ALIVE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
+/// TCP's fifteen tries then last for the default grace time, after which the job of a `run` whose machine has vanished
+/// is cancelled. Kernels before 6.15 cannot do this, and take a quarter of an hour.
+pub const ATTACH_BACKOFF_MAX: std::time::Duration = std::time::Duration::from_millis(2300);
+
+/// The most bytes of one stream that may be sent and not yet consumed. Both ends can therefore always read
+/// the link, and a signal never waits behind a full pipe.
+pub const STREAM_WINDOW_BYTES: usize = 512 << 10;
+pub const STREAM_PIECE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attach {
+    pub attempt: AttemptId,
+    pub program: Program,
+    /// Both output streams lead to one place, so the job gets one pipe and their order is kept.
+    pub merge_output: bool,
+    /// The job gets a terminal of this size in place of pipes.
+    pub terminal: Option<WindowSize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reattach {
+    pub attempt: AttemptId,
+    /// Counts from 1, so that a link that was held up on its way cannot displace a later one.
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowSize {
+    pub rows: u16,
+    pub columns: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stream {
+    Input,
+    Output,
+    Error,
+}
+
+/// What the two ends of one standard stream tell each other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Flow {
+    Data(Bytes),
+    End,
+    /// From the receiver: this many more bytes have left its buffer.
+    Consumed(u32),
+    /// From the receiver: its reader is gone, so the writer should get `SIGPIPE`.
+    Broken,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToJob {
+    Stream(Stream, Flow),
+    Signal(i32),
+    Resize(WindowSize),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromJob {
+    Stream(Stream, Flow),
+    /// Sent every second, so that `run` can tell a quiet job from a cut link.
+    Alive,
+    /// The job is over and its files are published. Output may follow, until both streams have ended.
+    Ended(Outcome),
+}
+
+pub struct ComputeRpc;
+
+impl Rpc for ComputeRpc {
+    const SERVICE: &'static str = "compute";
+    const OPEN_TO_USERS: bool = true;
+    type Request = Request;
+    /// An error is a refusal, in plain words.
+    type Response = Result<Response, String>;
+}
+
+/// Users may ask only about their own jobs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Writes a running job's cached pages and layouts back to the memory nodes.
+    Flush(JobId),
+    /// Figures for the jobs that run on this node.
+    LiveJobs,
+    /// The next piece of a batch job's log. Logs are on storage nodes, so any compute node can answer.
+    ReadLog {
+        attempt: AttemptId,
+        offset: u64,
+    },
+    Signal {
+        attempt: AttemptId,
+        signal: i32,
+        recipients: Recipients,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Flushed(AttemptId),
+    LiveJobs(Vec<LiveJob>),
+    /// Empty at the end of the log, and if there is none yet.
+    Log(Bytes),
+    Signalled,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LiveJob {
+    pub attempt: AttemptId,
+    pub used_bytes: u64,
+    pub cached_bytes: u64,
+    pub report: JobReport,
+}

@@ -1,0 +1,69 @@
+//! The rack's one configuration file, `rack.toml`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeName, Role};
+use crate::size::{ByteSize, MIB};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RackConfig {
+    /// Links are always authenticated. On a trusted network, pages and files then travel in the clear.
+    pub trusted_network: bool,
+    /// A node that is silent for this long is suspected.
+    pub silence_ms: u64,
+    /// How long a job waits for copies that are out of reach but may be alive.
+    pub grace_seconds: u64,
+    /// How long a job that was cancelled or ran out of time has between `SIGTERM` and `SIGKILL`.
+    pub kill_wait_seconds: u64,
+    /// The most that a memory node copies from others each second, to repair or rebalance.
+    pub repair_rate: ByteSize,
+    /// The most that each memory node keeps on its disk. Without it, seven times the node's capacity, if half the
+    /// disk's free room allows.
+    pub spill: Option<ByteSize>,
+    /// Memory nodes that are short of DRAM compress pages.
+    pub compress: bool,
+    /// The most file data that a compute node caches, the kernel's copy included.
+    pub file_cache: ByteSize,
+    /// Rack folders that jobs also see at other paths: `"/data" = "datasets"`.
+    pub mounts: BTreeMap<PathBuf, PathBuf>,
+    pub nodes: BTreeMap<NodeName, NodeConfig>,
+}
+
+impl Default for RackConfig {
+    fn default() -> Self {
+        Self {
+            trusted_network: false,
+            silence_ms: 1000,
+            grace_seconds: 30,
+            kill_wait_seconds: 10,
+            repair_rate: ByteSize(768 * MIB),
+            spill: None,
+            compress: true,
+            file_cache: ByteSize(256 * MIB),
+            mounts: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+        }
+    }
+}
+
+impl RackConfig {
+    pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = (NodeName, &NodeConfig)> {
+        self.nodes.iter().filter(move |(name, _)| name.role == role).map(|(name, node)| (*name, node))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// `host:port`. A node has one port for all its traffic.
+    pub address: String,
+    pub data_dir: PathBuf,
+    /// A memory node's RAM, a compute node's page cache or a storage node's disk.
+    pub capacity: Option<ByteSize>,
+    /// The CPUs that the node may use, such as `0-3,8`.
+    pub cpus: Option<String>,
+}

@@ -1,0 +1,412 @@
+//! Jobs: what is asked for, what is granted, and how it went.
+
+use std::ffi::{OsStr, OsString};
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{AttemptId, JobId, NodeId, NodeName};
+use crate::miss_curve::{MissPoint, TOLERABLE_DELAY};
+use crate::size::ByteSize;
+use crate::typed_number;
+
+pub const OVER_ITS_TIME: &str = "it reached its time limit; ask for more with --time";
+
+typed_number! {
+    /// Milliseconds since 1970, by the clock of the manager that led at the time.
+    Timestamp(u64)
+}
+
+impl Timestamp {
+    pub fn now() -> Self {
+        Self(SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resources {
+    pub cpus: u32,
+    /// The reservation, and the RAM that the job sees.
+    pub memory: ByteSize,
+    /// Pins the most that the compute node holds. Without it the node decides.
+    pub cache: Option<ByteSize>,
+    pub node: Option<NodeName>,
+    pub excluded: Vec<NodeName>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    pub arguments: Vec<OsString>,
+    pub environment: Vec<(OsString, OsString)>,
+    pub directory: PathBuf,
+    /// If not, a job that cannot see the directory starts in `/tmp`.
+    pub directory_is_required: bool,
+    /// Where the caller has the rack's files. The job gets a link there, since scripts hold such paths.
+    pub files_alias: Option<PathBuf>,
+    pub umask: u32,
+    /// As under `nohup`. Bit 0 is signal 1.
+    pub ignored_signals: u64,
+    pub limits: Vec<(Limit, u64)>,
+}
+
+impl Program {
+    pub fn variable(&self, key: &str) -> Option<&OsStr> {
+        self.environment.iter().find(|(other, _)| other == key).map(|(_, value)| &**value)
+    }
+
+    /// With `None`, removes it.
+    pub fn set_variable(&mut self, key: &str, value: Option<impl Into<OsString>>) {
+        self.environment.retain(|(other, _)| other != key);
+        self.environment.extend(value.map(|value| (key.into(), value.into())));
+    }
+}
+
+/// The soft limits that a job takes over from its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    CoreSize,
+    CpuTime,
+    FileSize,
+    OpenFiles,
+    StackSize,
+}
+
+/// Everything that a submission asks for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub name: String,
+    /// Believed only from the administrator. A user's own credential overrides it.
+    pub user: User,
+    pub resources: Resources,
+    pub time_limit_seconds: Option<u64>,
+    pub warning: Option<Warning>,
+    pub dependency: Dependency,
+    /// Without this, the job is one task with all its CPUs.
+    pub tasks: Option<Tasks>,
+    pub labels: Labels,
+    /// The job from inside which this one was started. It lends its CPUs, since it is likely to wait.
+    pub parent: Option<JobId>,
+    /// An attached job has none: its `run` command gives the program to the compute node itself.
+    pub batch: Option<Batch>,
+}
+
+impl JobSpec {
+    /// An attached job that waits for nothing.
+    pub fn new(name: String, user: User, resources: Resources) -> Self {
+        let (time_limit_seconds, warning, dependency, tasks, labels, parent, batch) = Default::default();
+        Self { name, user, resources, time_limit_seconds, warning, dependency, tasks, labels, parent, batch }
+    }
+}
+
+/// A signal that tells a job that its time limit is near.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Warning {
+    pub signal: i32,
+    pub recipients: Recipients,
+    pub seconds_before: u64,
+}
+
+/// Which of a job's processes get a signal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recipients {
+    FirstProcess,
+    /// The tasks that `srun` has started. In a job that has none and is no script, its first process.
+    Steps,
+    All,
+}
+
+/// What must happen to other jobs before this one starts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dependency {
+    pub conditions: Vec<Condition>,
+    /// One of the conditions is enough.
+    pub any: bool,
+    /// The user's earlier jobs of the same name must have ended too.
+    pub singleton: bool,
+    /// Each task also waits for the success of the task with its index in this array.
+    pub corresponding: Option<JobId>,
+    /// A job that can never start is refused at submission, and not accepted and cancelled.
+    pub refuse_if_hopeless: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Condition {
+    pub job: JobId,
+    /// Otherwise an array's id stands for all its tasks.
+    pub task_only: bool,
+    pub must: Milestone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Milestone {
+    Start,
+    End,
+    Succeed,
+    Fail,
+}
+
+impl fmt::Display for Milestone {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Start => "start",
+            Self::End => "end",
+            Self::Succeed => "succeed",
+            Self::Fail => "fail",
+        })
+    }
+}
+
+/// What `srun` starts inside a job unless it is told otherwise. The job's own resources are the first node's share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tasks {
+    pub count: u32,
+    pub nodes: u32,
+    pub cpus_each: u32,
+}
+
+impl Tasks {
+    pub fn one(cpus_each: u32) -> Self {
+        Self { count: 1, nodes: 1, cpus_each }
+    }
+}
+
+/// The rack is one partition, whatever name a job gives.
+pub const DEFAULT_PARTITION: &str = "rack";
+
+/// Words that are kept and shown, and that decide nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Labels {
+    pub partition: Option<String>,
+    pub account: Option<String>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub program: Program,
+    /// A copy made at submission, which the job finds at [`SCRIPT_PATH`](crate::compute::SCRIPT_PATH).
+    pub script: Option<Bytes>,
+    /// Patterns for the files that take the standard streams. The compute node expands them.
+    pub output: Option<PathBuf>,
+    pub error: Option<PathBuf>,
+    pub input: Option<PathBuf>,
+    /// Keep what those files hold already.
+    pub append: bool,
+    /// Run again, a limited number of times, if a node fails.
+    pub requeue: bool,
+    pub array: Option<Array>,
+}
+
+/// Many jobs from one submission. They get consecutive ids, and the first is also the array's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Array {
+    pub indexes: Vec<u32>,
+    pub running_max: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrayTask {
+    pub array: JobId,
+    pub index: u32,
+}
+
+/// Slurm's states, under Slurm's names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+pub enum JobState {
+    Pending,
+    Running,
+    /// Told to stop, and not yet gone.
+    Completing,
+    Completed,
+    Failed,
+    Cancelled,
+    Timeout,
+    NodeFail,
+    OutOfMemory,
+}
+
+impl JobState {
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Pending | Self::Running | Self::Completing)
+    }
+}
+
+impl fmt::Display for JobState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Pending => "PENDING",
+            Self::Running => "RUNNING",
+            Self::Completing => "COMPLETING",
+            Self::Completed => "COMPLETED",
+            Self::Failed => "FAILED",
+            Self::Cancelled => "CANCELLED",
+            Self::Timeout => "TIMEOUT",
+            Self::NodeFail => "NODE_FAIL",
+            Self::OutOfMemory => "OUT_OF_MEMORY",
+        })
+    }
+}
+
+/// How a job's first process ended, as `waitpid` tells it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exit {
+    Code(i32),
+    Signal(i32),
+}
+
+impl Exit {
+    pub const KILLED: Exit = Exit::Signal(libc::SIGKILL);
+}
+
+/// How one attempt ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// One of the states that [`JobState::has_ended`]. Lost memory counts as `NodeFail`, and so requeues.
+    pub state: JobState,
+    pub exit: Exit,
+    /// In plain words, if it was the rack that ended the job.
+    pub reason: Option<String>,
+    pub report: Option<JobReport>,
+}
+
+/// The one line that tells a job's owner why the rack ended it. Reasons are clauses, such as "it was cancelled".
+pub fn kill_message(job: JobId, exit: Exit, reason: &str) -> String {
+    format!("job {job} {}: {reason}", if exit == Exit::KILLED { "was killed" } else { "failed" })
+}
+
+pub fn unseen_directory_warning(directory: &Path) -> String {
+    format!(
+        "warning: the job cannot see {}, so it starts in its private /tmp, and what it leaves there is lost; \
+         use -D with a folder of the rack's",
+        directory.display()
+    )
+}
+
+impl Outcome {
+    pub fn killed(state: JobState, reason: impl Into<String>) -> Self {
+        Self { state, exit: Exit::KILLED, reason: Some(reason.into()), report: None }
+    }
+}
+
+/// What the manager tells of one job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobInfo {
+    /// The job's id, and its latest attempt.
+    pub attempt: AttemptId,
+    pub name: String,
+    pub uid: u32,
+    pub resources: Resources,
+    pub time_limit_seconds: Option<u64>,
+    pub tasks: Option<Tasks>,
+    pub labels: Labels,
+    pub array_task: Option<ArrayTask>,
+    /// Where a batch job's output goes. The program itself is not told.
+    pub output: Option<OutputFiles>,
+    pub state: JobState,
+    /// Why it waits, or why the rack ended it.
+    pub reason: Option<String>,
+    pub hold: Option<Hold>,
+    /// Where it runs or ran, and that node's address.
+    pub compute: Option<(NodeId, String)>,
+    pub exit: Option<Exit>,
+    pub report: Option<JobReport>,
+    pub submitted: Timestamp,
+    pub started: Option<Timestamp>,
+    pub ended: Option<Timestamp>,
+}
+
+/// What keeps a pending job from starting even if there is room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hold {
+    Dependency,
+    ArrayLimit,
+}
+
+/// A [`Batch`]'s patterns, and the directory that they are relative to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutputFiles {
+    pub directory: PathBuf,
+    pub output: Option<PathBuf>,
+    pub error: Option<PathBuf>,
+}
+
+/// What the manager tells a compute node to do. Each incarnation gets each of its orders once, in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// The node must answer every start with an [`Outcome`], also if no `run` command ever attaches.
+    Start { virtual_node: VirtualNode, spec: Arc<JobSpec>, array_task: Option<ArrayTask> },
+    /// The job was cancelled or requeued, and gets `SIGTERM` first. The attempt may have ended already.
+    Stop { attempt: AttemptId, state: JobState, reason: String },
+}
+
+/// The slice of the rack that the manager assembled for one attempt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VirtualNode {
+    pub attempt: AttemptId,
+    pub compute: NodeId,
+    pub user: User,
+    pub resources: Resources,
+    /// Earlier runs have shown how much cache it needs, so its node need not find out.
+    pub is_need_known: bool,
+}
+
+/// What a job's memory cost. These names are the `--report` file's.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct JobReport {
+    pub wall_seconds: f64,
+    pub peak_memory_bytes: u64,
+    /// Over time, from samples.
+    pub mean_memory_bytes: u64,
+    pub peak_cache_bytes: u64,
+    /// The most that could not be paged: small file mappings, and pinned or locked pages.
+    pub peak_unpaged_bytes: u64,
+    pub faults: u64,
+    /// The faults that waited for a memory node.
+    pub misses: u64,
+    pub fetched_bytes: u64,
+    pub written_back_bytes: u64,
+    pub fault_p50_us: u64,
+    pub fault_p99_us: u64,
+    pub fault_max_us: u64,
+    pub stall_seconds: f64,
+    /// How much sooner it would have ended with a cache that fits.
+    pub delay_seconds: f64,
+    /// What that would have been with other caches, from the largest that it had upwards. Empty if it lost nothing.
+    pub miss_curve: Vec<MissPoint>,
+    /// The time during which one or more of its requests to `/rack` or `/tmp` were unanswered.
+    pub file_wait_seconds: f64,
+}
+
+impl JobReport {
+    /// Whether paging cost this run under a fifth.
+    pub fn had_enough_cache(&self) -> bool {
+        self.delay_seconds <= self.tolerable_seconds()
+    }
+
+    /// The smallest cache that this run shows to cost under a fifth. It says nothing about less than it had.
+    pub fn needed_cache_bytes(&self) -> u64 {
+        let enough = self.miss_curve.iter().find(|point| point.delay_seconds <= self.tolerable_seconds());
+        // Eviction begins a little before a cache is full.
+        enough.map_or(self.peak_cache_bytes.saturating_add(self.peak_cache_bytes / 16), |point| {
+            point.cache_bytes
+        })
+    }
+
+    fn tolerable_seconds(&self) -> f64 {
+        // Stalls and background work overlap, so in a job that does little else they add up to more than its time.
+        TOLERABLE_DELAY * (self.wall_seconds - self.delay_seconds).max(0.0)
+    }
+}

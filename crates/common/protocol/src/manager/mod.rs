@@ -1,0 +1,170 @@
+//! What nodes and users say to the manager.
+
+mod heartbeats;
+mod status;
+
+use std::time::Duration;
+
+pub use heartbeats::*;
+use serde::{Deserialize, Serialize};
+pub use status::*;
+
+use crate::ids::{AttemptId, JobId, NodeId, NodeName};
+use crate::job::{JobInfo, JobSpec, JobState, Order, Outcome};
+use crate::rpc::Rpc;
+use crate::typed_number;
+use crate::view::RackView;
+
+typed_number! {
+    /// A random name for one request, so that sending it again does nothing more.
+    Token(u128)
+}
+
+typed_number! {
+    /// Counts the orders that the manager has given to compute nodes.
+    OrderNumber(u64)
+}
+
+/// The longest that the manager holds a request that waits for news.
+pub const LONG_POLL: Duration = Duration::from_millis(1000);
+
+pub struct ManagerRpc;
+
+impl Rpc for ManagerRpc {
+    const SERVICE: &'static str = "manager";
+    const OPEN_TO_USERS: bool = true;
+    type Request = Request;
+    type Response = Response;
+
+    fn held_for(request: &Request) -> Duration {
+        let is_held = matches!(request, Request::Orders { .. } | Request::Watch { seen: Some(_), .. });
+        if is_held { LONG_POLL } else { Duration::ZERO }
+    }
+}
+
+/// For a caller that cannot reach the leader. A follower checks who asks, and passes the request on.
+pub struct ManagerRelayRpc;
+
+impl Rpc for ManagerRelayRpc {
+    const SERVICE: &'static str = "manager-relay";
+    const OPEN_TO_USERS: bool = true;
+    type Request = Request;
+    type Response = Response;
+
+    fn held_for(request: &Request) -> Duration {
+        ManagerRpc::held_for(request)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Join {
+        token: Token,
+        name: NodeName,
+        address: String,
+        capacity_bytes: u64,
+        cpus: u32,
+    },
+    /// Waits a moment for orders, if there are none after this one.
+    Orders {
+        node: NodeId,
+        after: OrderNumber,
+    },
+    Ended {
+        node: NodeId,
+        attempt: AttemptId,
+        outcome: Outcome,
+    },
+    /// The job has reached its time limit, and is being ended. Should its node fail first, it is not requeued.
+    Overdue {
+        node: NodeId,
+        attempt: AttemptId,
+    },
+    /// `age` is the time since the first try. The manager remembers tokens only as long as their jobs.
+    Submit {
+        token: Token,
+        age: Duration,
+        spec: Box<JobSpec>,
+    },
+    /// Waits a moment for the job to differ from what was `seen`.
+    Watch {
+        job: JobId,
+        seen: Option<Seen>,
+        uid: u32,
+    },
+    Cancel {
+        job: JobId,
+        uid: u32,
+    },
+    /// Only this job, even if its id is also its array's.
+    CancelTask {
+        job: JobId,
+        uid: u32,
+    },
+    /// Stops this attempt of a batch job, and queues the next.
+    Requeue {
+        attempt: AttemptId,
+        uid: u32,
+    },
+    Jobs {
+        filter: JobFilter,
+        uid: u32,
+    },
+    Drain {
+        node: NodeName,
+        draining: bool,
+    },
+    /// With `from_any_replica`, a rack that has no leader can still be looked at.
+    Status {
+        from_any_replica: bool,
+    },
+    /// Any replica that has caught up answers this.
+    View,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    pub attempt: u32,
+    pub state: JobState,
+    pub reason: Option<String>,
+}
+
+impl From<&JobInfo> for Seen {
+    fn from(job: &JobInfo) -> Self {
+        Self { attempt: job.attempt.attempt, state: job.state, reason: job.reason.clone() }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobFilter {
+    /// Only this job, or if it is an array's id, the array's tasks.
+    pub job: Option<JobId>,
+    /// Leave out the jobs that have ended.
+    pub active_only: bool,
+    /// Only later jobs. Long lists come a page at a time.
+    pub after: JobId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Joined {
+        node: NodeId,
+        view: RackView,
+    },
+    Orders(Vec<(OrderNumber, Order)>),
+    Job(Box<JobInfo>),
+    Jobs {
+        jobs: Vec<JobInfo>,
+        more: bool,
+    },
+    Status(RackStatus),
+    View(RackView),
+    /// Asking again will not help.
+    Refused(String),
+    /// Ask the leader, or if there is none, wait for the reason given.
+    NotLeader {
+        leader: Option<NodeName>,
+        reason: Option<String>,
+    },
+}

@@ -1,0 +1,170 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::*;
+use crate::ids::{Incarnation, Role};
+use crate::view::{Member, MemberState};
+
+#[derive(Default)]
+struct Rack {
+    epoch: u64,
+    members: BTreeMap<NodeName, Member>,
+    map: PlacementMap,
+}
+
+fn node(index: u16) -> NodeId {
+    NodeId { name: NodeName::new(Role::Memory, index), incarnation: Incarnation(1) }
+}
+
+impl Rack {
+    fn of(nodes: u16) -> Self {
+        let mut rack = Self::default();
+        (0..nodes).for_each(|index| rack.set(index, MemberState::Up));
+        rack.settle();
+        rack
+    }
+
+    fn set(&mut self, index: u16, state: MemberState) {
+        let member = Member {
+            incarnation: Incarnation(1),
+            address: String::new(),
+            state,
+            capacity_bytes: 1,
+            cpus: 0,
+            cut_from: [].into(),
+        };
+        self.members.insert(node(index).name, member);
+        self.epoch += 1;
+        self.map.reconcile(Epoch(self.epoch), &self.members);
+    }
+
+    fn press(&mut self, index: u16, pressure: Pressure) {
+        self.map.rooms.insert(node(index).name, Room { space_bytes: 1, pressure });
+        self.epoch += 1;
+        self.map.reconcile(Epoch(self.epoch), &self.members);
+    }
+
+    fn incoming(&self, index: u16) -> usize {
+        self.map.groups.iter().filter(|group| group.incoming == Some(node(index))).count()
+    }
+
+    fn settle(&mut self) {
+        while !self.map.is_settled() {
+            self.epoch += 1;
+            for (id, group) in self.map.clone().iter() {
+                if let Some(incoming) = group.incoming {
+                    let filled = Filled { group: id, changed: group.changed };
+                    self.map.record_filled(Epoch(self.epoch), incoming, &[filled]);
+                }
+            }
+            self.map.reconcile(Epoch(self.epoch), &self.members);
+        }
+    }
+
+    fn share(&self, index: u16) -> usize {
+        self.map.groups.iter().filter(|group| group.holders.contains(&node(index))).count()
+    }
+}
+
+#[test]
+fn nodes_that_join_one_by_one_end_with_even_shares() {
+    let rack = Rack::of(48);
+    assert!(rack.map.fully_replicated());
+    assert!((0..48).all(|index| (20..=23).contains(&rack.share(index))));
+}
+
+#[test]
+fn the_first_nodes_to_join_head_no_more_chains_than_the_last() {
+    let rack = Rack::of(3);
+    let heads = |index| rack.map.groups.iter().filter(|group| group.head() == Some(node(index))).count();
+    assert!((0..3).map(heads).all(|chains| (165..=176).contains(&chains)));
+}
+
+#[test]
+fn a_lost_node_is_rebuilt_between_many_pairs() {
+    let mut rack = Rack::of(48);
+    let lost = rack.share(7);
+    rack.set(7, MemberState::Fenced);
+    assert!(rack.map.protects_writes() && !rack.map.fully_replicated());
+    let repairs = || rack.map.groups.iter().filter(|group| group.incoming.is_some());
+    assert_eq!(repairs().count(), lost);
+    assert!(repairs().map(Group::head).collect::<BTreeSet<_>>().len() >= lost / 2);
+    assert!(repairs().map(|group| group.incoming).collect::<BTreeSet<_>>().len() >= lost / 2);
+}
+
+#[test]
+fn the_last_copy_is_kept_while_its_node_may_live() {
+    let mut rack = Rack::of(2);
+    rack.set(0, MemberState::Suspected);
+    rack.set(1, MemberState::Suspected);
+    assert!(rack.map.groups.iter().all(|group| group.holders == [node(1)] && group.former == [node(0)]));
+}
+
+#[test]
+fn a_group_that_lost_both_copies_names_them_and_serves_again() {
+    let mut rack = Rack::of(2);
+    rack.set(0, MemberState::Fenced);
+    rack.set(1, MemberState::Fenced);
+    rack.set(2, MemberState::Up);
+    rack.set(3, MemberState::Up);
+    rack.settle();
+    assert!(rack.map.fully_replicated());
+    assert!(rack.map.groups.iter().all(|group| group.lost_with == [node(0).name, node(1).name]));
+}
+
+#[test]
+fn a_draining_node_is_emptied_without_losing_a_copy() {
+    let mut rack = Rack::of(3);
+    rack.set(1, MemberState::Draining);
+    assert!(rack.map.fully_replicated() && rack.map.uses(node(1).name));
+    rack.settle();
+    assert!(rack.map.fully_replicated() && !rack.map.uses(node(1).name));
+}
+
+#[test]
+fn a_report_about_an_earlier_chain_is_ignored() {
+    let mut rack = Rack::of(3);
+    rack.set(0, MemberState::Fenced);
+    let (id, group) = rack.map.iter().find(|(_, group)| group.incoming.is_some()).unwrap();
+    let (incoming, stale) = (group.incoming.unwrap(), Filled { group: id, changed: Epoch(1) });
+    assert!(!rack.map.record_filled(Epoch(1000), incoming, &[stale]));
+}
+
+#[test]
+fn a_full_incoming_node_is_replaced_once_another_has_room() {
+    let mut rack = Rack::of(3);
+    rack.set(0, MemberState::Fenced);
+    let waiting = rack.incoming(1);
+    rack.press(1, Pressure::Full);
+    assert!(rack.map.protects_writes() && rack.incoming(1) == waiting);
+    rack.set(3, MemberState::Up);
+    assert!(rack.map.protects_writes() && rack.incoming(1) == 0 && rack.incoming(3) >= waiting);
+}
+
+#[test]
+fn a_full_holder_gives_groups_away_and_does_not_get_them_straight_back() {
+    let mut rack = Rack::of(4);
+    rack.press(0, Pressure::Full);
+    assert!(
+        rack.map.fully_replicated() && rack.map.groups.iter().any(|group| group.leaving == Some(node(0)))
+    );
+    rack.press(0, Pressure::High);
+    rack.settle();
+    assert!(rack.share(0) < 256);
+    rack.press(0, Pressure::Low);
+    rack.settle();
+    assert_eq!(rack.share(0), 256);
+}
+
+#[test]
+fn a_holder_keeps_its_half_of_the_first_copies_when_its_partner_is_replaced() {
+    let mut rack = Rack::of(6);
+    let before = rack.map.clone();
+    rack.set(2, MemberState::Fenced);
+    let during = rack.map.clone();
+    rack.settle();
+    for ((id, group), region) in rack.map.iter().flat_map(|group| [(group, 0), (group, 1)]) {
+        let (old, new) = (before.group(id).first_copy(region).unwrap(), group.first_copy(region).unwrap());
+        assert!(new == old || old == node(2) && during.group(id).keeps_first_copy(new, region));
+        assert_ne!(group.first_copy(region + 1), Some(new));
+    }
+}

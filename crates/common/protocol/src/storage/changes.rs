@@ -1,0 +1,199 @@
+//! The changes that a client can ask of the names group.
+
+use serde::{Deserialize, Serialize};
+
+use super::*;
+use crate::ids::AttemptId;
+
+pub const COMMIT_EXTENTS_MAX: usize = 1 << 16;
+
+/// Makes a change safe to send again: a repeat gets the first answer, whichever node leads by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeId {
+    pub session: SessionId,
+    pub sequence: u64,
+    /// The client waits for no change before this one, so their answers may be forgotten.
+    pub finished_below: u64,
+}
+
+/// Each is answered with [`Changed`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Fails with `Exists` if the name is taken.
+    Create {
+        parent: InodeId,
+        name: Name,
+        inode: NewInode,
+    },
+    Link {
+        inode: InodeId,
+        parent: InodeId,
+        name: Name,
+    },
+    Unlink {
+        parent: InodeId,
+        name: Name,
+    },
+    RemoveDirectory {
+        parent: InodeId,
+        name: Name,
+    },
+    /// Answered with the inode that moved.
+    Rename {
+        parent: InodeId,
+        name: Name,
+        new_parent: InodeId,
+        new_name: Name,
+        mode: RenameMode,
+    },
+    SetAttributes {
+        inode: InodeId,
+        changes: AttributeChanges,
+    },
+    Commit(Commit),
+    /// `chunk` holds the bytes of `old`, one after the other, and takes over those that the file still has.
+    Rewrite {
+        inode: InodeId,
+        old: Vec<Extent>,
+        chunk: NewChunk,
+    },
+    /// Turns a range into a hole. The size stays.
+    Punch {
+        inode: InodeId,
+        offset: u64,
+        length: u64,
+    },
+    /// Grows a file to at least this size, as `fallocate` does.
+    Extend {
+        inode: InodeId,
+        size: u64,
+    },
+    /// Fails with `Locked`, and never waits: see [`NamesRequest::AwaitLock`].
+    SetLock {
+        inode: InodeId,
+        lock: Lock,
+    },
+    /// Makes a job's folder in [`InodeId::SCRATCH`], with mode 1777. It goes when the session does.
+    MakeScratch {
+        attempt: AttemptId,
+        uid: u32,
+        gid: u32,
+    },
+    /// Removes a job's folder with all that is in it.
+    RemoveScratch(AttemptId),
+}
+
+impl Change {
+    /// The directory that gains or loses a name, unless it is a rename, which may have two.
+    pub fn directory(&self) -> Option<InodeId> {
+        match self {
+            Self::Create { parent, .. }
+            | Self::Link { parent, .. }
+            | Self::Unlink { parent, .. }
+            | Self::RemoveDirectory { parent, .. } => Some(*parent),
+            _ => None,
+        }
+    }
+
+    /// An inode that it changes.
+    pub fn subject(&self) -> InodeId {
+        match self {
+            Self::Create { parent, .. }
+            | Self::Link { parent, .. }
+            | Self::Unlink { parent, .. }
+            | Self::RemoveDirectory { parent, .. }
+            | Self::Rename { parent, .. } => *parent,
+            Self::SetAttributes { inode, .. }
+            | Self::Commit(Commit { inode, .. })
+            | Self::Rewrite { inode, .. }
+            | Self::Punch { inode, .. }
+            | Self::Extend { inode, .. }
+            | Self::SetLock { inode, .. } => *inode,
+            Self::MakeScratch { .. } | Self::RemoveScratch(_) => InodeId::SCRATCH,
+        }
+    }
+
+    pub fn new_chunks(&self) -> &[NewChunk] {
+        match self {
+            Self::Commit(commit) => &commit.chunks,
+            Self::Rewrite { chunk, .. } => std::slice::from_ref(chunk),
+            _ => &[],
+        }
+    }
+
+    /// The inodes whose leases it conflicts with. `find` looks up a name.
+    pub fn touched(&self, find: impl Fn(InodeId, &[u8]) -> Option<InodeId>) -> Vec<InodeId> {
+        let with_child = |parent: &InodeId, name: &Name| [*parent].into_iter().chain(find(*parent, name));
+        match self {
+            Self::Link { inode, parent, .. } => vec![*parent, *inode],
+            Self::Unlink { parent, name } | Self::RemoveDirectory { parent, name } => {
+                with_child(parent, name).collect()
+            }
+            Self::Rename { parent, name, new_parent, new_name, .. } => {
+                with_child(parent, name).chain(with_child(new_parent, new_name)).collect()
+            }
+            Self::SetLock { lock, .. } if !lock.is_exclusive_record() => Vec::new(),
+            _ => vec![self.subject()],
+        }
+    }
+
+    /// Whether it may be a step of a node that holds all the touched inodes exclusively.
+    pub fn can_be_delegated(&self) -> bool {
+        match self {
+            Self::Commit(commit) => !matches!(commit.mode, CommitMode::IfUnchanged(_)),
+            Self::Rewrite { .. }
+            | Self::SetLock { .. }
+            | Self::MakeScratch { .. }
+            | Self::RemoveScratch(_) => false,
+            _ => true,
+        }
+    }
+}
+
+/// A change that its client has made already, in its own copy of a scratch folder or of delegated inodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub change: Change,
+    /// For the inode that it makes, if it makes one. From [`NamesRequest::ReserveInodes`].
+    pub number: Option<InodeId>,
+    pub at: FileTime,
+}
+
+/// What is true after a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changed {
+    /// Of the inode in question.
+    pub attributes: Attributes,
+    /// See [`Change::directory`]. The kernel wants these before it lets anybody use the directory again.
+    pub directory: Option<Attributes>,
+}
+
+/// Puts new bytes into a file, atomically, and grows it to the end of the last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub inode: InodeId,
+    pub mode: CommitMode,
+    /// Laid over the file in this order. Many may share a chunk, so scattered writes need only one.
+    pub extents: Vec<Extent>,
+    /// The chunks that `extents` name. Each is from this session, and is committed only once.
+    pub chunks: Vec<NewChunk>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitMode {
+    Overwrite,
+    /// Offsets count from the end that the file has when the commit applies.
+    Append,
+    /// Like `Overwrite`, but fails with `ChunkGone` if this version has passed.
+    IfUnchanged(DataVersion),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewChunk {
+    pub id: ChunkId,
+    pub length: u32,
+    pub receipts: Vec<Receipt>,
+    /// The chunk itself, in place of receipts. The log entry then makes it durable, which saves a sync. A names group
+    /// that has no room for it answers `NotDurable`.
+    pub inline: Option<Blocks>,
+}

@@ -1,0 +1,137 @@
+//! Requests to the names group. All of them are linearizable, and a change is on two disks when answered.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::*;
+use crate::ids::NodeId;
+use crate::rpc::Rpc;
+
+/// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
+pub const PAGE_ITEMS_MAX: u32 = 4096;
+/// The longest that the leader holds a request that waits for news.
+pub const LONG_POLL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NamesRequest {
+    /// Repeats with the same random `token` open one session.
+    OpenSession {
+        holder: SessionHolder,
+        token: u64,
+    },
+    CloseSession(SessionId),
+    Heartbeat(SessionHeartbeat),
+    Change(ChangeId, Change),
+    Query(SessionId, Query),
+    /// Answered when the lock may be worth trying again, or after a second.
+    AwaitLock {
+        session: SessionId,
+        inode: InodeId,
+        lock: Lock,
+    },
+    /// Asks for the inode's leases back. Answered once they are, or its delegation has ended, or after a second.
+    Recall(SessionId, InodeId),
+    /// Answered with all of the session's leases that are recalled, once one is that is not among these, or after
+    /// a second.
+    AwaitRecalls(SessionId, Vec<InodeId>),
+    /// Answered with `Grants`.
+    UpdateLeases(ChangeId, LeaseUpdate),
+    /// Asks for the [`DiskMap`].
+    Map,
+    /// From a manager. Once answered, this incarnation and all before it have no session and can get none.
+    Fence(NodeId),
+    /// From a storage node, about its own disk.
+    Disk(Disk, DiskReport),
+    /// Asks for inode numbers that nobody else will get.
+    ReserveInodes,
+    /// Takes these steps, in order.
+    Replay(ChangeId, Vec<Step>),
+    /// Answered with `Leader`, once a quorum has confirmed it.
+    ConfirmLeader,
+}
+
+impl NamesRequest {
+    /// For how long the leader may keep it while it waits for news.
+    pub fn held_for(&self) -> Duration {
+        let is_held = matches!(self, Self::AwaitLock { .. } | Self::Recall(..) | Self::AwaitRecalls(..));
+        if is_held { LONG_POLL } else { Duration::ZERO }
+    }
+
+    /// The session that sends it. Only such a request may renew a [term](super::LEASE_TERM).
+    pub fn session(&self) -> Option<SessionId> {
+        match *self {
+            Self::Heartbeat(SessionHeartbeat { session, .. })
+            | Self::Query(session, _)
+            | Self::AwaitLock { session, .. }
+            | Self::Recall(session, _)
+            | Self::AwaitRecalls(session, _) => Some(session),
+            Self::Change(id, _) | Self::UpdateLeases(id, _) | Self::Replay(id, _) => Some(id.session),
+            Self::OpenSession { .. }
+            | Self::CloseSession(_)
+            | Self::Map
+            | Self::Fence(_)
+            | Self::Disk(..)
+            | Self::ReserveInodes
+            | Self::ConfirmLeader => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NamesReply {
+    Done,
+    Session(SessionId, DiskMap),
+    /// `map` is there if the client's is old.
+    Alive {
+        orphans: u64,
+        map: Option<DiskMap>,
+    },
+    Attributes(Attributes),
+    Changed(Changed),
+    Layout(Layout),
+    Listing(Listing),
+    Target(Vec<u8>),
+    Conflict(Option<Lock>),
+    Recalled(Vec<InodeId>),
+    Grants(Grants),
+    Location(ChunkLocation, DiskMap),
+    Space(Space),
+    Map(DiskMap),
+    Life(Life),
+    Chunks(Vec<ChunkId>),
+    Verdicts(Verdicts),
+    Standing(Standing),
+    Inodes(Range<u64>),
+    Leader(Disk),
+    /// In place of a `Location`: the whole of a chunk that is still [inline](NewChunk::inline).
+    Inline(Blocks),
+}
+
+/// The service of the names group. Every storage node offers it, if only to point at the leader.
+pub struct NamesRpc;
+
+impl Rpc for NamesRpc {
+    const SERVICE: &'static str = "names";
+    type Request = NamesCall;
+    type Response = NamesResponse;
+
+    fn held_for(call: &NamesCall) -> Duration {
+        call.request.held_for()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamesCall {
+    pub request: NamesRequest,
+    /// The caller cannot reach the leader, so pass the request on.
+    pub relay: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NamesResponse {
+    Answer(Result<NamesReply, FileError>),
+    /// Ask again, at this node and address if one is given. A change may or may not have been made.
+    NotLeader(Option<(Disk, String)>),
+}

@@ -1,0 +1,30 @@
+//! The manager's numbered picture of the rack, which every node follows.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, NodeId, NodeName};
+pub use crate::member::{Member, MemberState};
+use crate::placement::PlacementMap;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RackView {
+    pub epoch: Epoch,
+    pub members: BTreeMap<NodeName, Member>,
+    pub placement: PlacementMap,
+}
+
+impl RackView {
+    /// Whether this life of a node is over for good. A node newer than the view is not fenced.
+    pub fn is_fenced(&self, node: NodeId) -> bool {
+        self.members.get(&node.name).is_some_and(|member| {
+            node.incarnation < member.incarnation
+                || (node.incarnation == member.incarnation && member.state == MemberState::Fenced)
+        })
+    }
+
+    pub fn is_suspected(&self, name: NodeName) -> bool {
+        self.members.get(&name).is_some_and(|member| member.state == MemberState::Suspected)
+    }
+}

@@ -1,0 +1,33 @@
+//! The one floor of `unsafe`: kernel interfaces as owned, safe types.
+
+#![allow(unsafe_code)]
+
+pub mod agent;
+pub mod alarm;
+pub mod anchor;
+pub mod buffer;
+pub mod cpus;
+pub mod descriptors;
+pub mod fault_counter;
+pub mod fault_log;
+pub mod file_handle;
+pub mod frames;
+pub mod heap;
+pub mod launch;
+pub mod lifeline;
+pub mod mapped_file;
+pub mod maps;
+pub mod measuring;
+pub mod pagemap;
+mod perf;
+pub mod power_cut;
+pub mod probe;
+pub mod process_memory;
+pub mod ptrace;
+pub mod scheduling;
+pub mod seccomp;
+pub mod socket;
+pub mod splice;
+pub mod tunnel;
+pub mod userfaultfd;
+pub mod write_back;

@@ -1,0 +1,92 @@
+//! What it takes to watch processes from outside, and to give every run equally warm memory.
+
+use std::cmp::Ordering;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+
+const PAGE_BYTES: usize = 4096;
+
+/// Whether two processes are one address space, as after `vfork` or `clone(CLONE_VM)`. See kcmp(2).
+pub fn same_address_space(first: u32, second: u32) -> bool {
+    compare_address_spaces(first, second) == Some(Ordering::Equal)
+}
+
+/// An order with no meaning, by which to find those that are the same. Gives `None` if either process is gone.
+pub fn compare_address_spaces(first: u32, second: u32) -> Option<Ordering> {
+    const KCMP_VM: libc::c_long = 1;
+    compare(first, second, KCMP_VM)
+}
+
+/// Likewise.
+pub fn compare_descriptor_tables(first: u32, second: u32) -> Option<Ordering> {
+    const KCMP_FILES: libc::c_long = 2;
+    compare(first, second, KCMP_FILES)
+}
+
+fn compare(first: u32, second: u32, kind: libc::c_long) -> Option<Ordering> {
+    // SAFETY: these comparisons take no pointers.
+    match unsafe { libc::syscall(libc::SYS_kcmp, first, second, kind, 0, 0) } {
+        0 => Some(Ordering::Equal),
+        1 => Some(Ordering::Less),
+        2 => Some(Ordering::Greater),
+        _ => None,
+    }
+}
+
+/// How much of a file is in the kernel's page cache. See cachestat(2).
+pub fn cached_bytes(file: impl AsFd) -> io::Result<u64> {
+    const SYS_CACHESTAT: libc::c_long = 451;
+    let whole_file = [0u64; 2];
+    let mut counts = [0u64; 5];
+    let descriptor = file.as_fd().as_raw_fd();
+    // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`, and outlive the call.
+    match unsafe { libc::syscall(SYS_CACHESTAT, descriptor, &raw const whole_file, &raw mut counts, 0) } {
+        0 => Ok(counts[0] * PAGE_BYTES as u64),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Memory that has been touched, and is held only so that nobody else has it yet.
+pub struct Ballast {
+    address: usize,
+    bytes: usize,
+}
+
+impl Ballast {
+    pub fn touch(bytes: usize, huge_pages: bool) -> io::Result<Self> {
+        let (access, kind) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        // SAFETY: a new anonymous mapping overlaps nothing.
+        let address = unsafe { libc::mmap(std::ptr::null_mut(), bytes, access, kind, -1, 0) };
+        if address == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        let ballast = Self { address: address as usize, bytes };
+        // Starting a program must not have to copy the ballast's page tables.
+        ballast.advise(0, bytes, libc::MADV_DONTFORK)?;
+        ballast.advise(0, bytes, if huge_pages { libc::MADV_HUGEPAGE } else { libc::MADV_NOHUGEPAGE })?;
+        ballast.advise(0, bytes, libc::MADV_POPULATE_WRITE)?;
+        Ok(ballast)
+    }
+
+    /// Frees all but the first page of every `stride` bytes.
+    pub fn thin_out(&self, stride: usize) -> io::Result<()> {
+        (0..self.bytes / stride)
+            .try_for_each(|n| self.advise(n * stride + PAGE_BYTES, stride - PAGE_BYTES, libc::MADV_DONTNEED))
+    }
+
+    fn advise(&self, offset: usize, bytes: usize, advice: libc::c_int) -> io::Result<()> {
+        assert!(offset + bytes <= self.bytes);
+        // SAFETY: the range lies in our own mapping, whose contents nothing refers to.
+        match unsafe { libc::madvise((self.address + offset) as *mut _, bytes, advice) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+impl Drop for Ballast {
+    fn drop(&mut self) {
+        // SAFETY: the mapping is ours, and nothing refers to it.
+        unsafe { libc::munmap(self.address as *mut _, self.bytes) };
+    }
+}

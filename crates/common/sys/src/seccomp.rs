@@ -1,0 +1,98 @@
+//! Installs seccomp filters, and hands descriptors to the tasks under them.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+
+pub use libc::sock_filter as Instruction;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
+
+/// Adds a filter to the calling thread, for good, and returns the descriptor of its [`NotificationFd`].
+///
+/// It needs `CAP_SYS_ADMIN` or `no_new_privs`.
+pub fn install(program: &[Instruction]) -> io::Result<OwnedFd> {
+    let program = libc::sock_fprog {
+        len: program.len().try_into().map_err(io::Error::other)?,
+        filter: program.as_ptr().cast_mut(),
+    };
+    // Without the first flag some kernels turn on speculation barriers, which slow the program down.
+    let flags = libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW | libc::SECCOMP_FILTER_FLAG_NEW_LISTENER;
+    // SAFETY: the kernel only reads the program, which outlives the call.
+    match unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) } {
+        ..0 => Err(io::Error::last_os_error()),
+        // SAFETY: the descriptor is new, and nothing else knows of it.
+        listener => Ok(unsafe { OwnedFd::from_raw_fd(listener as i32) }),
+    }
+}
+
+/// A filter's listener (seccomp_unotify(2)), used only to hand over descriptors. No socket carries an io_uring.
+pub struct NotificationFd(OwnedFd);
+
+impl NotificationFd {
+    /// The call with which a task asks for descriptors. Linux has never had one of this number.
+    pub const CALL: i64 = libc::SYS_tuxcall;
+
+    pub fn new(listener: OwnedFd) -> Self {
+        // SAFETY: this request takes a plain number. It only makes waking cheaper, so it may fail.
+        unsafe {
+            libc::ioctl(
+                listener.as_raw_fd(),
+                libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS,
+                u64::from(linux_raw_sys::ptrace::SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP),
+            )
+        };
+        Self(listener)
+    }
+
+    /// Waits for the task to make [`NotificationFd::CALL`], and gives it each file under its number.
+    pub fn add_descriptors(
+        &self,
+        pid: i32,
+        pidfd: BorrowedFd,
+        files: &[(BorrowedFd, u64)],
+    ) -> io::Result<()> {
+        let id = loop {
+            let mut sources = [PollFd::new(&self.0, PollFlags::IN), PollFd::new(&pidfd, PollFlags::IN)];
+            retry_on_intr(|| poll(&mut sources, None))?;
+            if !sources[0].revents().contains(PollFlags::IN) {
+                return Err(io::Error::from_raw_os_error(libc::ESRCH));
+            }
+            // SAFETY: it is all integers.
+            let mut caller: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+            // SAFETY: this request fills a `seccomp_notif`.
+            match unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut caller) } {
+                Ok(()) if caller.pid == pid as u32 => break caller.id,
+                Ok(()) => _ = self.answer(caller.id, -libc::ENOSYS),
+                Err(error) if error.raw_os_error() == Some(libc::ENOENT) => {}
+                Err(error) => return Err(error),
+            }
+        };
+        let handed = files.iter().try_for_each(|(file, number)| {
+            let (flags, srcfd) = (libc::SECCOMP_ADDFD_FLAG_SETFD as u32, file.as_raw_fd() as u32);
+            let mut addition =
+                libc::seccomp_notif_addfd { id, flags, srcfd, newfd: *number as u32, newfd_flags: 0 };
+            // SAFETY: this request reads a `seccomp_notif_addfd`.
+            unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut addition) }
+        });
+        handed.and(self.answer(id, 0))
+    }
+
+    fn answer(&self, id: u64, error: i32) -> io::Result<()> {
+        let mut answer = libc::seccomp_notif_resp { id, val: 0, error, flags: 0 };
+        // SAFETY: this request reads a `seccomp_notif_resp`.
+        unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer) }
+    }
+
+    /// # Safety
+    /// `request` must take a pointer to one `T`.
+    unsafe fn request<T>(&self, request: libc::Ioctl, argument: &mut T) -> io::Result<()> {
+        // A signal ends even the wait for the listener's lock, before anything has been done.
+        Ok(retry_on_intr(|| {
+            // SAFETY: by the caller's promise.
+            match unsafe { libc::ioctl(self.0.as_raw_fd(), request, std::ptr::from_mut(argument)) } {
+                ..0 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+                _ => Ok(()),
+            }
+        })?)
+    }
+}

@@ -1,0 +1,160 @@
+//! This process's identity on the rack's network, and its outgoing connections.
+
+mod relay;
+
+use std::io;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use sk_protocol::ids::NodeName;
+use sk_protocol::job::User;
+use sk_protocol::rpc::Service;
+
+use crate::credentials::damaged;
+use crate::handshake::{Dial, Hello};
+use crate::tls::Tls;
+use crate::{CallError, Credential, CredentialError, Link, Peer, socket};
+
+/// The longest that making a connection may take, unless the caller gives less time.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Observer = Box<dyn Fn(NodeName) + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Endpoint {
+    identity: Arc<Peer>,
+    route: Route,
+    pub(crate) trusted_network: bool,
+    pub(crate) version: u32,
+    trouble_observer: Arc<OnceLock<Observer>>,
+}
+
+#[derive(Clone)]
+enum Route {
+    Direct(Tls),
+    /// Inside a job: the socket of its compute node.
+    Relayed(Arc<Path>),
+}
+
+impl Endpoint {
+    pub fn new(credential: &Credential, trusted_network: bool) -> Result<Self, CredentialError> {
+        let ([certificate, authority], key) = credential.parts()?;
+        let identity = Peer::of_certificate(&certificate).ok_or_else(|| damaged("it names nobody"))?;
+        let tls = Tls::new(certificate, authority, key)?;
+        Ok(Self {
+            identity: Arc::new(identity),
+            route: Route::Direct(tls),
+            trusted_network,
+            version: sk_protocol::VERSION,
+            trouble_observer: Arc::default(),
+        })
+    }
+
+    /// Uses the credential that the rack's folder holds for `peer`.
+    pub fn load(rack_dir: &Path, peer: &Peer, trusted_network: bool) -> Result<Self, CredentialError> {
+        Self::new(&Credential::load(&Credential::path(rack_dir, peer))?, trusted_network)
+    }
+
+    /// For a process inside a job. The compute node decides for itself who the user is.
+    pub fn relayed(socket: &Path, user: User) -> Self {
+        Self {
+            identity: Arc::new(Peer::User(user)),
+            route: Route::Relayed(socket.into()),
+            trusted_network: false,
+            version: sk_protocol::VERSION,
+            trouble_observer: Arc::default(),
+        }
+    }
+
+    pub(crate) fn tls(&self) -> io::Result<&Tls> {
+        match &self.route {
+            Route::Direct(tls) => Ok(tls),
+            Route::Relayed(_) => Err(io::Error::other("a job holds no credential")),
+        }
+    }
+
+    pub(crate) fn is_relayed(&self) -> bool {
+        matches!(self.route, Route::Relayed(_))
+    }
+
+    pub fn identity(&self) -> &Peer {
+        &self.identity
+    }
+
+    /// Claims another protocol version, to check how a rack treats an older or newer build.
+    pub fn speaking_version(self, version: u32) -> Self {
+        Self { version, ..self }
+    }
+
+    /// `observer` is told of each peer to which a call fails or is slow, by this endpoint and all its clones.
+    pub fn on_trouble(&self, observer: impl Fn(NodeName) + Send + Sync + 'static) {
+        _ = self.trouble_observer.set(Box::new(observer));
+    }
+
+    pub(crate) fn had_trouble_with(&self, peer: NodeName) {
+        self.trouble_observer.get().inspect(|observer| observer(peer));
+    }
+
+    pub async fn connect(&self, name: NodeName, address: &str, service: Service) -> Result<Link, CallError> {
+        if self.is_relayed() {
+            let (endpoint, address) = (self.clone(), address.to_owned());
+            let connect = move || endpoint.connect_blocking(name, &address, service, CONNECT_TIMEOUT);
+            return tokio::task::spawn_blocking(connect).await.map_err(io::Error::other)?;
+        }
+        self.dial(name, address, self.hello(service)).await
+    }
+
+    /// The other end sees a connection of the user's. It believes that only of a compute node.
+    pub(crate) async fn connect_for(
+        &self,
+        user: User,
+        name: NodeName,
+        address: &str,
+        service: String,
+    ) -> Result<Link, CallError> {
+        self.dial(name, address, Hello { service, in_clear: false, on_behalf_of: Some(user) }).await
+    }
+
+    fn hello(&self, service: Service) -> Hello {
+        Hello {
+            service: service.name.into(),
+            in_clear: service.bulk && self.trusted_network,
+            on_behalf_of: None,
+        }
+    }
+
+    async fn dial(&self, name: NodeName, address: &str, hello: Hello) -> Result<Link, CallError> {
+        let connect = async {
+            let socket = socket::open(address).await?.into_std()?;
+            Dial::new(self.tls()?, self.version, name, hello, socket)?.finish().await
+        };
+        tokio::time::timeout(CONNECT_TIMEOUT, connect).await.unwrap_or(Err(CallError::TimedOut))
+    }
+
+    /// Needs no async runtime.
+    pub fn connect_blocking(
+        &self,
+        name: NodeName,
+        address: &str,
+        service: Service,
+        timeout: Duration,
+    ) -> Result<Link, CallError> {
+        if let Route::Relayed(socket) = &self.route {
+            return relay::connect(socket, &(name, address.into(), service.name.into()), timeout);
+        }
+        let deadline = Instant::now() + timeout;
+        let mut failure = CallError::Unreachable(format!("{address} resolves to no address"));
+        for address in address.to_socket_addrs()? {
+            match TcpStream::connect_timeout(&address, timeout) {
+                Ok(socket) => {
+                    return Dial::new(self.tls()?, self.version, name, self.hello(service), socket)?
+                        .finish_by(deadline);
+                }
+                Err(error) => failure = error.into(),
+            }
+        }
+        Err(failure)
+    }
+}

@@ -1,0 +1,73 @@
+//! How a job, which holds no credential, reaches the rack: its compute node makes each connection for it,
+//! and tells the other end whose it is.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use serde::Serialize;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::NodeName;
+use sk_protocol::job::User;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::CONNECT_TIMEOUT;
+use crate::handshake::decode;
+use crate::link::Protection;
+use crate::{CallError, Endpoint, Link};
+
+/// The request and its answer each have this size. After them the socket carries the link's own bytes.
+const MESSAGE_BYTES: usize = 1024;
+
+/// The node, its address and the service.
+type Request = (NodeName, String, String);
+
+fn encode(message: &impl Serialize) -> io::Result<[u8; MESSAGE_BYTES]> {
+    let mut bytes = [0; MESSAGE_BYTES];
+    postcard::to_slice(message, &mut bytes).map_err(io::Error::other)?;
+    Ok(bytes)
+}
+
+/// The job's side.
+pub(crate) fn connect(relay: &Path, request: &Request, timeout: Duration) -> Result<Link, CallError> {
+    let mut socket = UnixStream::connect(relay)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.write_all(&encode(request)?)?;
+    let mut answer = [0; MESSAGE_BYTES];
+    socket.read_exact(&mut answer)?;
+    decode::<Result<(), CallError>>(&answer)??;
+    socket.set_read_timeout(None)?;
+    socket.set_nonblocking(true)?;
+    // A link makes only the calls that every stream socket takes.
+    Ok(Link::new(TcpStream::from(OwnedFd::from(socket)), Protection::None))
+}
+
+impl Endpoint {
+    /// The compute node's side. Returns when either end closes.
+    pub async fn relay(
+        &self,
+        mut job: tokio::net::UnixStream,
+        user: User,
+        config: &RackConfig,
+    ) -> Result<(), CallError> {
+        let mut request = [0; MESSAGE_BYTES];
+        let read = tokio::time::timeout(CONNECT_TIMEOUT, job.read_exact(&mut request)).await;
+        read.map_err(|_| CallError::TimedOut)??;
+        let (name, address, service): Request = decode(&request)?;
+        // A node that was added after our file was read is known only by the address that the job heard.
+        let address = config.nodes.get(&name).map_or(&address, |node| &node.address);
+        let link = self.connect_for(user, name, address, service).await;
+        job.write_all(&encode(&link.as_ref().map(drop))?).await?;
+
+        let (mut from_rack, mut to_rack) = link?.into_async()?.split();
+        let (mut from_job, mut to_job) = job.split();
+        tokio::select! {
+            copied = tokio::io::copy(&mut from_job, &mut to_rack) => copied?,
+            copied = tokio::io::copy(&mut from_rack, &mut to_job) => copied?,
+        };
+        Ok(())
+    }
+}

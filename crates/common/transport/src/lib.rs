@@ -1,0 +1,36 @@
+//! Authenticated links between the machines of a rack.
+//!
+//! Every connection starts with mutual TLS against the rack's own authority, then names a protocol
+//! version and a service. It goes on as a raw [`Link`], or as multiplexed calls through a [`Client`].
+
+mod allowance;
+mod client;
+mod context;
+mod credentials;
+mod encryption;
+mod endpoint;
+mod error;
+mod frame;
+mod handshake;
+mod link;
+mod listener;
+mod metrics;
+mod outage;
+mod records;
+mod resumable;
+mod server;
+mod socket;
+mod tls;
+
+pub use client::Client;
+pub use context::NodeContext;
+pub use credentials::{Authority, Credential, CredentialError, Peer};
+pub use endpoint::Endpoint;
+pub use error::CallError;
+pub use frame::MAX_FRAME_BYTES;
+pub use link::{AsyncLink, AsyncReader, AsyncWriter, Link, SyncLink, SyncReader, SyncWriter};
+pub use listener::Listener;
+pub use metrics::{Counter, Gauge, Metrics, MetricsRpc};
+pub use outage::{Outage, answers_within, ping};
+pub use resumable::{Packet, Resumable};
+pub use sk_protocol::rpc::{Payload, Rpc, Service};

@@ -1,0 +1,190 @@
+//! Real sockets between endpoints of one process.
+
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::job::User;
+use sk_transport::{Authority, CallError, Endpoint, Listener, Payload, Peer, Rpc, Service};
+use tokio::io::AsyncWriteExt;
+
+const SERVER: NodeName = NodeName::new(Role::Memory, 0);
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+struct Echo;
+
+impl Rpc for Echo {
+    const SERVICE: &'static str = "echo";
+    const BULK: bool = true;
+    type Request = (u32, Payload, Payload);
+    type Response = (u32, Payload, Payload);
+}
+
+struct WhoAmI;
+
+impl Rpc for WhoAmI {
+    const SERVICE: &'static str = "who-am-i";
+    const OPEN_TO_USERS: bool = true;
+    type Request = ();
+    type Response = String;
+}
+
+struct Slow;
+
+impl Rpc for Slow {
+    const SERVICE: &'static str = "slow";
+    type Request = u8;
+    type Response = ();
+}
+
+struct Fixture {
+    authority: Authority,
+    listener: Listener,
+    address: String,
+}
+
+impl Fixture {
+    fn new(trusted: bool) -> Self {
+        let authority = Authority::generate().unwrap();
+        let endpoint = Endpoint::new(&authority.issue(&Peer::Node(SERVER)).unwrap(), trusted).unwrap();
+        let listener = Listener::bind(&endpoint, "127.0.0.1:0").unwrap();
+        listener.serve::<Echo, _>(|_, request| async { request });
+        listener.serve::<WhoAmI, _>(|peer, ()| async move { format!("{peer:?}") });
+        Self { authority, address: listener.local_address().to_string(), listener }
+    }
+
+    fn endpoint(&self, peer: &Peer, trusted: bool) -> Endpoint {
+        Endpoint::new(&self.authority.issue(peer).unwrap(), trusted).unwrap()
+    }
+
+    async fn ask(&self, endpoint: &Endpoint) -> Result<String, CallError> {
+        endpoint.client::<WhoAmI>(SERVER, &self.address).call((), TIMEOUT).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_calls_of_any_size_get_their_own_answers() {
+    for trusted in [false, true] {
+        let rack = Fixture::new(trusted);
+        let client = rack.endpoint(&Peer::Admin, trusted).client::<Echo>(SERVER, &rack.address);
+        let mut calls = tokio::task::JoinSet::new();
+        for n in 0..200u32 {
+            let client = client.clone();
+            calls.spawn(async move {
+                let request = (n, vec![n as u8; 1 << (n % 23)].into(), vec![7; n as usize].into());
+                assert_eq!(client.call(request.clone(), TIMEOUT).await.unwrap(), request);
+            });
+        }
+        calls.join_all().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_link_is_in_the_clear_only_if_both_ends_trust_the_network() {
+    const RAW: Service = Service::new("raw").bulk();
+    for (server_trusts, client_trusts) in [(true, true), (true, false), (false, true)] {
+        let rack = Fixture::new(server_trusts);
+        let mut links = rack.listener.accept(RAW);
+        tokio::spawn(async move {
+            let (mut reader, mut writer) = links.recv().await.unwrap().1.into_async()?.split();
+            writer.write_all(b"first").await?;
+            tokio::io::copy(&mut reader, &mut writer).await
+        });
+        let link =
+            rack.endpoint(&Peer::Admin, client_trusts).connect_blocking(SERVER, &rack.address, RAW, TIMEOUT);
+        let (mut reader, mut writer) = link.unwrap().into_sync().unwrap().split();
+        assert_eq!(reader.is_encrypted(), !(server_trusts && client_trusts));
+        let data: Vec<u8> = (0..20_000_000u32).map(|n| (n % 251) as u8).collect();
+        let mut echoed = vec![0; data.len() + 5];
+        std::thread::scope(|scope| {
+            scope.spawn(|| writer.write_all(&data).unwrap());
+            reader.read_exact(&mut echoed).unwrap();
+        });
+        assert!(echoed.strip_prefix(b"first") == Some(&data));
+    }
+}
+
+#[tokio::test]
+async fn a_user_is_known_by_certificate_and_kept_out_of_node_services() {
+    let rack = Fixture::new(true);
+    let user = Peer::User(User { uid: 1000, gid: 100, groups: vec![27, 44] });
+    let endpoint = rack.endpoint(&user, true);
+    assert_eq!(rack.ask(&endpoint).await.unwrap(), format!("{user:?}"));
+    let echo = endpoint.client::<Echo>(SERVER, &rack.address).call(Default::default(), TIMEOUT).await;
+    assert!(matches!(echo, Err(CallError::Rejected(_))), "{echo:?}");
+}
+
+#[tokio::test]
+async fn a_client_refuses_another_node_and_another_rack() {
+    let (rack, other) = (Fixture::new(true), Fixture::new(true));
+    let meant = NodeName::new(Role::Memory, 1);
+    let wrong_node = rack.endpoint(&Peer::Admin, true).client::<WhoAmI>(meant, &rack.address);
+    assert!(matches!(wrong_node.call((), TIMEOUT).await, Err(CallError::Rejected(_))));
+    assert!(matches!(rack.ask(&other.endpoint(&Peer::Admin, true)).await, Err(CallError::Rejected(_))));
+}
+
+#[tokio::test]
+async fn another_protocol_version_is_refused_in_plain_words() {
+    let rack = Fixture::new(true);
+    let error = rack.ask(&rack.endpoint(&Peer::Admin, true).speaking_version(999)).await.unwrap_err();
+    assert!(error.to_string().contains("this build speaks 999"), "{error}");
+}
+
+#[tokio::test]
+async fn a_dead_node_is_told_from_a_silent_one_and_found_again() {
+    let rack = Fixture::new(true);
+    let client = rack.endpoint(&Peer::Admin, true).client::<WhoAmI>(SERVER, &rack.address);
+    client.call((), TIMEOUT).await.unwrap();
+    rack.listener.close();
+    while client.call((), TIMEOUT).await != Err(CallError::Refused) {}
+
+    let listener = Listener::bind(&rack.endpoint(&Peer::Node(SERVER), true), &rack.address).unwrap();
+    listener.serve::<WhoAmI, _>(|_, ()| async { "back".into() });
+    assert_eq!(client.call((), TIMEOUT).await.unwrap(), "back");
+
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let client =
+        rack.endpoint(&Peer::Admin, true).client::<WhoAmI>(SERVER, frozen.local_addr().unwrap().to_string());
+    assert_eq!(client.call((), Duration::from_millis(50)).await, Err(CallError::TimedOut));
+}
+
+/// A machine that lost power with a request in its memory sends nothing, until a packet makes it send a reset.
+#[tokio::test]
+async fn a_call_does_not_wait_for_a_machine_that_has_forgotten_it() {
+    let rack = Fixture::new(true);
+    let mut links = rack.listener.accept(Service::of::<Slow>());
+    tokio::spawn(async move {
+        let mut link = links.recv().await.unwrap().1.into_async().unwrap();
+        link.receive::<u8>().await.unwrap();
+        _ = link.receive::<()>().await;
+    });
+    let client = rack.endpoint(&Peer::Admin, true).client::<Slow>(SERVER, &rack.address);
+    assert_eq!(client.call(1, TIMEOUT).await, Err(CallError::Reset));
+}
+
+#[tokio::test]
+async fn a_slow_call_is_answered_though_its_link_was_nudged() {
+    let rack = Fixture::new(true);
+    rack.listener.serve::<Slow, _>(|_, _| tokio::time::sleep(Duration::from_secs(3)));
+    let client = rack.endpoint(&Peer::Admin, true).client::<Slow>(SERVER, &rack.address);
+    assert_eq!(client.call(1, TIMEOUT).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_user_who_hoards_a_nodes_memory_shuts_only_themselves_out() {
+    let rack = Fixture::new(true);
+    let [greedy, modest] =
+        [1000, 1001].map(|uid| rack.endpoint(&Peer::User(User { uid, gid: 0, groups: vec![] }), true));
+    let largest_frame = [[0; 8], (sk_transport::MAX_FRAME_BYTES as u64).to_le_bytes()].concat();
+    let mut hoard = Vec::new();
+    while let Ok(link) = greedy.connect(SERVER, &rack.address, Service::of::<WhoAmI>()).await {
+        let mut link = link.into_async().unwrap();
+        link.write_all(&largest_frame).await.unwrap();
+        hoard.push(link);
+        assert!(hoard.len() < 100, "it may start any number of huge requests");
+    }
+    assert!(rack.ask(&greedy).await.unwrap_err().to_string().contains("too many"));
+    rack.ask(&modest).await.unwrap();
+    drop(hoard);
+    while rack.ask(&greedy).await.is_err() {}
+}

@@ -1,0 +1,119 @@
+//! Gives a forked child its parent's table, as it was at the instant that the kernel copied the pages.
+//!
+//! Call [`begin`], wait until the space is quiet, call [`prepare`], and let the kernel run the call. Pass its fork
+//! event to [`add_child`], if there is one, and then [`end`].
+
+use std::sync::Arc;
+
+use sk_protocol::page::SpaceId;
+
+use crate::cache::Cache;
+use crate::host::lock_events;
+use crate::shard::Part;
+use crate::shards::Barrier;
+use crate::sharing;
+use crate::space::{AddressSpace, ForkState, Space};
+use crate::table::{Counts, Inheritance, Origin};
+use crate::trace::Event;
+
+/// A process forked without our being told, so its child's memory is unknown.
+#[derive(Debug)]
+pub struct Unseen;
+
+/// A space has one fork at a time.
+pub fn begin(cache: &Cache, id: SpaceId) {
+    assert!(
+        matches!(enter(cache, id, ForkState::Draining), None | Some(ForkState::None)),
+        "two forks at once"
+    );
+}
+
+pub fn prepare(cache: &Cache, id: SpaceId) {
+    sharing::prepare_fork(cache, id);
+    enter(cache, id, ForkState::UnderWay);
+}
+
+/// The child's id, if the kernel got as far as copying the parent.
+pub fn end(cache: &Cache, parent: &Space) -> Option<SpaceId> {
+    let events = lock_events(parent, &*cache.host);
+    let state = cache.shards.with_all(|all| {
+        all.spaces.get_mut(&parent.id).map(|it| std::mem::replace(&mut it.fork, ForkState::None))
+    });
+    drop(events);
+    release_waiters(cache, parent.id);
+    if let ForkState::Born(child) = state? { Some(child) } else { None }
+}
+
+/// Whether any space is forking, and so cannot be evicted from.
+pub fn is_any_under_way(cache: &Cache) -> bool {
+    cache.shards.with(0, |locked| locked.spaces.values().any(AddressSpace::is_forking))
+}
+
+/// The caller has held the parent's [`Space::events`] since before it read the event.
+pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<(), Unseen> {
+    cache.shards.with_all(|all| {
+        let space =
+            all.spaces.get_mut(&parent).filter(|space| space.fork == ForkState::UnderWay).ok_or(Unseen)?;
+        space.fork = ForkState::Born(child.id);
+        cache.host.record(parent, &|| Event::Forked(child.id));
+        let (mut layout, grown) = (space.layout.clone(), space.grown.clone());
+        let omitted: Vec<_> =
+            layout.extents().filter(|extent| extent.inheritance != Inheritance::Copy).cloned().collect();
+        let sure = |all: &Barrier| {
+            let counts: Counts = all.shards.iter().map(|shard| shard.ledger.counts()).sum();
+            counts.cached - counts.inherited - counts.shared
+        };
+        let sure_before = sure(all);
+        let (mut has_stored, mut discards) = (false, Vec::new());
+        for shard in &mut all.shards {
+            let (part, ledger) = shard.part(parent);
+            let stored_before = ledger.stored();
+            let mut table = part.table.fork(ledger);
+            has_stored |= ledger.stored() > stored_before;
+            discards.extend(
+                omitted
+                    .iter()
+                    .filter(|extent| table.forget(&extent.pages, ledger))
+                    .map(|extent| extent.numbers()),
+            );
+            shard.parts.insert(child.id, Part::new(table));
+        }
+        cache.budget.copies.lower_to(cache.budget.doubtful());
+        cache.budget.copies.add(sure_before - sure(all));
+        for extent in omitted {
+            layout.remove(&extent.pages);
+            if extent.inheritance == Inheritance::Wipe {
+                layout.add(extent.pages, Origin::Zero, Inheritance::Wipe);
+            }
+        }
+        // These only queue, and the barrier keeps them ahead of any later write by either process.
+        if has_stored {
+            cache.store.fork(parent, child.id);
+            discards.into_iter().for_each(|numbers| cache.store.discard(child.id, numbers));
+        }
+        all.spaces.insert(child.id, AddressSpace { grown, ..AddressSpace::new(child, layout, false) });
+        Ok(())
+    })?;
+    release_waiters(cache, parent);
+    Ok(())
+}
+
+fn enter(cache: &Cache, id: SpaceId, state: ForkState) -> Option<ForkState> {
+    let old = cache
+        .shards
+        .with_all(|all| all.spaces.get_mut(&id).map(|space| std::mem::replace(&mut space.fork, state)));
+    if state == ForkState::UnderWay {
+        release_waiters(cache, id);
+    }
+    old
+}
+
+fn release_waiters(cache: &Cache, id: SpaceId) {
+    let mut waiters = Vec::new();
+    cache.shards.for_each(|locked| {
+        waiters.extend(locked.shard.parts.get_mut(&id).into_iter().flat_map(|part| part.release(|_| true)))
+    });
+    cache.resume(waiters);
+    cache.host.progressed();
+    cache.settle();
+}

@@ -1,0 +1,405 @@
+//! Brings pages in: claims them under a shard's lock, installs them with none, and finishes under it again.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::{Deref, DerefMut, Range};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use sk_protocol::page::{PAGE_BYTES, PageVersion};
+
+use crate::buffers::{Buffer, Bytes};
+use crate::cache::Cache;
+use crate::host::{Fatal, lock_events};
+use crate::outgoing::Outgoing;
+use crate::policy::displacement::Returns;
+use crate::policy::{Heuristic, Reason};
+use crate::process::{Piece, Process, Slot, Stop};
+use crate::shard::{Parked, Part};
+use crate::shards::Locked;
+use crate::space::{AddressSpace, ForkState, Space, Waiter};
+use crate::table::{Entry, Extent, Origin, PAGE, Page, REGION, STRIPE, region_pages};
+
+/// A region is filled write-protected once this many more of its pages have left unchanged than changed.
+const READ_ONLY: i8 = 16;
+
+/// Busy pages of one address space, and where their contents are. It derefs to where those that are fetched go.
+pub struct Fill {
+    pub(crate) space: Arc<Space>,
+    /// Ascending.
+    pages: Vec<(Page, Source)>,
+    /// Those that go in write-protected.
+    protected: Vec<Range<Page>>,
+    /// The versions to fetch, in the order of their pages.
+    pub(crate) wanted: Vec<PageVersion>,
+    pub(crate) storage: Storage,
+    /// Set if pages come from a file. Then they are of one extent, and none is fetched.
+    file: Option<Extent>,
+    pub(crate) is_prefetch: bool,
+    /// The page that a thread faulted on.
+    pub(crate) missed: Option<Page>,
+    is_during_fork: bool,
+    may_be_huge: bool,
+}
+
+enum Source {
+    Zero,
+    /// It is in the fill's storage, or will be.
+    Loaded(usize),
+    /// A write-back has it, and the memory nodes may not yet.
+    Unsent(Arc<Outgoing>, usize),
+}
+
+pub(crate) enum Storage {
+    None,
+    /// One of a lane's own few, which count as the pages that they hold.
+    Small(Bytes),
+    Pooled(Buffer),
+}
+
+impl Fill {
+    pub(crate) fn new(space: &AddressSpace, is_prefetch: bool) -> Self {
+        Self {
+            space: space.handle.clone(),
+            pages: Vec::new(),
+            protected: Vec::new(),
+            wanted: Vec::new(),
+            storage: Storage::None,
+            file: None,
+            is_prefetch,
+            missed: None,
+            is_during_fork: space.fork == ForkState::UnderWay,
+            may_be_huge: false,
+        }
+    }
+
+    /// Marks absent `pages` busy. They are of one region and one extent, and beyond those that it has.
+    pub(crate) fn claim(
+        &mut self,
+        cache: &Cache,
+        locked: &mut Locked,
+        pages: &[Page],
+        reason: impl Fn(Page) -> Reason,
+    ) {
+        let (space, span) = (&locked.spaces[&self.space.id], pages[0]..pages[pages.len() - 1] + 1);
+        let extent = space.layout.at(span.start).expect("the pages are mapped");
+        let outgoing = locked.shard.live_outgoing();
+        let (part, ledger) = locked.shard.part(self.space.id);
+        let may_protect = cache.settings.policies.has(Heuristic::CleanPages)
+            && space.fork == ForkState::None
+            && !space.is_in_hand(&span)
+            && !part.is_being_protected(&span);
+        let region = part.table.region_mut(span.start, ledger);
+        let is_stored = region.entry(span.start).has(Entry::STORED);
+        let is_file = !is_stored && matches!(extent.origin, Origin::File { .. });
+        self.may_be_huge = pages.len() as u64 == REGION && !region.refuses_huge;
+        // A file's pages are presumed to be only read, since otherwise they would have to be written back as well.
+        let is_read_only = region.read_only_evidence >= if is_file { 0 } else { READ_ONLY };
+        let is_clean = may_protect && is_read_only && (is_stored || is_file) && !self.may_be_huge;
+        let is_guess = pages.len() > 1 || self.is_prefetch;
+        let flags = Entry::CACHED
+            | Entry::BUSY
+            | if is_guess { Entry::GUESSED } else { 0 }
+            | if is_clean { Entry::CLEAN } else { 0 };
+        let (now, geometry) = (cache.budget.advance(pages.len() as u64), cache.budget.geometry());
+        cache.refaults.record(&cache.budget, region.entry(span.start), pages.len() as u64, now);
+        let mut returns = Returns::default();
+        for &page in pages {
+            let source =
+                match region.digest(page).map(|digest| PageVersion { number: extent.number(page), digest }) {
+                    Some(version) => {
+                        let unsent = outgoing.iter().find_map(|batch| {
+                            batch.find(&version).map(|at| Source::Unsent(batch.clone(), at))
+                        });
+                        unsent.unwrap_or_else(|| {
+                            self.wanted.push(version);
+                            Source::Loaded(self.wanted.len() - 1)
+                        })
+                    }
+                    None if is_file => Source::Loaded(self.pages.len()),
+                    None => Source::Zero,
+                };
+            self.pages.push((page, source));
+            let mut entry = region.entry(page);
+            let absence = if entry.has(Entry::STORED) { entry.age(now) } else { u64::MAX };
+            returns.add(absence, geometry.soon(), self.missed == Some(page));
+            if !entry.is_awaited(now) {
+                let score = cache.settings.policies.replacement.score(entry, now, &geometry, reason(page));
+                entry = entry.with_score(score).stamped(now);
+            }
+            region.set(page, entry.with(flags), ledger);
+        }
+        cache.displacement.add(returns);
+        let is_most = pages.len() as u64 > REGION / 2 && region.cached() > REGION - REGION / 16;
+        if pages.len() as u64 == REGION || (is_most && reason(span.start) == Reason::Scan) {
+            region.unite(pages[pages.len() / 2], now);
+        } else if region.cached() == pages.len() as u64 {
+            region.whole = false;
+        }
+        self.file = is_file.then(|| extent.part(span.clone()));
+        self.protected.extend(is_clean.then_some(span));
+    }
+
+    /// Keeps of `pages` those that one fill can bring together with `page`: a file's pages come by themselves.
+    pub(crate) fn keep_compatible(pages: &mut Vec<Page>, page: Page, extent: &Extent, part: &Part) {
+        if let Origin::File { .. } = extent.origin {
+            let is_stored = |page| part.table.entry(page).has(Entry::STORED);
+            pages.retain(|&other| is_stored(other) == is_stored(page));
+        }
+    }
+
+    /// Whether claiming `pages` would take storage for their contents.
+    pub(crate) fn would_load(pages: &[Page], extent: &Extent, part: &Part) -> bool {
+        !matches!(extent.origin, Origin::Zero)
+            || part
+                .table
+                .region(pages[0])
+                .is_some_and(|region| pages.iter().any(|&page| region.entry(page).has(Entry::STORED)))
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub(crate) fn first_page(&self) -> Page {
+        self.pages[0].0
+    }
+
+    pub(crate) fn loaded_pages(&self) -> impl Iterator<Item = Page> {
+        self.pages.iter().filter(|(_, source)| matches!(source, Source::Loaded(_))).map(|(page, _)| *page)
+    }
+
+    pub(crate) fn reads_file(&self) -> bool {
+        self.file.is_some()
+    }
+
+    /// For a fill that a lane has passed on. It may wait for long, so it needs a thread that serves no faults.
+    pub fn read_file_and_finish(mut self, cache: &Cache) {
+        let extent = self.file.take().expect("it was passed on for its file");
+        let Origin::File { file, offset } = &extent.origin else { unreachable!("it reads a file") };
+        let pages: Vec<Page> = self.pages.iter().map(|(page, _)| *page).collect();
+        let mut read = 0;
+        let outcome = pages.chunk_by(|a, b| a + 1 == *b).try_for_each(|run| {
+            let into = &mut self[read * PAGE_BYTES..][..run.len() * PAGE_BYTES];
+            let existing =
+                read_pages(file, offset + (run[0] - extent.pages.start) * PAGE, into).map_err(Some)?;
+            read += existing;
+            if existing == run.len() { Ok(()) } else { Err(None) }
+        });
+        if let Err(Some(error)) = outcome {
+            cache.host.kill(Fatal::FileNotRead(error));
+            return cache.resume(self.abandon(cache));
+        }
+        // An access beyond the end of the file fails, as mmap(2) says. A later fill replaces the poison, if it has grown.
+        let past_end = &pages[read..];
+        let awaited = cache.shards.with(pages[0], |locked| {
+            let part = locked.shard.part(self.space.id).0;
+            past_end.iter().copied().filter(|&page| part.is_awaited(&(page..page + 1))).collect::<Vec<_>>()
+        });
+        awaited.into_iter().for_each(|page| _ = self.space.process.poison(page));
+        self.may_be_huge &= past_end.is_empty();
+        cache.resume(self.deliver(cache, read));
+    }
+
+    pub(crate) fn finish(&self, cache: &Cache) -> Vec<Waiter> {
+        self.deliver(cache, self.pages.len())
+    }
+
+    /// Gives the pages up, because the job is being killed.
+    pub(crate) fn abandon(&self, cache: &Cache) -> Vec<Waiter> {
+        self.deliver(cache, 0)
+    }
+
+    fn deliver(&self, cache: &Cache, count: usize) -> Vec<Waiter> {
+        let _no_fork_event = self.is_during_fork.then(|| lock_events(&self.space, &*cache.host));
+        let pieces = self.pieces(cache, count);
+        if self.may_be_huge && count > 0 {
+            let is_zeros = |piece: &&Piece| piece.contents.as_ptr() == cache.zeros.as_ptr();
+            let contents: Vec<Piece> = pieces.iter().filter(|piece| !is_zeros(piece)).copied().collect();
+            if let Some(slot) = self.space.process.stage(&contents, self.is_prefetch) {
+                return self.park_or_land(cache, slot);
+            }
+        }
+        let mut outcome = Outcome {
+            missing: self.pages[count..].iter().map(|(page, _)| *page).collect(),
+            ..Outcome::default()
+        };
+        pieces.iter().for_each(|piece| install(&*self.space.process, *piece, &mut outcome));
+        let pages: Vec<Page> = self.pages.iter().map(|(page, _)| *page).collect();
+        conclude(cache, &self.space, &pages, &outcome)
+    }
+
+    /// The first `count` pages, joined where they lie together both in the process and here.
+    fn pieces<'a>(&'a self, cache: &'a Cache, count: usize) -> Vec<Piece<'a>> {
+        let is_protected = |page| self.protected.iter().any(|span| span.contains(&page));
+        let lie_together = |(a, first): &(Page, Source), (b, second): &(Page, Source)| {
+            let is_same_kind = matches!(
+                (first, second),
+                (Source::Zero, Source::Zero) | (Source::Loaded(_), Source::Loaded(_))
+            );
+            a + 1 == *b && is_same_kind && is_protected(*a) == is_protected(*b)
+        };
+        let piece = |run: &'a [(Page, Source)]| {
+            let contents = match &run[0].1 {
+                Source::Zero => &cache.zeros[..run.len() * PAGE_BYTES],
+                Source::Loaded(index) => &self[index * PAGE_BYTES..][..run.len() * PAGE_BYTES],
+                Source::Unsent(batch, index) => batch.run(*index, 1),
+            };
+            Piece { first: run[0].0, contents, is_protected: is_protected(run[0].0) }
+        };
+        self.pages[..count].chunk_by(lie_together).map(piece).collect()
+    }
+
+    fn park_or_land(&self, cache: &Cache, slot: Slot) -> Vec<Waiter> {
+        let parked = Parked { region: self.first_page() / REGION, slot, since: cache.budget.now() };
+        let pages = region_pages(parked.region);
+        let is_parked = cache.shards.with(pages.start, |locked| {
+            let (space, part) = (&locked.spaces[&self.space.id], locked.shard.part(self.space.id).0);
+            let may_wait =
+                !part.is_awaited(&pages) && space.takes_background_work() && !space.is_changing(&pages);
+            part.parked.extend(may_wait.then_some(parked));
+            may_wait
+        });
+        if is_parked { Vec::new() } else { land(cache, &self.space, parked) }
+    }
+}
+
+/// What did not go as planned in an install.
+#[derive(Default)]
+struct Outcome {
+    missing: Vec<Page>,
+    /// The kernel had them already. What it has is newer than anything of ours, and is not protected.
+    existing: Vec<Page>,
+}
+
+fn install(process: &dyn Process, mut piece: Piece, outcome: &mut Outcome) {
+    while !piece.contents.is_empty() {
+        let Err(stopped) = process.install(&piece) else { return };
+        let pages = piece.contents.len() / PAGE_BYTES;
+        let done = match stopped.why {
+            _ if stopped.pages > 0 => stopped.pages,
+            Stop::Exists => {
+                outcome.existing.push(piece.first);
+                1
+            }
+            Stop::Split if pages > 1 => {
+                install(
+                    process,
+                    Piece { contents: &piece.contents[..pages / 2 * PAGE_BYTES], ..piece },
+                    outcome,
+                );
+                pages / 2
+            }
+            _ => return outcome.missing.extend(piece.first..piece.first + pages as u64),
+        };
+        piece = Piece {
+            first: piece.first + done as u64,
+            contents: &piece.contents[done * PAGE_BYTES..],
+            ..piece
+        };
+    }
+}
+
+pub(crate) fn land(cache: &Cache, space: &Space, parked: Parked) -> Vec<Waiter> {
+    let pages: Vec<Page> = region_pages(parked.region).collect();
+    let missing = space.process.land(parked.slot, &region_pages(parked.region));
+    cache.shards.with(pages[0], |locked| {
+        let (part, ledger) = locked.shard.part(space.id);
+        let region = part.table.region_mut(pages[0], ledger);
+        region.refuses_huge = !missing.is_empty();
+        region.unite(pages[0], cache.budget.now());
+    });
+    conclude(cache, space, &pages, &Outcome { missing, ..Outcome::default() })
+}
+
+/// Ends a fill in the books, and returns those who should fault again.
+fn conclude(cache: &Cache, space: &Space, pages: &[Page], outcome: &Outcome) -> Vec<Waiter> {
+    let mut ready = Vec::new();
+    for pages in pages.chunk_by(|a, b| a / STRIPE == b / STRIPE) {
+        let among = |others: &[Page]| {
+            others.iter().copied().filter(|page| page / STRIPE == pages[0] / STRIPE).collect::<Vec<_>>()
+        };
+        cache.shards.with(pages[0], |locked| {
+            let (part, ledger) = locked.shard.part(space.id);
+            part.table.update(pages, ledger, |entry| entry.without(Entry::BUSY));
+            part.table.update(&among(&outcome.missing), ledger, never_came);
+            part.table.update(&among(&outcome.existing), ledger, |entry| entry.without(Entry::CLEAN));
+            let mut waiters = part.release(|page| pages.binary_search(&page).is_ok());
+            if !outcome.missing.is_empty() {
+                hold_back(cache, &locked.spaces[&space.id], part, &mut waiters);
+            }
+            ready.append(&mut waiters);
+        });
+    }
+    cache.host.progressed();
+    if cache.host.is_killed() {
+        ready
+            .iter()
+            .filter(|waiter| outcome.missing.contains(&waiter.page))
+            .for_each(|waiter| refuse(space, waiter.page));
+    }
+    ready
+}
+
+/// The entry of a page that was not installed after all. Unless it is stored, nothing shows that it is even mapped.
+fn never_came(entry: Entry) -> Entry {
+    if entry.has(Entry::STORED) { entry.without(Entry::RESIDENCY) } else { Entry::default() }
+}
+
+/// Leaves in `waiters` only those who should fault again at once, after the kernel has refused something.
+///
+/// It refuses us while it has an event to report, and it reports faults first. So a thread that is woken before the
+/// fork or the change has ended could keep the event from ever being read. The supervisor is the one who ends those,
+/// so it must try again instead. A killed job's threads wait for their signal, but the supervisor gets none.
+pub(crate) fn hold_back(cache: &Cache, space: &AddressSpace, part: &mut Part, waiters: &mut Vec<Waiter>) {
+    let is_killed = cache.host.is_killed();
+    if space.change.is_some() || space.is_forking() || is_killed {
+        let is_supervisors =
+            |page: Page| if is_killed { space.is_pinned(page) } else { space.is_in_hand(&(page..page + 1)) };
+        waiters
+            .extract_if(.., |waiter| !is_supervisors(waiter.page))
+            .for_each(|waiter| part.add_waiter(waiter));
+    }
+}
+
+/// Makes the access to an absent page fail. The job cannot end while its supervisor waits for one.
+pub(crate) fn refuse(space: &Space, page: Page) {
+    let outcome = space.process.poison(page).map_err(|error| error.kind());
+    if let Err(ErrorKind::AlreadyExists | ErrorKind::WouldBlock) = outcome {
+        space.process.wake(&(page..page + 1));
+    }
+}
+
+fn read_pages(file: &File, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+    let mut length = 0;
+    while length < into.len() {
+        match file.read_at(&mut into[length..], offset + length as u64)? {
+            0 => break,
+            read => length += read,
+        }
+    }
+    into[length..length.next_multiple_of(PAGE_BYTES)].fill(0);
+    Ok(length.div_ceil(PAGE_BYTES))
+}
+
+impl Deref for Fill {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match &self.storage {
+            Storage::None => &[],
+            Storage::Small(bytes) => bytes,
+            Storage::Pooled(buffer) => buffer,
+        }
+    }
+}
+
+impl DerefMut for Fill {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        match &mut self.storage {
+            Storage::None => &mut [],
+            Storage::Small(bytes) => bytes,
+            Storage::Pooled(buffer) => buffer,
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! One CPU's way into the cache: it takes faults, has many fetches in flight, and says whom to wake.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use sk_protocol::page::{PAGE_BYTES, PageVersion, SpaceId};
+
+use crate::buffers::Bytes;
+use crate::cache::{Cache, Prefetch};
+use crate::fill::{self, Fill, Storage};
+use crate::host::Fatal;
+use crate::miss::{self, Deferred, Fault, FaultKind, NoRoom, Plan, Planner, SMALL_FILL};
+use crate::shard::Protection;
+use crate::space::{Reading, Space, Waiter};
+use crate::table::{Inheritance, Origin, PAGE, Page, SHARED_SPACE, STRIPE};
+use crate::trace::Event;
+
+const MOST_IDLE_BUFFERS: usize = 3;
+
+/// Reads pages from the memory nodes, and never waits.
+pub trait Fetcher {
+    /// Has exactly these versions put side by side in `fill`.
+    fn submit(&mut self, wanted: Vec<PageVersion>, fill: Fill, is_prefetch: bool);
+
+    /// A fill that is complete, or one that has failed, in which case the job has been killed.
+    fn poll(&mut self, now: Instant) -> Option<Result<Fill, Fill>>;
+}
+
+/// Call [`fault`](Self::fault) and [`prefetch`](Self::prefetch) as work comes, and [`poll`](Self::poll) while fetches
+/// are in flight. Then wake the threads in `ready`, and have `file_fills` read by a thread that may wait.
+pub struct Lane<F> {
+    cache: Arc<Cache>,
+    pub fetcher: F,
+    idle_buffers: Vec<Bytes>,
+    /// Fills in flight: those that a thread waits for, and the others.
+    pub demands: usize,
+    pub prefetches: usize,
+    pub ready: Vec<Waiter>,
+    pub file_fills: Vec<Fill>,
+    /// These must not be left to a lane that serves processes. [`crate::shared`] says why.
+    pub(crate) shared_prefetches: Vec<Prefetch>,
+}
+
+/// What a fault came to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missed {
+    /// A fill of so many pages, of which so many were stored.
+    Fill { pages: usize, fetched: usize },
+    /// Its thread is in `ready`, or will be woken.
+    Other,
+    /// The page was there.
+    Stale,
+    /// It is none of ours.
+    Ignored,
+}
+
+impl<F: Fetcher> Lane<F> {
+    pub fn new(cache: Arc<Cache>, fetcher: F) -> Self {
+        let (idle_buffers, ready, file_fills, shared_prefetches) = Default::default();
+        Self { cache, fetcher, idle_buffers, demands: 0, prefetches: 0, ready, file_fills, shared_prefetches }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.demands + self.prefetches == 0
+    }
+
+    pub fn fault(&mut self, fault: Fault) -> Missed {
+        let (cache, waiter) = (&*self.cache, &fault.waiter);
+        let mut deferred = Deferred::default();
+        let plan = cache.threads.with(&*cache.host, waiter.thread, |thread| {
+            cache.shards.with(waiter.page, |locked| {
+                Planner { cache, locked, thread, fault: &fault, deferred: &mut deferred }.plan()
+            })
+        });
+        if waiter.space.id == SHARED_SPACE {
+            self.shared_prefetches
+                .extend(deferred.ahead.drain(..).map(|it| Prefetch::Window(SHARED_SPACE, it)));
+        }
+        follow_up(cache, waiter.space.id, deferred);
+        let mut missed = Missed::Other;
+        match plan {
+            Plan::Fill(fill, relative) => {
+                let site = fault.site.map(|(instruction, address)| (instruction, (address % PAGE) as u16));
+                cache.host.record(waiter.space.id, &|| Event::Missed {
+                    thread: waiter.thread,
+                    page: waiter.page,
+                    site,
+                });
+                missed = Missed::Fill { pages: fill.len(), fetched: fill.wanted.len() };
+                self.start(fill, relative);
+                self.cache.settle();
+            }
+            Plan::Land(parked) => self.ready.extend(fill::land(cache, &waiter.space, parked)),
+            Plan::Unprotect(protection) => self.ready.extend(unprotect(cache, waiter, &protection)),
+            Plan::Wait => {}
+            Plan::WaitForRoom(pages) => {
+                // Room for a copy comes from a census, and more headroom would only have pages evicted that fit.
+                if fault.kind != FaultKind::Protected {
+                    cache.budget.ran_out(pages.max(cache.budget.geometry().scattered_batch()));
+                }
+                cache.wait_for_room(fault.waiter);
+            }
+            Plan::Wake => {
+                self.ready.push(fault.waiter);
+                missed = Missed::Stale;
+            }
+            Plan::Ignore => missed = Missed::Ignored,
+            Plan::GrowStack => {
+                grow_stack(cache, &waiter.space, waiter.page);
+                return self.fault(fault);
+            }
+            Plan::Refuse => fill::refuse(&waiter.space, waiter.page),
+            Plan::Vanished => cache.host.kill(Fatal::DroppedUnseen { address: waiter.page * PAGE }),
+        }
+        missed
+    }
+
+    /// Starts the oldest prefetch that is still of use, and says whether there was one with room.
+    pub fn prefetch(&mut self) -> bool {
+        while let Some(prefetch) = self.cache.next_prefetch() {
+            match self.try_prefetch(&prefetch) {
+                Some(true) => return true,
+                Some(false) => {}
+                None => {
+                    self.cache.defer_prefetch(prefetch);
+                    return false;
+                }
+            }
+        }
+        false
+    }
+
+    /// Says whether any of it was left to do, unless there is no room.
+    pub fn try_prefetch(&mut self, prefetch: &Prefetch) -> Option<bool> {
+        let (cache, geometry) = (&*self.cache, self.cache.budget.geometry());
+        let (claimed, wanted_room) = match prefetch {
+            Prefetch::Window(space, window) => {
+                (miss::claim_window(cache, *space, window), 4 * geometry.batch)
+            }
+            Prefetch::Scattered(space, pages) => {
+                (miss::claim_scattered(cache, *space, pages), 8 * pages.len() as u64)
+            }
+        };
+        match claimed {
+            Ok(fill) => {
+                Some(fill.map(|fill| self.start(fill, None)).inspect(|()| self.cache.settle()).is_some())
+            }
+            Err(NoRoom) => {
+                cache.budget.ran_out(wanted_room.saturating_sub(cache.budget.headroom()));
+                None
+            }
+        }
+    }
+
+    /// Lands the prefetched region that has `page`, if it is waiting for its first fault.
+    pub fn land(&mut self, space: &Space, page: Page) {
+        let parked = self
+            .cache
+            .shards
+            .with(page, |locked| locked.shard.parts.get_mut(&space.id)?.unpark(&(page..page + 1)));
+        self.ready.extend(parked.into_iter().flat_map(|parked| fill::land(&self.cache, space, parked)));
+    }
+
+    /// Takes in what has arrived, and says whether that completed a fill.
+    pub fn poll(&mut self, now: Instant) -> bool {
+        let Some(fetched) = self.fetcher.poll(now) else { return false };
+        let (Ok(fill) | Err(fill)) = &fetched;
+        *(if fill.is_prefetch { &mut self.prefetches } else { &mut self.demands }) -= 1;
+        match fetched {
+            Ok(fill) => self.finish(fill),
+            Err(fill) => self.ready.extend(fill.abandon(&self.cache)),
+        }
+        true
+    }
+
+    fn start(&mut self, mut fill: Fill, relative: Option<Reading>) {
+        if matches!(fill.storage, Storage::None) && (fill.reads_file() || !fill.wanted.is_empty()) {
+            let allocate = || (self.cache.settings.allocate)(SMALL_FILL * PAGE_BYTES);
+            fill.storage = Storage::Small(self.idle_buffers.pop().unwrap_or_else(allocate));
+        }
+        if fill.reads_file() {
+            self.file_fills.push(fill);
+        } else if fill.wanted.is_empty()
+            || relative.is_some_and(|relative| self.copy_from(&relative, &mut fill))
+        {
+            self.finish(fill);
+        } else {
+            let (wanted, is_prefetch) = (std::mem::take(&mut fill.wanted), fill.is_prefetch);
+            *(if is_prefetch { &mut self.prefetches } else { &mut self.demands }) += 1;
+            self.fetcher.submit(wanted, fill, is_prefetch);
+        }
+    }
+
+    /// The copy is checked like any fetched page, so it does not matter what the relative is doing to its own.
+    fn copy_from(&self, relative: &Reading, fill: &mut Fill) -> bool {
+        let pages: Vec<(Page, PageVersion)> = fill.loaded_pages().zip(fill.wanted.iter().copied()).collect();
+        let is_copied = pages.iter().zip(fill.chunks_mut(PAGE_BYTES)).all(|((page, version), into)| {
+            relative.peek(page * PAGE, into) && version.matches(self.cache.settings.digest_key, into)
+        });
+        if is_copied {
+            self.cache.shards.with(pages[0].0, |locked| {
+                locked.shard.traffic.misses -= 1;
+                locked.shard.traffic.fetched_pages -= pages.len() as u64;
+            });
+        }
+        is_copied
+    }
+
+    fn finish(&mut self, fill: Fill) {
+        self.ready.extend(fill.finish(&self.cache));
+        match fill.storage {
+            Storage::Small(bytes) if self.idle_buffers.len() < MOST_IDLE_BUFFERS => {
+                self.idle_buffers.push(bytes)
+            }
+            Storage::Pooled(buffer) => {
+                drop(buffer);
+                self.cache.settle();
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Passes a stream on to the shard where it will miss next, and queues what it wants ahead of that.
+fn follow_up(cache: &Cache, space: SpaceId, Deferred { ahead, stream }: Deferred) {
+    if let Some((stream, first)) = stream {
+        let adopt = |&from: &Page| {
+            cache.shards.with(from, |locked| {
+                let part = locked.shard.parts.get_mut(&space)?;
+                if part.prefetchers.is_empty() {
+                    part.prefetchers = cache.settings.policies.by_address(cache.settings.seed ^ from);
+                }
+                part.prefetchers.iter_mut().find_map(|it| it.adopt(&part.table, stream, from))
+            })
+        };
+        std::iter::successors(Some(first), adopt).take_while(|from| from.abs_diff(first) <= STRIPE).count();
+    }
+    if !ahead.is_empty() {
+        cache.prefetch(ahead.into_iter().map(|window| Prefetch::Window(space, window)));
+    }
+}
+
+fn unprotect(cache: &Cache, waiter: &Waiter, protection: &Protection) -> Vec<Waiter> {
+    let (process, page) = (&waiter.space.process, waiter.page);
+    let has_failed =
+        process.unprotect(&protection.pages).or_else(|_| process.unprotect(&(page..page + 1))).is_err();
+    let ready = cache.shards.with(page, |locked| {
+        let part = locked.shard.part(waiter.space.id).0;
+        let mut ready = part.end_protection(protection);
+        if has_failed {
+            fill::hold_back(cache, &locked.spaces[&waiter.space.id], part, &mut ready);
+        }
+        ready
+    });
+    cache.host.progressed();
+    cache.settle();
+    ready
+}
+
+fn grow_stack(cache: &Cache, space: &Space, page: Page) {
+    cache.shards.with_all(|all| {
+        let space = all
+            .spaces
+            .get_mut(&space.id)
+            .filter(|space| space.change.is_none() && space.layout.at(page).is_none());
+        if let Some(space) = space {
+            space.layout.add(page..page + 1, Origin::Zero, Inheritance::Copy);
+            space.grown.push(page);
+        }
+    });
+}

@@ -1,0 +1,126 @@
+use rand::prelude::*;
+use sk_protocol::page::Digest;
+
+use super::*;
+use crate::policy::Policies;
+use crate::table::{Ledger, PAGE};
+
+/// One thread that touches evicted pages, with a cache that is never full.
+pub struct Program {
+    table: PageTable,
+    ledger: Ledger,
+    now: Tick,
+    by_address: Vec<Box<dyn Prefetcher>>,
+    by_thread: Vec<Box<dyn Prefetcher>>,
+    pages: u64,
+    pub misses: u64,
+    pub fetched: u64,
+}
+
+impl std::fmt::Debug for Program {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{} misses fetched {} pages", self.misses, self.fetched)
+    }
+}
+
+impl Program {
+    pub fn evicted(pages: u64) -> Self {
+        let (mut table, mut ledger) = (PageTable::default(), Ledger::default());
+        for page in 0..pages {
+            table.region_mut(page, &mut ledger).set_digest(page, Some(Digest::default()), &mut ledger);
+        }
+        let policies = Policies::default();
+        let (by_address, by_thread) = (policies.by_address(1), policies.by_thread());
+        Self { table, ledger, now: Tick(0), by_address, by_thread, pages, misses: 0, fetched: 0 }
+    }
+
+    pub fn touch(&mut self, page: Page) {
+        if self.table.entry(page).has(Entry::CACHED) {
+            return;
+        }
+        self.misses += 1;
+        let (geometry, now) = (Geometry::new(32 << 10), self.now);
+        let (table, mapping) = (&self.table, 0..self.pages);
+        let (site, stream_life) = (Some((1, page * PAGE)), geometry.soon());
+        let miss = Miss {
+            table,
+            page,
+            site,
+            stream_life,
+            mapping,
+            now,
+            geometry,
+            refault_chance: 0.0,
+            is_roomy: false,
+            fits: false,
+        };
+        let Advice { pages, stream, .. } = advise(&miss, &mut self.by_address, &mut self.by_thread);
+        assert!(pages.contains(&page) && pages.is_sorted());
+        self.fetched += pages.len() as u64;
+        self.now.0 += pages.len() as u64;
+        let now = self.now;
+        self.table.update(&pages, &mut self.ledger, |entry| entry.with(Entry::CACHED).stamped(now));
+        if let Some((stream, from)) = stream {
+            std::iter::successors(Some(from), |&from| self.by_address[0].adopt(&self.table, stream, from))
+                .count();
+        }
+    }
+}
+
+#[test]
+fn scans_up_and_down_take_about_one_miss_a_region() {
+    let mut program = Program::evicted(200 * REGION);
+    for step in 0..100 * REGION {
+        program.touch(step);
+        program.touch(200 * REGION - 1 - step);
+    }
+    assert!(program.misses < 250, "{program:?}");
+}
+
+#[test]
+fn scattered_misses_fetch_little_that_was_not_asked_for() {
+    let (mut program, mut random) = (Program::evicted(1000 * REGION), StdRng::seed_from_u64(1));
+    (0..10_000).for_each(|_| program.touch(random.random_range(0..1000 * REGION)));
+    assert!(program.fetched < 2 * program.misses, "{program:?}");
+}
+
+#[test]
+fn scattered_misses_do_not_keep_a_finished_scan_going() {
+    let (mut program, mut random) = (Program::evicted(240 * REGION), StdRng::seed_from_u64(1));
+    (0..8 * REGION).for_each(|page| program.touch(page));
+    let scanned = program.fetched - program.misses;
+    (0..6000).for_each(|_| program.touch(random.random_range(0..240 * REGION)));
+    assert!(program.fetched - program.misses < scanned + 2 * REGION, "{program:?}");
+}
+
+#[test]
+fn scattered_misses_do_not_keep_a_finished_walk_down_a_column_going() {
+    let (mut program, mut random) = (Program::evicted(200 * REGION), StdRng::seed_from_u64(1));
+    (0..1000).for_each(|row| program.touch(row * 40));
+    let walked = program.fetched - program.misses;
+    (0..6000).for_each(|_| program.touch(random.random_range(0..200 * REGION)));
+    assert!(program.fetched - program.misses < walked + REGION, "{program:?}");
+}
+
+#[test]
+fn blocks_that_are_used_in_no_order_are_fetched_a_cluster_at_a_time() {
+    let (mut program, mut random) = (Program::evicted(1000 * REGION), StdRng::seed_from_u64(1));
+    for _ in 0..1000 {
+        let first = random.random_range(0..1000 * REGION / 64) * 64;
+        let mut pages: Vec<Page> = (first..first + 64).collect();
+        pages.shuffle(&mut random);
+        pages.into_iter().for_each(|page| program.touch(page));
+    }
+    assert!(program.misses < 8000 && program.fetched < 100_000, "{program:?}");
+}
+
+#[test]
+fn records_that_straddle_two_pages_take_about_one_miss_each() {
+    let (mut program, mut random) = (Program::evicted(1000 * REGION), StdRng::seed_from_u64(1));
+    for _ in 0..5000 {
+        let page = random.random_range(1..1000 * REGION);
+        program.touch(page);
+        program.touch(page - 1);
+    }
+    assert!(program.misses < 6000 && program.fetched < 15_000, "{program:?}");
+}

@@ -1,0 +1,79 @@
+//! What the cache asks of the kernel, for one address space.
+
+use std::io;
+use std::ops::Range;
+
+use crate::table::Page;
+
+/// The kernel's side of one address space. No shard is locked during a call.
+pub trait Process: Send + Sync {
+    /// Puts copies of the contents at absent pages, and wakes nobody.
+    fn install(&self, piece: &Piece) -> Result<(), Stopped>;
+
+    /// Makes every access to an absent page fail, and wakes those who wait for it.
+    fn poison(&self, page: Page) -> io::Result<()>;
+
+    /// Makes the threads that wait for `pages` try again.
+    fn wake(&self, pages: &Range<Page>);
+
+    /// When this returns, no thread can store to the pages that the process has there.
+    fn protect(&self, pages: &Range<Page>) -> io::Result<()>;
+
+    /// Allows stores again, and wakes nobody.
+    fn unprotect(&self, pages: &Range<Page>) -> io::Result<()>;
+
+    /// Copies resident pages, side by side.
+    fn read(&self, runs: &[Range<Page>], into: &mut [u8]) -> io::Result<()>;
+
+    /// Copies from within one page, unless that is absent. The caller must be [`Reading`](crate::Reading).
+    fn peek(&self, address: u64, into: &mut [u8]) -> bool;
+
+    /// Takes up to 512 runs away, and returns the pages that the kernel kept. After an error nobody knows which are gone.
+    fn drop_pages(&self, runs: &[Range<Page>]) -> io::Result<Vec<Range<Page>>>;
+
+    /// Builds a whole region as a huge page where the program cannot see it. It is zeros outside `pieces`.
+    fn stage(&self, pieces: &[Piece], is_prefetch: bool) -> Option<Slot>;
+
+    /// Moves a staged huge page to `region`, which has no pages. Wakes nobody, and returns the pages that did not go in.
+    fn land(&self, slot: Slot, region: &Range<Page>) -> Vec<Page>;
+
+    /// The physical frame of each page that has one.
+    fn frames(&self, pages: &Range<Page>) -> io::Result<Vec<Option<Frame>>>;
+}
+
+/// The contents of some neighbouring pages.
+#[derive(Clone, Copy)]
+pub struct Piece<'a> {
+    pub first: Page,
+    pub contents: &'a [u8],
+    /// They go in write-protected.
+    pub is_protected: bool,
+}
+
+/// How many pages an install put in, and why it did not get further.
+#[derive(Debug)]
+pub struct Stopped {
+    pub pages: usize,
+    pub why: Stop,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// The kernel has the next page already.
+    Exists,
+    /// The pages are not all in one of the kernel's mappings, as after `mprotect`.
+    Split,
+    /// It has an event to report first, or the process is gone.
+    Refused,
+}
+
+/// Where a huge page has been staged.
+#[derive(Clone, Copy, Debug)]
+pub struct Slot(pub u8);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Frame {
+    pub number: u32,
+    /// No other mapping has it.
+    pub is_exclusive: bool,
+}

@@ -1,0 +1,212 @@
+//! Keeps a job within its cache and its reservation.
+//!
+//! Mostly nothing tracks stores. An evicted page is hashed, which its write-back would need anyway, and it is clean if
+//! the digest is that of the version that the memory nodes have.
+
+mod evict;
+mod sweep;
+mod victims;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+
+use sk_protocol::page::SpaceId;
+
+use self::sweep::{Aim, Sweep};
+use self::victims::Batch;
+use crate::cache::Cache;
+use crate::fill;
+use crate::host::{Fatal, SpinLock};
+use crate::sharing::{self, Census};
+use crate::table::{Page, SHARED_SPACE, Tick};
+
+/// In batches of fills. A job that nearly fits misses 3% more for each 1% of its cache that buffers take.
+const IDLE_BUFFERS_LAST: u64 = 2;
+
+/// Any number of threads may call [`step`](Self::step) at once.
+#[derive(Default)]
+pub struct Reclaimer {
+    sweep: SpinLock<Sweep>,
+    census: Census,
+    /// The total at the last recount.
+    recounted: AtomicU64,
+    /// A copy of the sweep's, in thousandths.
+    awaited: AtomicU32,
+    has_probe: AtomicBool,
+}
+
+/// How far a flush has come.
+pub enum Flushed {
+    /// Call again with this page.
+    Until(Page),
+    /// Call again with the same, once the cache has progressed.
+    Blocked,
+    All,
+}
+
+impl Reclaimer {
+    /// Whether a step may have anything to do.
+    pub fn is_due(&self, cache: &Cache) -> bool {
+        let budget = &cache.budget;
+        (budget.shortfall() > 0 || budget.may_be_outgrown() || self.has_probe.load(Relaxed))
+            && !cache.host.is_killed()
+    }
+
+    /// Whether faults will soon have to wait.
+    pub fn is_urgent(&self, cache: &Cache) -> bool {
+        self.is_due(cache)
+            && (cache.budget.shortfall() > cache.budget.headroom() / 4 || cache.is_short_of_room())
+    }
+
+    /// Takes one step towards fitting, and says whether any could be taken now. It waits for the kernel.
+    pub fn step(&self, cache: &Cache) -> bool {
+        let has_worked = self.try_step(cache);
+        // Calling for more work after a step that failed would have it tried again without end.
+        if has_worked {
+            cache.settle()
+        } else {
+            cache.release_if_there_is_room()
+        }
+        has_worked
+    }
+
+    /// Makes room for a forked child, if that can be done without evicting.
+    pub fn count_shared_pages(&self, cache: &Cache) {
+        if cache.budget.shortfall() > 0 {
+            self.census.take(cache);
+        }
+    }
+
+    /// For a driver that meters faults. Says whether the thread that made them may go on.
+    pub fn make_room_for_copies(&self, cache: &Cache) -> bool {
+        let budget = &cache.budget;
+        if budget.discount() > 0 && budget.spare_room() < 0 {
+            self.census.take(cache);
+            cache.settle();
+        }
+        budget.discount() == 0 || budget.room() > 0
+    }
+
+    /// The share of the cache that is kept for uses that are known to be coming.
+    pub fn awaited_share(&self) -> f32 {
+        self.awaited.load(Relaxed) as f32 / 1000.0
+    }
+
+    /// Writes back the next pages of a space that have changed, and at the end its layout. It evicts none.
+    pub fn flush(&self, cache: &Cache, id: SpaceId, from: Page) -> Flushed {
+        if cache.host.is_killed() || land_forgotten(cache, Tick(u64::MAX)) {
+            return if cache.host.is_killed() { Flushed::All } else { Flushed::Until(from) };
+        }
+        let Some(buffer) = cache.eviction_buffers.take(cache.budget.geometry().batch, 0) else {
+            return Flushed::Blocked;
+        };
+        match victims::next_to_flush(cache, id, from) {
+            Ok(batch) => {
+                let end = batch.parts[0].protection.pages.end;
+                evict::run(cache, &batch, Some(buffer));
+                Flushed::Until(end)
+            }
+            Err(flushed) => flushed.map_or(Flushed::Blocked, |()| Flushed::All),
+        }
+    }
+
+    /// Has a region evicted early, to see whether its thread comes for it.
+    pub(crate) fn probe(&self, cache: &Cache, space: SpaceId, region: u64) {
+        self.sweep.lock(&*cache.host).probe = Some((space, region));
+        self.has_probe.store(true, Relaxed);
+        cache.host.has_work();
+    }
+
+    /// Evicts a batch of shared pages, if there are any that may go. It never waits for the kernel.
+    pub(crate) fn evict_shared(&self, cache: &Cache) -> bool {
+        let found = self.sweep.lock(&*cache.host).next_batch(cache, Aim::Shared);
+        found.map(|(batch, buffer)| evict::run(cache, &batch, buffer)).is_some()
+    }
+
+    fn try_step(&self, cache: &Cache) -> bool {
+        let (budget, limit) = (&cache.budget, cache.budget.geometry().limit);
+        if self.has_probe.load(Relaxed) && self.has_probe.swap(false, Relaxed) {
+            self.evict(cache, Aim::Probe);
+            return true;
+        }
+        if !self.is_due(cache) {
+            return false;
+        }
+        // Pages that turn out to be shared make room at no cost to the job, so they come before any eviction.
+        let (counts, is_outgrown) = (budget.counts(), budget.may_be_outgrown());
+        // But while runners move in, a census would only protect again what they are about to copy.
+        let has_leavers = || cache.is_in_force.load(Relaxed) && cache.active.lock(&*cache.host).has_leavers;
+        if (counts.inherited > limit / 64 && !has_leavers()) || (is_outgrown && counts.inherited > 0) {
+            match self.census.take(cache) {
+                Some(true) => return true,
+                Some(false) => {}
+                None => return false,
+            }
+        }
+        if is_outgrown && self.judge_growth(cache) {
+            return true;
+        }
+        let aim = match (budget.shortfall(), counts.guessed) {
+            (0, 0) => return false,
+            (0, _) if !is_outgrown => return false,
+            (0, _) => Aim::Guessed,
+            _ => Aim::Stale,
+        };
+        self.evict(cache, aim) || (budget.leaving.get() == 0 && land_forgotten(cache, Tick(u64::MAX)))
+    }
+
+    /// For a job that seems to have outgrown its reservation. Says whether it recounted, or killed the job.
+    fn judge_growth(&self, cache: &Cache) -> bool {
+        let budget = &cache.budget;
+        let slack = if budget.spaces.get() > 1 { budget.reservation() / 128 } else { 0 };
+        if slack > 0 && budget.total_pages().abs_diff(self.recounted.load(Relaxed)) > slack {
+            sharing::recount(cache);
+            self.recounted.store(budget.total_pages(), Relaxed);
+            return true;
+        }
+        // What is doubted is given the benefit: guesses of ours, and what a recount might yet find. Behind the barrier
+        // no shard's change is half published.
+        let is_outgrown = cache.shards.with_all(|_| {
+            let counts = budget.counts();
+            budget.total_pages() > budget.reservation() + counts.guessed + counts.inherited + slack
+        });
+        if is_outgrown {
+            cache.host.kill(Fatal::OutOfMemory);
+        }
+        is_outgrown
+    }
+
+    fn evict(&self, cache: &Cache, aim: Aim) -> bool {
+        let mut sweep = self.sweep.lock(&*cache.host);
+        let found = sweep.next_batch(cache, aim);
+        let has_surveyed = std::mem::take(&mut sweep.has_surveyed);
+        self.awaited.store((sweep.survey.awaited * 1000.0) as u32, Relaxed);
+        drop(sweep);
+        let has_batch = found.map(|(batch, buffer): (Batch, _)| evict::run(cache, &batch, buffer)).is_some();
+        cache.host.progressed();
+        let (now, geometry) = (cache.budget.now().0, cache.budget.geometry());
+        if has_surveyed {
+            land_forgotten(cache, Tick(now.saturating_sub(geometry.soon())));
+            cache.trim_buffers(Tick(now.saturating_sub(IDLE_BUFFERS_LAST * geometry.batch)));
+        }
+        if !has_batch && cache.is_short_of_room() {
+            cache.free_idle_buffers();
+        }
+        has_batch
+    }
+}
+
+/// Lands the regions that have been parked `since` then, so that they can be evicted. Says whether there were any.
+fn land_forgotten(cache: &Cache, since: Tick) -> bool {
+    let mut forgotten = Vec::new();
+    cache.shards.for_each(|locked| {
+        for (id, part) in &mut locked.shard.parts {
+            let parked = part.parked.extract_if(.., |parked| parked.since.0 <= since.0);
+            forgotten.extend(parked.map(|parked| (locked.spaces[id].handle.clone(), parked)));
+        }
+    });
+    // Landing in a process can wait for a thread that waits for shared pages.
+    forgotten.sort_by_key(|(space, _)| space.id != SHARED_SPACE);
+    forgotten.iter().for_each(|(space, parked)| cache.resume(fill::land(cache, space, *parked)));
+    !forgotten.is_empty()
+}

@@ -1,0 +1,328 @@
+//! The kernel's reads and writes of shared objects. Each goes page by page as far as it can, and keeps what it has done.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use sk_protocol::page::PAGE_BYTES;
+
+use super::copies::{Contents, Copies, FREE_DIRTY_PAGES, Patch, ZEROS};
+use super::holdings::{Holdings, Unapplied};
+use super::invalidations::Run;
+use super::object::Object;
+use super::probe::Probe;
+use crate::cache::Cache;
+use crate::host::Purpose;
+use crate::policy::Reason;
+use crate::shards::Locked;
+use crate::table::{
+    Entry, PAGE, Page, REGION, SHARED_SPACE, Tick, aligned_around, overlap, overlaps, pages_of, runs,
+};
+
+/// The kernel locks two huge pages at once for a mapping with `MADV_HUGEPAGE`, and asks for them in long reads.
+const LONG_READ: u64 = 64;
+const MOST_PAGES_READ_AHEAD: u64 = 1024;
+
+/// Takes what was read, or nothing. It is called with no lock held, and must not wait.
+pub type Reply = Box<dyn FnOnce(&[u8]) + Send>;
+
+/// Whose request it is, and whom to tell when it is done.
+pub struct Asker {
+    pub thread: u32,
+    /// Its place in the order in which the kernel sent its requests.
+    pub sequence: u64,
+    pub since: Instant,
+    /// It may be needed to make room, and so does not wait for that.
+    pub is_urgent: bool,
+    pub reply: Reply,
+}
+
+pub(super) struct Request {
+    pub object: Object,
+    pub asker: Asker,
+    pub work: Work,
+}
+
+pub(super) enum Work {
+    Read(Read),
+    Write(Write),
+}
+
+#[derive(Default)]
+pub(super) struct Read {
+    pub bytes: Range<u64>,
+    /// Those that it has so far. `None` stands for zeros.
+    pub pages: Vec<Option<Contents>>,
+    /// See `Readers::token`.
+    pub token: Option<Arc<()>>,
+}
+
+#[derive(Default)]
+pub(super) struct Write {
+    /// Those that are left, by their pages' indexes.
+    pub patches: VecDeque<(u64, Patch)>,
+    /// A program's `write` leaves its pages in the kernel's cache. A write-back does not add to that.
+    pub is_programs: bool,
+    /// What is to be dropped by the kernel first, and then how many repairs must have ended.
+    pub stale: Vec<u64>,
+    pub repairs: u64,
+    /// What is to be discarded afterwards, and whether that has begun.
+    pub hole: Range<u64>,
+    pub is_discarding: bool,
+    pub removes_object: bool,
+    /// For a punch: the pages that the kernel is to drop after that.
+    pub punched: Range<u64>,
+    /// How many of those it may have. They keep their room until then.
+    pub leaving: u64,
+}
+
+/// Why a request cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Obstacle {
+    /// `page` is busy, or has to be fetched along with the others from `first` to `last`.
+    Missing {
+        page: Page,
+        first: Page,
+        last: Page,
+    },
+    Room(Page, u64),
+    DirtyPages,
+    Repairs,
+    /// Another discard, or fills and evictions where it wants to discard.
+    Operations,
+}
+
+impl Obstacle {
+    /// The page for which it will be woken.
+    pub fn page(&self) -> Option<Page> {
+        if let Self::Missing { page, .. } | Self::Room(page, _) = self { Some(*page) } else { None }
+    }
+}
+
+impl Request {
+    pub fn answer(self) {
+        let Request { asker, work, .. } = self;
+        let Work::Read(Read { bytes, pages, token: _token }) = work else { return (asker.reply)(&[]) };
+        let (start, length) = ((bytes.start % PAGE) as usize, (bytes.end - bytes.start) as usize);
+        let pages: Vec<&[u8]> = pages.iter().map(|page| &page.as_deref().unwrap_or(&ZEROS)[..]).collect();
+        match &pages[..] {
+            [] => (asker.reply)(&[]),
+            [page] => (asker.reply)(&page[start..][..length]),
+            _ => (asker.reply)(&pages.concat()[start..][..length]),
+        }
+    }
+}
+
+/// Splits `data`, which is for `offset`, by pages.
+pub(super) fn patches(offset: u64, mut data: &[u8]) -> impl Iterator<Item = (u64, Patch)> {
+    let mut start = (offset % PAGE) as usize;
+    (offset / PAGE..).map_while(move |index| {
+        let bytes = data.split_off(..data.len().min(PAGE_BYTES - start)).filter(|it| !it.is_empty())?;
+        Some((index, Patch::new(std::mem::take(&mut start), bytes)))
+    })
+}
+
+impl Request {
+    /// Whether its thread may have some of those pages locked, so that dropping them waits for our answer.
+    pub fn may_hold_up(&self, run: &Run) -> bool {
+        let locked = match &self.work {
+            Work::Read(Read { bytes, .. }) => {
+                let Range { start, end } = pages_of(bytes);
+                start..if end - start < LONG_READ { end } else { end + MOST_PAGES_READ_AHEAD }
+            }
+            Work::Write(write) => write.patches.back().map_or(0..0, |(last, _)| *last..last + 1),
+        };
+        run.object == self.object && overlaps(&run.indexes, &locked)
+    }
+
+    /// Goes as far as it can, a hole aside.
+    pub fn advance(&mut self, cache: &Cache, held: &mut Holdings) -> Result<(), Obstacle> {
+        self.asker.is_urgent |=
+            held.invalidations.current(Purpose::Eviction).is_some_and(|run| self.may_hold_up(run));
+        self.asker.is_urgent |= held.punching.contains_key(&self.object)
+            && held.invalidations.current(Purpose::Repair).is_some_and(|run| self.may_hold_up(run));
+        let (object, is_urgent) = (self.object, self.asker.is_urgent);
+        match &mut self.work {
+            Work::Read(read) => read.advance(cache, held, object, &self.asker),
+            Work::Write(write) => write.advance(cache, held, object, is_urgent).inspect_err(|_| {
+                for (index, patch) in write.patches.iter().filter(|_| write.is_programs) {
+                    let new =
+                        || Unapplied { patch: patch.clone(), may_be_stale: write.stale.contains(index) };
+                    held.unapplied.entry(object.page(*index)).or_insert_with(new);
+                }
+            }),
+        }
+    }
+}
+
+impl Read {
+    fn advance(
+        &mut self,
+        cache: &Cache,
+        held: &mut Holdings,
+        object: Object,
+        asker: &Asker,
+    ) -> Result<(), Obstacle> {
+        let indexes = pages_of(&self.bytes);
+        loop {
+            let first = indexes.start + self.pages.len() as u64;
+            let Some(run) = next_run(cache, object, first..indexes.end) else { return Ok(()) };
+            let need = |_| Need { has_contents: true, is_kept: true };
+            let admitted = admit(cache, &held.copies, run.clone(), need, asker.is_urgent)?;
+            let token = held.exposure.read(object, &(first..first + admitted.len() as u64), asker.thread);
+            self.token = self.token.take().or(token);
+            self.pages.extend(run.take(admitted.len()).map(|page| {
+                let contents = held.copies.hand_over(page);
+                let Some(unapplied) = held.unapplied.get_mut(&page) else { return contents };
+                unapplied.may_be_stale = false;
+                Some(unapplied.patch.over(contents))
+            }));
+        }
+    }
+}
+
+impl Write {
+    /// Notes which pages of a program's write, which has just come, the kernel may have without its bytes.
+    pub fn find_stale(&mut self, cache: &Cache, held: &mut Holdings, object: Object, sequence: u64) {
+        let Holdings { invalidations, exposure, copies, refetching, probes, .. } = held;
+        let was_overtaken = exposure.was_overtaken(object, sequence);
+        let under_way = [Purpose::Eviction, Purpose::Repair].map(|it| invalidations.current(it));
+        let (exposed, readers) = exposure.take(object, under_way.into_iter().flatten());
+        let is_in_kernel = |index| {
+            let page = object.page(index);
+            (cache.entry(SHARED_SPACE, page).has(Entry::CACHED) && !copies.is_fetched(page))
+                || refetching.contains(&page)
+                || invalidations.queued(Purpose::Eviction).any(|run| run.has(object, index))
+        };
+        let is_stale = |index: &u64| {
+            (was_overtaken || exposed.iter().any(|run| run.contains(index))) && is_in_kernel(*index)
+        };
+        self.stale.extend(self.patches.iter().map(|(index, _)| *index).filter(is_stale));
+        self.stale.sort_unstable();
+        self.stale.dedup();
+        // The last may be locked, so it has a run of its own, which is probed first.
+        let (last, others) = self.stale.split_last().map_or((None, &[][..]), |(last, it)| (Some(*last), it));
+        for indexes in runs(others.iter().copied()).into_iter().chain(runs(last)) {
+            self.repairs = invalidations.push(Purpose::Repair, Run { object, indexes });
+        }
+        if self.patches.back().is_some_and(|(index, patch)| last == Some(*index) && !patch.is_whole()) {
+            probes.insert(self.repairs, readers.map(Probe::after).unwrap_or_default());
+        }
+    }
+
+    fn advance(
+        &mut self,
+        cache: &Cache,
+        held: &mut Holdings,
+        object: Object,
+        is_urgent: bool,
+    ) -> Result<(), Obstacle> {
+        if held.invalidations.ended(Purpose::Repair) < self.repairs {
+            return Err(Obstacle::Repairs);
+        }
+        while let Some(&(first, _)) = self.patches.front() {
+            let together = self.patches.iter().zip(first..).take_while(|((index, _), next)| index == next);
+            let run = next_run(cache, object, first..first + together.count() as u64).expect("it has a page");
+            let run = run.start..run.end.min(run.start + FREE_DIRTY_PAGES);
+            if !held.copies.make_room(&cache.budget, run.end - run.start) {
+                return Err(Obstacle::DirtyPages);
+            }
+            let need = |page: Page| {
+                let is_whole = self.patches[(page - run.start) as usize].1.is_whole();
+                // Fetching a page has the table forget that the kernel may have it.
+                Need { has_contents: !is_whole, is_kept: self.is_programs || !is_whole }
+            };
+            let admitted =
+                admit(cache, &held.copies, run.clone(), need, is_urgent).inspect_err(|obstacle| {
+                    if let (false, &Obstacle::Missing { first, last, .. }) = (self.is_programs, obstacle) {
+                        held.refetching.extend(first..=last);
+                    }
+                })?;
+            for (page, entry) in run.zip(admitted) {
+                let (index, mut patch) = self.patches.pop_front().expect("it was admitted");
+                if self.is_programs {
+                    patch = held.unapplied.remove(&page).map_or(patch, |unapplied| unapplied.patch);
+                } else {
+                    held.refetching.remove(&page);
+                    let waiting = held.unapplied.get_mut(&page).filter(|it| !it.may_be_stale);
+                    waiting.into_iter().for_each(|waiting| waiting.patch.update(&patch));
+                }
+                held.punching.get(&object).into_iter().for_each(|hole| patch.erase(index, hole));
+                if entry.has(Entry::STORED) || held.copies.has(page) || !patch.is_zeros() {
+                    held.copies.patch(page, &patch);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The first of `indexes` that lie together in one region.
+fn next_run(cache: &Cache, object: Object, indexes: Range<u64>) -> Option<Range<Page>> {
+    let run = object.runs(&indexes).next()?;
+    // Who waits for room is woken when there is a batch of it.
+    let run = run.start..run.end.min(run.start + cache.budget.geometry().batch);
+    Some(overlap(&run, &aligned_around(run.start, REGION)))
+}
+
+/// What a request needs of one page.
+struct Need {
+    has_contents: bool,
+    /// The kernel has the page afterwards.
+    is_kept: bool,
+}
+
+/// Enters the first pages of `run` in the table, as many as the request can have now, and returns their entries.
+fn admit(
+    cache: &Cache,
+    copies: &Copies,
+    run: Range<Page>,
+    need: impl Fn(Page) -> Need,
+    is_urgent: bool,
+) -> Result<Vec<Entry>, Obstacle> {
+    cache.shards.with(run.start, |locked| {
+        let (is_changing, table) =
+            (locked.spaces[&SHARED_SPACE].is_changing(&run), &locked.shard.part(SHARED_SPACE).0.table);
+        let region = table.region(run.start);
+        let entry = |page| region.map_or(Entry::default(), |region| region.entry(page));
+        let is_remote = |page| need(page).has_contents && entry(page).has(Entry::STORED) && !copies.has(page);
+        let is_free = |&page: &Page| !is_changing && !entry(page).has(Entry::BUSY) && !is_remote(page);
+        let entries: Vec<Entry> = run.clone().take_while(is_free).map(entry).collect();
+        if entries.is_empty() {
+            let is_wanted = |&page: &Page| !is_changing && is_remote(page) && !entry(page).has(Entry::BUSY);
+            let wanted =
+                if is_wanted(&run.start) { run.clone().filter(is_wanted).collect() } else { Vec::new() };
+            return Err(missing(locked, run.start, &wanted, cache.budget.now()));
+        }
+        let kept = || run.clone().zip(&entries).filter(|(page, _)| need(*page).is_kept);
+        let new = kept().filter(|(_, entry)| !entry.has(Entry::CACHED)).count() as u64;
+        if new > 0 && !locked.take_room(new, 0) && !is_urgent {
+            return Err(Obstacle::Room(run.start, new));
+        }
+        let (now, geometry) = (cache.budget.advance(new), cache.budget.geometry());
+        let (part, ledger) = locked.shard.part(SHARED_SPACE);
+        for (page, &entry) in kept() {
+            let reason =
+                if entries.len() > 1 && !need(page).has_contents { Reason::Scan } else { Reason::Miss };
+            let score = || cache.settings.policies.replacement.score(entry, now, &geometry, reason);
+            let entry = if entry.has(Entry::CACHED) { entry } else { entry.with_score(score()) };
+            // The kernel reads ahead, so the page counts against the reservation for certain only once it is stored.
+            let entry = entry.with(Entry::CACHED | Entry::GUESSED).stamped(now);
+            part.table.region_mut(page, ledger).set(page, entry, ledger);
+        }
+        Ok(entries)
+    })
+}
+
+/// `first` is busy, or else the first of the `wanted` pages.
+fn missing(locked: &mut Locked, first: Page, wanted: &[Page], now: Tick) -> Obstacle {
+    let ((part, ledger), last) = (locked.shard.part(SHARED_SPACE), wanted.last().copied().unwrap_or(first));
+    // The kernel drops clean pages without telling. And it does not give us one back to patch.
+    part.table.update(wanted, ledger, |entry| entry.without(Entry::RESIDENCY));
+    // Nor does it say which page was touched. Streams are known by that, so take the end beside the fresher neighbour.
+    let age = |page| {
+        Some(part.table.entry(page)).filter(|it| it.has(Entry::CACHED)).map_or(u64::MAX, |it| it.age(now))
+    };
+    Obstacle::Missing { page: if age(last + 1) < age(first - 1) { last } else { first }, first, last }
+}

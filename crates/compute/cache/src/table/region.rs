@@ -1,0 +1,260 @@
+//! The records of 512 neighbouring pages: 16 bytes a page.
+
+use std::sync::Arc;
+
+use sk_protocol::page::{Digest, REGION_PAGES};
+
+use super::{Entry, Ledger, Page, REGION, Tick};
+
+pub struct Region {
+    entries: Box<[Entry; REGION_PAGES]>,
+    /// Shared with relatives until one of them stores a page here.
+    digests: Option<Arc<[Digest; REGION_PAGES]>>,
+    /// The frames of the `SHARED` pages.
+    frames: Option<Box<[u32; REGION_PAGES]>>,
+    cached: u16,
+    stored: u16,
+    shared: u16,
+    clean: u16,
+    busy: u16,
+    inherited: u16,
+    /// Rises with each page that leaves unchanged, and falls with each store that we hear of.
+    pub read_only_evidence: i8,
+    /// It was last filled in bulk. So it leaves the cache in one piece, and can come back as a huge page.
+    pub whole: bool,
+    /// The kernel would not take a huge page here, as when the region spans two of its mappings.
+    pub refuses_huge: bool,
+    /// The thread that last faulted here, or 0.
+    pub owner: u32,
+}
+
+/// All that is known of one page.
+#[derive(Clone, Copy)]
+pub struct Record {
+    entry: Entry,
+    digest: Option<Digest>,
+    frame: Option<u32>,
+}
+
+fn slot(page: Page) -> usize {
+    (page % REGION) as usize
+}
+
+impl Default for Region {
+    fn default() -> Self {
+        Self {
+            entries: Box::new([Entry::default(); REGION_PAGES]),
+            digests: None,
+            frames: None,
+            cached: 0,
+            stored: 0,
+            shared: 0,
+            clean: 0,
+            busy: 0,
+            inherited: 0,
+            read_only_evidence: 0,
+            whole: false,
+            refuses_huge: false,
+            owner: 0,
+        }
+    }
+}
+
+impl Region {
+    pub fn entry(&self, page: Page) -> Entry {
+        self.entries[slot(page)]
+    }
+
+    pub fn entries(&self) -> &[Entry; REGION_PAGES] {
+        &self.entries
+    }
+
+    /// Where its cached pages are. Sweeps ask under a shard's lock, so entries are tested with no branches.
+    pub fn cached_places(&self) -> impl Iterator<Item = u64> {
+        self.entries.as_chunks::<32>().0.iter().zip((0..).step_by(32)).flat_map(|(entries, first)| {
+            let bit = |index: usize| u32::from(entries[index].has(Entry::CACHED)) << index;
+            let mut bits = (0..32).fold(0, |bits, index| bits | bit(index));
+            std::iter::from_fn(move || {
+                let index = (bits != 0).then(|| bits.trailing_zeros())?;
+                bits &= bits - 1;
+                Some(first + u64::from(index))
+            })
+        })
+    }
+
+    /// The entry of a cached page. Those of a whole region nearly all have the same age and score.
+    pub fn typical(&self) -> Option<Entry> {
+        let (low, high) = self.entries.split_at(REGION_PAGES / 2);
+        high.iter().chain(low).copied().find(|entry| entry.has(Entry::CACHED))
+    }
+
+    pub fn cached(&self) -> u64 {
+        self.cached.into()
+    }
+
+    pub fn stored(&self) -> u64 {
+        self.stored.into()
+    }
+
+    /// Its cached pages that are charged one by one.
+    pub fn unshared(&self) -> u64 {
+        (self.cached - self.shared).into()
+    }
+
+    pub fn has_protected_pages(&self) -> bool {
+        self.shared > 0 || self.clean > 0
+    }
+
+    pub fn has_inherited_pages(&self) -> bool {
+        self.inherited > 0
+    }
+
+    pub fn has_busy_pages(&self) -> bool {
+        self.busy > 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cached == 0 && self.stored == 0
+    }
+
+    /// The version that the memory nodes have, if any.
+    pub fn digest(&self, page: Page) -> Option<Digest> {
+        self.entry(page)
+            .has(Entry::STORED)
+            .then(|| self.digests.as_ref().expect("a page is stored")[slot(page)])
+    }
+
+    /// Whether both regions are known to hold the same version of every page that both have stored.
+    pub fn has_digests_of(&self, other: &Region) -> bool {
+        self.digests.as_ref().zip(other.digests.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+    }
+
+    pub fn frame(&self, page: Page) -> Option<u32> {
+        self.entry(page)
+            .has(Entry::SHARED)
+            .then(|| self.frames.as_ref().expect("a page is shared")[slot(page)])
+    }
+
+    /// The one place where an entry's flags change, so that every count follows.
+    pub fn set(&mut self, page: Page, new: Entry, ledger: &mut Ledger) {
+        match self.frame(page) {
+            Some(frame) if !new.has(Entry::SHARED) => {
+                ledger.leave_frame(frame, new.has(Entry::STORED) && !new.has(Entry::CACHED))
+            }
+            Some(frame) if new.has(Entry::STORED) && !self.entry(page).has(Entry::STORED) => {
+                ledger.frame_stored(frame)
+            }
+            _ => {}
+        }
+        let old = std::mem::replace(&mut self.entries[slot(page)], new);
+        ledger.record(old, new);
+        let count = |counter: &mut u16, flag| {
+            *counter = *counter + u16::from(new.has(flag)) - u16::from(old.has(flag))
+        };
+        count(&mut self.cached, Entry::CACHED);
+        count(&mut self.stored, Entry::STORED);
+        count(&mut self.shared, Entry::SHARED);
+        count(&mut self.clean, Entry::CLEAN);
+        count(&mut self.inherited, Entry::INHERITED);
+        count(&mut self.busy, Entry::BUSY);
+        if self.shared == 0 {
+            self.frames = None;
+        }
+    }
+
+    /// Records a use of the page, now or to come. No count depends on that.
+    pub fn stamp(&mut self, page: Page, used: Tick) {
+        self.entries[slot(page)] = self.entry(page).stamped(used);
+    }
+
+    /// Records which version the memory nodes have. `None` means that they have none.
+    pub fn set_digest(&mut self, page: Page, digest: Option<Digest>, ledger: &mut Ledger) {
+        let (entry, old) = (self.entry(page), self.digest(page));
+        if old == digest {
+            return;
+        }
+        if old.is_some() {
+            ledger.version_dropped();
+        }
+        let Some(digest) = digest else { return self.set(page, entry.without(Entry::STORED), ledger) };
+        let digests = self.digests.get_or_insert_with(|| Arc::new([Digest::default(); REGION_PAGES]));
+        Arc::make_mut(digests)[slot(page)] = digest;
+        self.set(page, entry.with(Entry::STORED), ledger);
+    }
+
+    /// Charges a cached page through `frame` from now on.
+    pub fn share(&mut self, page: Page, frame: u32, ledger: &mut Ledger) {
+        let entry = self.entry(page);
+        assert!(entry.has(Entry::CACHED) && !entry.has(Entry::SHARED));
+        ledger.join_frame(frame, !entry.has(Entry::STORED));
+        self.set(page, entry.without(Entry::INHERITED).with(Entry::SHARED), ledger);
+        self.frames.get_or_insert_with(|| Box::new([0; REGION_PAGES]))[slot(page)] = frame;
+    }
+
+    /// Makes the region whole, with the age and score of `model`.
+    pub fn unite(&mut self, model: Page, now: Tick) {
+        let score = self.entry(model).score();
+        for entry in self.entries.iter_mut().filter(|entry| entry.has(Entry::CACHED)) {
+            *entry = entry.with_score(score).stamped(now);
+        }
+        self.whole = true;
+    }
+
+    pub fn record(&self, page: Page) -> Record {
+        Record { entry: self.entry(page), digest: self.digest(page), frame: self.frame(page) }
+    }
+
+    /// Gives an empty page the record of one that `mremap` has moved there.
+    pub fn restore(&mut self, page: Page, record: Record, ledger: &mut Ledger) {
+        self.set_digest(page, record.digest, ledger);
+        self.set(page, record.entry.without(Entry::PROTECTED), ledger);
+        if let Some(frame) = record.frame {
+            self.share(page, frame, ledger);
+        }
+    }
+
+    pub fn clear(&mut self, page: Page, ledger: &mut Ledger) {
+        self.set_digest(page, None, ledger);
+        self.set(page, Entry::default(), ledger);
+    }
+
+    /// The child's copy of this region. Its busy pages must be fills that have not been installed.
+    pub fn fork(&mut self, ledger: &mut Ledger) -> Region {
+        let mut child = Region {
+            digests: self.digests.clone(),
+            whole: self.whole,
+            read_only_evidence: self.read_only_evidence,
+            ..Region::default()
+        };
+        if self.cached == 0 {
+            // Most of a large process is like this, so it is worth not visiting each page.
+            *child.entries = *self.entries;
+            child.stored = self.stored;
+            ledger.record_stored_copies(self.stored());
+            return child;
+        }
+        for page in 0..REGION {
+            let mut entry = self.entry(page);
+            if entry.has(Entry::BUSY) {
+                entry = entry.without(Entry::RESIDENCY);
+            } else if entry.has(Entry::CACHED) && !entry.has(Entry::SHARED) {
+                entry = entry.with(Entry::INHERITED);
+                self.set(page, entry, ledger);
+            }
+            child.set(page, entry.without(Entry::SHARED), ledger);
+            if let Some(frame) = self.frame(page) {
+                child.share(page, frame, ledger);
+            }
+        }
+        ledger.duplicates_gained(self.stored());
+        child
+    }
+
+    /// Takes the whole region off the books.
+    pub fn release(mut self, ledger: &mut Ledger) {
+        if self.cached == 0 {
+            return ledger.forget_stored(self.stored());
+        }
+        (0..REGION).for_each(|page| self.clear(page, ledger));
+    }
+}

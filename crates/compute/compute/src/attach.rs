@@ -1,0 +1,240 @@
+//! The monitor's end of the link to a `run` command.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use sk_protocol::compute::{
+    ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, Flow, FromJob, REATTACH_SERVICE, Reattach,
+    STREAM_PIECE_BYTES, Stream, ToJob,
+};
+use sk_protocol::ids::AttemptId;
+use sk_protocol::job::{JobState, Outcome, User};
+use sk_transport::{AsyncLink, Link, Listener, Peer, Resumable};
+use tokio::net::unix::pipe;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::control::ToInit;
+use crate::jobs::{Job, Jobs, Links, may_see};
+use crate::streams::Streams;
+
+/// How long a job and its `run` command wait for each other.
+pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(15);
+
+type Conversation = Resumable<FromJob, ToJob>;
+
+/// The jobs whose `run` commands are attached. Their output may still be on its way after they have ended.
+#[derive(Default)]
+struct Attachments(Mutex<BTreeMap<AttemptId, Attachment>>);
+
+struct Attachment {
+    uid: u32,
+    /// Of the latest link.
+    number: u64,
+    links: mpsc::Sender<AsyncLink>,
+}
+
+pub fn offer(listener: &Listener, jobs: Arc<Jobs>) {
+    let (mut first, mut later) = (listener.accept(ATTACH_SERVICE), listener.accept(REATTACH_SERVICE));
+    let attachments = Arc::<Attachments>::default();
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                Some((peer, link)) = first.recv() => tokio::spawn(attachments.clone().attach(jobs.clone(), peer, link)),
+                Some((peer, link)) = later.recv() => tokio::spawn(attachments.clone().reattach(peer, link)),
+                else => return,
+            };
+        }
+    });
+}
+
+impl Attachments {
+    /// Hands a new link to the job that it names, if that is the caller's own.
+    async fn attach(self: Arc<Self>, jobs: Arc<Jobs>, peer: Peer, link: Link) -> Option<()> {
+        let mut link = prepare(link)?;
+        let find = async {
+            let attach: Attach = link.receive().await.ok()??;
+            Some((jobs.wait_for(attach.attempt).await, attach))
+        };
+        let (job, attach) = tokio::time::timeout(ATTACH_TIMEOUT, find).await.ok()??;
+        let (attempt, uid) = (attach.attempt, job.node.user.uid);
+        if !may_see(&peer, uid) {
+            tracing::warn!(%peer, job = %attempt.job, "refused to attach another user's job");
+            return None;
+        }
+        let for_job = job.attach.lock().take()?;
+        drop(job);
+        let (links, taken) = mpsc::channel(1);
+        links.try_send(link).expect("it is empty");
+        self.0.lock().insert(attempt, Attachment { uid, number: 0, links: links.clone() });
+        _ = for_job.send((attach, taken));
+        links.closed().await;
+        self.0.lock().remove(&attempt).map(drop)
+    }
+
+    async fn reattach(self: Arc<Self>, peer: Peer, link: Link) -> Option<()> {
+        let mut link = prepare(link)?;
+        let Reattach { attempt, number } =
+            tokio::time::timeout(ATTACH_TIMEOUT, link.receive()).await.ok()?.ok()??;
+        let links = self.0.lock().get(&attempt).filter(|it| may_see(&peer, it.uid))?.links.clone();
+        let room = links.reserve().await.ok()?;
+        self.0.lock().get_mut(&attempt).filter(|it| it.number < number)?.number = number;
+        room.send(link);
+        Some(())
+    }
+}
+
+fn prepare(link: Link) -> Option<AsyncLink> {
+    _ = sk_sys::socket::limit_backoff(&link, ATTACH_BACKOFF_MAX);
+    link.into_async().ok()
+}
+
+/// The monitor's ends of an attached job's pipes.
+pub struct Pipes {
+    input: pipe::Sender,
+    output: pipe::Receiver,
+    error: Option<pipe::Receiver>,
+}
+
+impl Pipes {
+    /// Also returns the job's ends.
+    pub fn new(user: &User, merge_output: bool) -> io::Result<(Self, [OwnedFd; 3])> {
+        let (job_input, input) = crate::pipe_for(user)?;
+        let (output, job_output) = crate::pipe_for(user)?;
+        let (error, job_error) = match merge_output {
+            true => (None, job_output.try_clone()?),
+            false => crate::pipe_for(user).map(|(reader, writer)| (Some(reader), writer))?,
+        };
+        let pipes = Self {
+            input: pipe::Sender::from_owned_fd(input.into())?,
+            output: pipe::Receiver::from_owned_fd(output.into())?,
+            error: error.map(|error| pipe::Receiver::from_owned_fd(error.into())).transpose()?,
+        };
+        Ok((pipes, [job_input.into(), job_output.into(), job_error.into()]))
+    }
+}
+
+/// Carries streams, signals and the outcome until `run` closes the link. That cancels a job which still runs.
+pub async fn serve(
+    job: Arc<Job>,
+    links: Links,
+    Pipes { input, output, error }: Pipes,
+    outcome: oneshot::Receiver<Outcome>,
+) {
+    let (streams, outbox) = Streams::new();
+    let conversation = Conversation::default();
+    let threads = [
+        own_thread("job input", receive_input(streams.clone(), input)),
+        own_thread("job output", send_output(streams.clone(), Stream::Output, Some(output))),
+        own_thread("job errors", send_output(streams.clone(), Stream::Error, error)),
+    ];
+    if let Some(error) = threads.iter().find_map(|thread| thread.as_ref().err()) {
+        job.stop(JobState::Failed, format!("its streams got no thread: {error}"));
+    }
+    tokio::select! {
+        _ = use_links(&conversation, links) => {}
+        _ = listen_to_run(&conversation, &streams, &job) => {}
+        never = talk_to_run(&conversation, outbox, outcome) => match never {},
+    }
+    job.stop(JobState::Cancelled, "its `run` command went away".into());
+}
+
+/// Does the work until it is done or the result is dropped.
+///
+/// A job can hold the lock of its pipe for as long as it likes, as in a `splice` from a silent socket. Every read,
+/// write and close then waits, whatever `O_NONBLOCK` says. So no thread that others need may make them.
+fn own_thread(
+    name: &str,
+    work: impl Future<Output = ()> + Send + 'static,
+) -> io::Result<oneshot::Sender<()>> {
+    let (wanted, unwanted) = oneshot::channel();
+    let runtime = tokio::runtime::Handle::current();
+    let until_unwanted = async {
+        tokio::select! {
+            () = work => {}
+            _ = unwanted => {}
+        }
+    };
+    std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(until_unwanted))?;
+    Ok(wanted)
+}
+
+/// Returns when the latest link has ended.
+async fn use_links(conversation: &Conversation, mut links: Links) -> Option<()> {
+    let mut link = links.recv().await?.split();
+    loop {
+        link = tokio::select! {
+            biased;
+            next = links.recv() => next?.split(),
+            _ = conversation.carry(&mut link) => return None,
+        };
+    }
+}
+
+async fn listen_to_run(conversation: &Conversation, streams: &Streams, job: &Job) -> io::Result<()> {
+    while let Some(message) = conversation.receive().await {
+        match message {
+            ToJob::Stream(Stream::Output | Stream::Error, Flow::Data(_)) => break,
+            ToJob::Stream(stream, flow) => streams.handle(stream, flow)?,
+            ToJob::Signal(signal) => job.tell_init(ToInit::Signal(signal)),
+            ToJob::Resize(size) => job.tell_init(ToInit::Resize(size)),
+        }
+    }
+    Ok(())
+}
+
+async fn talk_to_run(
+    conversation: &Conversation,
+    mut outbox: mpsc::Receiver<(Stream, Flow)>,
+    mut outcome: oneshot::Receiver<Outcome>,
+) -> Infallible {
+    let mut alive = tokio::time::interval(ALIVE_INTERVAL);
+    alive.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        let message = tokio::select! {
+            Some((stream, flow)) = outbox.recv() => FromJob::Stream(stream, flow),
+            Ok(outcome) = &mut outcome, if !outcome.is_terminated() => FromJob::Ended(outcome),
+            _ = alive.tick() => FromJob::Alive,
+        };
+        conversation.send(message).await;
+    }
+}
+
+/// Takes the pipe, so that the job gets `SIGPIPE` as soon as nobody reads.
+async fn send_output(streams: Arc<Streams>, stream: Stream, pipe: Option<pipe::Receiver>) {
+    streams.send(stream, || read_piece(pipe.as_ref())).await;
+}
+
+async fn read_piece(pipe: Option<&pipe::Receiver>) -> Bytes {
+    while let Some(pipe) = pipe
+        && pipe.readable().await.is_ok()
+    {
+        let mut piece = BytesMut::with_capacity(STREAM_PIECE_BYTES);
+        match pipe.try_read_buf(&mut piece) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            _ => return piece.freeze(),
+        }
+    }
+    Bytes::new()
+}
+
+async fn receive_input(streams: Arc<Streams>, pipe: pipe::Sender) {
+    // A job that closes its input has done nothing wrong.
+    _ = streams.receive(Stream::Input, |data| write_all(&pipe, data)).await;
+}
+
+async fn write_all(pipe: &pipe::Sender, mut data: Bytes) -> io::Result<()> {
+    while !data.is_empty() {
+        pipe.writable().await?;
+        match pipe.try_write(&data) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            written => _ = data.split_to(written?),
+        }
+    }
+    Ok(())
+}

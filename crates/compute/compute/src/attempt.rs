@@ -1,0 +1,294 @@
+//! The life of one attempt, from the manager's order to its outcome.
+
+use std::convert::Infallible;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use sk_file_client::JobFiles;
+use sk_protocol::compute::{Attach, WindowSize};
+use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
+use sk_protocol::storage::FileError;
+use tokio::sync::oneshot;
+
+use crate::attach::{self, ATTACH_TIMEOUT, Pipes};
+use crate::bounds::Bounds;
+use crate::bounds::cgroup::JobGroup;
+use crate::control::{BatchOutput, Launch, ToInit};
+use crate::jobs::{Job, Links, Running};
+use crate::monitor::Monitor;
+use crate::process::InitProcess;
+use crate::program::{FileNaming, describe_job};
+use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
+use crate::stop::Stop;
+use crate::{cache, logs, watch};
+
+/// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
+/// `run` hears of the end after the manager, so that `jobs` agrees with it. It does not depend on that.
+const MANAGER_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub struct Attempt {
+    pub monitor: Arc<Monitor>,
+    pub job: Arc<Job>,
+    pub spec: Arc<JobSpec>,
+    pub array_task: Option<ArrayTask>,
+}
+
+/// Where a job's standard streams lead.
+enum Wiring {
+    Attached([OwnedFd; 3], Option<WindowSize>),
+    Batch(BatchOutput),
+}
+
+impl Attempt {
+    pub async fn run(self, attached: oneshot::Receiver<(Attach, Links)>) {
+        let (tell_run, outcome_for_run) = oneshot::channel();
+        let wired = match &self.spec.batch {
+            Some(batch) => {
+                drop(attached);
+                Ok((batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
+            }
+            None => self.attach(attached, outcome_for_run).await,
+        };
+        let outcome = match wired {
+            Ok((program, wiring)) => tokio::select! {
+                outcome = self.execute(program, wiring) => outcome,
+                never = self.warn_of_time_limit() => match never {},
+            },
+            Err(error) => self.outcome(Err(error), false),
+        };
+
+        let (monitor, attempt) = (&self.monitor, self.job.node.attempt);
+        tracing::info!(job = %attempt.job, state = %outcome.state, reason = outcome.reason, "a job ended");
+        monitor.jobs.remove(attempt);
+        monitor.jobs_ended.inc();
+        let tell_manager =
+            monitor.membership.manager().ended(self.job.node.compute, attempt, outcome.clone());
+        tokio::pin!(tell_manager);
+        let manager_knows = tokio::time::timeout(MANAGER_TIMEOUT, &mut tell_manager).await.is_ok();
+        _ = tell_run.send(outcome);
+        if !manager_knows {
+            _ = tell_manager.await;
+        }
+        _ = monitor.files.remove_scratch(attempt).await;
+        logs::prune_now_and_then(monitor, attempt.job).await;
+    }
+
+    async fn warn_of_time_limit(&self) -> Infallible {
+        if let Some((warning, limit)) = self.spec.warning.zip(self.spec.time_limit_seconds) {
+            // Sent at the very start, it would come before the program could catch it.
+            let seconds = limit.checked_sub(warning.seconds_before).filter(|&seconds| seconds > 0);
+            tokio::time::sleep(seconds.map_or(Duration::from_secs(limit) / 2, Duration::from_secs)).await;
+            self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));
+        }
+        std::future::pending().await
+    }
+
+    fn batch_output(&self, batch: &Batch) -> BatchOutput {
+        let attempt = self.job.node.attempt;
+        let naming = FileNaming::of_job(
+            attempt.job,
+            &self.spec.name,
+            self.array_task,
+            Some(self.job.node.compute.name),
+        );
+        let expand = |pattern: &PathBuf| naming.expand(pattern);
+        BatchOutput {
+            log: logs::name_of(attempt),
+            output: batch.output.as_ref().map(expand),
+            error: batch.error.as_ref().map(expand),
+            input: batch.input.as_ref().map(expand),
+            append: batch.append || attempt.attempt > 0,
+        }
+    }
+
+    async fn attach(
+        &self,
+        attached: oneshot::Receiver<(Attach, Links)>,
+        outcome: oneshot::Receiver<Outcome>,
+    ) -> anyhow::Result<(Program, Wiring)> {
+        let (attach, links) = tokio::select! {
+            Ok(attached) = attached => attached,
+            stop = self.job.stopped() => anyhow::bail!(stop.reason),
+            () = tokio::time::sleep(ATTACH_TIMEOUT) => anyhow::bail!("its `run` command never attached"),
+        };
+        let (pipes, job_ends) = Pipes::new(&self.job.node.user, attach.merge_output)?;
+        tokio::spawn(attach::serve(self.job.clone(), links, pipes, outcome));
+        Ok((attach.program, Wiring::Attached(job_ends, attach.terminal)))
+    }
+
+    /// Lends the job a shim, its CPUs, memory and folders, runs it, and takes them back.
+    async fn execute(&self, mut program: Program, wiring: Wiring) -> Outcome {
+        let (monitor, node) = (&self.monitor, &self.job.node);
+        describe_job(&mut program, node, &self.spec, self.array_task);
+        let Spare { process, socket, init_socket } = match monitor.spares.take().await {
+            Ok(spare) => spare,
+            Err(error) => return self.outcome(Err(error), false),
+        };
+        let shim = Shim::new(socket, self.listener());
+        monitor.memory.delegate(node.attempt);
+        let mut views = monitor.membership.watch();
+        let admission = Admission {
+            node: node.clone(),
+            cpus: monitor.cpus.lock().take(node.resources.cpus as usize),
+            cache_bytes: monitor.cache.lock().add(node, Instant::now()),
+            bounds: monitor.bounds.of_job(&node.resources),
+            view: views.borrow_and_update().clone(),
+        };
+        let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
+        let machine_files = monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone());
+        let (streams, terminal, batch) = match wiring {
+            Wiring::Attached(streams, terminal) => (streams.into(), terminal, None),
+            Wiring::Batch(batch) => (Vec::new(), None, Some(batch)),
+        };
+        let start = async {
+            let limited = process.group.as_ref().map(|group| group.limit(bounds, &cpus));
+            limited.transpose().context("cannot limit its cgroup")?;
+            // If the node is fenced, `publish_files` below keeps the outcome from anybody.
+            let (shared_memory, _) =
+                tokio::join!(shim.admit(admission), monitor.files.create_scratch(node.attempt, &node.user));
+            let launch = Launch {
+                user: node.user.clone(),
+                program,
+                cpus: cpus.clone(),
+                bounds,
+                files: monitor.mounts.files(),
+                scratch: monitor.mounts.scratch(node.attempt),
+                shared_memory: shared_memory?,
+                machine_files: machine_files.path.clone(),
+                mounts: monitor.context.config.mounts.clone(),
+                batch,
+                terminal,
+                script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
+                rack_dir: monitor.context.rack_dir.clone(),
+            };
+            self.launch(&launch, streams, init_socket, &shim).await
+        };
+        let run = async {
+            let mut init = tokio::select! {
+                init = start => init?,
+                stop = self.job.stopped() => anyhow::bail!(stop.reason),
+            };
+            let running = self.job.running.get().expect("it was launched");
+            let grace = Duration::from_secs(monitor.context.config.grace_seconds);
+            tokio::select! {
+                exit = init.run(&self.job, &shim) => exit,
+                never = cache::keep_reviewing(&monitor.cache, node, running) => match never {},
+                never = watch::keep_watching(&self.job, running, bounds, &monitor.jobs, grace) => match never {},
+            }
+        };
+        let exit = tokio::select! {
+            exit = run => exit,
+            never = shim.keep_showing(views) => match never {},
+        };
+        let outcome = self.conclude(exit, process, &shim, bounds).await;
+        monitor.cpus.lock().give_back(&cpus);
+        monitor.cache.lock().remove(node.attempt);
+        tokio::task::spawn_blocking(move || drop(machine_files));
+        // This also proves that the job did not end because its node was fenced.
+        monitor.publish_files().await;
+        match self.job.running.get().and_then(|running| running.files.loss()) {
+            Some(error) => {
+                Outcome { report: outcome.report, ..Outcome::killed(JobState::Failed, lost_files(error)) }
+            }
+            None => outcome,
+        }
+    }
+
+    /// Returns once the job's first process is traced, and waits to be let go.
+    async fn launch(
+        &self,
+        launch: &Launch,
+        streams: Vec<OwnedFd>,
+        init_socket: UnixStream,
+        shim: &Shim,
+    ) -> anyhow::Result<InitProcess> {
+        let since = Instant::now();
+        let mut init = InitProcess::new(init_socket, &streams.iter().map(AsFd::as_fd).collect::<Vec<_>>())?;
+        drop(streams);
+        init.prepare(launch, self.monitor.logs.as_fd()).await?;
+        let pid_namespace = shim.trace().await?;
+        let files = self.admit_to_files(pid_namespace);
+        _ = self.job.running.set(Running { shim: shim.clone(), since, pid_namespace, files });
+        self.monitor.jobs_started.inc();
+        Ok(init)
+    }
+
+    /// Ends the shim, in whatever state it is, and frees the job's memory. Afterwards no process is left but perhaps pid 1.
+    async fn conclude(
+        &self,
+        exit: anyhow::Result<Exit>,
+        process: ShimProcess,
+        shim: &Shim,
+        bounds: Bounds,
+    ) -> Outcome {
+        let (exit, used_groups) = match exit {
+            Ok(exit) => {
+                let finished = tokio::time::timeout(FINISH_TIMEOUT, shim.finish()).await;
+                (Ok(exit), finished.ok().and_then(Result::ok))
+            }
+            // A dead shim is the better reason.
+            Err(error) => (shim.refresh().await.and(Err(error)), None),
+        };
+        let has_exited = exit.is_ok();
+        let mut outcome = match process.group.as_ref().is_some_and(JobGroup::ran_out_of_memory) {
+            true => Outcome::killed(JobState::OutOfMemory, bounds.out_of_memory().reason),
+            false => self.outcome(exit, self.job.running.get().is_some()),
+        };
+        outcome.report = self.job.running.get().map(Running::report);
+
+        let (memory, attempt) = (self.monitor.memory.clone(), self.job.node.attempt);
+        let ending = tokio::spawn(async move {
+            if has_exited {
+                process.reap().await
+            } else {
+                process.kill_and_reap().await
+            }
+            memory.close_delegated(attempt, used_groups.as_deref());
+        });
+        // Taking the namespaces down is slow, and after an exit nobody needs to wait for it.
+        if !has_exited {
+            _ = ending.await;
+        }
+        outcome
+    }
+
+    fn admit_to_files(&self, pid_namespace: u64) -> JobFiles {
+        let job = Arc::downgrade(&self.job);
+        self.monitor.files.admit(pid_namespace, move |error| {
+            job.upgrade().inspect(|job| job.stop(JobState::Failed, lost_files(error)));
+        })
+    }
+
+    fn listener(&self) -> impl Fn(Notice) + Send + Sync + use<> {
+        // The job holds its shim, which holds this.
+        let (job, membership) = (Arc::downgrade(&self.job), self.monitor.membership.clone());
+        move |notice| match notice {
+            Notice::Stop(Stop { state, reason }) => _ = job.upgrade().inspect(|job| job.stop(state, reason)),
+            Notice::Unreachable(peer, error) => membership.unreachable(peer, &error),
+        }
+    }
+
+    fn outcome(&self, exit: anyhow::Result<Exit>, started: bool) -> Outcome {
+        match (self.job.stop_reason(), exit) {
+            (Some(Stop { state, reason }), _) => Outcome::killed(state, reason),
+            (None, Ok(exit)) => {
+                let state = if exit == Exit::Code(0) { JobState::Completed } else { JobState::Failed };
+                Outcome { state, exit, reason: None, report: None }
+            }
+            (None, Err(error)) if started => Outcome::killed(JobState::Failed, format!("{error:#}")),
+            (None, Err(error)) => Outcome {
+                exit: Exit::Code(125),
+                ..Outcome::killed(JobState::Failed, format!("it could not start: {error:#}"))
+            },
+        }
+    }
+}
+
+fn lost_files(error: FileError) -> String {
+    format!("its last changes to /rack could not be saved: {error}")
+}

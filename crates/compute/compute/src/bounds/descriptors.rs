@@ -1,0 +1,54 @@
+//! Counts what lies behind a job's descriptors: files, pipes, and sockets with their buffers and ports.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+
+use sk_sys::measuring::compare_descriptor_tables;
+
+use super::procfs::{distinct, numbers_in, read, sum_of};
+use super::sockets::{self, Socket};
+
+/// Roughly what the kernel holds for an inode, and the monitor for its record of one.
+const OBJECT_BYTES: u64 = 2 << 10;
+/// Once a user's pipes take `fs.pipe-user-pages-soft`, each further one gets two pages (pipe(7)).
+const PIPE_BYTES: u64 = 8 << 10;
+/// With fewer sockets than this, and nothing in flight, a job is not worth listing all of the machine's.
+const FEW_SOCKETS: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+pub struct Held {
+    pub bytes: u64,
+    pub ports: u64,
+}
+
+/// A socket that is in flight, in a message, is in nobody's table. So a job that has descriptors in flight answers for all of
+/// its user's sockets, unless that is root.
+pub fn count(threads: &[u32], uid: u32) -> Held {
+    let (mut objects, mut own_sockets, names) = (HashMap::new(), HashSet::new(), RandomState::new());
+    let mut has_some_in_flight = false;
+    for thread in distinct(threads.iter().copied(), |&left, &right| compare_descriptor_tables(left, right)) {
+        for number in numbers_in(&format!("/proc/{thread}/fd")) {
+            let Ok(target) = std::fs::read_link(format!("/proc/{thread}/fd/{number}")) else { continue };
+            let target = target.to_string_lossy();
+            let bytes = if target.starts_with("pipe:") { PIPE_BYTES } else { 0 };
+            objects.insert(names.hash_one(&target), OBJECT_BYTES + bytes);
+            if socket_inode(&target).is_some_and(|inode| own_sockets.insert(inode)) && uid != 0 {
+                has_some_in_flight |= sum_of(&read(thread, &format!("fdinfo/{number}")), &["scm_fds:"]) > 0;
+            }
+        }
+    }
+    let (mut bytes, mut ports) = (objects.values().sum(), HashSet::new());
+    if own_sockets.len() >= FEW_SOCKETS || has_some_in_flight {
+        sockets::list(|socket: Socket| {
+            if own_sockets.contains(&socket.inode) || (has_some_in_flight && socket.uid == uid) {
+                bytes += socket.bytes;
+                ports.extend(socket.port);
+            }
+        });
+    }
+    Held { bytes, ports: ports.len() as u64 }
+}
+
+fn socket_inode(target: &str) -> Option<u64> {
+    target.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()
+}

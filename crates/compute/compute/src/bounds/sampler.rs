@@ -1,0 +1,177 @@
+//! Counts what a job holds by the kernel's account, and ends a job that is out of bounds.
+//!
+//! It runs in the shim, whose `/proc` lists only itself and the job. It trusts no table of ours, and takes none of their locks.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sk_sys::maps::Maps;
+use sk_sys::measuring::compare_address_spaces;
+
+use super::Bounds;
+use super::descriptors;
+use super::procfs::{distinct, job_threads, numbers_in, read, sum_of};
+use super::stalls::{StallFinder, Stalls};
+use crate::stop::Stop;
+
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(100);
+const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Counting may take this share of a CPU, until the interval is at its longest.
+const TIME_SHARE: u32 = 100;
+/// Counting mappings, descriptors and threads one by one is slower, and holds the job's `mmap` up.
+const SURVEY_TIME_SHARE: u32 = 500;
+const LONGEST_SURVEY_INTERVAL: Duration = Duration::from_secs(10);
+/// What the monitor gets to end the job in good order.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Roughly what the kernel holds for each.
+const TASK_BYTES: u64 = 32 << 10;
+const DESCRIPTOR_BYTES: u64 = 256;
+const MAPPING_BYTES: u64 = 256;
+
+struct Process {
+    pid: u32,
+    threads: u64,
+    /// Of its address space. Forked relatives may count the same pages.
+    resident_bytes: u64,
+    page_table_bytes: u64,
+    descriptor_slots: u64,
+}
+
+/// What the sampler and the rest of the shim tell each other.
+#[derive(Default)]
+pub struct Sampler {
+    survey: Mutex<Survey>,
+    memory_was_slow: AtomicBool,
+}
+
+impl Sampler {
+    pub fn start(
+        self: &Arc<Self>,
+        bounds: Bounds,
+        uid: u32,
+        stop: impl FnOnce(Stop) + Send + 'static,
+    ) -> io::Result<()> {
+        let sampler = self.clone();
+        let watch = move || {
+            stop(wait_for_excess(bounds, uid, &sampler));
+            std::thread::sleep(STOP_TIMEOUT);
+            std::process::exit(1)
+        };
+        std::thread::Builder::new().name("sampler".into()).spawn(watch).map(drop)
+    }
+
+    pub fn stalls(&self) -> Stalls {
+        self.survey.lock().stalls
+    }
+
+    pub fn note_slow_memory_node(&self) {
+        self.memory_was_slow.store(true, Ordering::Relaxed);
+    }
+
+    /// A job can make a survey take long, so they have a thread of their own. Unparking it starts one.
+    fn start_surveys(self: &Arc<Self>, uid: u32) -> io::Result<JoinHandle<()>> {
+        let (sampler, mut stall_finder) = (self.clone(), StallFinder::default());
+        std::thread::Builder::new().name("surveyor".into()).spawn(move || {
+            loop {
+                let began = Instant::now();
+                let (processes, threads) = (list_processes(), job_threads());
+                let mappings: u64 = spaces_of(&processes).iter().map(|space| count_mappings(space.pid)).sum();
+                let held = descriptors::count(&threads, uid);
+                if sampler.memory_was_slow.swap(false, Ordering::Relaxed) {
+                    stall_finder.excuse_faults();
+                }
+                let (bytes, stalls) = (mappings * MAPPING_BYTES + held.bytes, stall_finder.look(&threads));
+                *sampler.survey.lock() = Survey { began: Some(began), bytes, ports: held.ports, stalls };
+                let pause = began.elapsed() * SURVEY_TIME_SHARE;
+                std::thread::park_timeout(pause.clamp(LONGEST_INTERVAL, LONGEST_SURVEY_INTERVAL));
+            }
+        })
+    }
+}
+
+/// The slower counts, as they last were.
+#[derive(Clone, Copy, Default)]
+struct Survey {
+    began: Option<Instant>,
+    /// For mappings, and what lies behind descriptors.
+    bytes: u64,
+    ports: u64,
+    stalls: Stalls,
+}
+
+fn wait_for_excess(bounds: Bounds, uid: u32, sampler: &Arc<Sampler>) -> Stop {
+    let (mut interval, mut over_since, mut surveyor) = (SHORTEST_INTERVAL, None, None);
+    let first_survey = Instant::now() + LONGEST_INTERVAL;
+    loop {
+        std::thread::sleep(interval);
+        let (began, survey) = (Instant::now(), *sampler.survey.lock());
+        let processes = list_processes();
+        let tasks: u64 = processes.iter().map(|process| process.threads).sum();
+        if tasks > bounds.tasks {
+            return bounds.out_of_tasks();
+        }
+        if survey.ports > bounds.ports {
+            return bounds.out_of_ports();
+        }
+        let spaces = spaces_of(&processes);
+        let sum = |bytes_of: fn(&Process) -> u64| spaces.iter().map(|space| bytes_of(space)).sum::<u64>();
+        let kernel_bytes = tasks * TASK_BYTES
+            + processes.iter().map(|process| process.descriptor_slots * DESCRIPTOR_BYTES).sum::<u64>()
+            + sum(|space| space.page_table_bytes);
+        let is_over = |bytes| bytes + survey.bytes > bounds.bytes;
+        let mut bytes = kernel_bytes + sum(|space| space.resident_bytes);
+        if is_over(bytes) {
+            bytes = kernel_bytes + sum(proportional_bytes);
+        }
+        interval = (began.elapsed() * TIME_SHARE).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
+        match over_since {
+            _ if !is_over(bytes) => over_since = None,
+            // Memory that passes from one process to another during a count is counted twice, and a survey may be old.
+            None => (over_since, interval) = (Some(began), Duration::ZERO),
+            Some(_) if bytes > bounds.bytes || survey.began >= over_since => return bounds.out_of_memory(),
+            Some(_) => interval = SHORTEST_INTERVAL,
+        }
+        if surveyor.is_none() && began >= first_survey {
+            surveyor = sampler.start_surveys(uid).ok();
+        }
+        surveyor.iter().filter(|_| interval.is_zero()).for_each(|it| it.thread().unpark());
+    }
+}
+
+fn spaces_of(processes: &[Process]) -> Vec<&Process> {
+    distinct(processes, |left, right| compare_address_spaces(left.pid, right.pid))
+}
+
+fn list_processes() -> Vec<Process> {
+    let describe = |pid| {
+        let status = read(pid, "status");
+        // A process whose first thread has exited shows its memory only under the others.
+        let has_memory = |(_, status): &(u32, String)| status.contains("\nVmPTE:");
+        let others = || {
+            numbers_in(&format!("/proc/{pid}/task")).map(|tid| (tid, read(tid, "status"))).find(has_memory)
+        };
+        let first = (pid, status);
+        let (pid, status) = if has_memory(&first) { first } else { others().unwrap_or(first) };
+        Process {
+            pid,
+            threads: sum_of(&status, &["Threads:"]),
+            resident_bytes: sum_of(&status, &["RssAnon:", "RssShmem:", "VmSwap:"]) << 10,
+            page_table_bytes: sum_of(&status, &["VmPTE:"]) << 10,
+            descriptor_slots: sum_of(&status, &["FDSize:"]),
+        }
+    };
+    numbers_in("/proc").map(describe).collect()
+}
+
+/// Each page divided among its sharers. This walks the page tables.
+fn proportional_bytes(space: &Process) -> u64 {
+    sum_of(&read(space.pid, "smaps_rollup"), &["Pss_Anon:", "Pss_Shmem:", "SwapPss:"]) << 10
+}
+
+fn count_mappings(pid: u32) -> u64 {
+    Maps::open(pid as i32).map_or(0, |maps| maps.count() as u64)
+}

@@ -1,0 +1,134 @@
+//! What the monitor and a job's pid 1 tell each other.
+//!
+//! ```text
+//! monitor                       pid 1                       first process
+//!    |-- streams, Launch -------->| mounts, fork --------------->|
+//!    |<------------------ Forked -|                              | waits
+//!    |-- the folder of logs ----->|                              |
+//!    |   (the shim traces it)     |                              |
+//!    |-- Go --------------------->|----------------------------->| drops privileges, exec
+//!    |-- Signal, Terminate, Kill >|                              |
+//!    |<----------------- Exiting -|<-----------------------------| exit
+//!    |<------------------- Ended -| (all others are gone)
+//! ```
+
+use std::collections::BTreeMap;
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sk_protocol::compute::WindowSize;
+use sk_protocol::job::{Exit, Program, Recipients, User};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::bounds::Bounds;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Launch {
+    pub user: User,
+    pub program: Program,
+    pub cpus: Vec<usize>,
+    pub bounds: Bounds,
+    /// The folders that become `/rack`, `/tmp` and `/dev/shm`.
+    pub files: PathBuf,
+    pub scratch: PathBuf,
+    pub shared_memory: PathBuf,
+    /// The folder of files that describe its machine.
+    pub machine_files: PathBuf,
+    /// The folder with the rack's credentials, which the image shows as empty.
+    pub rack_dir: PathBuf,
+    /// Rack folders, by the path at which the job also sees them.
+    pub mounts: BTreeMap<PathBuf, PathBuf>,
+    /// Without this, the monitor has sent the three standard streams.
+    pub batch: Option<BatchOutput>,
+    /// Pid 1 keeps those streams, and gives the job a terminal that leads to them.
+    pub terminal: Option<WindowSize>,
+    pub script: Option<Bytes>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BatchOutput {
+    /// Below the folder of logs.
+    pub log: PathBuf,
+    /// As the job sees them.
+    pub output: Option<PathBuf>,
+    pub error: Option<PathBuf>,
+    pub input: Option<PathBuf>,
+    /// Keep what is in the output files, such as what earlier attempts wrote.
+    pub append: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToInit {
+    Go,
+    /// One that `run` has caught.
+    Signal(i32),
+    SignalTo(Recipients, i32),
+    Resize(WindowSize),
+    /// Send every process `SIGTERM`, and wait for all of them. The reason is as for `Kill`.
+    Terminate(String),
+    /// Kill every process, and give a batch job's standard error the reason.
+    Kill(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromInit {
+    Forked,
+    /// The first process has ended by itself, and the others are about to be killed.
+    Exiting,
+    /// The first process was killed, perhaps by the shim. The answer is `Kill` if there is a reason, or else `Go`.
+    Killed,
+    Ended(Exit),
+    /// Pid 1 could not go on, and the job dies with it.
+    Failed(String),
+}
+
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(message).expect("control messages are plain data");
+    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
+}
+
+pub fn send(mut socket: impl Write, message: &impl Serialize) -> io::Result<()> {
+    socket.write_all(&encode(message))
+}
+
+pub fn receive<T: DeserializeOwned>(mut socket: impl Read) -> io::Result<T> {
+    let mut length = [0; 4];
+    socket.read_exact(&mut length)?;
+    let mut body = vec![0; u32::from_le_bytes(length) as usize];
+    socket.read_exact(&mut body)?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+pub async fn receive_async<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let mut body = vec![0; socket.read_u32_le().await? as usize];
+    socket.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+/// Sends one byte that carries up to three. Pid 1 gets the job's standard streams so, first of all, if it is attached.
+pub fn send_descriptors(socket: impl AsFd, streams: &[BorrowedFd<'_>]) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut rights = SendAncillaryBuffer::new(&mut space);
+    assert!(streams.is_empty() || rights.push(SendAncillaryMessage::ScmRights(streams)));
+    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut rights, SendFlags::NOSIGNAL)?;
+    Ok(())
+}
+
+pub fn receive_descriptors<const COUNT: usize>(socket: impl AsFd) -> io::Result<Option<[OwnedFd; COUNT]>> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
+    let mut rights = RecvAncillaryBuffer::new(&mut space);
+    rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut rights, RecvFlags::CMSG_CLOEXEC)?;
+    Ok(rights.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(streams) => streams.collect::<Vec<_>>().try_into().ok(),
+        _ => None,
+    }))
+}

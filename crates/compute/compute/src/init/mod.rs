@@ -1,0 +1,228 @@
+//! `job-init`: pid 1 of a job, which its shim forks.
+//!
+//! It builds the job's view of the file system, starts the program, reaps orphans and passes signals on.
+//! When it dies the kernel kills the whole job, and it dies with its shim. It is not paged, so it has no
+//! runtime, no threads and one small buffer.
+
+mod home;
+mod log;
+mod output;
+mod privileges;
+mod program;
+mod root;
+mod signals;
+mod terminal;
+
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use anyhow::Context;
+use nix::sys::signal::{SIGCHLD, SigSet};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use rustix::event::{PollFd, PollFlags};
+use rustix::io::Errno;
+use rustix::process::{DumpableBehavior, Signal, WaitOptions};
+use sk_protocol::job::{Exit, Recipients};
+use sk_sys::launch::{close_others_on_exec, fork_single_threaded, reset_signals, send_signal};
+
+use self::log::PlannedLog;
+use self::output::Outputs;
+use self::terminal::Terminal;
+use crate::bounds::cgroup;
+use crate::control::{self, FromInit, Launch, ToInit};
+
+/// Must be called before any thread is started.
+pub fn job_init(monitor: &UnixStream, cgroup: Option<&Path>) -> ! {
+    let last_word = match start(monitor, cgroup).and_then(|init| init.serve(monitor)) {
+        Ok(exit) => FromInit::Ended(exit),
+        Err(error) => FromInit::Failed(format!("{error:#}")),
+    };
+    std::process::exit(control::send(monitor, &last_word).is_err().into())
+}
+
+struct Init {
+    first_process: i32,
+    runs_script: bool,
+    /// The first process waits for a byte here.
+    go: io::PipeWriter,
+    deaths: SignalFd,
+    /// Until it is made, we keep the privileges that this takes.
+    log: Option<PlannedLog>,
+    outputs: Outputs,
+    terminal: Option<Terminal>,
+}
+
+fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
+    die_with_shim()?;
+    rustix::thread::set_name(c"job-init")?;
+    cgroup.map(cgroup::join).transpose().context("cannot join its cgroup")?;
+    // It stays in the shim's session, since the pager's threads share the job's CPUs and must be able to yield to it.
+    rustix::process::setpgid(None, None)?;
+    close_others_on_exec()?;
+    reset_signals(1 << (libc::SIGPIPE - 1));
+    root::prepare()?;
+    let attached_streams = control::receive_descriptors(monitor)?;
+    let mut launch: Launch = control::receive(monitor)?;
+
+    // The user's paths can reach our descriptors, as `/dev/stderr` does, and this one is the node's log.
+    rustix::stdio::dup2_stderr(io::stdout())?;
+    root::enter(&launch)?;
+    let mut warnings = Vec::new();
+    match home::find(&launch) {
+        Ok(home) => launch.program.set_variable("HOME", Some(home)),
+        Err(error) => {
+            // The caller's own may be the very folder that somebody else has prepared.
+            launch.program.set_variable("HOME", Some("/tmp"));
+            warnings.push(format!("warning: the job has no home on the rack, and gets /tmp: {error}"));
+        }
+    }
+    rustix::process::umask(rustix::fs::Mode::from_bits_truncate(launch.program.umask));
+    let (streams, outputs, terminal) = privileges::as_user(&launch.user, || {
+        program::link_files_alias(&launch.program);
+        warnings.extend(program::enter_directory(&launch.program)?);
+        if let Some(batch) = &launch.batch {
+            return Outputs::open(batch, &launch.user).map(|(streams, outputs)| (streams, outputs, None));
+        }
+        let streams = attached_streams.context("no streams were sent")?;
+        let Some(size) = launch.terminal else { return Ok((streams, Outputs::default(), None)) };
+        let (streams, terminal) = Terminal::open(streams, size).context("cannot make a terminal")?;
+        Ok((streams, Outputs::default(), Some(terminal)))
+    })?;
+    // The kernel forgets this whenever the user changes.
+    die_with_shim()?;
+
+    let child_signal = SigSet::from(SIGCHLD);
+    child_signal.thread_block()?;
+    let deaths = SignalFd::with_flags(&child_signal, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
+    let (wait_for_go, go) = io::pipe()?;
+    let Some(first_process) = fork_single_threaded()? else {
+        drop(go);
+        program::become_program(&launch, streams, wait_for_go, &warnings)
+    };
+    keep_job_out()?;
+    control::send(monitor, &FromInit::Forked)?;
+    // Only now, when no path of the user's can reach it through our descriptors.
+    let logs = control::receive_descriptors(monitor)?.map(|[logs]| logs);
+    let log =
+        logs.zip(launch.batch).map(|(logs, batch)| PlannedLog { logs, path: batch.log, user: launch.user });
+    if log.is_none() {
+        privileges::keep_only_kill()?;
+    }
+    Ok(Init { first_process, runs_script: launch.script.is_some(), go, deaths, log, outputs, terminal })
+}
+
+/// Keeps even a job of root's away from our descriptors.
+fn keep_job_out() -> rustix::io::Result<()> {
+    rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)
+}
+
+/// The end of the shim's namespace would come only with its last thread, which may be stuck.
+fn die_with_shim() -> rustix::io::Result<()> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
+}
+
+impl Init {
+    /// Returns once every process is gone and has closed its files.
+    fn serve(mut self, monitor: &UnixStream) -> anyhow::Result<Exit> {
+        let mut kill_reason = None;
+        let exit = loop {
+            if self.wait_for_work(monitor)? {
+                match control::receive(monitor).context("the compute monitor is gone")? {
+                    ToInit::Go => {
+                        _ = self.go.write_all(&[0]);
+                        self.create_log()?;
+                    }
+                    ToInit::Signal(signal) => signals::pass_on(self.first_process, signal),
+                    ToInit::SignalTo(recipients, signal) => {
+                        signals::send(self.first_process, self.runs_script, recipients, signal)
+                    }
+                    ToInit::Resize(size) => {
+                        _ = self.terminal.as_ref().inspect(|terminal| terminal.resize(size))
+                    }
+                    ToInit::Terminate(reason) => {
+                        kill_reason = Some(reason);
+                        signals::send(self.first_process, self.runs_script, Recipients::All, libc::SIGTERM);
+                        // A stopped process could not act on it.
+                        _ = send_signal(-1, libc::SIGCONT);
+                    }
+                    ToInit::Kill(reason) => {
+                        kill_reason = Some(reason);
+                        break Exit::KILLED;
+                    }
+                }
+            }
+            if let Some(exit) = self.reap(kill_reason.is_some())? {
+                break exit;
+            }
+            self.outputs.copy()?;
+            self.terminal.iter_mut().for_each(Terminal::copy);
+        };
+        if exit != Exit::KILLED {
+            control::send(monitor, &FromInit::Exiting)?;
+        } else if kill_reason.is_none() {
+            kill_reason = ask_why_killed(monitor)?;
+        }
+        // As under Slurm, a job is over when its first process is.
+        _ = send_signal(-1, libc::SIGKILL);
+        while rustix::io::retry_on_intr(|| rustix::process::wait(any_child())).is_ok() {}
+        self.create_log()?;
+        self.terminal.into_iter().for_each(Terminal::finish);
+        self.outputs.finish(kill_reason.as_deref())?;
+        Ok(exit)
+    }
+
+    fn create_log(&mut self) -> anyhow::Result<()> {
+        let Some(log) = self.log.take() else { return Ok(()) };
+        self.outputs.give_log(log.create()?);
+        // The kernel has forgotten both, since the user changed.
+        die_with_shim()?;
+        keep_job_out()?;
+        Ok(privileges::keep_only_kill()?)
+    }
+
+    /// Returns whether the monitor has something to say.
+    fn wait_for_work(&self, monitor: &UnixStream) -> io::Result<bool> {
+        let sources = [monitor.as_fd(), self.deaths.as_fd()].into_iter().chain(self.outputs.pipes());
+        let mut sources: Vec<_> =
+            sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN)).collect();
+        sources.extend(self.terminal.iter().flat_map(Terminal::awaited));
+        let timeout = self.outputs.time_to_publish().and_then(|left| left.try_into().ok());
+        rustix::io::retry_on_intr(|| rustix::event::poll(&mut sources, timeout.as_ref()))?;
+        Ok(!sources[0].revents().is_empty())
+    }
+
+    /// Returns how the job ended, if it has. A shell dies of `SIGTERM` at once, while its programs may still be saving
+    /// their work. So a job that `is_terminating` ends only with its last process.
+    fn reap(&self, is_terminating: bool) -> io::Result<Option<Exit>> {
+        while self.deaths.read_signal()?.is_some() {}
+        loop {
+            match rustix::process::wait(any_child() | WaitOptions::NOHANG) {
+                Ok(Some((pid, status))) if pid.as_raw_pid() == self.first_process && !is_terminating => {
+                    let signal = status.terminating_signal().map(Exit::Signal);
+                    return Ok(status.exit_status().map(Exit::Code).or(signal));
+                }
+                Ok(Some(_)) => {}
+                Err(Errno::CHILD) => return Ok(Some(Exit::KILLED)),
+                nothing => return Ok(nothing.map(|_| None)?),
+            }
+        }
+    }
+}
+
+fn ask_why_killed(monitor: &UnixStream) -> io::Result<Option<String>> {
+    control::send(monitor, &FromInit::Killed)?;
+    loop {
+        match control::receive(monitor)? {
+            ToInit::Kill(reason) | ToInit::Terminate(reason) => return Ok(Some(reason)),
+            ToInit::Go => return Ok(None),
+            _ => {}
+        }
+    }
+}
+
+/// Pager tasks send no signal when they end, so only `__WALL` finds them.
+fn any_child() -> WaitOptions {
+    WaitOptions::from_bits_retain(libc::__WALL as u32)
+}

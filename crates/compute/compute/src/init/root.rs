@@ -1,0 +1,116 @@
+//! Adds a job's own mounts to the node's image, and steps inside.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use anyhow::Context;
+use nix::sched::CloneFlags;
+use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::mount::MountFlags;
+use sk_protocol::compute::SCRIPT_PATH;
+
+use crate::bounds::limits;
+use crate::control::Launch;
+use crate::sandbox::mounts::{Access, bind, bind_open, make_read_only};
+use crate::sandbox::{IMAGE_DIR, PROC_FILES, SYS_PATHS, in_image};
+
+/// The parts of `/proc` through which user 0 could change the machine, even with no capabilities.
+const MACHINE_CONTROLS: [&str; 8] =
+    ["sys", "sysrq-trigger", "irq", "bus", "fs", "acpi", "scsi", "dynamic_debug"];
+
+/// What needs no job, and so is done ahead. The mount namespace is the shim's, and so this job's alone.
+pub fn prepare() -> anyhow::Result<()> {
+    nix::sched::unshare(CloneFlags::CLONE_NEWIPC | CloneFlags::CLONE_NEWCGROUP)
+        .context("cannot make the job's namespaces")?;
+    let flags = MountFlags::NOSUID | MountFlags::NOEXEC;
+    let options = c"newinstance,ptmxmode=0666,mode=0620,max=256";
+    rustix::mount::mount("devpts", in_image("/dev/pts"), "devpts", flags, options)
+        .context("cannot mount /dev/pts")?;
+    rustix::mount::mount("proc", in_image("/proc"), "proc", flags | MountFlags::NODEV, None)
+        .context("cannot mount /proc")
+}
+
+pub fn enter(launch: &Launch) -> anyhow::Result<()> {
+    limits::limit_ipc(launch.bounds).context("cannot limit the job's semaphores and queues")?;
+    limits::limit_processes(launch.bounds).context("cannot limit the job's processes")?;
+    bind(&launch.files, in_image("/rack"), Access::Writable)?;
+    bind(&launch.scratch, in_image("/tmp"), Access::Writable)?;
+    bind(&launch.shared_memory, in_image("/dev/shm"), Access::Writable)?;
+    for (path, folder) in &launch.mounts {
+        bind_rack_folder(&launch.files, folder, path).with_context(|| {
+            format!("cannot put the rack's folder {} at {}", folder.display(), path.display())
+        })?;
+    }
+    launch.script.as_deref().map(add_script).transpose().context("cannot put the script in place")?;
+    add_files_alias(launch).context("cannot link to the rack's files")?;
+    cover_proc(&launch.machine_files, launch.user.uid == 0)?;
+    for (name, path) in SYS_PATHS.into_iter().filter(|(_, path)| in_image(path).exists()) {
+        bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
+    }
+
+    // Unlike `pivot_root`, this needs no unmounting. It also makes the kernel refuse new user namespaces,
+    // in which a job could mount a local tmpfs (user_namespaces(7)).
+    rustix::process::chroot(IMAGE_DIR)?;
+    Ok(rustix::process::chdir("/")?)
+}
+
+/// It is read-only, so that a script which writes beside `$0` fails, and does not lose what it wrote.
+fn add_script(script: &[u8]) -> io::Result<()> {
+    let path = in_image(SCRIPT_PATH);
+    cover(&path.with_file_name(""), || {
+        std::fs::write(&path, script)?;
+        Ok(rustix::fs::chmod(&path, Mode::from_bits_truncate(0o555))?)
+    })
+}
+
+/// For an alias in the rack's folder, where the job's user could not make it.
+fn add_files_alias(launch: &Launch) -> io::Result<()> {
+    let (alias, folder) = (launch.rack_dir.join("files"), in_image(&launch.rack_dir));
+    let is_in_image = !launch.rack_dir.starts_with("/tmp") && folder.is_dir();
+    if launch.program.files_alias.as_ref() == Some(&alias) && is_in_image {
+        cover(&folder, || std::os::unix::fs::symlink("/rack", in_image(alias)))?;
+    }
+    Ok(())
+}
+
+/// Gives this job a read-only folder of its own, with what `fill` puts there.
+fn cover(folder: &Path, fill: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    rustix::mount::mount("cover", folder, "tmpfs", MountFlags::empty(), c"mode=0755")?;
+    fill()?;
+    make_read_only(folder)
+}
+
+fn cover_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {
+    let proc = in_image("/proc");
+    for name in PROC_FILES {
+        bind(machine_files.join(name), proc.join(name), Access::ReadOnly)?;
+    }
+    if user_is_root {
+        for control in MACHINE_CONTROLS.iter().map(|name| proc.join(name)).filter(|path| path.exists()) {
+            bind(&control, &control, Access::ReadOnly)?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes the folder if it is missing. Users may own its parents, so no link is followed on the way.
+fn bind_rack_folder(files: &Path, folder: &Path, path: &Path) -> anyhow::Result<()> {
+    let mut reached = File::open(files)?;
+    for name in folder.strip_prefix("/").unwrap_or(folder) {
+        let open = || {
+            let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            rustix::fs::openat2(&reached, name, flags, Mode::empty(), resolve)
+        };
+        let next = open().or_else(|_| {
+            rustix::process::umask(Mode::empty());
+            // Like `/tmp`, until an operator says otherwise. Another job may have been quicker.
+            _ = rustix::fs::mkdirat(&reached, name, Mode::from_bits_truncate(0o1777));
+            open()
+        });
+        reached = next?.into();
+    }
+    Ok(bind_open(reached.as_fd(), &in_image(path), Access::Writable)?)
+}

@@ -1,0 +1,240 @@
+//! The attempts that this node holds, as the rest of the monitor sees them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sk_file_client::JobFiles;
+use sk_protocol::compute::Attach;
+use sk_protocol::ids::AttemptId;
+use sk_protocol::job::{JobReport, JobState, OVER_ITS_TIME, VirtualNode};
+use sk_transport::{AsyncLink, Peer};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+use crate::control::ToInit;
+use crate::sandbox::pid_namespace_of;
+use crate::shim::{Shim, Status};
+use crate::stop::Stop;
+
+/// The first link to a job's `run` command, and each that is to take its place.
+pub type Links = mpsc::Receiver<AsyncLink>;
+
+const WAITING_MESSAGES_MAX: usize = 64;
+
+pub struct Job {
+    pub node: VirtualNode,
+    /// Taken by the first `run` command that attaches.
+    pub attach: Mutex<Option<oneshot::Sender<(Attach, Links)>>>,
+    pub running: OnceLock<Running>,
+    /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
+    pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
+    to_init: mpsc::Sender<ToInit>,
+    fate: watch::Sender<Fate>,
+}
+
+#[derive(Default)]
+struct Fate {
+    /// The job has been asked to end, and is not yet being killed.
+    termination: Option<Stop>,
+    stop: Option<Stop>,
+    has_exited: bool,
+}
+
+pub struct Running {
+    pub shim: Shim,
+    pub since: Instant,
+    pub pid_namespace: u64,
+    pub files: JobFiles,
+}
+
+impl Running {
+    pub fn report(&self) -> JobReport {
+        let wall_seconds = self.since.elapsed().as_secs_f64();
+        let Status { report, delays, largest_cache_bytes, .. } = self.shim.last_status();
+        JobReport {
+            delay_seconds: delays.delay_with(0).min(wall_seconds),
+            miss_curve: delays.points_from(largest_cache_bytes),
+            wall_seconds,
+            file_wait_seconds: self.files.waited().as_secs_f64(),
+            ..report
+        }
+    }
+}
+
+impl Job {
+    pub fn new(node: VirtualNode, attach: oneshot::Sender<(Attach, Links)>) -> Self {
+        let (to_init, for_init) = mpsc::channel(WAITING_MESSAGES_MAX);
+        Self {
+            node,
+            for_init: for_init.into(),
+            to_init,
+            attach: Mutex::new(Some(attach)),
+            running: OnceLock::new(),
+            fate: watch::Sender::default(),
+        }
+    }
+
+    /// Goes by this machine's monotonic clock, so it needs no manager, and no clock that is set can cut it short.
+    /// `tell_manager` runs once the limit is reached.
+    pub fn limit_time(
+        self: &Arc<Self>,
+        limit: Duration,
+        kill_wait: Duration,
+        tell_manager: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let (job, mut fate) = (Arc::downgrade(self), self.fate.subscribe());
+        tokio::spawn(async move {
+            // Each wait fails early once the job is gone.
+            let mut outlasts =
+                async |time| tokio::time::timeout(time, fate.wait_for(|_| false)).await.is_err();
+            let has_exited = || job.upgrade().is_some_and(|job| job.fate.borrow().has_exited);
+            // A job whose first process has exited in time is only ending. But it can make even that hang.
+            let is_overdue = outlasts(limit).await && (!has_exited() || outlasts(kill_wait).await);
+            if let Some(job) = job.upgrade().filter(|_| is_overdue) {
+                job.terminate(Stop { state: JobState::Timeout, reason: OVER_ITS_TIME.into() }, kill_wait);
+                tokio::spawn(tell_manager);
+            }
+        });
+    }
+
+    /// The kernel too merges signals that come faster than they are taken.
+    pub fn tell_init(&self, message: ToInit) {
+        _ = self.to_init.try_send(message);
+    }
+
+    /// Gives a job that has begun to run `kill_wait` to end by itself, and then stops it.
+    pub fn terminate(self: &Arc<Self>, stop: Stop, kill_wait: Duration) {
+        if self.running.get().is_none() {
+            return self.stop(stop.state, stop.reason);
+        }
+        self.fate.send_modify(|fate| {
+            if fate.stop.is_none() {
+                fate.termination.get_or_insert(stop.clone());
+            }
+        });
+        let job = Arc::downgrade(self);
+        tokio::spawn(async move {
+            tokio::time::sleep(kill_wait).await;
+            job.upgrade().inspect(|job| job.stop(stop.state, stop.reason));
+        });
+    }
+
+    pub async fn terminated(&self) -> Stop {
+        let mut fate = self.fate.subscribe();
+        let fate = fate.wait_for(|fate| fate.termination.is_some()).await;
+        fate.ok().and_then(|fate| fate.termination.clone()).expect("the sender is this job's own")
+    }
+
+    /// Kills the job at once. The first reason stands. Any thread may call this.
+    pub fn stop(&self, state: JobState, reason: String) {
+        self.fate.send_modify(|fate| {
+            if !(fate.has_exited && state == JobState::Failed) {
+                fate.stop.get_or_insert(fate.termination.clone().unwrap_or(Stop { state, reason }));
+            }
+        });
+    }
+
+    /// The first process has ended by itself. Killing what it left behind kills the pager's agents too, which
+    /// is then no failure, even if the pager has been quicker to call it one.
+    pub fn note_exit(&self) {
+        self.fate.send_modify(|fate| {
+            fate.has_exited = true;
+            fate.stop.take_if(|stop| stop.state == JobState::Failed);
+        });
+    }
+
+    pub fn stop_reason(&self) -> Option<Stop> {
+        let fate = self.fate.borrow();
+        fate.stop.clone().or_else(|| fate.termination.clone())
+    }
+
+    pub async fn stopped(&self) -> Stop {
+        let mut fate = self.fate.subscribe();
+        let stop = fate.wait_for(|fate| fate.stop.is_some()).await.ok().and_then(|fate| fate.stop.clone());
+        stop.expect("the sender is this job's own")
+    }
+}
+
+#[derive(Default)]
+pub struct Jobs {
+    by_attempt: Mutex<BTreeMap<AttemptId, Arc<Job>>>,
+    added: Notify,
+}
+
+impl Jobs {
+    /// Returns false if the attempt is here already.
+    pub fn add(&self, job: Arc<Job>) -> bool {
+        let mut jobs = self.by_attempt.lock();
+        let is_new = Arc::ptr_eq(jobs.entry(job.node.attempt).or_insert_with(|| job.clone()), &job);
+        self.added.notify_waiters();
+        is_new
+    }
+
+    pub fn remove(&self, attempt: AttemptId) {
+        self.by_attempt.lock().remove(&attempt);
+    }
+
+    pub fn get(&self, attempt: AttemptId) -> Option<Arc<Job>> {
+        self.by_attempt.lock().get(&attempt).cloned()
+    }
+
+    /// `run` may hear of a start before this node does.
+    pub async fn wait_for(&self, attempt: AttemptId) -> Arc<Job> {
+        loop {
+            let added = self.added.notified();
+            match self.get(attempt) {
+                Some(job) => return job,
+                None => added.await,
+            }
+        }
+    }
+
+    pub fn all(&self) -> Vec<Arc<Job>> {
+        self.by_attempt.lock().values().cloned().collect()
+    }
+
+    /// The job of a process or thread. A job can neither leave its pid namespace nor make another.
+    pub fn of_process(&self, pid: i32) -> Option<Arc<Job>> {
+        let namespace = pid_namespace_of(pid).ok()?;
+        let is_inside =
+            |job: &&Arc<Job>| job.running.get().is_some_and(|running| running.pid_namespace == namespace);
+        // The kernel gives a dead namespace's number away again, so the newest job has the best claim.
+        let jobs = self.by_attempt.lock();
+        jobs.values()
+            .filter(is_inside)
+            .max_by_key(|job| job.running.get().map(|running| running.since))
+            .cloned()
+    }
+}
+
+pub fn may_see(peer: &Peer, owner: u32) -> bool {
+    match peer {
+        Peer::User(user) => user.uid == owner || user.uid == 0,
+        Peer::Admin | Peer::Node(_) => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::ids::{Incarnation, JobId, NodeId};
+    use sk_protocol::job::{Resources, User};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_job_that_hangs_as_it_ends_still_meets_its_time_limit() {
+        let node = VirtualNode {
+            attempt: AttemptId { job: JobId(1), attempt: 0 },
+            compute: NodeId { name: "compute-0".parse().unwrap(), incarnation: Incarnation(1) },
+            user: User { uid: 1, gid: 1, groups: Vec::new() },
+            resources: Resources::default(),
+            is_need_known: false,
+        };
+        let job = Arc::new(Job::new(node, oneshot::channel().0));
+        job.limit_time(Duration::from_millis(1), Duration::from_millis(1), async {});
+        job.note_exit();
+        let stop = tokio::time::timeout(Duration::from_secs(60), job.stopped()).await;
+        assert_eq!(stop.unwrap().state, JobState::Timeout);
+    }
+}

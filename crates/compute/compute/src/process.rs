@@ -1,0 +1,88 @@
+//! The monitor's conversation with a job's pid 1.
+
+use std::os::fd::BorrowedFd;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use sk_protocol::job::{Exit, kill_message};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::sync::Notify;
+
+use crate::control::{self, FromInit, Launch, ToInit};
+use crate::jobs::Job;
+use crate::shim::Shim;
+use crate::stop::Stop;
+
+/// Pid 1 is asked first, so that it can save a batch job's last output. It may be stuck on that, though.
+const KILL_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct InitProcess {
+    control: UnixStream,
+}
+
+impl InitProcess {
+    pub fn new(control: std::os::unix::net::UnixStream, streams: &[BorrowedFd<'_>]) -> anyhow::Result<Self> {
+        // If it has died, `prepare` hears why.
+        _ = control::send_descriptors(&control, streams);
+        control.set_nonblocking(true)?;
+        Ok(Self { control: UnixStream::from_std(control)? })
+    }
+
+    /// Returns once the job's first process is waiting for `run`.
+    pub async fn prepare(&mut self, launch: &Launch, logs: BorrowedFd<'_>) -> anyhow::Result<()> {
+        _ = self.control.write_all(&control::encode(launch)).await;
+        match control::receive_async(&mut self.control).await.context("its pid 1 died")? {
+            FromInit::Forked => Ok(control::send_descriptors(&self.control, &[logs])?),
+            FromInit::Failed(reason) => bail!(reason),
+            FromInit::Exiting | FromInit::Killed | FromInit::Ended(_) => bail!("it ended before it began"),
+        }
+    }
+
+    /// Lets the program go, and passes on signals and the job's stop until it has ended.
+    pub async fn run(&mut self, job: &Job, shim: &Shim) -> anyhow::Result<Exit> {
+        let (mut from_init, mut to_init) = self.control.split();
+        let has_no_reason = Notify::new();
+        let forward = async {
+            let message_for = |stop: Stop| kill_message(job.node.attempt.job, Exit::KILLED, &stop.reason);
+            let (mut message, mut waiting) = (ToInit::Go, job.for_init.lock().await);
+            let mut is_terminating = false;
+            while to_init.write_all(&control::encode(&message)).await.is_ok() {
+                message = tokio::select! {
+                    Some(message) = waiting.recv() => message,
+                    stop = job.terminated(), if !is_terminating => {
+                        is_terminating = true;
+                        ToInit::Terminate(message_for(stop))
+                    }
+                    stop = job.stopped(), if !matches!(message, ToInit::Kill(_)) => ToInit::Kill(message_for(stop)),
+                    () = has_no_reason.notified() => ToInit::Go,
+                };
+            }
+            std::future::pending().await
+        };
+        tokio::pin!(forward);
+        loop {
+            let timed_out = async {
+                job.stopped().await;
+                tokio::time::sleep(KILL_TIMEOUT).await;
+            };
+            tokio::select! {
+                message = control::receive_async(&mut from_init) => match message {
+                    Ok(FromInit::Exiting) => job.note_exit(),
+                    Ok(FromInit::Killed) => {
+                        // The shim tells its reason before it kills, and so before it answers this.
+                        shim.refresh().await?;
+                        if job.stop_reason().is_none() {
+                            has_no_reason.notify_one();
+                        }
+                    }
+                    Ok(FromInit::Ended(exit)) => return Ok(exit),
+                    Ok(FromInit::Failed(reason)) => bail!(reason),
+                    Ok(FromInit::Forked) | Err(_) => bail!("its pid 1 was killed on the compute node"),
+                },
+                () = timed_out => bail!("its pid 1 did not answer"),
+                never = &mut forward => return never,
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The mount namespace from which jobs are started.
+//!
+//! One thread and those that it starts live in it, and the rest of the monitor stays outside. So its mounts vanish with the process
+//! however that ends, and no other thread can wander into a file system that the monitor itself serves.
+//!
+//! ```text
+//! /tmp                       a tmpfs of our own; the host's is never shown to jobs anyway
+//!   image/                   the root of every job, read-only
+//!   storage/                 the file client's mounts
+//!   shared-memory/           empty here; each shim mounts its job's in its own copy of the namespace
+//!   machine-files/           a folder a job, with meminfo, cpuinfo and their kin
+//! ```
+
+pub mod image;
+pub mod mounts;
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use nix::sched::CloneFlags;
+use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
+use tokio::sync::{mpsc, oneshot};
+
+/// The machine files that are bound over those of the same names in `/proc`.
+pub const PROC_FILES: [&str; 3] = ["meminfo", "cpuinfo", "stat"];
+/// Those that are bound into `/sys`, and where. The list of possible CPUs stays the host's, because programs size
+/// arrays by it that they index with real CPU numbers.
+pub const SYS_PATHS: [(&str, &str); 2] =
+    [("online", "/sys/devices/system/cpu/online"), ("cgroup", "/sys/fs/cgroup")];
+
+const STAGE_DIR: &str = "/tmp";
+pub const IMAGE_DIR: &str = "/tmp/image";
+pub const STORAGE_DIR: &str = "/tmp/storage";
+pub const SHARED_MEMORY_DIR: &str = "/tmp/shared-memory";
+pub const MACHINE_FILES_DIR: &str = "/tmp/machine-files";
+
+const WAITING_TASKS_MAX: usize = 256;
+
+/// Where a job's path is, before the job steps into the image.
+pub fn in_image(path: impl AsRef<Path>) -> PathBuf {
+    let path = path.as_ref();
+    Path::new(IMAGE_DIR).join(path.strip_prefix("/").unwrap_or(path))
+}
+
+type Task = Box<dyn FnOnce() + Send>;
+
+/// The thread inside the namespace. It is the parent of the shims, which die when it ends.
+#[derive(Clone)]
+pub struct Sandbox {
+    tasks: mpsc::Sender<Task>,
+}
+
+impl Sandbox {
+    pub async fn start() -> anyhow::Result<Self> {
+        let (tasks, mut waiting) = mpsc::channel::<Task>(WAITING_TASKS_MAX);
+        let work = move || std::iter::from_fn(|| waiting.blocking_recv()).for_each(|task| task());
+        std::thread::Builder::new().name("sandbox".into()).spawn(work)?;
+        let sandbox = Self { tasks };
+        let entered = sandbox.inside(enter_namespace).await;
+        entered.context("cannot make a mount namespace; a compute node must run as root")?;
+        Ok(sandbox)
+    }
+
+    pub async fn inside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (reply, result) = oneshot::channel();
+        _ = self.tasks.send(Box::new(move || _ = reply.send(work()))).await;
+        result.await.expect("the thread lives as long as the monitor")
+    }
+}
+
+fn enter_namespace() -> anyhow::Result<()> {
+    nix::sched::unshare(CloneFlags::CLONE_FS | CloneFlags::CLONE_NEWNS)?;
+    rustix::process::chdir("/")?;
+    rustix::process::umask(rustix::fs::Mode::from_bits_truncate(0o022));
+    rustix::mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+    // Our copies of these would show jobs other racks' files, and keep those mounts alive.
+    for mount_point in rack_mounts(&fs::read("/proc/thread-self/mounts")?).into_iter().rev() {
+        _ = rustix::mount::unmount(&mount_point, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
+    }
+    rustix::mount::mount("stage", STAGE_DIR, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=0700")?;
+    Ok([STORAGE_DIR, SHARED_MEMORY_DIR, MACHINE_FILES_DIR].iter().try_for_each(fs::create_dir)?)
+}
+
+fn rack_mounts(table: &[u8]) -> Vec<PathBuf> {
+    let ours = sk_fuse::mounts_in(table).filter(|(source, _)| source.starts_with(b"splitkernel"));
+    ours.map(|(_, directory)| directory).collect()
+}
+
+pub fn pid_namespace_of(pid: i32) -> std::io::Result<u64> {
+    Ok(std::fs::metadata(format!("/proc/{pid}/ns/pid"))?.ino())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_mounts_of_racks_are_left_behind() {
+        let table = "/dev/vda / ext4 rw 0 0\n\
+                     splitkernel /srv/my\\040rack/files fuse.splitkernel rw 0 0\n\
+                     host:/ /mnt/far fuse.sshfs rw 0 0\n";
+        assert_eq!(rack_mounts(table.as_bytes()), [Path::new("/srv/my rack/files")]);
+    }
+}

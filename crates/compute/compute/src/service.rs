@@ -1,0 +1,68 @@
+//! Answers the commands that call this node.
+
+use std::sync::Arc;
+
+use sk_protocol::compute::{LiveJob, Request, Response};
+use sk_protocol::ids::{AttemptId, JobId};
+use sk_transport::Peer;
+use tokio::task::JoinSet;
+
+use crate::control::ToInit;
+use crate::jobs::{Job, may_see};
+use crate::logs;
+use crate::monitor::Monitor;
+use crate::shim::Status;
+
+const LOG_PIECE_BYTES: u32 = 1 << 20;
+
+pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Result<Response, String> {
+    let visible_jobs = || monitor.jobs.all().into_iter().filter(|job| may_see(&peer, job.node.user.uid));
+    match request {
+        Request::LiveJobs => {
+            let described: JoinSet<_> = visible_jobs().map(describe).collect();
+            let mut jobs: Vec<_> = described.join_all().await.into_iter().flatten().collect();
+            jobs.sort_by_key(|job| job.attempt);
+            Ok(Response::LiveJobs(jobs))
+        }
+        Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
+        Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
+        Request::Signal { .. } if peer.node().is_some() => {
+            Err("a node's credential cannot signal jobs".into())
+        }
+        Request::Signal { attempt, signal, recipients } => {
+            let job = visible_jobs().find(|job| job.node.attempt == attempt);
+            let job = job.ok_or_else(|| format!("no job {} of yours runs on this node", attempt.job))?;
+            job.tell_init(ToInit::SignalTo(recipients, signal));
+            Ok(Response::Signalled)
+        }
+    }
+}
+
+async fn describe(job: Arc<Job>) -> Option<LiveJob> {
+    let running = job.running.get()?;
+    _ = running.shim.refresh().await;
+    let Status { used_bytes, cached_bytes, .. } = running.shim.last_status();
+    Some(LiveJob { attempt: job.node.attempt, used_bytes, cached_bytes, report: running.report() })
+}
+
+async fn flush(id: JobId, job: Option<Arc<Job>>) -> Result<Response, String> {
+    let found = job.and_then(|job| Some((job.node.attempt, job.running.get()?.shim.clone())));
+    let (attempt, shim) = found.ok_or_else(|| format!("no job {id} of yours runs on this node"))?;
+    shim.flush().await.map_err(|error| format!("job {id} could not be flushed: {error}"))?;
+    Ok(Response::Flushed(attempt))
+}
+
+async fn read_log(
+    monitor: &Monitor,
+    peer: &Peer,
+    attempt: AttemptId,
+    offset: u64,
+) -> Result<Response, String> {
+    match monitor.files.read_log(&logs::name_of(attempt), offset, LOG_PIECE_BYTES).await {
+        Ok(Some((owner, _))) if !may_see(peer, owner) => {
+            Err(format!("job {} is another user's", attempt.job))
+        }
+        Ok(piece) => Ok(Response::Log(piece.map(|(_, bytes)| bytes.into()).unwrap_or_default())),
+        Err(error) => Err(format!("the log of job {} cannot be read: {error}", attempt.job)),
+    }
+}

@@ -1,0 +1,150 @@
+//! The monitor's conversation with a shim, which may die or fall silent at any moment.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use parking_lot::Mutex;
+use sk_protocol::placement::GroupId;
+use sk_protocol::view::RackView;
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
+use crate::control;
+
+const OUTBOX_MESSAGES: usize = 16;
+/// For those who would like a fresh status, and can do with the last one.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const DIED: &str =
+    "the process that served it on the compute node crashed or was killed; see that node's log";
+
+type Reply = oneshot::Sender<Result<Answer, String>>;
+
+enum Outgoing {
+    Ask(Question, Reply),
+    Tell(ToShim),
+}
+
+/// Calls fail once the shim is dead, and wait for as long as it is stuck.
+#[derive(Clone)]
+pub struct Shim {
+    outbox: mpsc::Sender<Outgoing>,
+    last_status: Arc<Mutex<Status>>,
+}
+
+impl Shim {
+    /// `hear` gets each notice before anybody gets a later answer.
+    pub fn new(socket: UnixStream, hear: impl Fn(Notice) + Send + Sync + 'static) -> Self {
+        let (outbox, to_send) = mpsc::channel(OUTBOX_MESSAGES);
+        tokio::spawn(converse(socket, to_send, hear));
+        Self { outbox, last_status: Arc::default() }
+    }
+
+    /// Returns the folder that is to be the job's `/dev/shm`.
+    pub async fn admit(&self, admission: Admission) -> anyhow::Result<PathBuf> {
+        match self.ask(Question::Admit(admission.into())).await? {
+            Answer::Admitted { shared_memory } => Ok(shared_memory),
+            _ => bail!(DIED),
+        }
+    }
+
+    /// Returns the job's pid namespace.
+    pub async fn trace(&self) -> anyhow::Result<u64> {
+        match self.ask(Question::Trace).await? {
+            Answer::Tracing { pid_namespace } => Ok(pid_namespace),
+            _ => bail!(DIED),
+        }
+    }
+
+    pub async fn flush(&self) -> anyhow::Result<()> {
+        self.ask(Question::Flush).await.map(drop)
+    }
+
+    pub async fn status(&self) -> anyhow::Result<Status> {
+        let Answer::Status(status) = self.ask(Question::Status).await? else { bail!(DIED) };
+        self.last_status.lock().clone_from(&status);
+        Ok(status)
+    }
+
+    /// Returns the groups of memory nodes that the job has used.
+    pub async fn finish(&self) -> anyhow::Result<Vec<GroupId>> {
+        let Answer::Finished(status, used_groups) = self.ask(Question::Finish).await? else { bail!(DIED) };
+        *self.last_status.lock() = status;
+        Ok(used_groups)
+    }
+
+    /// Never waits long. Fails only if the shim is dead.
+    pub async fn refresh(&self) -> anyhow::Result<()> {
+        tokio::time::timeout(STATUS_TIMEOUT, self.status()).await.map_or(Ok(()), |status| status.map(drop))
+    }
+
+    pub fn last_status(&self) -> Status {
+        self.last_status.lock().clone()
+    }
+
+    pub async fn keep_showing(&self, mut views: watch::Receiver<Arc<RackView>>) -> Infallible {
+        while views.changed().await.is_ok() {
+            let view = views.borrow_and_update().clone();
+            _ = self.outbox.send(Outgoing::Tell(ToShim::View(view))).await;
+        }
+        std::future::pending().await
+    }
+
+    pub async fn set_cache_bytes(&self, bytes: u64) {
+        _ = self.outbox.send(Outgoing::Tell(ToShim::CacheBytes(bytes))).await;
+    }
+
+    async fn ask(&self, question: Question) -> anyhow::Result<Answer> {
+        let (reply, answer) = oneshot::channel();
+        _ = self.outbox.send(Outgoing::Ask(question, reply)).await;
+        answer.await.ok().context(DIED)?.map_err(|reason| anyhow!(reason))
+    }
+}
+
+async fn converse(
+    mut socket: UnixStream,
+    mut to_send: mpsc::Receiver<Outgoing>,
+    hear: impl Fn(Notice),
+) -> io::Result<()> {
+    let (mut reader, mut writer) = socket.split();
+    // The socket's buffer bounds these.
+    let unanswered = Mutex::new(HashMap::<u64, Reply>::new());
+    let send = async {
+        let mut number = 0;
+        while let Some(outgoing) = to_send.recv().await {
+            let message = match outgoing {
+                Outgoing::Tell(message) => message,
+                Outgoing::Ask(question, reply) => {
+                    number += 1;
+                    unanswered.lock().insert(number, reply);
+                    ToShim::Ask(number, question)
+                }
+            };
+            // What a dead shim said last may still be unread.
+            _ = writer.write_all(&control::encode(&message)).await;
+        }
+        Ok(())
+    };
+    let receive = async {
+        loop {
+            match control::receive_async(&mut reader).await? {
+                FromShim::Notice(notice) => hear(notice),
+                FromShim::Answer(number, answer) => {
+                    if let Some(reply) = unanswered.lock().remove(&number) {
+                        _ = reply.send(answer);
+                    }
+                }
+            }
+        }
+    };
+    tokio::select! {
+        ended = send => ended,
+        ended = receive => ended,
+    }
+}

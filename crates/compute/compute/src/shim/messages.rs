@@ -1,0 +1,93 @@
+//! What the monitor and a shim tell each other.
+//!
+//! The monitor sends the node's credential, and the shim answers whether it is ready. The rest is [`ToShim`] and [`FromShim`].
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::ids::NodeId;
+use sk_protocol::job::{JobReport, VirtualNode};
+use sk_protocol::placement::GroupId;
+use sk_protocol::view::RackView;
+use sk_transport::CallError;
+
+use crate::bounds::Bounds;
+use crate::bounds::stalls::Stalls;
+use crate::curve::Curve;
+use crate::stop::Stop;
+
+/// Has the number of the FUSE connection of the job's `/dev/shm`.
+pub type Readiness = Result<u32, String>;
+
+#[derive(Serialize, Deserialize)]
+pub enum ToShim {
+    /// The answer has the same number.
+    Ask(u64, Question),
+    View(Arc<RackView>),
+    CacheBytes(u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    Admit(Box<Admission>),
+    /// Pid 1 has forked the job's first process.
+    Trace,
+    Status,
+    Flush,
+    /// The job's processes are gone. The shim gives its last status, and exits.
+    Finish,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Admission {
+    pub node: VirtualNode,
+    pub cpus: Vec<usize>,
+    pub cache_bytes: u64,
+    pub bounds: Bounds,
+    pub view: Arc<RackView>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum FromShim {
+    Answer(u64, Result<Answer, String>),
+    Notice(Notice),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Admitted {
+        shared_memory: PathBuf,
+    },
+    Tracing {
+        pid_namespace: u64,
+    },
+    Status(Status),
+    Flushed,
+    /// With the groups of memory nodes that may hold something of the job's.
+    Finished(Status, Vec<GroupId>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Notice {
+    /// The job cannot go on.
+    Stop(Stop),
+    Unreachable(NodeId, CallError),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// Counts the shim's answers.
+    pub number: u64,
+    pub stalls: Stalls,
+    pub used_bytes: u64,
+    pub cached_bytes: u64,
+    /// The cache that would hold all of the job.
+    pub bytes_to_fit: u64,
+    /// How much paging has delayed the job so far.
+    pub delays: Curve,
+    /// The smallest pinned cache that would have given it all that it has had.
+    pub largest_cache_bytes: u64,
+    pub is_paging: bool,
+    pub report: JobReport,
+}

@@ -1,0 +1,236 @@
+//! A shim's main thread: it opens the job's memory, starts its supervisor, and answers the monitor.
+
+use std::mem::ManuallyDrop;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use parking_lot::Mutex;
+use rustix::process::{Pid, WaitOptions};
+use sk_membership::Observer;
+use sk_memory_client::MemoryClient;
+use sk_pager::{Account, JobMemory, KillReason, Pager, Usage};
+use sk_protocol::config::RackConfig;
+use sk_protocol::job::{JobReport, JobState};
+use sk_protocol::view::RackView;
+use sk_shared_memory::{JobFolder, SharedMemory};
+use sk_supervisor::{Machine, Supervisor};
+use sk_transport::Endpoint;
+use tokio::io::AsyncWriteExt;
+use tokio::net::unix::OwnedReadHalf;
+use tokio::sync::{mpsc, watch};
+
+use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
+use crate::bounds::sampler::Sampler;
+use crate::control;
+use crate::curve::{Curve, Mean};
+use crate::sandbox::pid_namespace_of;
+use crate::stop::Stop;
+
+/// The private memory of a job's pid 1, nearly all of it the relocated data of this binary.
+const INIT_BYTES: u64 = 768 << 10;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
+const OUTBOX_MESSAGES: usize = 256;
+
+type Outbox = mpsc::Sender<FromShim>;
+
+/// A shim that is ready for a job.
+pub struct Prepared {
+    /// The job's pid 1, in our namespace.
+    pub init: i32,
+    pub endpoint: Endpoint,
+    pub config: RackConfig,
+    pub shared_memory: SharedMemory,
+}
+
+/// The job that this process serves.
+struct Tenant {
+    init: i32,
+    machine: Machine,
+    memory: JobMemory,
+    shared_memory: JobFolder,
+    views: watch::Sender<Arc<RackView>>,
+    supervisor: Option<Arc<Supervisor>>,
+    sampler: Arc<Sampler>,
+    statuses_given: u64,
+    delays: Curve,
+    largest_cache_bytes: u64,
+    memory_over_time: Mean,
+    _init_account: Account,
+}
+
+/// Nothing is ever taken down in order. The process exits, which the job's memory must be safe against anyway.
+pub fn run(prepared: Prepared, monitor: UnixStream) -> anyhow::Result<()> {
+    let prepared = ManuallyDrop::new(prepared);
+    let runtime = ManuallyDrop::new(tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    monitor.set_nonblocking(true)?;
+    runtime.block_on(async {
+        let (reader, mut writer) = tokio::net::UnixStream::from_std(monitor)?.into_split();
+        let (outbox, mut to_send) = mpsc::channel(OUTBOX_MESSAGES);
+        let mut answering = std::pin::pin!(answer(&prepared, reader, outbox));
+        let last_word = loop {
+            tokio::select! {
+                biased;
+                Some(message) = to_send.recv() => writer.write_all(&control::encode(&message)).await?,
+                last_word = &mut answering => break last_word?,
+            }
+        };
+        for message in std::iter::from_fn(|| to_send.try_recv().ok()).chain([last_word]) {
+            writer.write_all(&control::encode(&message)).await?;
+        }
+        anyhow::Ok(())
+    })?;
+    // Otherwise the kernel would forget the CPU time of the job.
+    _ = rustix::io::retry_on_intr(|| {
+        rustix::process::waitpid(Pid::from_raw(prepared.init), WaitOptions::empty())
+    });
+    Ok(())
+}
+
+/// Returns the answer to `Finish`.
+async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox) -> anyhow::Result<FromShim> {
+    let ToShim::Ask(number, Question::Admit(admission)) = control::receive_async(&mut monitor).await? else {
+        bail!("a shim's first order must be its job")
+    };
+    let mut tenant = ManuallyDrop::new(Tenant::admit(prepared, *admission, &outbox)?);
+    let admitted = Answer::Admitted { shared_memory: tenant.shared_memory.path().into() };
+    _ = outbox.send(FromShim::Answer(number, Ok(admitted))).await;
+    loop {
+        let (number, question) = match control::receive_async(&mut monitor).await? {
+            ToShim::Ask(number, question) => (number, question),
+            ToShim::View(view) => {
+                tenant.views.send_replace(view);
+                continue;
+            }
+            ToShim::CacheBytes(bytes) => {
+                tenant.memory.set_cache_bytes(bytes);
+                continue;
+            }
+        };
+        let answer = match question {
+            Question::Admit(_) => bail!("a shim serves one job"),
+            Question::Trace => tenant.trace(),
+            Question::Status => Ok(Answer::Status(tenant.status())),
+            Question::Flush => match tenant.start_flush(number, outbox.clone()) {
+                Ok(()) => continue,
+                Err(error) => Err(error),
+            },
+            Question::Finish => {
+                // So that nothing is sent after we have said where anything was.
+                tenant.memory.close();
+                let answer = Answer::Finished(tenant.status(), tenant.memory.pages().used_groups());
+                return Ok(FromShim::Answer(number, Ok(answer)));
+            }
+        };
+        _ = outbox.send(FromShim::Answer(number, answer.map_err(|error| format!("{error:#}")))).await;
+    }
+}
+
+impl Tenant {
+    fn admit(prepared: &Prepared, admission: Admission, outbox: &Outbox) -> anyhow::Result<Self> {
+        let Admission { node, cpus, cache_bytes, bounds, view } = admission;
+        rustix::thread::set_name(c"job-shim")?;
+        name_job_in_panics(node.attempt.job);
+        let (views, reports) = (watch::Sender::new(view), outbox.clone());
+        let sampler = Arc::<Sampler>::default();
+        let sampler_for_reports = sampler.clone();
+        let observer = Observer::Job {
+            node: node.compute,
+            attempt: node.attempt,
+            views: views.subscribe(),
+            // A peer that stays out of reach is reported again.
+            report: Arc::new(move |peer, error| {
+                sampler_for_reports.note_slow_memory_node();
+                _ = reports.try_send(FromShim::Notice(Notice::Unreachable(peer, error)));
+            }),
+        };
+        let client = MemoryClient::start(prepared.endpoint.clone(), observer, &prepared.config);
+        let stop = Arc::new(stopper(outbox)?);
+        let stop_for_pager = stop.clone();
+        let kill = Box::new(move |reason| stop_for_pager(stop_for(&reason)));
+        let memory = Pager::start(client).admit(&node, cache_bytes, kill);
+        memory.run_on(&cpus);
+        let init_account = memory.account();
+        init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
+        sampler.start(bounds, node.user.uid, move |reason| stop(reason))?;
+        let memory_bytes = node.resources.memory.0;
+        Ok(Self {
+            init: prepared.init,
+            machine: Machine { memory_bytes, cpus },
+            shared_memory: prepared.shared_memory.open(&memory, memory_bytes),
+            memory,
+            views,
+            supervisor: None,
+            sampler,
+            statuses_given: 0,
+            delays: Curve::default(),
+            largest_cache_bytes: 0,
+            memory_over_time: Mean::since(Instant::now()),
+            _init_account: init_account,
+        })
+    }
+
+    fn trace(&mut self) -> anyhow::Result<Answer> {
+        let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.init))?;
+        let first_process = children.trim().parse().context("its first process died")?;
+        let (memory, files) = (self.memory.clone(), self.shared_memory.files());
+        let supervisor = Supervisor::start(first_process, memory, files, self.machine.clone());
+        self.supervisor = Some(Arc::new(supervisor.context("cannot trace its first process")?));
+        Ok(Answer::Tracing { pid_namespace: pid_namespace_of(self.init)? })
+    }
+
+    fn status(&mut self) -> Status {
+        let demand = self.memory.take_demand();
+        self.statuses_given += 1;
+        self.delays.add(demand.lost, &demand.sparing_sizes);
+        self.largest_cache_bytes = self.largest_cache_bytes.max(demand.used_limit_bytes);
+        // Pages that forked processes share are counted again for each, but not in the peak.
+        let mean_bytes = self.memory_over_time.add(Instant::now(), demand.bytes_to_fit);
+        let report = self.memory.report();
+        Status {
+            number: self.statuses_given,
+            stalls: self.sampler.stalls(),
+            used_bytes: self.memory.used_bytes(),
+            cached_bytes: demand.local_bytes,
+            bytes_to_fit: demand.bytes_to_fit,
+            delays: self.delays.clone(),
+            largest_cache_bytes: self.largest_cache_bytes,
+            is_paging: demand.is_paging,
+            report: JobReport { mean_memory_bytes: mean_bytes.min(report.peak_memory_bytes), ..report },
+        }
+    }
+
+    fn start_flush(&self, number: u64, outbox: Outbox) -> anyhow::Result<()> {
+        let (memory, supervisor) =
+            (self.memory.clone(), self.supervisor.clone().context("it has yet to start")?);
+        let flush = move || {
+            let answer = match supervisor.page_every_process(FLUSH_TIMEOUT) {
+                true => memory.flush().map(|()| Answer::Flushed).map_err(|error| error.to_string()),
+                false => Err("its processes did not hold still to be flushed; try again".into()),
+            };
+            _ = outbox.blocking_send(FromShim::Answer(number, answer));
+        };
+        // It moves agents to its own CPU, so that must be one of the job's.
+        Ok(self.memory.spawn_thread("flush", flush)?)
+    }
+}
+
+/// Tells the monitor the first reason that it is given. It never waits, since its place in the outbox is kept for it.
+fn stopper(outbox: &Outbox) -> anyhow::Result<impl Fn(Stop) + Send + Sync + use<>> {
+    let place = Mutex::new(Some(outbox.clone().try_reserve_owned().ok().context("the outbox is full")?));
+    Ok(move |stop| _ = place.lock().take().map(|place| place.send(FromShim::Notice(Notice::Stop(stop)))))
+}
+
+fn stop_for(reason: &KillReason) -> Stop {
+    let state = match reason {
+        KillReason::OutOfMemory { .. } => JobState::OutOfMemory,
+        KillReason::MemoryLost(_) => JobState::NodeFail,
+        KillReason::Supervision(_) => JobState::Failed,
+    };
+    Stop { state, reason: reason.to_string() }
+}
+
+fn name_job_in_panics(job: sk_protocol::ids::JobId) {
+    std::panic::set_hook(Box::new(move |panic| tracing::error!(%job, %panic, "a job's shim has failed")));
+}

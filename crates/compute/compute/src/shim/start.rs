@@ -1,0 +1,67 @@
+//! What a shim does before it has a job.
+
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use nix::sched::CloneFlags;
+use rustix::mount::MountFlags;
+use rustix::process::Signal;
+use sk_protocol::config::RackConfig;
+use sk_shared_memory::SharedMemory;
+use sk_transport::Endpoint;
+
+use super::messages::Readiness;
+use super::serve::{self, Prepared};
+use crate::bounds::priority;
+use crate::sandbox::SHARED_MEMORY_DIR;
+use crate::{control, init};
+
+/// What a new shim has from the zygote.
+pub struct Inherited {
+    pub monitor: UnixStream,
+    pub inits_socket: OwnedFd,
+    pub cgroup: Option<PathBuf>,
+    pub config: RackConfig,
+}
+
+pub fn become_shim(Inherited { monitor, inits_socket, cgroup, config }: Inherited) -> ! {
+    let Some(init) = fork_init().transpose() else {
+        drop(monitor);
+        init::job_init(&inits_socket.into(), cgroup.as_deref())
+    };
+    drop(inits_socket);
+    let prepared = init.and_then(|init| prepare(init, config, &monitor));
+    let readiness: Readiness =
+        prepared.as_ref().map(|it| it.shared_memory.connection()).map_err(|error| format!("{error:#}"));
+    let outcome = control::send(&monitor, &readiness).map_err(anyhow::Error::from);
+    std::process::exit(outcome.and_then(|()| serve::run(prepared?, monitor)).is_err().into())
+}
+
+/// Gives `None` in the job's pid 1. Nothing secret is in our memory yet.
+fn fork_init() -> anyhow::Result<Option<i32>> {
+    // A monitor that died before this call is noticed by its closed socket.
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    rustix::thread::set_name(c"spare-shim")?;
+    // A session is a group to the scheduler, and any of its members may lower its priority (autogroups, in sched(7)).
+    rustix::process::setsid().context("cannot make a session")?;
+    priority::return_to_normal().context("cannot give up the monitor's priority")?;
+    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+    rustix::mount::mount("proc", "/proc", "proc", flags, None).context("cannot mount /proc")?;
+    let own_namespace = File::open("/proc/self/ns/pid")?;
+    nix::sched::unshare(CloneFlags::CLONE_NEWPID).context("cannot make a pid namespace")?;
+    let init = sk_sys::launch::fork_single_threaded().context("cannot start the job's pid 1")?;
+    if init.is_some() {
+        nix::sched::setns(own_namespace, CloneFlags::CLONE_NEWPID)?;
+    }
+    Ok(init)
+}
+
+fn prepare(init: i32, config: RackConfig, monitor: &UnixStream) -> anyhow::Result<Prepared> {
+    sk_sys::agent::Area::keep_ours_empty().context("its own memory is where agents' areas go")?;
+    let endpoint = Endpoint::new(&control::receive(monitor)?, config.trusted_network)?;
+    let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR)).context("cannot mount /dev/shm")?;
+    Ok(Prepared { init, endpoint, config, shared_memory })
+}

@@ -1,0 +1,166 @@
+//! Starts the monitor's parts, and carries out the manager's orders until the node is fenced.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use sk_file_client::FileClient;
+use sk_membership::Membership;
+use sk_memory_client::MemoryClient;
+use sk_protocol::compute::ComputeRpc;
+use sk_protocol::config::RackConfig;
+use sk_protocol::job::Order;
+use sk_protocol::size::GIB;
+use sk_protocol::storage::SessionHolder;
+use sk_transport::NodeContext;
+use tokio::net::UnixListener;
+use tokio::sync::oneshot;
+
+use crate::attempt::Attempt;
+use crate::bounds::cgroup::Cgroups;
+use crate::bounds::{Bounds, priority};
+use crate::cache::NodeCache;
+use crate::cpus::CpuPool;
+use crate::jobs::{Job, Jobs};
+use crate::machine_files::MachineFiles;
+use crate::monitor::Monitor;
+use crate::sandbox::{MACHINE_FILES_DIR, STORAGE_DIR, Sandbox, image, mounts};
+use crate::shim::Spares;
+use crate::stop::Stop;
+use crate::{attach, relay, restart, service, status};
+
+const DEFAULT_CACHE_BYTES: u64 = GIB;
+
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    priority::raise_monitors()?;
+    let cgroups = Cgroups::take_over()
+        .inspect_err(
+            |error| tracing::info!(%error, "jobs get no cgroups; `splitkernel doctor` says what that means"),
+        )
+        .ok();
+    restart::tidy_up(cgroups.as_ref().map(Cgroups::leftovers));
+    let sandbox = Sandbox::start().await?;
+    let cpus = CpuPool::of_this_process()?;
+    let cache_bytes = context.node().capacity.map_or(DEFAULT_CACHE_BYTES, |size| size.0);
+    let membership = Membership::join(&context, cache_bytes, cpus.size() as u32).await?;
+    let serve = async {
+        let monitor =
+            Monitor::start(context, membership.clone(), sandbox, cgroups, cpus, cache_bytes).await?;
+        // The mounts belong to another thread's namespace and must never be dropped in ours.
+        std::mem::forget(monitor.clone());
+        tokio::select! {
+            () = monitor.follow_orders() => {}
+            () = status::keep_reporting(&monitor) => {}
+            () = monitor.files.fenced() => {}
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        served = serve => served?,
+        () = membership.fenced() => {}
+    }
+    tracing::warn!("this node was fenced; it kills its jobs and joins again");
+    Err(restart::start_afresh())
+}
+
+impl Monitor {
+    async fn start(
+        context: NodeContext,
+        membership: Membership,
+        sandbox: Sandbox,
+        cgroups: Option<Cgroups>,
+        cpus: CpuPool,
+        cache_bytes: u64,
+    ) -> anyhow::Result<Arc<Self>> {
+        let (endpoint, config) = (&context.endpoint, context.config.clone());
+        let memory = MemoryClient::start(endpoint.clone(), membership.clone(), &config);
+        let files =
+            FileClient::start(endpoint.clone(), &config, SessionHolder::Node(membership.id())).await?;
+        let jobs = Arc::new(Jobs::default());
+
+        let (for_mount, secrets) = (files.clone(), secret_folders(&context));
+        let (runtime, binary) = (tokio::runtime::Handle::current(), image::own_binary());
+        let build = move || {
+            let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
+            let machine_files = MachineFiles::mount(Path::new(MACHINE_FILES_DIR), runtime)?;
+            let relay =
+                image::build(&config, &secrets, binary).context("cannot build the jobs' system image")?;
+            relay.set_nonblocking(true)?;
+            let logs = mounts::copy_of(&mounts.logs()).context("cannot open the folder of logs")?;
+            anyhow::Ok((mounts, logs, machine_files, relay))
+        };
+        let (mounts, logs, machine_files, relay) = sandbox.inside(build).await?;
+
+        let monitor = Arc::new(Self {
+            jobs_started: context.metrics.counter("jobs_started", "Jobs that this node has started"),
+            jobs_ended: context.metrics.counter("jobs_ended", "Jobs that have ended on this node"),
+            cpus: Mutex::new(cpus),
+            cache: Mutex::new(NodeCache::new(cache_bytes)),
+            bounds: Bounds::of_node(cache_bytes),
+            spares: start_spares(&context, sandbox.clone(), cgroups)?,
+            context,
+            membership,
+            memory,
+            files,
+            sandbox,
+            mounts,
+            logs,
+            machine_files,
+            jobs,
+        });
+        monitor.offer_services(UnixListener::from_std(relay)?);
+        Ok(monitor)
+    }
+
+    fn offer_services(self: &Arc<Self>, relay: UnixListener) {
+        tokio::spawn(relay::serve(self.clone(), relay));
+        let monitor = self.clone();
+        self.context
+            .listener
+            .serve::<ComputeRpc, _>(move |peer, request| service::answer(monitor.clone(), peer, request));
+        attach::offer(&self.context.listener, self.jobs.clone());
+    }
+
+    async fn follow_orders(self: &Arc<Self>) {
+        let kill_wait = Duration::from_secs(self.context.config.kill_wait_seconds);
+        let mut orders = self.membership.manager().orders(self.membership.id());
+        loop {
+            match orders.next().await {
+                Order::Start { virtual_node, spec, array_task } => {
+                    let (attach, attached) = oneshot::channel();
+                    let job = Arc::new(Job::new(virtual_node, attach));
+                    if self.jobs.add(job.clone()) {
+                        if let Some(limit) = spec.time_limit_seconds.map(Duration::from_secs) {
+                            let (manager, node) = (self.membership.manager().clone(), job.node.clone());
+                            job.limit_time(limit, kill_wait, async move {
+                                manager.overdue(node.compute, node.attempt).await
+                            });
+                        }
+                        tokio::spawn(Attempt { monitor: self.clone(), job, spec, array_task }.run(attached));
+                    }
+                }
+                Order::Stop { attempt, state, reason } => {
+                    self.jobs.get(attempt).inspect(|job| job.terminate(Stop { state, reason }, kill_wait));
+                }
+            }
+        }
+    }
+}
+
+fn start_spares(context: &NodeContext, sandbox: Sandbox, cgroups: Option<Cgroups>) -> anyhow::Result<Spares> {
+    let config = toml::to_string(&RackConfig { nodes: Default::default(), ..(*context.config).clone() })?;
+    let cpu_time =
+        context.metrics.counter("shim_cpu_nanoseconds", "Spent by the shims of jobs that have ended");
+    Ok(Spares::new(sandbox, config, &context.credential, cgroups, cpu_time)?)
+}
+
+/// The folders on this machine that hold credentials or other users' data.
+fn secret_folders(context: &NodeContext) -> Vec<PathBuf> {
+    let data_dirs = context.config.nodes.values().map(|node| &node.data_dir);
+    std::iter::once(&context.rack_dir)
+        .chain(data_dirs)
+        .filter_map(|folder| folder.canonicalize().ok())
+        .collect()
+}

@@ -1,0 +1,89 @@
+//! Puts together the parts that all mounts of one session share. Each part uses only those made before it.
+
+use std::io;
+use std::sync::Arc;
+
+use sk_protocol::size::ByteSize;
+use sk_storage_client::Session;
+use tokio::runtime::Handle;
+
+use crate::budget::Budget;
+use crate::cached_names::CachedNames;
+use crate::commit::Committer;
+use crate::directories::Directories;
+use crate::inode::Inodes;
+use crate::jobs::Jobs;
+use crate::kernel_cache::KernelCache;
+use crate::locks::Locks;
+use crate::namespace::Namespace;
+use crate::open_files::OpenFiles;
+use crate::reader::Reader;
+use crate::scratch::ScratchFolders;
+use crate::writer::Writer;
+
+pub struct Client {
+    pub session: Session,
+    pub runtime: Handle,
+    pub budget: Budget,
+    pub jobs: Jobs,
+    pub inodes: Arc<Inodes>,
+    pub kernel_cache: Arc<KernelCache>,
+    pub cached_names: Arc<CachedNames>,
+    pub committer: Arc<Committer>,
+    pub scratch: Arc<ScratchFolders>,
+    pub namespace: Arc<Namespace>,
+    pub locks: Arc<Locks>,
+    pub files: Arc<OpenFiles>,
+    pub directories: Directories,
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+impl Client {
+    pub fn new(session: Session, bound: ByteSize) -> io::Result<Self> {
+        let budget = Budget::within(bound);
+        let inodes = Arc::new(Inodes::default());
+        let kernel_cache = Arc::new(KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?);
+        let cached_names = Arc::new(CachedNames::new(session.clone(), inodes.clone(), kernel_cache.clone()));
+        let committer = Arc::new(Committer::new(session.clone(), kernel_cache.clone(), cached_names.clone()));
+        let scratch = Arc::new(ScratchFolders::new(session.clone(), inodes.clone(), kernel_cache.clone()));
+        let namespace =
+            Arc::new(Namespace::new(session.clone(), inodes.clone(), committer.clone(), scratch.clone()));
+        let locks = Arc::new(Locks::new(session.clone(), kernel_cache.clone(), committer.clone()));
+        let files = Arc::new(OpenFiles::new(
+            session.clone(),
+            inodes.clone(),
+            kernel_cache.clone(),
+            cached_names.clone(),
+            committer.clone(),
+            namespace.clone(),
+            locks.clone(),
+        ));
+        let directories = Directories::new(session.clone(), inodes.clone(), kernel_cache.clone());
+        let reader = Reader::new(session.clone(), kernel_cache.clone(), committer.clone(), &budget);
+        let writer = Writer::new(
+            inodes.clone(),
+            kernel_cache.clone(),
+            committer.clone(),
+            namespace.clone(),
+            budget.write_buffer_bytes,
+        );
+        Ok(Self {
+            session,
+            runtime: Handle::current(),
+            budget,
+            jobs: Jobs::default(),
+            inodes,
+            kernel_cache,
+            cached_names,
+            committer,
+            scratch,
+            namespace,
+            locks,
+            files,
+            directories,
+            reader,
+            writer,
+        })
+    }
+}

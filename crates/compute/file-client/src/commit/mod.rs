@@ -1,0 +1,173 @@
+//! Storing sealed batches as chunks, and committing them in the order in which they were written.
+
+mod patch;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use sk_protocol::storage::{Attributes, CommitMode, Extent, FileError};
+use sk_storage_client::{Session, StoredChunk};
+use tokio::runtime::Handle;
+
+use self::patch::commit_patch;
+use crate::Result;
+use crate::batch::{Batch, BatchKind};
+use crate::cached_names::CachedNames;
+use crate::handles::OpenFile;
+use crate::inode::{Inode, Sealed, State};
+use crate::kernel_cache::KernelCache;
+
+/// Keeps a commit's extents well within what the storage monitors accept.
+const BATCHES_PER_COMMIT_MAX: usize = 16;
+/// A larger batch takes longer to store than its commit does, and would hold up the steps behind it.
+const DEFERRED_BYTES_MAX: usize = 1 << 20;
+const DEFERRED_PIECES_MAX: usize = 64;
+
+/// Runs one task for each file that has sealed batches.
+pub struct Committer {
+    session: Session,
+    kernel_cache: Arc<KernelCache>,
+    cached_names: Arc<CachedNames>,
+    runtime: Handle,
+}
+
+impl Committer {
+    pub fn new(session: Session, kernel_cache: Arc<KernelCache>, cached_names: Arc<CachedNames>) -> Self {
+        Self { session, kernel_cache, cached_names, runtime: Handle::current() }
+    }
+
+    /// Sends the open batch on its way. One task commits for as long as the file has sealed batches.
+    pub fn seal(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
+        let Some((batch, _)) = state.pending.open.take() else { return };
+        let (batch, room) = batch.freeze();
+        if state.pending.sealed.is_empty()
+            && let Some(attributes) = self.commit_later(inode, &batch)
+        {
+            return state.learn_own_commit(attributes, Instant::now());
+        }
+        let upload = (batch.kind != BatchKind::Patch).then(|| {
+            let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
+            self.runtime.spawn(async move {
+                if is_shared {
+                    session.store_or_inline(data).await
+                } else {
+                    session.store_scratch(data).await
+                }
+            })
+        });
+        if state.pending.sealed.is_empty() {
+            self.runtime.spawn(self.clone().commit_sealed(inode.clone()));
+        }
+        state.pending.sealed.push_back(Sealed { batch, upload, _room: room });
+        state.pending.sealed_count += 1;
+    }
+
+    fn commit_later(&self, inode: &Inode, batch: &Batch) -> Option<Attributes> {
+        let is_small = batch.len() <= DEFERRED_BYTES_MAX && batch.piece_count() <= DEFERRED_PIECES_MAX;
+        let mode = batch.kind.commit_mode().filter(|_| is_small)?;
+        self.session.commit_later(inode.id, mode, &batch.data, |chunk| batch.extents(chunk, 0))
+    }
+
+    /// Returns when every write so far is committed or lost. Under a delegation, that is not yet durable.
+    pub async fn commit_all(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let goal = {
+            let mut state = inode.state.lock();
+            self.seal(inode, &mut state);
+            state.pending.sealed_count
+        };
+        _ = inode.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
+        if self.cached_names.contains(inode.id) {
+            // A commit sets the file's times.
+            self.kernel_cache.drop_attributes(inode);
+        }
+    }
+
+    /// Succeeds only if no write to the file was lost since this handle was opened.
+    pub async fn sync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        self.commit_all(&file.inode).await;
+        file.inode.state.lock().losses.since(file.losses_at_open)
+    }
+
+    /// As on Linux, it also reports a loss from before the handle was opened that nobody has been told of.
+    pub async fn fsync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        self.commit_all(&file.inode).await;
+        if file.inode.is_shared() {
+            file.inode.state.lock().was_synced = true;
+            self.session.flush().await?;
+        }
+        let losses = &mut file.inode.state.lock().losses;
+        losses.report_since(file.losses_at_open.min(losses.reported))
+    }
+
+    async fn commit_sealed(self: Arc<Self>, inode: Arc<Inode>) {
+        loop {
+            let outcome = self.commit_oldest(&inode).await;
+            let mut state = inode.state.lock();
+            match outcome {
+                Ok(count) => drop(state.pending.sealed.drain(..count)),
+                Err(error) => lose_pending(&inode, &mut state, error),
+            }
+            inode
+                .settled_batches
+                .send_replace(state.pending.sealed_count - state.pending.sealed.len() as u64);
+            if state.pending.sealed.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Commits the oldest batch, and with it those that are like it and already stored. Gives their number.
+    async fn commit_oldest(&self, inode: &Inode) -> Result<usize> {
+        let oldest = inode.state.lock().pending.sealed[0].batch.clone();
+        let Some(mode) = oldest.kind.commit_mode() else {
+            return commit_patch(&self.session, inode, &oldest).await.map(|()| 1);
+        };
+        let (mut chunks, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while let Some((batch, upload)) = take_upload(inode, chunks.len(), oldest.kind) {
+            let chunk = upload.await.map_err(|_| FileError::SessionEnded)??;
+            extents.extend(batch.extents(chunk.id(), bytes));
+            bytes += batch.len() as u64;
+            chunks.push(chunk);
+        }
+        commit(&self.session, inode, mode, extents, &chunks).await?;
+        Ok(chunks.len())
+    }
+}
+
+async fn commit(
+    session: &Session,
+    inode: &Inode,
+    mode: CommitMode,
+    extents: Vec<Extent>,
+    chunks: &[StoredChunk],
+) -> Result<()> {
+    let asked_at = Instant::now();
+    let attributes = session.commit(inode.id, mode, extents, chunks).await?;
+    inode.state.lock().learn_own_commit(attributes, asked_at);
+    Ok(())
+}
+
+type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
+
+fn take_upload(inode: &Inode, index: usize, kind: BatchKind) -> Option<(Batch, Upload)> {
+    let mut state = inode.state.lock();
+    let sealed = state.pending.sealed.get_mut(index).filter(|sealed| sealed.batch.kind == kind)?;
+    let upload = sealed
+        .upload
+        .take_if(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;
+    Some((sealed.batch.clone(), upload))
+}
+
+/// Later writes go too, so that the file never has a hole where its writer put data.
+fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
+    state.pending.sealed.drain(..).filter_map(|sealed| sealed.upload).for_each(|upload| upload.abort());
+    state.pending.discard_open();
+    state.distrust_cache();
+    if error == FileError::InodeGone && state.open_handles == 0 {
+        return;
+    }
+    if error != FileError::SessionEnded {
+        tracing::warn!(inode = %inode.id, %error, "writes were lost; the program gets the error");
+    }
+    state.losses.add(error);
+}

@@ -1,0 +1,76 @@
+//! An open file, and the table of handles.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use fuser::OpenAccMode;
+use parking_lot::{Mutex, RwLock};
+use sk_fuse::{Owner, ReadPattern};
+use sk_storage_client::Hold;
+
+use crate::inode::{Inode, Sharing};
+
+/// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
+/// `open` that races a rename over the file still gets the old one, as it would on Linux.
+pub const ORPHAN_LIFETIME_MIN: Duration = Duration::from_millis(150);
+
+pub struct OpenFile {
+    pub id: u64,
+    pub inode: Arc<Inode>,
+    pub access: OpenAccMode,
+    /// Losses after this many are this handle's to report.
+    pub losses_at_open: u64,
+    pub read_pattern: Mutex<ReadPattern>,
+    pub opener: OnceLock<Owner>,
+    _hold: Hold,
+}
+
+impl OpenFile {
+    pub fn new(id: u64, inode: Arc<Inode>, access: OpenAccMode, hold: Hold) -> Self {
+        let losses_at_open = match inode.sharing {
+            Sharing::Shared => inode.state.lock().losses.count,
+            Sharing::Scratch(_) => 0,
+        };
+        let (read_pattern, opener) = Default::default();
+        Self { id, inode, access, losses_at_open, read_pattern, opener, _hold: hold }
+    }
+
+    pub fn is_mappable(&self) -> bool {
+        self.access == OpenAccMode::O_RDWR && self.inode.is_shared()
+    }
+}
+
+/// Open files or directories, by the number that the kernel has for them.
+pub struct Handles<T> {
+    open: RwLock<HashMap<u64, Arc<T>>>,
+    next_id: AtomicU64,
+}
+
+impl<T> Default for Handles<T> {
+    fn default() -> Self {
+        Self { open: RwLock::default(), next_id: AtomicU64::new(1) }
+    }
+}
+
+impl<T> Handles<T> {
+    pub fn insert(&self, make: impl FnOnce(u64) -> T) -> (u64, Arc<T>) {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let value = Arc::new(make(id));
+        self.open.write().insert(id, value.clone());
+        (id, value)
+    }
+
+    pub fn get(&self, id: u64) -> Arc<T> {
+        self.open.read().get(&id).expect("the kernel uses a handle only until it releases it").clone()
+    }
+
+    pub fn all(&self) -> Vec<Arc<T>> {
+        self.open.read().values().cloned().collect()
+    }
+
+    pub fn remove(&self, id: u64) -> Option<Arc<T>> {
+        self.open.write().remove(&id)
+    }
+}

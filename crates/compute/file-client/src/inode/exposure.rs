@@ -1,0 +1,149 @@
+//! Finds the pages that the kernel may have read again behind the back of a write.
+//!
+//! `write` copies into the cached page, unlocks it, and only then sends us the bytes (`fs/fuse/file.c`). If the page is
+//! dropped and read again in between, the kernel keeps a copy that lacks them. A file has one such write at a time, so
+//! only a page that was read after a drop, both since the last write, can be stale.
+//!
+//! A write-back that the kernel sent after a write can also be taken first. The write would then replace a store that
+//! the kernel goes on showing, so its pages count as stale too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
+const BLOCK_PAGES: u64 = u64::BITS as u64;
+/// Of a file that is never written to, threads that are long gone would pile up.
+const READERS_MAX: usize = 1 << 15;
+
+#[derive(Default)]
+pub struct Exposure {
+    drops_under_way: u32,
+    drops_ever: u64,
+    was_dropped: bool,
+    kernel_may_drop: bool,
+    latest_write_back: u64,
+    /// By block: a bit for each page that was read again, and `drops_ever` at the last of those reads.
+    read_again: BTreeMap<u64, (u64, u64)>,
+    /// The threads that made those reads.
+    readers: BTreeSet<u32>,
+    /// The pages of the reads and write-backs that we have not answered. The kernel keeps those locked meanwhile.
+    busy: Vec<Range<u64>>,
+}
+
+fn pages_of(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)
+}
+
+impl Exposure {
+    /// Gives the ticket for [`Exposure::end_drop`].
+    pub fn begin_drop(&mut self) -> u64 {
+        self.drops_under_way += 1;
+        self.was_dropped = true;
+        self.drops_ever += 1;
+        self.drops_ever
+    }
+
+    /// What was read before the drop began has left with it.
+    pub fn end_drop(&mut self, bytes: &Range<u64>, ticket: u64) {
+        self.drops_under_way -= 1;
+        let blocks = bytes.start.div_ceil(BLOCK_PAGES * PAGE_BYTES)..bytes.end / (BLOCK_PAGES * PAGE_BYTES);
+        if !blocks.is_empty() {
+            self.read_again.extract_if(blocks, |_, (_, drops)| *drops < ticket).for_each(drop);
+        }
+    }
+
+    /// The kernel drops a file's pages by itself when it hears of a size that it did not expect, and we never learn
+    /// when it is done. From then on every read counts.
+    pub fn note_unexpected_size(&mut self) {
+        self.kernel_may_drop = true;
+    }
+
+    pub fn begin_request(&mut self, bytes: &Range<u64>) {
+        self.busy.push(pages_of(bytes));
+    }
+
+    pub fn end_request(&mut self, bytes: &Range<u64>) {
+        let index = self.busy.iter().position(|pages| *pages == pages_of(bytes));
+        self.busy.swap_remove(index.expect("the request has begun"));
+    }
+
+    pub fn is_busy(&self, page: u64) -> bool {
+        self.busy.iter().any(|pages| pages.contains(&page))
+    }
+
+    /// Call it before the read looks at anything of the file.
+    pub fn note_read(&mut self, bytes: &Range<u64>, thread: u32) {
+        if !self.was_dropped && !self.kernel_may_drop {
+            return;
+        }
+        if self.readers.len() == READERS_MAX {
+            self.readers.clear();
+        }
+        self.readers.insert(thread);
+        for page in pages_of(bytes) {
+            let (bits, drops) = self.read_again.entry(page / BLOCK_PAGES).or_default();
+            (*bits, *drops) = (*bits | 1 << (page % BLOCK_PAGES), self.drops_ever);
+        }
+    }
+
+    /// `sequence` is a request's place in the order in which the kernel sent them.
+    pub fn note_write_back(&mut self, sequence: u64) {
+        self.latest_write_back = self.latest_write_back.max(sequence);
+    }
+
+    /// Call it along with [`Exposure::take_stale`].
+    pub fn take_readers(&mut self) -> BTreeSet<u32> {
+        std::mem::take(&mut self.readers)
+    }
+
+    /// For a write that reads see from now on: the numbers of its pages that may be stale.
+    pub fn take_stale(&mut self, bytes: &Range<u64>, sequence: u64) -> Vec<u64> {
+        self.was_dropped = self.drops_under_way > 0;
+        let read_again = std::mem::take(&mut self.read_again);
+        if self.latest_write_back > sequence {
+            return pages_of(bytes).collect();
+        }
+        if read_again.is_empty() {
+            return Vec::new();
+        }
+        let bits = |page: u64| read_again.get(&(page / BLOCK_PAGES)).map_or(0, |(bits, _)| *bits);
+        pages_of(bytes).filter(|&page| bits(page) >> (page % BLOCK_PAGES) & 1 == 1).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL: Range<u64> = 0..1 << 40;
+
+    #[test]
+    fn only_a_page_that_was_read_after_a_drop_and_is_still_there_can_be_stale() {
+        let mut exposure = Exposure::default();
+        exposure.note_read(&(0..PAGE_BYTES), 1);
+        let first = exposure.begin_drop();
+        exposure.note_read(&(PAGE_BYTES..2 * PAGE_BYTES), 1);
+        assert_eq!(exposure.take_stale(&(0..3 * PAGE_BYTES), 0), [1]);
+
+        exposure.note_read(&(0..1), 1);
+        exposure.end_drop(&ALL, first);
+        assert_eq!(exposure.take_stale(&(5..6), 0), [0]);
+
+        exposure.note_unexpected_size();
+        exposure.note_read(&(0..1), 1);
+        let second = exposure.begin_drop();
+        exposure.end_drop(&ALL, second);
+        assert_eq!(exposure.take_stale(&(0..1), 0), [0; 0]);
+
+        exposure.note_read(&(0..1), 1);
+        assert_eq!(exposure.take_stale(&(0..1), 0), [0]);
+    }
+
+    #[test]
+    fn a_write_that_a_write_back_has_overtaken_is_stale() {
+        let mut exposure = Exposure::default();
+        exposure.note_write_back(4);
+        assert_eq!(exposure.take_stale(&(1..PAGE_BYTES + 1), 2), [0, 1]);
+        assert_eq!(exposure.take_stale(&(1..PAGE_BYTES + 1), 6), [0; 0]);
+    }
+}

@@ -1,0 +1,309 @@
+//! What this machine knows of each inode, as plain values.
+
+mod exposure;
+mod layouts;
+mod locks;
+mod lookups;
+mod pending;
+mod slabs;
+mod table;
+mod twins;
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::{Instant, SystemTime};
+
+use parking_lot::Mutex;
+use sk_fuse::Owner;
+use sk_protocol::ids::AttemptId;
+use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, FileTime, InodeId};
+use sk_storage_client::Hold;
+use tokio::sync::watch;
+
+use self::exposure::Exposure;
+pub use self::layouts::Layouts;
+pub use self::locks::{LockOwner, NotedLocks, is_full_unlock};
+use self::lookups::Lookups;
+pub use self::pending::{Pending, Sealed};
+pub use self::table::Inodes;
+use self::twins::Twins;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// Any machine may change it at any time.
+    Shared,
+    /// Only this machine can reach it, so whatever the kernel caches stays true.
+    Scratch(AttemptId),
+}
+
+pub struct Inode {
+    pub id: InodeId,
+    pub sharing: Sharing,
+    pub state: Mutex<State>,
+    /// How many of the file's batches have been committed or have failed.
+    pub settled_batches: watch::Sender<u64>,
+    /// The last closes under way. The kernel does not wait for them, so whoever wants their locks must.
+    pub releases: watch::Sender<usize>,
+    /// Held while the kernel's pages are dropped, so that a second open cannot pass the first.
+    pub revalidating: tokio::sync::Mutex<()>,
+    pub fetching_layout: tokio::sync::Mutex<()>,
+    /// Held while the lease ends, so that no lock is noted too late.
+    pub noted_locks: tokio::sync::Mutex<NotedLocks>,
+}
+
+pub struct State {
+    /// The newest that the storage monitors have told us.
+    pub attributes: Attributes,
+    pub asked_at: Instant,
+    /// When we last asked and were told that the file has a name.
+    pub linked_at: Instant,
+    /// Left by a slow lookup, for the `open` that may follow.
+    pub lookups_hold: Weak<Hold>,
+    /// The kernel's pages are no older than this version. `None` if they are in doubt.
+    pub cached_version: Option<DataVersion>,
+    /// The kernel may have pages of which there is no twin.
+    pub lacks_twins: bool,
+    /// The job that opened it last, whose cache its pages may use.
+    pub owner: Owner,
+    /// Some program here has called `fsync` on it.
+    pub was_synced: bool,
+    pub lookups: Lookups,
+    pub listing: CachedListing,
+    pub layouts: Layouts,
+    pub pending: Pending,
+    pub written_at: Option<FileTime>,
+    /// A scratch file's access and modification times, which the kernel sets at each close.
+    pub unsaved_times: Option<(FileTime, FileTime)>,
+    pub saving_times: bool,
+    pub losses: Losses,
+    pub twins: Twins,
+    pub exposure: Exposure,
+    /// A hole that is being punched.
+    pub punching: Option<Range<u64>>,
+    pub open_handles: usize,
+    pub writing_handles: usize,
+    /// Those of the handles that could back a writable shared mapping.
+    pub mappable_handles: usize,
+    pub lock_owners: Vec<LockOwner>,
+}
+
+/// What the kernel has of a directory's listing.
+#[derive(Default)]
+pub struct CachedListing {
+    /// Every change to the entries moves the version.
+    pub state: Option<Attributes>,
+    pub handles: usize,
+    /// Whether the kernel has been given entries since its copy was dropped.
+    pub has_pages: bool,
+}
+
+impl CachedListing {
+    pub fn is_in_use(&self) -> bool {
+        self.handles > 0
+    }
+}
+
+/// The times that writes were accepted and then could not be saved.
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    pub count: u64,
+    pub last: Option<FileError>,
+    /// Those that a `write` or `fsync` has reported. Programs often ignore what `close` says.
+    pub reported: u64,
+}
+
+impl Losses {
+    pub fn add(&mut self, error: FileError) {
+        (self.count, self.last) = (self.count + 1, Some(error));
+    }
+
+    pub fn since(&self, count: u64) -> Result<(), FileError> {
+        self.last.filter(|_| self.count > count).map_or(Ok(()), Err)
+    }
+
+    pub fn report_since(&mut self, count: u64) -> Result<(), FileError> {
+        self.since(count).inspect_err(|_| self.reported = self.count)
+    }
+}
+
+impl Inode {
+    pub fn new(attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Self {
+        let state = State {
+            attributes,
+            asked_at,
+            linked_at: asked_at,
+            lookups_hold: Weak::new(),
+            cached_version: Some(attributes.version),
+            lacks_twins: false,
+            owner: Owner::default(),
+            was_synced: false,
+            lookups: Lookups::default(),
+            listing: CachedListing::default(),
+            layouts: Layouts::default(),
+            pending: Pending::default(),
+            written_at: None,
+            unsaved_times: None,
+            saving_times: false,
+            losses: Losses::default(),
+            twins: Twins::default(),
+            exposure: Exposure::default(),
+            punching: None,
+            open_handles: 0,
+            writing_handles: 0,
+            mappable_handles: 0,
+            lock_owners: Vec::new(),
+        };
+        Self {
+            id: attributes.inode,
+            sharing,
+            state: Mutex::new(state),
+            settled_batches: watch::Sender::new(0),
+            releases: watch::Sender::new(0),
+            revalidating: Default::default(),
+            fetching_layout: Default::default(),
+            noted_locks: Default::default(),
+        }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.sharing == Sharing::Shared
+    }
+
+    /// Takes in an answer to a request sent at `asked_at`, and gives the attributes that programs should see.
+    pub fn learn(&self, attributes: Attributes, asked_at: Instant) -> Attributes {
+        let mut state = self.state.lock();
+        state.learn(attributes, asked_at);
+        state.visible_attributes()
+    }
+
+    pub async fn await_releases(&self) {
+        _ = self.releases.subscribe().wait_for(|&count| count == 0).await;
+    }
+}
+
+impl State {
+    pub fn learn(&mut self, attributes: Attributes, asked_at: Instant) {
+        if attributes.version > self.attributes.version && attributes.size != self.attributes.size {
+            self.exposure.note_unexpected_size();
+        }
+        self.learn_expected(attributes, asked_at);
+    }
+
+    /// If nobody else's change came between, the kernel's pages are still current.
+    pub fn learn_own_commit(&mut self, attributes: Attributes, asked_at: Instant) {
+        if self.cached_version.map(|cached| DataVersion(cached.0 + 1)) == Some(attributes.version) {
+            self.cached_version = Some(attributes.version);
+        }
+        if attributes.version.0 == self.attributes.version.0 + 1 {
+            self.learn_expected(attributes, asked_at);
+        } else {
+            self.learn(attributes, asked_at);
+        }
+    }
+
+    /// Answers can pass each other, so an older one never replaces a newer.
+    fn learn_expected(&mut self, attributes: Attributes, asked_at: Instant) {
+        let known = &self.attributes;
+        let age = (attributes.version, attributes.changed, asked_at);
+        if age >= (known.version, known.changed, self.asked_at) {
+            if attributes.version != known.version {
+                self.layouts.clear();
+            }
+            self.attributes = attributes;
+        }
+        self.asked_at = self.asked_at.max(asked_at);
+        if attributes.links > 0 {
+            self.linked_at = self.linked_at.max(asked_at);
+        }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.attributes.size.max(self.pending.end())
+    }
+
+    /// As they will be once the pending writes are committed.
+    pub fn visible_attributes(&self) -> Attributes {
+        let mut attributes = Attributes { size: self.size(), ..self.attributes };
+        if let Some(written_at) = self.written_at.filter(|_| !self.pending.is_empty()) {
+            attributes.stored_bytes = attributes.size.min(attributes.stored_bytes + self.pending.bytes());
+            attributes.modified = written_at;
+            attributes.changed = attributes.changed.max(written_at);
+        }
+        if let Some((accessed, modified)) = self.unsaved_times {
+            (attributes.accessed, attributes.modified) = (accessed, modified);
+        }
+        attributes
+    }
+
+    /// Call it when the kernel's pages are about to change. Says whether their twins must follow. They outlive the
+    /// last mappable handle until then, so that a database which opens its files again still finds them cached.
+    pub fn keeps_twins(&mut self, fills_pages: bool) -> bool {
+        if self.mappable_handles == 0 {
+            self.lacks_twins |= fills_pages;
+            self.drop_twins();
+        }
+        self.mappable_handles > 0
+    }
+
+    pub fn drop_twins(&mut self) {
+        self.lacks_twins |= !self.twins.is_empty();
+        self.twins.clear();
+    }
+
+    /// Writes that the kernel has seen will never be committed.
+    pub fn distrust_cache(&mut self) {
+        self.cached_version = None;
+        self.exposure.note_unexpected_size();
+    }
+
+    pub fn note_write(&mut self) {
+        self.written_at = Some(SystemTime::now().into());
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.pending.is_empty() && self.unsaved_times.is_none()
+    }
+
+    /// Nobody can read the file again, so what is not yet on its way need never be sent.
+    pub fn abandon(&mut self) {
+        self.pending.discard_open();
+        self.unsaved_times = None;
+        self.losses.last = None;
+    }
+}
+
+/// A read or a write-back of cached pages, which the kernel keeps locked until it is answered.
+pub struct PageRequest(Arc<Inode>, Range<u64>);
+
+impl PageRequest {
+    pub fn begin(inode: &Arc<Inode>, bytes: Range<u64>) -> Self {
+        inode.state.lock().exposure.begin_request(&bytes);
+        Self(inode.clone(), bytes)
+    }
+}
+
+impl Drop for PageRequest {
+    fn drop(&mut self) {
+        self.0.state.lock().exposure.end_request(&self.1);
+    }
+}
+
+/// A directory that the storage monitors have not described.
+pub fn directory(inode: InodeId, mode: u16) -> Attributes {
+    Attributes {
+        inode,
+        kind: FileKind::Directory,
+        mode,
+        uid: 0,
+        gid: 0,
+        // By convention, one link means that subdirectories are not counted.
+        links: 1,
+        device: 0,
+        size: 0,
+        stored_bytes: 0,
+        accessed: FileTime::default(),
+        modified: FileTime::default(),
+        changed: FileTime::default(),
+        version: DataVersion::default(),
+    }
+}

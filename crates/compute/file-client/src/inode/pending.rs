@@ -1,0 +1,99 @@
+//! One file's writes that are not yet committed, oldest first.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Instant;
+
+use bytes::Bytes;
+use sk_storage_client::StoredChunk;
+use tokio::task::JoinHandle;
+
+use crate::Result;
+use crate::batch::{Batch, BatchKind, Segment};
+use crate::buffers::{Buffer, Room};
+
+/// A batch that takes no more writes. It stays readable until it is committed.
+pub struct Sealed {
+    pub batch: Batch,
+    /// Taken by the committer. A patch has none.
+    pub upload: Option<JoinHandle<Result<StoredChunk>>>,
+    pub _room: Room,
+}
+
+#[derive(Default)]
+pub struct Pending {
+    pub sealed: VecDeque<Sealed>,
+    pub open: Option<(Batch<Buffer>, Instant)>,
+    /// How many batches were ever sealed.
+    pub sealed_count: u64,
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.sealed.is_empty() && self.open.is_none()
+    }
+
+    pub fn open_since(&self) -> Option<Instant> {
+        self.open.as_ref().map(|(_, since)| *since)
+    }
+
+    pub fn open_capacity(&self) -> usize {
+        self.open.as_ref().map_or(0, |(batch, _)| batch.data.capacity())
+    }
+
+    pub fn discard_open(&mut self) {
+        self.open = None;
+    }
+
+    /// Each batch's kind, end and length.
+    fn outlines(&self) -> impl Iterator<Item = (BatchKind, u64, usize)> {
+        let sealed = self.sealed.iter().map(|Sealed { batch, .. }| (batch.kind, batch.end(), batch.len()));
+        sealed.chain(self.open.iter().map(|(batch, _)| (batch.kind, batch.end(), batch.len())))
+    }
+
+    pub fn end(&self) -> u64 {
+        self.outlines().map(|(_, end, _)| end).max().unwrap_or(0)
+    }
+
+    pub fn end_without_appends(&self) -> u64 {
+        self.outlines()
+            .filter(|(kind, ..)| *kind != BatchKind::Append)
+            .map(|(_, end, _)| end)
+            .max()
+            .unwrap_or(0)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.outlines().map(|(.., length)| length as u64).sum()
+    }
+
+    pub fn has_patches(&self) -> bool {
+        self.outlines().any(|(kind, ..)| kind == BatchKind::Patch)
+    }
+
+    pub fn has_appends(&self) -> bool {
+        self.outlines().any(|(kind, ..)| kind == BatchKind::Append)
+    }
+
+    /// Copies of what is written in `range`, in order. Appends have no place yet, and are left out.
+    pub fn segments(&self, range: Range<u64>) -> Vec<Segment<Bytes>> {
+        let mut segments = Vec::new();
+        for Sealed { batch, .. } in &self.sealed {
+            copy_segments(batch, &range, &mut segments);
+        }
+        if let Some((batch, _)) = &self.open {
+            copy_segments(batch, &range, &mut segments);
+        }
+        segments
+    }
+}
+
+fn copy_segments(batch: &Batch<impl AsRef<[u8]>>, range: &Range<u64>, into: &mut Vec<Segment<Bytes>>) {
+    if batch.kind != BatchKind::Append {
+        into.extend(batch.segments(range.clone()).map(|segment| Segment {
+            offset: segment.offset,
+            after: Bytes::copy_from_slice(segment.after),
+            before: segment.before.map(Bytes::copy_from_slice),
+        }));
+    }
+}

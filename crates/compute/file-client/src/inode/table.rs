@@ -1,0 +1,136 @@
+//! The inodes that the kernel knows, or that still have something to save.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use sk_protocol::storage::{Attributes, FileError, InodeId};
+
+use super::{Inode, Sharing};
+use crate::Result;
+
+/// Locks are taken in this order: the table, an inode's state, the unsettled inodes.
+#[derive(Default)]
+pub struct Inodes {
+    table: Mutex<Table>,
+    unsettled: Mutex<HashMap<InodeId, Arc<Inode>>>,
+}
+
+#[derive(Default)]
+struct Table {
+    entries: HashMap<InodeId, Entry>,
+    /// When a file that we had written last left the table, with the only record of its newest size.
+    written_file_left_at: Option<Instant>,
+    renamed_at: Option<Instant>,
+}
+
+struct Entry {
+    inode: Arc<Inode>,
+    kernel_references: u64,
+}
+
+impl Inodes {
+    pub fn get(&self, id: InodeId) -> Result<Arc<Inode>> {
+        self.table.lock().entries.get(&id).map(|entry| entry.inode.clone()).ok_or(FileError::InodeGone)
+    }
+
+    /// Counts a reference that is about to go to the kernel.
+    pub fn remember(&self, attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Arc<Inode> {
+        self.table.lock().remember(attributes, sharing, asked_at)
+    }
+
+    /// Like `remember`, for an inode that the kernel has.
+    pub fn remember_again(&self, id: InodeId) -> Option<Arc<Inode>> {
+        let mut table = self.table.lock();
+        let entry = table.entries.get_mut(&id)?;
+        entry.kernel_references += 1;
+        Some(entry.inode.clone())
+    }
+
+    /// Like `remember`, but refuses an answer that one of our own commits may have overtaken.
+    pub fn remember_if_current(
+        &self,
+        attributes: Attributes,
+        sharing: Sharing,
+        asked_at: Instant,
+    ) -> Option<Arc<Inode>> {
+        let mut table = self.table.lock();
+        let current =
+            table.entries.contains_key(&attributes.inode) || table.written_file_left_at < Some(asked_at);
+        current.then(|| table.remember(attributes, sharing, asked_at))
+    }
+
+    /// Calls `at_last` if the kernel has no reference left.
+    pub fn forget(&self, id: InodeId, count: u64, at_last: impl FnOnce(&Inode)) {
+        let mut table = self.table.lock();
+        let Some(entry) = table.entries.get_mut(&id) else { return };
+        entry.kernel_references = entry.kernel_references.saturating_sub(count);
+        if entry.kernel_references == 0 {
+            at_last(&entry.inode);
+            table.remove_if_unused(id);
+        }
+    }
+
+    /// A rename changes directories, and may have taken a link from any file. Its answer tells of none of them.
+    pub fn note_rename(&self) {
+        self.table.lock().renamed_at = Some(Instant::now());
+    }
+
+    pub fn renamed_since(&self, time: Instant) -> bool {
+        self.table.lock().renamed_at >= Some(time)
+    }
+
+    /// Call it after giving the inode something to save or to release.
+    pub fn mark_unsettled(&self, inode: &Arc<Inode>) {
+        self.unsettled.lock().entry(inode.id).or_insert_with(|| inode.clone());
+    }
+
+    pub fn unsettled(&self) -> Vec<Arc<Inode>> {
+        self.unsettled.lock().values().cloned().collect()
+    }
+
+    pub fn unmark_if_settled(&self, inode: &Inode) {
+        let mut table = self.table.lock();
+        let state = inode.state.lock();
+        if state.is_settled() && *inode.releases.borrow() == 0 {
+            self.unsettled.lock().remove(&inode.id);
+            drop(state);
+            table.remove_if_unused(inode.id);
+        }
+    }
+
+    /// Some of the inodes beyond `limit`, for the kernel to drop if it can.
+    pub fn surplus(&self, limit: usize) -> Vec<Arc<Inode>> {
+        let table = self.table.lock();
+        let surplus = table.entries.len().saturating_sub(limit);
+        table.entries.values().take(surplus).map(|entry| entry.inode.clone()).collect()
+    }
+}
+
+impl Table {
+    fn remember(&mut self, attributes: Attributes, sharing: Sharing, asked_at: Instant) -> Arc<Inode> {
+        let entry = self.entries.entry(attributes.inode).or_insert_with(|| Entry {
+            inode: Arc::new(Inode::new(attributes, sharing, asked_at)),
+            kernel_references: 0,
+        });
+        entry.kernel_references += 1;
+        entry.inode.clone()
+    }
+
+    fn remove_if_unused(&mut self, id: InodeId) {
+        let Some(entry) = self.entries.get(&id).filter(|entry| entry.kernel_references == 0) else {
+            return;
+        };
+        let state = entry.inode.state.lock();
+        // A scratch file's writer may never learn of a loss, so its readers have to.
+        if !state.is_settled() || (state.losses.last.is_some() && !entry.inode.is_shared()) {
+            return;
+        }
+        if state.written_at.is_some() && state.attributes.links > 0 {
+            self.written_file_left_at = Some(Instant::now());
+        }
+        drop(state);
+        self.entries.remove(&id);
+    }
+}

@@ -1,0 +1,127 @@
+//! Copies of the pages that the kernel caches of a file that may be mapped for writing.
+//!
+//! The kernel writes a mapping back in whole pages, which would undo other nodes' writes to other bytes of
+//! them. A page's twin shows which bytes the program changed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::slabs::{Slabs, Slot};
+
+const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
+const KEPT_PAGES_MIN: usize = 256;
+
+struct Twin {
+    slot: Slot,
+    stamp: u64,
+}
+
+#[derive(Default)]
+pub struct Twins {
+    pages: BTreeMap<u64, Twin>,
+    memory: Slabs,
+    clock: u64,
+}
+
+/// Cuts a range at page boundaries, into the page's number, the part of it, and that part's place in the range.
+fn parts(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+    let end = offset + length as u64;
+    (offset / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |page| {
+        let base = page * PAGE_BYTES;
+        let (from, to) = (offset.max(base), end.min(base + PAGE_BYTES));
+        (page, (from - base) as usize..(to - base) as usize, (from - offset) as usize..(to - offset) as usize)
+    })
+}
+
+impl Twins {
+    /// The kernel's pages now hold `data` from this page boundary on, and zeros after it in the last page.
+    pub fn fill(&mut self, offset: u64, data: &[u8]) {
+        for (page, within, source) in parts(offset, data.len()) {
+            let slot = self.pages.get(&page).map_or_else(|| self.memory.allocate(), |twin| twin.slot);
+            self.memory[slot][within.end..].fill(0);
+            self.memory[slot][within].copy_from_slice(&data[source]);
+            self.pages.insert(page, Twin { slot, stamp: self.clock });
+        }
+    }
+
+    /// Follows a write through the cache. The kernel caches a page that it did not have only if the write covers it.
+    pub fn update(&mut self, offset: u64, data: &[u8], except: &[u64]) {
+        for (page, within, source) in parts(offset, data.len()).filter(|(page, ..)| !except.contains(page)) {
+            if within.len() == PAGE_BYTES as usize {
+                self.fill(page * PAGE_BYTES, &data[source]);
+            } else if let Some(twin) = self.pages.get(&page) {
+                self.memory[twin.slot][within].copy_from_slice(&data[source]);
+            }
+        }
+    }
+
+    /// What `data` replaces. Where there is no twin every byte counts as changed.
+    pub fn before(&self, offset: u64, data: &[u8]) -> Vec<u8> {
+        let mut before = Vec::with_capacity(data.len());
+        for (page, within, source) in parts(offset, data.len()) {
+            match self.pages.get(&page) {
+                Some(twin) => before.extend_from_slice(&self.memory[twin.slot][within]),
+                None => before.extend(data[source].iter().map(|byte| !byte)),
+            }
+        }
+        before
+    }
+
+    /// Follows a truncation or a punched hole.
+    pub fn zero(&mut self, range: Range<u64>) {
+        for (page, twin) in self.pages.range(range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)) {
+            let place = |offset: u64| offset.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) as usize;
+            self.memory[twin.slot][place(range.start)..place(range.end)].fill(0);
+        }
+    }
+
+    /// Read it before the kernel drops pages, and give it to `remove_older` after: pages may have come back.
+    pub fn clock(&mut self) -> u64 {
+        self.clock += 1;
+        self.clock
+    }
+
+    pub fn remove_older(&mut self, range: Range<u64>, clock: u64) {
+        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        self.pages
+            .extract_if(pages, |_, twin| twin.stamp < clock)
+            .for_each(|(_, twin)| self.memory.free(twin.slot));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    /// A few pages would still tie up a whole slab.
+    pub fn are_worth_keeping(&self) -> bool {
+        self.pages.len() >= KEPT_PAGES_MIN
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self { clock: self.clock, ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_twin_follows_writes_and_truncation() {
+        let mut twins = Twins::default();
+        twins.fill(4096, b"abcdef");
+        twins.update(4095, b"XY", &[]);
+        twins.zero(4100..u64::MAX);
+        assert_eq!(twins.before(4095, &[1; 7]), b"\xfeYbcd\0\0");
+    }
+
+    #[test]
+    fn a_page_read_again_during_an_eviction_keeps_its_twin() {
+        let mut twins = Twins::default();
+        twins.fill(0, &[7; 8192]);
+        let clock = twins.clock();
+        twins.fill(4096, &[8]);
+        twins.remove_older(0..8192, clock);
+        assert_eq!(twins.before(4095, &[0, 0]), [0xff, 8]);
+    }
+}

@@ -1,0 +1,62 @@
+//! What a compute monitor sees of one job's use of files.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use sk_protocol::storage::FileError;
+
+use crate::client::Client;
+use crate::jobs::JobRecord;
+
+/// Once it is dropped, the job's pages are cached only as far as the node's own bound has room.
+pub struct JobFiles {
+    client: Arc<Client>,
+    record: Arc<JobRecord>,
+}
+
+/// The pages of the files that a job opened last.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CachedFiles {
+    pub bytes: u64,
+    /// At least as many of them as the node's own bound has no room for.
+    pub charged_bytes: u64,
+}
+
+impl JobFiles {
+    pub(crate) fn new(client: Arc<Client>, record: Arc<JobRecord>) -> Self {
+        client.kernel_cache.pages().set_allowance(record.owner, 0);
+        Self { client, record }
+    }
+
+    /// Why changes of its own were lost, if any were.
+    pub fn loss(&self) -> Option<FileError> {
+        self.record.loss()
+    }
+
+    /// The time during which at least one of its requests was unanswered.
+    pub fn waited(&self) -> Duration {
+        self.record.waited()
+    }
+
+    /// What this process kept for its open files and folders, a moment ago.
+    pub fn record_bytes(&self) -> u64 {
+        self.record.record_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn cached(&self) -> CachedFiles {
+        let (bytes, charged_bytes) = self.client.kernel_cache.pages().usage(self.record.owner);
+        CachedFiles { bytes, charged_bytes }
+    }
+
+    /// Lets its files use this much of its cache. After a cut, pages leave in the background.
+    pub fn set_allowance(&self, bytes: u64) {
+        self.client.kernel_cache.pages().set_allowance(self.record.owner, bytes);
+    }
+}
+
+impl Drop for JobFiles {
+    fn drop(&mut self) {
+        self.client.kernel_cache.pages().close_account(self.record.owner);
+    }
+}

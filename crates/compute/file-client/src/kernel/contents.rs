@@ -1,0 +1,161 @@
+//! Requests that read and change the contents of files.
+
+use std::io::IoSlice;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, RequestId, WriteFlags};
+use futures::FutureExt;
+use sk_protocol::storage::{AttributeChanges, Change};
+
+use super::replies::fail;
+use super::{Volume, convert};
+use crate::Result;
+use crate::buffers::Parked;
+use crate::client::Client;
+use crate::handles::OpenFile;
+use crate::jobs::Caller;
+use crate::writer::{Source, Write};
+
+const SMALL_WRITE_BYTES: u32 = 128 << 10;
+/// Such a file may have been fetched ahead, and then needs no other thread.
+const SMALL_FILE_BYTES: u64 = 128 << 10;
+
+/// A write, with the two duties that the kernel leaves to us if it is direct.
+pub struct IncomingWrite {
+    write: Write,
+    sync: bool,
+    clears_set_id: bool,
+}
+
+impl IncomingWrite {
+    pub fn new(
+        request: RequestId,
+        offset: u64,
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+    ) -> Self {
+        let source = match owner {
+            _ if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) => Source::WriteBack,
+            Some(_) => Source::Direct,
+            None => Source::WriteThrough,
+        };
+        Self {
+            write: Write { offset, source, append: flags.0 & libc::O_APPEND != 0, sequence: request.0 },
+            sync: source == Source::Direct && flags.0 & libc::O_DSYNC != 0,
+            clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
+        }
+    }
+}
+
+impl Volume {
+    pub(super) fn serve_read(
+        &self,
+        caller: Caller,
+        file: Arc<OpenFile>,
+        range: Range<u64>,
+        into_cache: bool,
+        reply: ReplyData,
+    ) {
+        if into_cache {
+            self.run_ahead(&file, range.clone());
+        }
+        let answer = |contents: Result<Vec<Bytes>>| match contents {
+            Ok(pieces) => {
+                reply.data_vectored(&pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>())
+            }
+            Err(error) => fail(reply, error),
+        };
+        let client = self.client.clone();
+        let (thread, may_be_here) = (caller.thread, range.start == 0 && range.end <= SMALL_FILE_BYTES);
+        let mut reading = Box::pin(async move {
+            client.reader.read(&file, range, into_cache, thread, answer).await;
+            drop(caller);
+        });
+        let _runtime = self.client.runtime.enter();
+        if may_be_here && reading.as_mut().now_or_never().is_some() {
+            self.follow(thread);
+        } else {
+            self.client.runtime.spawn(reading);
+        }
+    }
+
+    fn run_ahead(&self, file: &OpenFile, request: Range<u64>) {
+        // A handle that has lost writes must fail, but the read-ahead thread's newer one would not.
+        if let Some(read_ahead) = &self.read_ahead
+            && file.inode.state.lock().losses.since(file.losses_at_open).is_ok()
+            && let Some(ahead) =
+                file.read_pattern.lock().advance(request, self.client.budget.read_ahead_bytes)
+        {
+            read_ahead.fetch(file.inode.id.0, ahead);
+        }
+    }
+
+    pub(super) fn serve_write(
+        &self,
+        caller: Caller,
+        file: Arc<OpenFile>,
+        incoming: IncomingWrite,
+        data: &[u8],
+        reply: ReplyWrite,
+    ) {
+        let IncomingWrite { write, sync, clears_set_id } = incoming;
+        let old_mode = file.inode.state.lock().attributes.mode;
+        let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
+
+        let length = data.len() as u32;
+        if !sync && mode.is_none() {
+            match self.client.writer.try_write(&file, write, data) {
+                Ok(Some(stale)) if !stale.is_empty() => {
+                    let work = async move |client: Arc<Client>| {
+                        client.writer.drop_stale_pages(&file.inode, stale).await;
+                        Ok(())
+                    };
+                    return self.serve(caller, reply, work, move |reply, ()| reply.written(length));
+                }
+                Ok(Some(_)) => {
+                    reply.written(length);
+                    let is_small = write.source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
+                    return if is_small { self.follow(caller.thread) } else { sk_colocation::unpin() };
+                }
+                Ok(None) => {}
+                Err(error) => return fail(reply, error),
+            }
+        }
+        let data = Parked::new(data);
+        let work = async move |client: Arc<Client>| {
+            if mode.is_some() {
+                client
+                    .namespace
+                    .set_attributes(file.inode.id, AttributeChanges { mode, ..Default::default() })
+                    .await?;
+                client.kernel_cache.drop_attributes(&file.inode);
+            }
+            client.writer.write(&file, write, &data).await?;
+            if sync { client.committer.fsync(&file).await } else { Ok(()) }
+        };
+        self.serve(caller, reply, work, move |reply, ()| reply.written(length));
+    }
+
+    pub(super) fn serve_fallocate(
+        &self,
+        caller: Caller,
+        file: Arc<OpenFile>,
+        range: Range<u64>,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.serve_empty(caller, reply, async move |client| {
+            if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+                client.writer.punch(&file, range.clone()).await?;
+            }
+            if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+                client.committer.sync(&file).await?;
+                client.namespace.change(Change::Extend { inode: file.inode.id, size: range.end }).await?;
+            }
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,189 @@
+//! The FUSE side: one volume for each mount.
+//!
+//! No handler ever waits. It answers at once or hands the request to the runtime, so a slow storage node,
+//! a blocked lock or an eviction cannot hold up the requests that would end the wait.
+
+mod contents;
+mod convert;
+mod directories;
+mod replies;
+mod requests;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::{
+    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyAttr,
+    ReplyEmpty, ReplyEntry, Request, RequestId, Version,
+};
+use parking_lot::Mutex;
+use sk_colocation::Colocation;
+use sk_fuse::{Mount, MountSettings, ReadAheadThread};
+use sk_protocol::storage::{Attributes, InodeId, Lock};
+use tokio::sync::Notify;
+
+use crate::client::Client;
+use crate::handles::OpenFile;
+use crate::inode::{Sharing, directory};
+use crate::jobs::Caller;
+use crate::locks::LockOutcome;
+use crate::namespace::{ATTRIBUTE_LIFETIME, SCRATCH_LIFETIME};
+
+const THREADS: usize = 2;
+const REQUEST_BYTES_MAX: u32 = 1 << 20;
+const BACKGROUND_REQUESTS_MAX: u16 = 32;
+/// From this protocol version on, the kernel drops cached pages after a direct write as well as before it.
+const COHERENT_DIRECT_WRITES: Version = Version(7, 46);
+
+pub struct Volume {
+    client: Arc<Client>,
+    root: Root,
+    direct_writes: bool,
+    colocation: Colocation,
+    read_ahead: Option<ReadAheadThread>,
+    lock_waiters: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
+}
+
+/// The inode at the top of a mount, which the kernel calls 1. All others keep their numbers.
+#[derive(Clone, Copy)]
+struct Root(InodeId);
+
+impl Root {
+    fn is_scratch(self) -> bool {
+        self.0 == InodeId::SCRATCH
+    }
+
+    fn inode(self, number: INodeNo) -> InodeId {
+        if number == INodeNo::ROOT { self.0 } else { InodeId(number.0) }
+    }
+
+    fn number(self, inode: InodeId) -> INodeNo {
+        if inode == self.0 { INodeNo::ROOT } else { INodeNo(inode.0) }
+    }
+
+    fn attr(self, attributes: &Attributes) -> FileAttr {
+        convert::file_attr(self.number(attributes.inode), attributes)
+    }
+
+    fn answer_entry(self, reply: ReplyEntry, found: &Attributes, lifetimes: [Duration; 2]) {
+        let [of_attributes, of_name] = &lifetimes;
+        reply.entry_with_ttls(of_attributes, of_name, &self.attr(found), Generation(0));
+    }
+
+    fn answer_attr(self, client: &Client, reply: ReplyAttr, attributes: &Attributes, lifetime: Duration) {
+        reply.attr(&client.namespace.attribute_lifetime(attributes, lifetime), &self.attr(attributes));
+    }
+
+    fn attribute_lifetime(self) -> Duration {
+        if self.is_scratch() { SCRATCH_LIFETIME } else { ATTRIBUTE_LIFETIME }
+    }
+
+    fn name_lifetime(self) -> Duration {
+        if self.is_scratch() { SCRATCH_LIFETIME } else { Duration::ZERO }
+    }
+}
+
+impl Volume {
+    pub fn mount(client: &Arc<Client>, root: InodeId, at: &Path) -> io::Result<Mount> {
+        let root = Root(root);
+        if !root.is_scratch() {
+            // The kernel never looks its root up. These attributes are too old to be shown.
+            let long_ago = Instant::now() - ATTRIBUTE_LIFETIME;
+            client.inodes.remember(directory(root.0, 0), Sharing::Shared, long_ago);
+        }
+        // Only a compute node's shared mount has one. A login machine's would be busy when its user unmounts it.
+        let read_ahead = (root.0 == InodeId::ROOT).then(|| ReadAheadThread::start(at.into())).transpose()?;
+        let volume = Self {
+            client: client.clone(),
+            root,
+            direct_writes: false,
+            colocation: Colocation::default(),
+            read_ahead,
+            lock_waiters: Arc::default(),
+        };
+        let settings = MountSettings {
+            name: "splitkernel",
+            threads: THREADS,
+            read_ahead_bytes: client.budget.read_ahead_bytes,
+            dirty_bytes: Some(client.budget.kernel_dirty_bytes),
+        };
+        let mount = Mount::new(volume, at, &settings)?;
+        client.kernel_cache.attach(root.is_scratch(), mount.notifier())?;
+        if !root.is_scratch() {
+            client.kernel_cache.prober().start(mount.directory().into())?;
+        }
+        if root.0 == InodeId::ROOT {
+            client.cached_names.start(mount.directory(), &mount.notifier())?;
+        }
+        Ok(mount)
+    }
+
+    fn negotiate(&mut self, config: &mut KernelConfig) -> io::Result<()> {
+        // The write-back cache makes small writes cheap, but the kernel then ignores other machines' changes
+        // to a file's size, and hides which bytes of a page were written.
+        let wanted = match self.root.is_scratch() {
+            true => InitFlags::FUSE_WRITEBACK_CACHE,
+            false => InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
+        };
+        config
+            .add_capabilities(wanted | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS)
+            .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
+        // A kernel without it sends no `syncfs`.
+        _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
+        // With it, the parts of one append could arrive out of order.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        config.set_max_write(REQUEST_BYTES_MAX).expect("FUSE allows this size");
+        config.set_max_background(BACKGROUND_REQUESTS_MAX).expect("it is not zero");
+        self.direct_writes = !self.root.is_scratch() && config.kernel_abi() >= COHERENT_DIRECT_WRITES;
+        Ok(())
+    }
+
+    /// We drop stale pages ourselves. What is opened only for writing is seldom read soon, so it skips the cache.
+    fn open_flags(&self, access: OpenAccMode) -> FopenFlags {
+        match access {
+            OpenAccMode::O_WRONLY if self.direct_writes => {
+                FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO
+            }
+            _ => FopenFlags::FOPEN_KEEP_CACHE,
+        }
+    }
+
+    fn follow(&self, thread: u32) {
+        if !self.client.cached_names.is_primer(thread) {
+            self.colocation.follow(thread);
+        }
+    }
+
+    fn file(&self, handle: fuser::FileHandle) -> Arc<OpenFile> {
+        self.client.files.get(handle.0)
+    }
+
+    fn asking(&self, request: &Request) -> Caller {
+        Caller::begin(request.pid(), self.client.jobs.of_thread(request.pid()), false)
+    }
+
+    /// For a request that may leave steps unsaved, or vouches for earlier ones.
+    fn changing(&self, request: &Request) -> Caller {
+        Caller::begin(request.pid(), self.client.jobs.of_thread(request.pid()), !self.root.is_scratch())
+    }
+
+    fn serve_lock(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {
+        // The wait for another program's lock is not the rack's doing.
+        let caller = if wait { Caller::begin(request.pid(), None, false) } else { self.asking(request) };
+        let request = request.request_id();
+        let waiters = self.lock_waiters.clone();
+        let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
+        let work = async move |client: Arc<Client>| {
+            let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await;
+            waiters.lock().remove(&request);
+            outcome
+        };
+        self.serve(caller, reply, work, |reply, outcome| match outcome {
+            LockOutcome::Done => reply.ok(),
+            LockOutcome::Interrupted => reply.error(Errno::EINTR),
+        });
+    }
+}

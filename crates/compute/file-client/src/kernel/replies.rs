@@ -1,0 +1,115 @@
+//! Running a request's work, and telling the kernel how it went.
+
+use std::sync::Arc;
+
+use fuser::{Errno, ReplyAttr, ReplyEmpty, ReplyEntry, ReplyStatfs};
+use futures::FutureExt;
+use sk_protocol::storage::{Attributes, FileError, NAME_BYTES_MAX, Space};
+
+use super::Volume;
+use crate::Result;
+use crate::client::Client;
+use crate::jobs::Caller;
+
+const STATFS_BLOCK_BYTES: u32 = 4096;
+/// There is no fixed number of inodes, but programs want to see some free.
+const STATFS_FREE_INODES: u64 = 1 << 32;
+
+/// A reply that can carry an error.
+pub trait Refuse: Send + 'static {
+    fn refuse(self, errno: Errno);
+}
+
+macro_rules! can_refuse {
+    ($($reply:ident),*) => {
+        $(impl Refuse for fuser::$reply {
+            fn refuse(self, errno: Errno) {
+                self.error(errno);
+            }
+        })*
+    };
+}
+
+can_refuse! {
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite
+}
+
+/// A fenced node's programs are about to be killed. Until then they wait, and never act on an error.
+pub fn fail(reply: impl Refuse, error: FileError) {
+    match error {
+        FileError::SessionEnded => std::mem::forget(reply),
+        error => reply.refuse(Errno::from_i32(error.errno())),
+    }
+}
+
+pub fn answer_statfs(reply: ReplyStatfs, space: Space) {
+    let block = STATFS_BLOCK_BYTES;
+    let [total, free] = [space.total_bytes, space.free_bytes].map(|bytes| bytes / u64::from(block));
+    let inodes = space.inodes + STATFS_FREE_INODES;
+    reply.statfs(total, free, free, inodes, STATFS_FREE_INODES, block, NAME_BYTES_MAX as u32, block);
+}
+
+impl Volume {
+    /// Answers with the outcome of `work`, which moves to the runtime once it has to wait.
+    pub(super) fn serve<Reply: Refuse, T, Work: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        caller: Caller,
+        reply: Reply,
+        work: impl FnOnce(Arc<Client>) -> Work,
+        answer: impl FnOnce(Reply, T) + Send + 'static,
+    ) {
+        if let Err(error) = caller.check() {
+            return fail(reply, error);
+        }
+        let (thread, work) = (caller.thread, work(self.client.clone()));
+        let mut serving = Box::pin(async move {
+            let outcome = work.await;
+            drop(caller);
+            match outcome {
+                Ok(value) => answer(reply, value),
+                Err(error) => fail(reply, error),
+            }
+        });
+        let _runtime = self.client.runtime.enter();
+        if serving.as_mut().now_or_never().is_some() {
+            self.follow(thread);
+        } else {
+            sk_colocation::unpin();
+            self.client.runtime.spawn(serving);
+        }
+    }
+
+    pub(super) fn serve_empty<Work: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        caller: Caller,
+        reply: ReplyEmpty,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
+        self.serve(caller, reply, work, |reply, ()| reply.ok());
+    }
+
+    pub(super) fn serve_entry<Work: Future<Output = Result<Attributes>> + Send + 'static>(
+        &self,
+        caller: Caller,
+        reply: ReplyEntry,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
+        let root = self.root;
+        self.serve(caller, reply, work, move |reply, found| {
+            root.answer_entry(reply, &found, [root.attribute_lifetime(), root.name_lifetime()])
+        });
+    }
+
+    pub(super) fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(
+        &self,
+        caller: Caller,
+        reply: ReplyAttr,
+        work: impl FnOnce(Arc<Client>) -> Work,
+    ) {
+        let (root, client) = (self.root, self.client.clone());
+        self.serve(caller, reply, work, move |reply, attributes| {
+            root.answer_attr(&client, reply, &attributes, root.attribute_lifetime())
+        });
+    }
+}

@@ -1,0 +1,433 @@
+//! One handler for each FUSE request, which only translates it and passes it on. Those left out, extended
+//! attributes among them, answer `ENOSYS` once, and the kernel never sends them again.
+
+use std::ffi::OsStr;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use fuser::*;
+use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode};
+
+use super::contents::IncomingWrite;
+use super::replies::answer_statfs;
+use super::{Volume, convert};
+use crate::client::Client;
+use crate::handles::OpenFile;
+
+type Contexts<'a> = [SecurityContext<'a>];
+
+impl Filesystem for Volume {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        self.negotiate(config)
+    }
+
+    fn interrupt(&self, _: &Request, request: RequestId) -> Result<(), Errno> {
+        self.lock_waiters.lock().get(&request).inspect(|waiter| waiter.notify_one());
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.serve_lookup(self.asking(request), self.root.inode(parent), name, reply);
+    }
+
+    fn forget(&self, _: &Request, ino: INodeNo, count: u64) {
+        self.client.cached_names.forget(self.root.inode(ino), count);
+    }
+
+    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.serve_getattr(request, self.root.inode(ino), reply);
+    }
+
+    fn setattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        changes: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        let (inode, changes) = (self.root.inode(ino), convert::attribute_changes(changes));
+        self.serve_attr(self.changing(request), reply, async move |client| {
+            client.namespace.set_attributes(inode, changes).await
+        });
+    }
+
+    fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
+        let inode = self.root.inode(ino);
+        let work = async move |client: Arc<Client>| client.session.read_link(inode).await;
+        self.serve(self.asking(request), reply, work, |reply, target| reply.data(&target));
+    }
+
+    fn mknod(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        kind: FileType,
+        mode: Mode,
+        _: Mode,
+        device: u32,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyEntry,
+    ) {
+        let inode = NewInode { device, ..convert::new_inode(convert::file_kind(kind), mode, owner) };
+        self.serve_make(self.changing(request), parent, name, inode, reply);
+    }
+
+    fn mkdir(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyEntry,
+    ) {
+        self.serve_make(
+            self.changing(request),
+            parent,
+            name,
+            convert::new_inode(FileKind::Directory, mode, owner),
+            reply,
+        );
+    }
+
+    fn symlink(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        target: &Path,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyEntry,
+    ) {
+        let inode = NewInode::new(FileKind::Symlink, 0o777, owner.uid, owner.gid);
+        self.serve_make(
+            self.changing(request),
+            parent,
+            name,
+            NewInode { target: convert::name(target.as_os_str()), ..inode },
+            reply,
+        );
+    }
+
+    fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
+        let places = vec![(parent, name.clone())];
+        self.serve_entry(self.changing(request), reply, async move |client| {
+            client
+                .cached_names
+                .while_changing(places, Some(inode), client.namespace.link(inode, parent, name))
+                .await
+        });
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (parent, name) = (self.root.inode(parent), convert::name(name));
+        self.serve_removal(request, vec![(parent, name.clone())], reply, async move |client| {
+            client.namespace.unlink(parent, name).await
+        });
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (parent, name) = (self.root.inode(parent), convert::name(name));
+        self.serve_removal(request, vec![(parent, name.clone())], reply, async move |client| {
+            client.namespace.remove_directory(parent, name).await
+        });
+    }
+
+    fn rename(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let Some(mode) = convert::rename_mode(flags) else { return reply.error(Errno::EINVAL) };
+        let from = (self.root.inode(parent), convert::name(name));
+        let to = (self.root.inode(new_parent), convert::name(new_name));
+        self.serve_removal(request, vec![from.clone(), to.clone()], reply, async move |client| {
+            client.namespace.rename(from, to, mode).await
+        });
+    }
+
+    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let (inode, open_flags) = (self.root.inode(ino), self.open_flags(flags.acc_mode()));
+        let is_probe = self.client.kernel_cache.prober().is_probing(request.pid());
+        let work = async move |client: Arc<Client>| match is_probe {
+            true => client.files.open_for_probe(inode),
+            false => client.files.open(inode, flags.acc_mode()).await,
+        };
+        let caller = self.asking(request);
+        let owner = caller.owner();
+        self.serve(caller, reply, work, move |reply, file| {
+            reply.opened(handle_for(&file, owner), open_flags)
+        });
+    }
+
+    fn create(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        mode: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyCreate,
+    ) {
+        let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags.acc_mode()));
+        let inode = convert::new_inode(FileKind::Regular, mode, owner);
+        let work = async move |client: Arc<Client>| {
+            client.files.create(root.inode(parent), name, inode, flags).await
+        };
+        let caller = self.changing(request);
+        let owner = caller.owner();
+        self.serve(caller, reply, work, move |reply, (attributes, file)| {
+            let (attr, handle) = (root.attr(&attributes), handle_for(&file, owner));
+            reply.created_with_ttls(
+                &root.attribute_lifetime(),
+                &root.name_lifetime(),
+                &attr,
+                Generation(0),
+                handle,
+                open_flags,
+            );
+        });
+    }
+
+    fn read(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        owner: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        // Only reads and writes that bypass the cache say whose they are.
+        let into_cache = owner.is_none();
+        self.serve_read(
+            self.asking(request),
+            self.file(handle),
+            offset..offset + u64::from(size),
+            into_cache,
+            reply,
+        );
+    }
+
+    fn write(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        write_flags: WriteFlags,
+        flags: OpenFlags,
+        owner: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let incoming = IncomingWrite::new(request.request_id(), offset, write_flags, flags, owner);
+        self.serve_write(self.changing(request), self.file(handle), incoming, data, reply);
+    }
+
+    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        if self.root.is_scratch() {
+            // Nobody else can open the file, and the kernel keeps its locks.
+            return reply.error(Errno::ENOSYS);
+        }
+        let file = self.file(handle);
+        if file.access == OpenAccMode::O_RDONLY && file.inode.state.lock().lock_owners.is_empty() {
+            return reply.ok();
+        }
+        self.serve_empty(self.changing(request), reply, async move |client| {
+            client.files.close(&file, owner.0).await
+        });
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.client.files.release(handle.0);
+        reply.ok();
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        let file = self.file(handle);
+        self.serve_empty(self.changing(request), reply, async move |client| {
+            client.committer.fsync(&file).await
+        });
+    }
+
+    fn ioctl(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        flags: IoctlFlags,
+        command: u32,
+        _: &[u8],
+        _: u32,
+        reply: ReplyIoctl,
+    ) {
+        let is_ours =
+            command == sk_sys::write_back::DROP_PAGES && !flags.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        // With the write-back cache, the kernel has no bytes that we will not get.
+        if !is_ours || request.uid() != Some(0) || self.root.is_scratch() {
+            return reply.error(Errno::ENOTTY);
+        }
+        let (client, file) = (self.client.clone(), self.file(handle));
+        self.client.runtime.spawn(async move {
+            client.kernel_cache.drop_all_pages(&file.inode).await;
+            reply.ioctl(0, &[]);
+        });
+    }
+
+    fn fallocate(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        self.serve_fallocate(self.changing(request), self.file(handle), offset..offset + length, mode, reply);
+    }
+
+    fn lseek(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let file = self.file(handle);
+        let work = async move |client: Arc<Client>| {
+            client.reader.seek(&file.inode, offset, whence == Whence::Data).await
+        };
+        self.serve(self.asking(request), reply, work, |reply, found| match found {
+            Some(offset) => reply.offset(offset),
+            None => reply.error(Errno::ENXIO),
+        });
+    }
+
+    fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.serve_opendir(self.asking(request), self.root.inode(ino), reply);
+    }
+
+    fn readdir(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        position: u64,
+        reply: ReplyDirectory,
+    ) {
+        self.serve_readdir(self.asking(request), handle, position, reply);
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.client.directories.release(handle.0);
+        reply.ok();
+    }
+
+    fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.serve_sync(self.changing(request), reply);
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.serve_sync(self.changing(request), reply);
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        self.serve(self.asking(request), reply, async |client| client.session.space().await, answer_statfs);
+    }
+
+    fn getlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: LockType,
+        reply: ReplyLock,
+    ) {
+        let (file, mode) = (self.file(handle), convert::lock_mode(lock_type));
+        let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
+        let work = async move |client: Arc<Client>| client.session.test_lock(file.inode.id, lock).await;
+        self.serve(self.asking(request), reply, work, move |reply, conflict| match conflict {
+            Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
+            None => reply.locked(first, last, LockType::Unlock, 0),
+        });
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+        lock_type: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let mode = convert::lock_mode(lock_type);
+        let lock = Lock { family: LockFamily::Record, owner: owner.0, pid, mode, first, last };
+        self.serve_lock(request, self.file(handle), lock, wait, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        pid: u32,
+        wait: bool,
+        reply: ReplyEmpty,
+    ) {
+        let mode = convert::lock_mode(lock_type);
+        let lock = Lock { family: LockFamily::Flock, owner: owner.0, pid, mode, first: 0, last: u64::MAX };
+        self.serve_lock(request, self.file(handle), lock, wait, reply);
+    }
+}
+
+fn handle_for(file: &OpenFile, opener: Option<sk_fuse::Owner>) -> FileHandle {
+    if let Some(job) = opener {
+        file.inode.state.lock().owner = job;
+        _ = file.opener.set(job);
+    }
+    FileHandle(file.id)
+}

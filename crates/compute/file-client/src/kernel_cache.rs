@@ -1,0 +1,216 @@
+//! What the kernel caches of files: keeping its pages within the bound, and taking pages and attributes back.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use fuser::{INodeNo, Notifier};
+use sk_fuse::{PageCache, PageCacheLimits, ProbeState};
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::storage::{FileKind, InodeId};
+use sk_storage_client::Session;
+use tokio::runtime::Handle;
+
+use crate::inode::{Inode, Inodes, Sharing, State};
+use crate::prober::{Prober, Readers};
+
+/// Set in the page cache's ledger on the entries that stand for a file's twins.
+const TWIN_BIT: u64 = 1 << 63;
+const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
+const LOOK_PERIOD: Duration = Duration::from_millis(5);
+/// Where no probe can be made, a drop that sleeps through this many looks in a row is taken to wait for the write itself.
+const UNPROBED_LOOKS: u32 = 100;
+const PRUNE_BATCH: usize = 512;
+
+pub struct KernelCache {
+    session: Session,
+    inodes: Arc<Inodes>,
+    pages: Arc<PageCache>,
+    notifiers: Arc<Notifiers>,
+    prober: Prober,
+    runtime: Handle,
+}
+
+/// The way to the kernel, for each kind of mount.
+#[derive(Default)]
+struct Notifiers {
+    shared: OnceLock<Notifier>,
+    scratch: OnceLock<Notifier>,
+}
+
+impl KernelCache {
+    pub fn start(session: Session, inodes: Arc<Inodes>, limits: PageCacheLimits) -> io::Result<Self> {
+        let (notifiers, runtime) = (Arc::new(Notifiers::default()), Handle::current());
+        let evict = {
+            let (inodes, notifiers, runtime) = (inodes.clone(), notifiers.clone(), runtime.clone());
+            move |key: u64, range| {
+                let Ok(inode) = inodes.get(InodeId(key & !TWIN_BIT)) else { return };
+                if inode.state.lock().attributes.kind == FileKind::Directory {
+                    // A listing's page is locked while it is copied to a job, which may be stalled. Everybody waits for us.
+                    let notifiers = notifiers.clone();
+                    runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range));
+                } else {
+                    notifiers.drop_pages(&inode, range);
+                }
+            }
+        };
+        let pages = Arc::new(PageCache::start(limits, evict)?);
+        Ok(Self { session, inodes, pages, notifiers, prober: Prober::default(), runtime })
+    }
+
+    pub fn attach(&self, is_scratch: bool, notifier: Notifier) -> io::Result<()> {
+        let slot = if is_scratch { &self.notifiers.scratch } else { &self.notifiers.shared };
+        slot.set(notifier).map_err(|_| io::Error::other("a file client can be mounted only once"))
+    }
+
+    /// The bound, and each job's account.
+    pub fn pages(&self) -> &PageCache {
+        &self.pages
+    }
+
+    pub fn record(&self, state: &State, range: Range<u64>, with_twins: bool) {
+        let id = state.attributes.inode;
+        self.pages.record(state.owner, id.0, range.clone());
+        if with_twins {
+            self.pages.record(state.owner, id.0 | TWIN_BIT, range);
+        }
+    }
+
+    /// The kernel has dropped `count` of its references to the inode. Calls `at_last` if it has none left.
+    pub fn forget(&self, id: InodeId, count: u64, at_last: impl FnOnce()) {
+        self.inodes.forget(id, count, |inode| {
+            at_last();
+            self.pages.forget(id.0);
+            self.pages.forget(id.0 | TWIN_BIT);
+            // A file that a rename has replaced still has a link, as far as its attributes say.
+            let is_gone = self.session.forget(id);
+            let mut state = inode.state.lock();
+            if is_gone || state.attributes.links == 0 {
+                state.abandon();
+            }
+        });
+    }
+
+    pub async fn wait_for_room(&self) {
+        if self.pages.is_full() {
+            let pages = self.pages.clone();
+            sk_colocation::unpin();
+            _ = self.runtime.spawn_blocking(move || pages.wait_for_room()).await;
+        }
+    }
+
+    /// Drops the kernel's pages and size if they are older than the newest version that we have heard of.
+    pub async fn revalidate(&self, inode: &Arc<Inode>) {
+        let _turn = inode.revalidating.lock().await;
+        {
+            let mut state = inode.state.lock();
+            let version = Some(state.attributes.version);
+            if !inode.is_shared() || std::mem::replace(&mut state.cached_version, version) == version {
+                return;
+            }
+        }
+        self.drop_all_pages(inode).await;
+    }
+
+    pub async fn drop_all_pages(&self, inode: &Arc<Inode>) {
+        self.drop_pages(inode, WHOLE_FILE).await;
+    }
+
+    /// Once it has been polled, it goes on even if it is dropped.
+    pub async fn drop_pages(&self, inode: &Arc<Inode>, range: Range<u64>) {
+        let (notifiers, inode) = (self.notifiers.clone(), inode.clone());
+        sk_colocation::unpin();
+        _ = self.runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range)).await;
+    }
+
+    pub fn prober(&self) -> &Prober {
+        &self.prober
+    }
+
+    /// If the kernel has only the write's part of a page, that is not stale, and stays locked until we answer. Nothing in
+    /// the request says so, but a probe does. A drop that is merely slow is waited for, however long it takes.
+    pub async fn drop_unless_locked_for_write(
+        &self,
+        inode: &Arc<Inode>,
+        page: Range<u64>,
+        mut readers: Readers,
+    ) {
+        let (offset, thread) = (page.start, Arc::new(OnceLock::new()));
+        let (notifiers, of_drop, dropped) = (self.notifiers.clone(), thread.clone(), inode.clone());
+        sk_colocation::unpin();
+        let mut dropping = self.runtime.spawn_blocking(move || {
+            of_drop.get_or_init(sk_colocation::this_thread);
+            notifiers.drop_pages(&dropped, page);
+        });
+        let (mut probe, mut looks) = (None, 0);
+        while looks < UNPROBED_LOOKS && tokio::time::timeout(LOOK_PERIOD, &mut dropping).await.is_err() {
+            let probe = probe.get_or_insert_with(|| self.prober.probe(inode.id, offset));
+            let is_busy = inode.state.lock().exposure.is_busy(offset / PAGE_BYTES as u64);
+            let is_asleep = || thread.get().is_some_and(|&thread| !sk_colocation::is_runnable(thread));
+            looks = match (!is_busy && readers.have_let_go(), probe.state()) {
+                (true, ProbeState::Blocked | ProbeState::BeyondEnd) => return,
+                (true, ProbeState::Abandoned) if is_asleep() => looks + 1,
+                _ => 0,
+            };
+        }
+    }
+
+    /// Never waits.
+    pub fn drop_attributes(&self, inode: &Inode) {
+        self.notifiers.invalidate(inode, -1, 0);
+    }
+
+    /// In the background. The kernel then forgets the folder's files, and frees their pages.
+    pub fn drop_scratch_folder(&self, name: String) {
+        if let Some(notifier) = self.notifiers.scratch.get().cloned() {
+            self.runtime.spawn_blocking(move || notifier.inval_entry(INodeNo::ROOT, name.as_ref()));
+        }
+    }
+
+    /// Asks the kernel to forget those of the inodes that are not in use, in the background.
+    pub fn prune(&self, inodes: Vec<Arc<Inode>>) {
+        let (shared, scratch): (Vec<_>, Vec<_>) = inodes.into_iter().partition(|inode| inode.is_shared());
+        for inodes in [shared, scratch] {
+            let Some(notifier) = inodes.first().and_then(|inode| self.notifiers.of(inode)).cloned() else {
+                continue;
+            };
+            let numbers: Vec<_> = inodes.iter().map(|inode| INodeNo(inode.id.0)).collect();
+            // A kernel before 6.18 refuses, and forgets inodes only when it is short of memory.
+            self.runtime.spawn_blocking(move || {
+                numbers.chunks(PRUNE_BATCH).try_for_each(|batch| notifier.prune(batch))
+            });
+        }
+    }
+}
+
+impl Notifiers {
+    fn of(&self, inode: &Inode) -> Option<&Notifier> {
+        match inode.sharing {
+            Sharing::Shared => self.shared.get(),
+            Sharing::Scratch(_) => self.scratch.get(),
+        }
+    }
+
+    /// Has the kernel write dirty pages and drop them all, and the attributes too. It waits for page locks,
+    /// and so for our own reads and writes: never call it from a thread that serves them.
+    fn drop_pages(&self, inode: &Inode, range: Range<u64>) {
+        let (before, ticket) = {
+            let mut state = inode.state.lock();
+            (state.twins.clock(), state.exposure.begin_drop())
+        };
+        let length = range.end.min(WHOLE_FILE.end) - range.start;
+        self.invalidate(inode, range.start as i64, length as i64);
+        let mut state = inode.state.lock();
+        state.exposure.end_drop(&range, ticket);
+        state.twins.remove_older(range, before);
+    }
+
+    fn invalidate(&self, inode: &Inode, offset: i64, length: i64) {
+        if let Some(notifier) = self.of(inode)
+            && let Err(error) = notifier.inval_inode(INodeNo(inode.id.0), offset, length)
+        {
+            tracing::debug!(%error, "the mount is gone, and its cache with it");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What this client keeps on top of the session's leases: names and attributes in the kernel, and noted locks.
+
+use std::sync::Weak;
+use std::time::Instant;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use sk_protocol::storage::InodeId;
+use sk_storage_client::{LeaseUser, Loss};
+
+use crate::client::Client;
+
+pub struct Dependents(pub Weak<Client>);
+
+impl LeaseUser for Dependents {
+    fn stop_using(&self, id: InodeId) -> Option<BoxFuture<'static, ()>> {
+        let client = self.0.upgrade()?;
+        let name = client.cached_names.recall(id);
+        let inode = client.inodes.get(id).ok()?;
+        // A lock is noted under this mutex, so one that found the lease either holds it or has been noted.
+        let is_locked = !inode.noted_locks.try_lock().is_ok_and(|noted| noted.is_empty());
+        let is_listed = inode.state.lock().listing.is_in_use();
+        if !is_locked && !is_listed && name.is_none() {
+            client.kernel_cache.drop_attributes(&inode);
+            return None;
+        }
+        let stopping = async move {
+            if is_locked {
+                // It fails only if the file or the session is gone.
+                _ = client.locks.store_noted_locks(&inode, &mut *inode.noted_locks.lock().await).await;
+            }
+            if is_listed {
+                client.directories.drop_cached_listing(&inode).await;
+            }
+            OptionFuture::from(name).await;
+            client.kernel_cache.drop_attributes(&inode);
+        };
+        Some(stopping.boxed())
+    }
+
+    fn lose(&self, loss: &Loss, since: Instant) {
+        let Some(client) = self.0.upgrade() else { return };
+        client.jobs.fail_those_that_changed_files(since, loss.error);
+        for inode in loss.inodes.iter().filter_map(|&id| client.inodes.get(id).ok()) {
+            let mut state = inode.state.lock();
+            state.distrust_cache();
+            state.layouts.clear();
+            state.losses.add(loss.error);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The rack's files as a FUSE file system, for compute nodes and login machines.
+//!
+//! Every step of a path asks the storage monitors, unless a lease keeps the answer true. Data is cached only by
+//! the kernel, is checked against the file's version at each open and lock, and is kept within a bound. Writes
+//! gather in buffers, and go out as chunks in the background. `fsync` waits until they are committed, and so does
+//! `close` unless the file is delegated to this node.
+//! `docs/internals/file-client.md` has the whole picture.
+
+mod batch;
+mod budget;
+mod buffers;
+mod cached_names;
+mod client;
+mod commit;
+mod directories;
+mod handles;
+mod housekeeping;
+mod inode;
+mod job_files;
+mod jobs;
+mod kernel;
+mod kernel_cache;
+mod leases;
+mod locks;
+mod namespace;
+mod open_files;
+mod prober;
+mod range_reader;
+mod reader;
+mod records;
+mod scratch;
+mod writer;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use sk_fuse::Mount;
+pub use sk_fuse::detach_dead_mounts;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::AttemptId;
+use sk_protocol::job::User;
+use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
+use sk_storage_client::{Session, StorageClient};
+use sk_transport::Endpoint;
+
+use crate::client::Client;
+pub use crate::job_files::{CachedFiles, JobFiles};
+use crate::kernel::Volume;
+use crate::leases::Dependents;
+
+type Result<T, E = FileError> = std::result::Result<T, E>;
+
+/// One session with the storage monitors, and all that is cached under it. Mount it once.
+#[derive(Clone)]
+pub struct FileClient(Arc<Client>);
+
+/// A compute node's mounts. Dropping them fails every request still waiting.
+pub struct Mounts {
+    shared: Mount,
+    scratch: Mount,
+}
+
+impl Mounts {
+    /// What jobs see as `/rack`.
+    pub fn files(&self) -> PathBuf {
+        self.shared.directory().join("files")
+    }
+
+    pub fn logs(&self) -> PathBuf {
+        self.shared.directory().join("logs")
+    }
+
+    /// A job's `/tmp`, between [`FileClient::create_scratch`] and [`FileClient::remove_scratch`].
+    pub fn scratch(&self, attempt: AttemptId) -> PathBuf {
+        self.scratch.directory().join(scratch_name(attempt))
+    }
+}
+
+impl FileClient {
+    /// Waits until the storage monitors answer. Requests are then served on the calling runtime.
+    pub async fn start(
+        endpoint: Endpoint,
+        config: &RackConfig,
+        holder: SessionHolder,
+    ) -> anyhow::Result<Self> {
+        let storage = StorageClient::new(endpoint, config);
+        // A silent login machine is waited for far longer than a compute node, and its leases with it.
+        let takes_leases = matches!(holder, SessionHolder::Node(_));
+        let session = Session::open(&storage, holder).await.context("cannot open the rack's files")?;
+        let client = Arc::new(Client::new(session, config.file_cache)?);
+        if takes_leases {
+            let dependents = Box::new(Dependents(Arc::downgrade(&client)));
+            client.session.start_leasing(dependents, client.budget.unsaved_bytes as usize);
+        }
+        tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
+        Ok(Self(client))
+    }
+
+    /// Mounts everything that a compute node needs under `directory`, in the calling thread's namespace.
+    pub fn mount(&self, directory: &Path) -> io::Result<Mounts> {
+        Ok(Mounts {
+            shared: Volume::mount(&self.0, InodeId::ROOT, &directory.join("shared"))?,
+            scratch: Volume::mount(&self.0, InodeId::SCRATCH, &directory.join("scratch"))?,
+        })
+    }
+
+    /// Mounts the users' files alone, as a login machine does.
+    pub fn mount_files(&self, directory: &Path) -> io::Result<Mount> {
+        Volume::mount(&self.0, InodeId::FILES, directory)
+    }
+
+    /// Takes the requests from this pid namespace as one job's. `on_loss` must end the job: changes that it was
+    /// told had succeeded could not be saved.
+    pub fn admit(&self, pid_namespace: u64, on_loss: impl Fn(FileError) + Send + Sync + 'static) -> JobFiles {
+        JobFiles::new(self.0.clone(), self.0.jobs.admit(pid_namespace, Box::new(on_loss)))
+    }
+
+    /// Seldom sends anything. It fails only if this client is fenced.
+    pub async fn create_scratch(&self, attempt: AttemptId, user: &User) -> Result<(), FileError> {
+        self.0.scratch.create(attempt, user).await
+    }
+
+    /// Call it once the job's processes are gone. What they left unsaved is dropped.
+    pub async fn remove_scratch(&self, attempt: AttemptId) -> Result<(), FileError> {
+        self.0.scratch.remove(attempt).await
+    }
+
+    /// On success, every file closed and every name changed before the call is committed, or its job was told of
+    /// the loss. Their locks are free, and this client was not yet fenced at some time after the call.
+    pub async fn publish(&self) -> Result<(), FileError> {
+        self.0.files.publish().await
+    }
+
+    /// Reads from a file in [`Mounts::logs`], without a mount. Gives its owner too, or `None` if it is absent.
+    pub async fn read_log(
+        &self,
+        path: &Path,
+        offset: u64,
+        length: u32,
+    ) -> Result<Option<(u32, Vec<u8>)>, FileError> {
+        match self.0.namespace.read_path(InodeId::LOGS, path, offset, length).await {
+            Err(FileError::NotFound | FileError::InodeGone) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Returns once the storage monitors have ended the session. From then on a request that needs the rack waits
+    /// until the mount is dropped, so that no program sees an error and acts on it.
+    pub async fn fenced(&self) {
+        self.0.session.ended().await;
+    }
+
+    /// Commits what is unsaved, and ends the session, which frees its locks at once.
+    pub async fn close(&self) {
+        for inode in self.0.inodes.unsettled() {
+            self.0.committer.commit_all(&inode).await;
+        }
+        _ = self.0.session.flush().await;
+        self.0.session.close().await;
+    }
+}

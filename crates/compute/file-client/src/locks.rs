@@ -1,0 +1,169 @@
+//! Locks across nodes. Taking one revalidates the file, and giving one up publishes its writes first.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use sk_protocol::storage::{Change, FileError, Lock, LockFamily, LockMode};
+use sk_storage_client::Session;
+use tokio::sync::Notify;
+
+use crate::Result;
+use crate::commit::Committer;
+use crate::handles::OpenFile;
+use crate::inode::{Inode, LockOwner, NotedLocks, is_full_unlock};
+use crate::kernel_cache::KernelCache;
+
+pub enum LockOutcome {
+    Done,
+    Interrupted,
+}
+
+pub struct Locks {
+    session: Session,
+    kernel_cache: Arc<KernelCache>,
+    committer: Arc<Committer>,
+}
+
+impl Locks {
+    pub fn new(session: Session, kernel_cache: Arc<KernelCache>, committer: Arc<Committer>) -> Self {
+        Self { session, kernel_cache, committer }
+    }
+
+    /// With `interrupt`, waits for the lock until that is notified.
+    pub async fn set(&self, file: &OpenFile, lock: Lock, interrupt: Option<&Notify>) -> Result<LockOutcome> {
+        let inode = &file.inode;
+        inode.await_releases().await;
+        if lock.mode == LockMode::Unlocked {
+            self.unlock(inode, lock).await?;
+            return Ok(LockOutcome::Done);
+        }
+        // A conversion lets others in, as an unlock does.
+        if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
+            self.publish_for(inode, &lock).await;
+        }
+        if !self.lock_under_lease(file, lock).await?
+            && let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await?
+        {
+            return Ok(LockOutcome::Interrupted);
+        }
+        self.kernel_cache.revalidate(inode).await;
+        Ok(LockOutcome::Done)
+    }
+
+    async fn lock_under_lease(&self, file: &OpenFile, lock: Lock) -> Result<bool> {
+        if (lock.family, lock.mode) != (LockFamily::Record, LockMode::Shared) {
+            return Ok(false);
+        }
+        self.session.check_not_fenced().await?;
+        let (mut noted, asked_at) = (file.inode.noted_locks.lock().await, Instant::now());
+        let Some(attributes) = self.session.leased(file.inode.id) else {
+            self.session.note_demand(file.inode.id);
+            return Ok(false);
+        };
+        file.inode.learn(attributes, asked_at);
+        if noted.is_crowded() {
+            self.store_noted_locks(&file.inode, &mut noted).await?;
+        }
+        noted.note_lock(lock);
+        Self::note_owner(file, &lock, false);
+        Ok(true)
+    }
+
+    async fn lock_at_storage(
+        &self,
+        file: &OpenFile,
+        lock: Lock,
+        interrupt: Option<&Notify>,
+    ) -> Result<LockOutcome> {
+        let inode = &file.inode;
+        loop {
+            let asked_at = Instant::now();
+            match (self.session.change(Change::SetLock { inode: inode.id, lock }).await, interrupt) {
+                (Ok(changed), _) => {
+                    inode.learn(changed.attributes, asked_at);
+                    Self::note_owner(file, &lock, true);
+                    return Ok(LockOutcome::Done);
+                }
+                (Err(FileError::Locked), Some(interrupt)) => tokio::select! {
+                    biased;
+                    () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
+                    outcome = self.session.await_lock(inode.id, lock) => outcome?,
+                },
+                (Err(error), _) => return Err(error),
+            }
+        }
+    }
+
+    fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {
+        let owners = &mut file.inode.state.lock().lock_owners;
+        let Lock { family, owner, .. } = *lock;
+        let mut new = LockOwner {
+            family,
+            owner,
+            handle: file.id,
+            was_exclusive: lock.mode == LockMode::Exclusive,
+            is_stored,
+        };
+        for old in owners.extract_if(.., |held| held.owns(lock)) {
+            new.was_exclusive |= old.was_exclusive;
+            new.is_stored |= old.is_stored;
+        }
+        owners.push(new);
+    }
+
+    pub async fn unlock_where(&self, inode: &Arc<Inode>, chosen: impl Fn(&LockOwner) -> bool) -> Result<()> {
+        let owners: Vec<_> = inode.state.lock().lock_owners.iter().copied().filter(chosen).collect();
+        for LockOwner { family, owner, .. } in owners {
+            let everything =
+                Lock { family, owner, pid: 0, mode: LockMode::Unlocked, first: 0, last: u64::MAX };
+            self.unlock(inode, everything).await?;
+        }
+        Ok(())
+    }
+
+    async fn unlock(&self, inode: &Arc<Inode>, lock: Lock) -> Result<()> {
+        if !inode.state.lock().lock_owners.iter().any(|held| held.owns(&lock)) {
+            return Ok(());
+        }
+        self.publish_for(inode, &lock).await;
+        let mut noted = inode.noted_locks.lock().await;
+        if noted.is_crowded() {
+            self.store_noted_locks(inode, &mut noted).await?;
+        }
+        noted.note_unlock(lock);
+        let is_stored = {
+            let owners = &mut inode.state.lock().lock_owners;
+            let is_stored = owners.iter().any(|held| held.owns(&lock) && held.is_stored);
+            owners.retain(|held| !(held.owns(&lock) && is_full_unlock(&lock)));
+            is_stored
+        };
+        if is_stored {
+            self.session.change(Change::SetLock { inode: inode.id, lock }).await?;
+        }
+        Ok(())
+    }
+
+    async fn publish_for(&self, inode: &Arc<Inode>, lock: &Lock) {
+        let may_have_dirty_mappings = {
+            let state = inode.state.lock();
+            state.mappable_handles > 0
+                && state.lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
+        };
+        if may_have_dirty_mappings {
+            // FUSE has no other way to ask the kernel for its dirty pages.
+            self.kernel_cache.drop_all_pages(inode).await;
+        }
+        self.committer.commit_all(inode).await;
+    }
+
+    pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {
+        let noted = noted.take();
+        for held in &mut inode.state.lock().lock_owners {
+            held.is_stored |= noted.iter().any(|lock| held.owns(lock));
+        }
+        for lock in noted {
+            self.session.change(Change::SetLock { inode: inode.id, lock }).await?;
+        }
+        Ok(())
+    }
+}

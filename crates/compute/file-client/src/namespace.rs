@@ -1,0 +1,226 @@
+//! Operations on names and attributes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, InodeId, Name, NewInode,
+    RenameMode, SetTime,
+};
+use sk_storage_client::Session;
+
+use crate::Result;
+use crate::cached_names;
+use crate::commit::Committer;
+use crate::handles::ORPHAN_LIFETIME_MIN;
+use crate::inode::{Inode, Inodes, Sharing, directory};
+use crate::range_reader::RangeReader;
+use crate::scratch::ScratchFolders;
+
+/// How old the attributes of an open file may be. A path always gives current ones.
+pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+/// Nobody else can change scratch names and attributes.
+pub const SCRATCH_LIFETIME: Duration = Duration::from_secs(3600);
+/// Generous: the kernel may ask for attributes in between, and a link may be getting worse.
+const ROUND_TRIPS_UNTIL_OPEN: u32 = 8;
+const HOLD_MAX: Duration = Duration::from_secs(20);
+
+pub struct Namespace {
+    session: Session,
+    inodes: Arc<Inodes>,
+    committer: Arc<Committer>,
+    scratch: Arc<ScratchFolders>,
+}
+
+impl Namespace {
+    pub fn new(
+        session: Session,
+        inodes: Arc<Inodes>,
+        committer: Arc<Committer>,
+        scratch: Arc<ScratchFolders>,
+    ) -> Self {
+        Self { session, inodes, committer, scratch }
+    }
+
+    pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
+        if parent == InodeId::SCRATCH {
+            return self.scratch.lookup(name).await;
+        }
+        let sharing = self.inodes.get(parent)?.sharing;
+        loop {
+            let asked_at = Instant::now();
+            let _orphans_kept = self.session.keep_new_orphans();
+            let attributes = self.session.lookup(parent, name).await?;
+            if attributes.inode == InodeId::SCRATCH {
+                // It has a mount of its own.
+                return Err(FileError::NotFound);
+            }
+            if let Some(inode) = self.inodes.remember_if_current(attributes, sharing, asked_at) {
+                if attributes.kind == FileKind::Regular && asked_at.elapsed() > ORPHAN_LIFETIME_MIN / 4 {
+                    self.hold_until_opened(attributes.inode, &inode, asked_at.elapsed());
+                }
+                return Ok(inode.learn(attributes, asked_at));
+            }
+        }
+    }
+
+    /// Over a slow link, a file that keeps being replaced would always be gone before its `open`.
+    fn hold_until_opened(&self, id: InodeId, inode: &Inode, round_trip: Duration) {
+        let hold = Arc::new(self.session.hold(id));
+        inode.state.lock().lookups_hold = Arc::downgrade(&hold);
+        tokio::spawn(async move {
+            tokio::time::sleep((round_trip * ROUND_TRIPS_UNTIL_OPEN).min(HOLD_MAX)).await;
+            drop(hold);
+        });
+    }
+
+    /// The attributes, if they can be given without asking, and how much longer they are good for.
+    pub fn recent_attributes(&self, id: InodeId) -> Option<(Attributes, Duration)> {
+        if id == InodeId::SCRATCH {
+            // Only root may enter the root of that mount.
+            return Some((directory(id, 0o700), SCRATCH_LIFETIME));
+        }
+        let inode = self.inodes.get(id).ok()?;
+        let (attributes, asked_at) = {
+            let state = inode.state.lock();
+            (state.visible_attributes(), state.asked_at)
+        };
+        let trusted = !self.inodes.renamed_since(asked_at);
+        let lifetime = if inode.is_shared() { ATTRIBUTE_LIFETIME } else { SCRATCH_LIFETIME };
+        Some((attributes, lifetime.checked_sub(asked_at.elapsed()).filter(|_| trusted)?))
+    }
+
+    /// For how long the kernel may keep these attributes of an inode that it has, if otherwise for `usual`.
+    pub fn attribute_lifetime(&self, attributes: &Attributes, usual: Duration) -> Duration {
+        if self.session.leased(attributes.inode).as_ref() == Some(attributes) {
+            // They are dropped when the lease goes, which also makes void an answer that is on its way.
+            cached_names::LIFETIME
+        } else {
+            usual
+        }
+    }
+
+    pub async fn attributes(&self, id: InodeId) -> Result<Attributes> {
+        let asked_at = Instant::now();
+        let attributes = self.session.attributes(id).await?;
+        Ok(self.inodes.get(id).map_or(attributes, |inode| inode.learn(attributes, asked_at)))
+    }
+
+    pub async fn set_attributes(&self, id: InodeId, changes: AttributeChanges) -> Result<Attributes> {
+        if id == InodeId::SCRATCH {
+            return Err(FileError::NotPermitted);
+        }
+        let inode = self.inodes.get(id)?;
+        if let Some(attributes) = self.defer_times(&inode, changes) {
+            return Ok(attributes);
+        }
+        if changes.size.is_some() || changes.modified.is_some() {
+            self.committer.commit_all(&inode).await;
+        }
+        let asked_at = Instant::now();
+        let attributes = self.session.change(Change::SetAttributes { inode: id, changes }).await?.attributes;
+        if let Some(size) = changes.size {
+            let mut state = inode.state.lock();
+            state.twins.zero(size..u64::MAX);
+            if size == 0 {
+                state.losses.reported = state.losses.count;
+                state.losses.last.take_if(|_| !inode.is_shared());
+            }
+        }
+        Ok(inode.learn(attributes, asked_at))
+    }
+
+    /// The kernel sets a scratch file's times at each close, which should not wait for the file's data.
+    /// Gives the new attributes if there is nothing else to change.
+    fn defer_times(&self, inode: &Arc<Inode>, changes: AttributeChanges) -> Option<Attributes> {
+        let mut state = inode.state.lock();
+        let old = state.visible_attributes();
+        if inode.is_shared() || old.kind != FileKind::Regular {
+            return None;
+        }
+        let resolve = |time, old: FileTime| match time {
+            Some(SetTime::Now) => SystemTime::now().into(),
+            Some(SetTime::To(time)) => time,
+            None => old,
+        };
+        let modified = changes.modified.or(changes.size.map(|_| SetTime::Now));
+        state.unsaved_times =
+            Some((resolve(changes.accessed, old.accessed), resolve(modified, old.modified)));
+        self.inodes.mark_unsettled(inode);
+        let size = changes.size.filter(|&size| size != old.size || state.losses.last.is_some());
+        let others = AttributeChanges { accessed: None, modified: None, size, ..changes };
+        (others == AttributeChanges::default()).then(|| state.visible_attributes())
+    }
+
+    pub async fn make(&self, parent: InodeId, name: Name, inode: NewInode) -> Result<Attributes> {
+        let sharing = self.inodes.get(parent)?.sharing;
+        self.add_name(Change::Create { parent, name, inode }, sharing).await
+    }
+
+    pub async fn link(&self, inode: InodeId, parent: InodeId, name: Name) -> Result<Attributes> {
+        let sharing = self.inodes.get(parent)?.sharing;
+        self.add_name(Change::Link { inode, parent, name }, sharing).await
+    }
+
+    async fn add_name(&self, change: Change, sharing: Sharing) -> Result<Attributes> {
+        let asked_at = Instant::now();
+        let attributes = self.learn_change(self.session.change(change).await?, asked_at);
+        Ok(self.inodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
+    }
+
+    pub async fn unlink(&self, parent: InodeId, name: Name) -> Result<()> {
+        self.change(Change::Unlink { parent, name }).await
+    }
+
+    pub async fn remove_directory(&self, parent: InodeId, name: Name) -> Result<()> {
+        self.change(Change::RemoveDirectory { parent, name }).await
+    }
+
+    pub async fn rename(&self, from: (InodeId, Name), to: (InodeId, Name), mode: RenameMode) -> Result<()> {
+        let ((parent, name), (new_parent, new_name)) = (from, to);
+        let asked_at = Instant::now();
+        let outcome = self.session.change(Change::Rename { parent, name, new_parent, new_name, mode }).await;
+        self.inodes.note_rename();
+        let moved = self.inodes.get(self.learn_change(outcome?, asked_at).inode);
+        // Many programs that save by `fsync` and `rename` never sync the directory.
+        let was_synced = moved.is_ok_and(|moved| moved.state.lock().was_synced);
+        if was_synced { self.session.flush().await } else { Ok(()) }
+    }
+
+    pub async fn change(&self, change: Change) -> Result<()> {
+        let asked_at = Instant::now();
+        self.learn_change(self.session.change(change).await?, asked_at);
+        Ok(())
+    }
+
+    pub fn learn_change(&self, changed: Changed, asked_at: Instant) -> Attributes {
+        for attributes in changed.directory.into_iter().chain([changed.attributes]) {
+            if let Ok(inode) = self.inodes.get(attributes.inode) {
+                inode.learn(attributes, asked_at);
+            }
+        }
+        changed.attributes
+    }
+
+    /// Reads what is committed of a file, apart from any mount. Gives its owner too.
+    pub async fn read_path(
+        &self,
+        root: InodeId,
+        path: &Path,
+        offset: u64,
+        length: u32,
+    ) -> Result<(u32, Vec<u8>)> {
+        let mut found = None::<Attributes>;
+        for name in path {
+            let parent = found.map_or(root, |directory| directory.inode);
+            found = Some(self.session.lookup(parent, name.as_encoded_bytes()).await?);
+        }
+        let attributes = found.ok_or(FileError::NotFound)?;
+        let inode = Inode::new(attributes, Sharing::Shared, Instant::now());
+        let contents = RangeReader::committed(&self.session, &inode)
+            .read(offset..offset.saturating_add(length.into()))
+            .await?;
+        Ok((attributes.uid, contents.concat()))
+    }
+}

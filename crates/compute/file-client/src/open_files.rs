@@ -1,0 +1,232 @@
+//! Opening, creating and closing files.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use fuser::{OpenAccMode, OpenFlags};
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, FileError, FileKind, InodeId, Layout, Name, NewInode,
+};
+use sk_storage_client::{Hold, Session};
+use tokio::runtime::Handle;
+
+use crate::Result;
+use crate::cached_names::CachedNames;
+use crate::commit::Committer;
+use crate::handles::{Handles, ORPHAN_LIFETIME_MIN, OpenFile};
+use crate::inode::{Inode, Inodes, Layouts};
+use crate::kernel_cache::KernelCache;
+use crate::locks::Locks;
+use crate::namespace::Namespace;
+
+type Opened = (Attributes, Arc<OpenFile>);
+
+pub struct OpenFiles {
+    session: Session,
+    inodes: Arc<Inodes>,
+    kernel_cache: Arc<KernelCache>,
+    cached_names: Arc<CachedNames>,
+    committer: Arc<Committer>,
+    namespace: Arc<Namespace>,
+    locks: Arc<Locks>,
+    handles: Handles<OpenFile>,
+    runtime: Handle,
+}
+
+impl OpenFiles {
+    pub fn new(
+        session: Session,
+        inodes: Arc<Inodes>,
+        kernel_cache: Arc<KernelCache>,
+        cached_names: Arc<CachedNames>,
+        committer: Arc<Committer>,
+        namespace: Arc<Namespace>,
+        locks: Arc<Locks>,
+    ) -> Self {
+        Self {
+            session,
+            inodes,
+            kernel_cache,
+            cached_names,
+            committer,
+            namespace,
+            locks,
+            handles: Handles::default(),
+            runtime: Handle::current(),
+        }
+    }
+
+    pub fn get(&self, handle: u64) -> Arc<OpenFile> {
+        self.handles.get(handle)
+    }
+
+    pub fn all(&self) -> Vec<Arc<OpenFile>> {
+        self.handles.all()
+    }
+
+    /// Asks the storage monitors, or a lease whose term lasts, so that it sees the last close anywhere.
+    pub async fn open(&self, id: InodeId, access: OpenAccMode) -> Result<Arc<OpenFile>> {
+        let inode = self.inodes.get(id)?;
+        let hold = self.session.hold(id);
+        let was_held = inode.state.lock().lookups_hold.strong_count() > 0;
+        let asked_at = Instant::now();
+        let layout = self.session.layout(id, 0, Layouts::EXTENTS_AT_OPEN).await?;
+        {
+            let mut state = inode.state.lock();
+            let held_in_time =
+                was_held || state.open_handles > 0 || asked_at < state.linked_at + ORPHAN_LIFETIME_MIN;
+            if layout.attributes.links == 0 && !held_in_time {
+                // Our hold may have come too late. This has the kernel look the name up again.
+                return Err(FileError::InodeGone);
+            }
+            state.learn_layout(0, layout, asked_at);
+        }
+        let file = self.add_handle(inode, access, hold);
+        self.kernel_cache.revalidate(&file.inode).await;
+        Ok(file)
+    }
+
+    /// Leaves the kernel's pages as they are.
+    pub fn open_for_probe(&self, id: InodeId) -> Result<Arc<OpenFile>> {
+        Ok(self.add_handle(self.inodes.get(id)?, OpenAccMode::O_RDONLY, self.session.hold(id)))
+    }
+
+    fn add_handle(&self, inode: Arc<Inode>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
+        let (_, file) = self.handles.insert(|id| OpenFile::new(id, inode, access, hold));
+        let mut state = file.inode.state.lock();
+        state.open_handles += 1;
+        state.writing_handles += usize::from(access != OpenAccMode::O_RDONLY);
+        if file.is_mappable() {
+            if std::mem::take(&mut state.lacks_twins) {
+                state.cached_version = None;
+            }
+            state.mappable_handles += 1;
+        }
+        drop(state);
+        file
+    }
+
+    /// `open` with `O_CREAT`, for a name that the kernel has just found to be free.
+    pub async fn create(
+        &self,
+        parent: InodeId,
+        name: Name,
+        new: NewInode,
+        flags: OpenFlags,
+    ) -> Result<Opened> {
+        let sharing = self.inodes.get(parent)?.sharing;
+        loop {
+            let asked_at = Instant::now();
+            match self.session.create(parent, name.clone(), new.clone()).await {
+                Ok((changed, hold)) => {
+                    let attributes = self.namespace.learn_change(changed, asked_at);
+                    let inode = self.inodes.remember(attributes, sharing, asked_at);
+                    inode.state.lock().learn_layout(0, Layout::empty(attributes), asked_at);
+                    return Ok((attributes, self.add_handle(inode, flags.acc_mode(), hold)));
+                }
+                Err(FileError::Exists) if flags.0 & libc::O_EXCL == 0 => {}
+                Err(error) => return Err(error),
+            }
+            // Another node was quicker. Leaving it to the kernel would do, but that tries only once more.
+            match self.namespace.lookup(parent, &name).await {
+                Ok(found) => {
+                    let opened = self.open_existing(found, &new, flags).await;
+                    return opened.inspect_err(|_| self.cached_names.forget(found.inode, 1));
+                }
+                Err(FileError::NotFound) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// The kernel takes the file for a new one, so it neither checks permissions nor truncates.
+    async fn open_existing(&self, found: Attributes, caller: &NewInode, flags: OpenFlags) -> Result<Opened> {
+        if found.kind != FileKind::Regular || !surely_permitted(&found, caller, flags) {
+            // This has the kernel start again, with all its checks.
+            return Err(FileError::InodeGone);
+        }
+        if flags.0 & libc::O_TRUNC != 0 {
+            self.namespace
+                .set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() })
+                .await?;
+        }
+        let file = self.open(found.inode, flags.acc_mode()).await?;
+        let attributes = file.inode.state.lock().visible_attributes();
+        Ok((attributes, file))
+    }
+
+    /// One descriptor's `close`.
+    pub async fn close(&self, file: &OpenFile, lock_owner: u64) -> Result<()> {
+        let saved =
+            if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.committer.sync(file).await };
+        self.locks.unlock_where(&file.inode, |held| held.is_record_lock_of(lock_owner)).await?;
+        saved
+    }
+
+    /// The end of a handle, after its last descriptor and mapping. Counts as under way from this call on.
+    pub fn release(self: &Arc<Self>, id: u64) {
+        let Some(file) = self.handles.remove(id) else { return };
+        let state = file.inode.state.lock();
+        // What a mapping wrote arrives after `close`.
+        let must_commit = file.is_mappable() && !state.pending.is_empty();
+        let must_unlock = state.lock_owners.iter().any(|held| held.handle == id);
+        drop(state);
+        if !must_commit && !must_unlock {
+            return Self::end_handle(&file);
+        }
+        file.inode.releases.send_modify(|count| *count += 1);
+        self.inodes.mark_unsettled(&file.inode);
+        let files = self.clone();
+        self.runtime.spawn(async move {
+            files.committer.commit_all(&file.inode).await;
+            if let Err(error) = files.locks.unlock_where(&file.inode, |held| held.handle == id).await {
+                tracing::debug!(%error, "the locks went with the file or the session");
+            }
+            Self::end_handle(&file);
+            file.inode.releases.send_modify(|count| *count -= 1);
+        });
+    }
+
+    fn end_handle(file: &OpenFile) {
+        let mut state = file.inode.state.lock();
+        state.open_handles -= 1;
+        state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
+        state.mappable_handles -= usize::from(file.is_mappable());
+        if state.mappable_handles == 0 && !state.twins.are_worth_keeping() {
+            state.drop_twins();
+        }
+        if state.open_handles == 0 {
+            state.layouts.clear();
+        }
+    }
+
+    pub async fn publish(&self) -> Result<()> {
+        for inode in self.inodes.unsettled() {
+            // `close` has waited for ordinary writes, but a mapping's release may not have reached us yet.
+            if inode.state.lock().pending.has_patches() {
+                self.committer.commit_all(&inode).await;
+            }
+            inode.await_releases().await;
+        }
+        // A loss is for the jobs that it hits.
+        _ = self.session.flush().await;
+        self.session.downgrade_delegations();
+        self.session.confirm_alive().await
+    }
+}
+
+/// We do not know the caller's other groups, so outside its own, the group and all others must both be allowed.
+fn surely_permitted(file: &Attributes, caller: &NewInode, flags: OpenFlags) -> bool {
+    let wanted = match flags.acc_mode() {
+        OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => 0o4,
+        OpenAccMode::O_WRONLY => 0o2,
+        _ => 0o6,
+    };
+    let wanted = match caller {
+        _ if caller.uid == file.uid => wanted << 6,
+        _ if caller.gid == file.gid => wanted << 3,
+        _ => wanted << 3 | wanted,
+    };
+    let is_set_id = file.mode & 0o6000 != 0;
+    file.mode & wanted == wanted && !is_set_id
+}

@@ -1,0 +1,254 @@
+//! Taking writes into buffers.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::storage::{Change, FILE_BYTES_MAX, FileError};
+
+use crate::Result;
+use crate::batch::{Batch, BatchKind, Segment};
+use crate::buffers::{Buffer, Buffers, LARGE_BYTES};
+use crate::commit::Committer;
+use crate::handles::OpenFile;
+use crate::inode::{Inode, Inodes, PageRequest, State};
+use crate::kernel_cache::KernelCache;
+use crate::namespace::Namespace;
+use crate::prober::Readers;
+
+const PRESSURE_CHECK_PERIOD: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// Straight from the program's memory.
+    Direct,
+    /// A `write` that the kernel has also put in its cache.
+    WriteThrough,
+    /// Dirty pages of the kernel's cache.
+    WriteBack,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Write {
+    pub offset: u64,
+    pub source: Source,
+    pub append: bool,
+    /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
+    pub sequence: u64,
+}
+
+impl Write {
+    /// Eviction writes dirty pages back one by one, and must not wait for itself.
+    fn waits_for_cache_room(&self, length: usize) -> bool {
+        self.source == Source::WriteThrough || (self.source == Source::WriteBack && length > PAGE_BYTES)
+    }
+}
+
+/// `data` is for `offset`.
+fn with_hole(offset: u64, data: &[u8], hole: &Range<u64>) -> Vec<u8> {
+    let place = |at: u64| at.saturating_sub(offset).min(data.len() as u64) as usize;
+    let mut data = data.to_vec();
+    data[place(hole.start)..place(hole.end)].fill(0);
+    data
+}
+
+/// A buffer for this many bytes is needed first.
+struct NeedsBuffer(usize);
+
+/// The numbers of a write's pages that the kernel may have without its bytes. They must be dropped before it returns.
+#[must_use]
+#[derive(Default)]
+pub struct StalePages {
+    whole: Vec<u64>,
+    /// The last, if the write covers only part of it.
+    partial: Option<u64>,
+    readers: Readers,
+}
+
+impl StalePages {
+    pub fn is_empty(&self) -> bool {
+        self.whole.is_empty() && self.partial.is_none()
+    }
+}
+
+pub struct Writer {
+    inodes: Arc<Inodes>,
+    kernel_cache: Arc<KernelCache>,
+    committer: Arc<Committer>,
+    namespace: Arc<Namespace>,
+    buffers: Arc<Buffers>,
+}
+
+impl Writer {
+    pub fn new(
+        inodes: Arc<Inodes>,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        namespace: Arc<Namespace>,
+        buffer_bytes: u64,
+    ) -> Self {
+        Self { inodes, kernel_cache, committer, namespace, buffers: Buffers::new(buffer_bytes) }
+    }
+
+    /// Call it now and then.
+    pub fn trim(&self) {
+        self.buffers.trim();
+    }
+
+    /// Takes the write if that needs no waiting.
+    pub fn try_write(&self, file: &OpenFile, write: Write, data: &[u8]) -> Result<Option<StalePages>> {
+        if write.waits_for_cache_room(data.len()) && self.kernel_cache.pages().is_full() {
+            return Ok(None);
+        }
+        Ok(self.buffer_write(file, write, data, None)?.ok())
+    }
+
+    pub async fn write(&self, file: &OpenFile, write: Write, data: &[u8]) -> Result<()> {
+        let bytes = write.offset..write.offset + data.len() as u64;
+        let _request = (write.source == Source::WriteBack).then(|| PageRequest::begin(&file.inode, bytes));
+        if write.waits_for_cache_room(data.len()) {
+            self.kernel_cache.wait_for_room().await;
+        }
+        let mut spare = None;
+        let stale = loop {
+            match self.buffer_write(file, write, data, spare)? {
+                Ok(stale) => break stale,
+                Err(NeedsBuffer(bytes)) => spare = Some(self.wait_for_buffer(bytes).await),
+            }
+        };
+        self.drop_stale_pages(&file.inode, stale).await;
+        Ok(())
+    }
+
+    pub async fn drop_stale_pages(
+        &self,
+        inode: &Arc<Inode>,
+        StalePages { whole, partial, readers }: StalePages,
+    ) {
+        let bytes = |first: u64, last: u64| first * PAGE_BYTES as u64..(last + 1) * PAGE_BYTES as u64;
+        for run in whole.chunk_by(|page, next| page + 1 == *next) {
+            self.kernel_cache.drop_pages(inode, bytes(run[0], run[run.len() - 1])).await;
+        }
+        if let Some(page) = partial {
+            self.kernel_cache.drop_unless_locked_for_write(inode, bytes(page, page), readers).await;
+        }
+    }
+
+    fn buffer_write(
+        &self,
+        file: &OpenFile,
+        write: Write,
+        data: &[u8],
+        spare: Option<Buffer>,
+    ) -> Result<Result<StalePages, NeedsBuffer>> {
+        let inode = &file.inode;
+        let mut state = inode.state.lock();
+        let erased = state.punching.as_ref().map(|hole| with_hole(write.offset, data, hole));
+        let data = erased.as_deref().unwrap_or(data);
+        let through_cache = write.source != Source::Direct;
+        let with_twins = state.keeps_twins(through_cache);
+        if through_cache {
+            self.kernel_cache.record(&state, write.offset..write.offset + data.len() as u64, with_twins);
+        }
+        state.losses.report_since(file.losses_at_open)?;
+        if write.source == Source::WriteBack {
+            state.exposure.note_write_back(write.sequence);
+        }
+
+        let (kind, offset) = match write.source {
+            Source::WriteBack if inode.is_shared() => (BatchKind::Patch, write.offset),
+            Source::Direct | Source::WriteThrough if write.append => (BatchKind::Append, state.size()),
+            _ => (BatchKind::Overwrite, write.offset),
+        };
+        if offset + data.len() as u64 > FILE_BYTES_MAX {
+            return Err(FileError::TooLarge);
+        }
+        let before = (kind == BatchKind::Patch).then(|| state.twins.before(offset, data));
+        if data.is_empty() || before.as_deref() == Some(data) {
+            return Ok(Ok(StalePages::default()));
+        }
+        let segment = Segment { offset, after: data, before: before.as_deref() };
+        if let Err(needs) = self.push(inode, &mut state, kind, segment, spare) {
+            return Ok(Err(needs));
+        }
+        let range = write.offset..write.offset + data.len() as u64;
+        let (mut whole, readers) = match write.source {
+            Source::WriteThrough => {
+                (state.exposure.take_stale(&range, write.sequence), state.exposure.take_readers())
+            }
+            Source::Direct | Source::WriteBack => Default::default(),
+        };
+        // A store to a page that lacks these bytes must not undo the write, so that page's twin must lack them too.
+        if with_twins && through_cache {
+            state.twins.update(write.offset, data, &whole);
+        }
+        let page_bytes = PAGE_BYTES as u64;
+        let is_partial = !range.end.is_multiple_of(page_bytes) || data.len() < PAGE_BYTES;
+        let partial = whole.pop_if(|page| is_partial && *page == (range.end - 1) / page_bytes);
+        state.note_write();
+        Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers) }))
+    }
+
+    fn push(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut State,
+        kind: BatchKind,
+        segment: Segment<&[u8]>,
+        spare: Option<Buffer>,
+    ) -> Result<(), NeedsBuffer> {
+        if state.pending.open.as_ref().is_some_and(|(batch, _)| !batch.admits(kind, segment.buffer_bytes())) {
+            self.committer.seal(inode, state);
+        }
+        let needed = state.pending.open.as_ref().map_or(0, |(batch, _)| batch.len()) + segment.buffer_bytes();
+        if needed > state.pending.open_capacity() {
+            let spare = spare.filter(|buffer| buffer.capacity() >= needed);
+            let buffer = spare.or_else(|| self.buffers.try_take(needed)).ok_or(NeedsBuffer(needed))?;
+            match &mut state.pending.open {
+                Some((batch, _)) => batch.move_to(buffer),
+                open => *open = Some((Batch::new(kind, buffer), Instant::now())),
+            }
+            self.inodes.mark_unsettled(inode);
+        }
+        state.pending.open.as_mut().expect("it has room").0.push(segment);
+        if needed == LARGE_BYTES {
+            self.committer.seal(inode, state);
+        }
+        Ok(())
+    }
+
+    /// Sealed batches free their buffers by themselves. Open ones are sent early only if they crowd those out.
+    async fn wait_for_buffer(&self, bytes: usize) -> Buffer {
+        let mut buffer = std::pin::pin!(self.buffers.take(bytes));
+        loop {
+            let inodes = self.inodes.unsettled();
+            let open_bytes: usize =
+                inodes.iter().map(|inode| inode.state.lock().pending.open_capacity()).sum();
+            if open_bytes > self.buffers.total_bytes() / 2 {
+                inodes.iter().for_each(|inode| self.committer.seal(inode, &mut inode.state.lock()));
+            }
+            if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {
+                return buffer;
+            }
+        }
+    }
+
+    /// The kernel drops the hole's pages only afterwards, so a thread that stores to one could have all of it written again.
+    /// Until we have had them dropped, write-backs are taken to have zeros there.
+    pub async fn punch(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+        file.inode.state.lock().punching = Some(range.clone());
+        let outcome = self.commit_hole(file, range.clone()).await;
+        self.kernel_cache.drop_pages(&file.inode, range).await;
+        file.inode.state.lock().punching = None;
+        outcome
+    }
+
+    async fn commit_hole(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+        self.committer.sync(file).await?;
+        let (offset, length) = (range.start, range.end - range.start);
+        self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
+        file.inode.state.lock().twins.zero(range);
+        Ok(())
+    }
+}

@@ -1,0 +1,20 @@
+//! What any FUSE file system inside a monitor needs: a mount that dies with the process, and a bound on
+//! what the kernel caches of it.
+
+mod attributes;
+mod ledger;
+mod mount;
+mod page_cache;
+mod probe;
+mod read_ahead;
+mod table;
+mod watchdog;
+
+pub use attributes::fresh_attributes;
+pub use ledger::Owner;
+pub use mount::{Mount, MountSettings, detach_dead_mounts};
+pub use page_cache::{PageCache, PageCacheLimits};
+pub use probe::{Probe, ProbeState, time_if_runnable};
+pub use read_ahead::{ReadAheadThread, ReadPattern};
+pub use table::mounts_in;
+pub use watchdog::Connections;

@@ -1,0 +1,113 @@
+//! Mounting and unmounting.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use fuser::{BackgroundSession, Config, Filesystem, MountOption, Notifier, Session, SessionACL};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::mount::UnmountFlags;
+
+use crate::watchdog::Watchdog;
+
+#[derive(Clone, Debug)]
+pub struct MountSettings {
+    /// The source that the mount table shows.
+    pub name: &'static str,
+    pub threads: usize,
+    /// The kernel's read-ahead window. It keeps up to two in flight for each sequential reader.
+    pub read_ahead_bytes: u64,
+    /// The most that may be dirty in the kernel's cache before writers have to wait. Without it, only
+    /// the host's own limit holds, and the file system must bound its cache by itself.
+    pub dirty_bytes: Option<u64>,
+}
+
+/// A mounted file system. Dropping it fails whatever uses the mount, until [`detach_dead_mounts`].
+pub struct Mount {
+    directory: PathBuf,
+    connection: u32,
+    // Fields drop in order: the watchdog ends the connection, so the session has nobody to wait for.
+    _watchdog: Option<Watchdog>,
+    session: BackgroundSession,
+}
+
+impl Mount {
+    /// Mounts for all users, with the kernel checking permissions. A dead mount at `directory` is replaced.
+    pub fn new(filesystem: impl Filesystem, directory: &Path, settings: &MountSettings) -> io::Result<Self> {
+        let mount = Self::unwatched(filesystem, directory, settings)?;
+        let watchdog = Watchdog::start(mount.connection).inspect_err(|error| {
+            tracing::warn!(%error, "no watchdog: if this process is killed, run `umount -f` on its mount");
+        });
+        Ok(Self { _watchdog: watchdog.ok(), ..mount })
+    }
+
+    /// For a process whose connection somebody else will abort when it is killed.
+    pub fn unwatched(
+        filesystem: impl Filesystem,
+        directory: &Path,
+        settings: &MountSettings,
+    ) -> io::Result<Self> {
+        detach_dead_mounts(directory);
+        std::fs::create_dir_all(directory)?;
+        let directory = directory.canonicalize()?;
+
+        let mut config = Config::default();
+        config.acl = SessionACL::All;
+        config.n_threads = Some(settings.threads);
+        config.mount_options = vec![
+            MountOption::FSName(settings.name.into()),
+            MountOption::DefaultPermissions,
+            MountOption::NoSuid,
+            MountOption::NoDev,
+            MountOption::NoAtime,
+        ];
+        let session = Session::new(filesystem, &directory, &config)?.spawn()?;
+
+        let (_, connection) = device_of(&directory)?;
+        tune(connection, "read_ahead_kb", settings.read_ahead_bytes / 1024);
+        match settings.dirty_bytes {
+            Some(bytes) => tune(connection, "max_bytes", bytes),
+            None => {
+                tune(connection, "max_ratio", 100);
+                tune(connection, "strict_limit", 0);
+            }
+        }
+        Ok(Self { directory, connection, _watchdog: None, session })
+    }
+
+    pub fn connection(&self) -> u32 {
+        self.connection
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// False once somebody else has unmounted it.
+    pub fn is_attached(&self) -> bool {
+        device_of(&self.directory).is_ok_and(|device| device == (0, self.connection))
+    }
+
+    pub fn notifier(&self) -> Notifier {
+        self.session.notifier()
+    }
+}
+
+/// With no fields wanted and no sync, this sends the file system no request.
+fn device_of(path: &Path) -> io::Result<(u32, u32)> {
+    let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok((found.stx_dev_major, found.stx_dev_minor))
+}
+
+pub fn detach_dead_mounts(directory: &Path) {
+    while rustix::fs::statfs(directory).err() == Some(rustix::io::Errno::NOTCONN)
+        && rustix::mount::unmount(directory, UnmountFlags::DETACH).is_ok()
+    {}
+}
+
+/// Sets a property of this one mount's backing device. FUSE's own handshake can only lower them.
+fn tune(connection: u32, property: &str, value: u64) {
+    let path = format!("/sys/class/bdi/0:{connection}/{property}");
+    if let Err(error) = std::fs::write(&path, value.to_string()) {
+        tracing::warn!(%error, "cannot set {path}; the kernel's default stays");
+    }
+}

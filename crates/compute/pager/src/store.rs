@@ -1,0 +1,107 @@
+//! The memory nodes, as the cache sees them.
+
+use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use sk_cache::{Cache, Fill, Outgoing, PageStore};
+use sk_memory_client::{JobPages, PageSource, Urgency, WriteBatch};
+use sk_protocol::page::{Mapping, PageNumber, PageVersion, SpaceId};
+
+use crate::signals::Signals;
+
+pub struct Store {
+    pub pages: JobPages,
+    pub cache: Weak<Cache>,
+    pub signals: Arc<Signals>,
+    /// Those that have yet to end.
+    pub writes: Arc<AtomicUsize>,
+}
+
+struct Source(Arc<Outgoing>);
+
+impl PageSource for Source {
+    fn page(&self, index: usize) -> &[u8] {
+        self.0.run(index, 1)
+    }
+
+    fn run(&self, first: usize, limit: usize) -> &[u8] {
+        self.0.run(first, limit)
+    }
+}
+
+impl PageStore for Store {
+    fn write(&self, space: SpaceId, pages: Arc<Outgoing>) {
+        let batch = WriteBatch {
+            spaces: vec![space],
+            pages: pages.versions(),
+            data: Arc::new(Source(pages.clone())),
+        };
+        let (cache, signals, writes) = (self.cache.clone(), self.signals.clone(), self.writes.clone());
+        writes.fetch_add(1, Relaxed);
+        let done = move |outcome| match outcome {
+            Ok(()) => {
+                drop(pages);
+                writes.fetch_sub(1, Relaxed);
+                cache.upgrade().inspect(|cache| cache.settle());
+                signals.note_progress();
+            }
+            Err(lost) => {
+                // The pages stay, so the job reads nothing wrong while it dies.
+                signals.keep_unsent(pages);
+                signals.kill(crate::KillReason::MemoryLost(lost));
+            }
+        };
+        self.pages.write(batch, Box::new(done));
+    }
+
+    fn is_writing(&self) -> bool {
+        self.writes.load(Relaxed) > 0
+    }
+
+    fn discard(&self, space: SpaceId, pages: Range<PageNumber>) {
+        self.pages.discard(space, pages);
+    }
+
+    fn fork(&self, parent: SpaceId, child: SpaceId) {
+        self.pages.fork(parent, child);
+    }
+
+    fn set_layout(&self, space: SpaceId, layout: Vec<Mapping>) {
+        self.pages.set_layout(space, layout);
+    }
+
+    fn drop_space(&self, space: SpaceId) {
+        self.pages.drop_space(space);
+    }
+}
+
+pub struct Fetcher {
+    pub reads: sk_memory_client::Fetcher<Fill>,
+    pub pages: JobPages,
+    pub signals: Arc<Signals>,
+}
+
+impl sk_cache::Fetcher for Fetcher {
+    fn submit(&mut self, wanted: Vec<PageVersion>, fill: Fill, is_prefetch: bool) {
+        self.reads.submit(
+            &self.pages,
+            if is_prefetch { Urgency::Prefetch } else { Urgency::Demand },
+            wanted,
+            fill,
+        );
+    }
+
+    fn poll(&mut self, now: Instant) -> Option<Result<Fill, Fill>> {
+        let fetched = self.reads.poll(now)?;
+        Some(match fetched.outcome {
+            Ok(()) => Ok(fetched.into),
+            Err(lost) => {
+                self.signals.kill(lost.into());
+                Err(fetched.into)
+            }
+        })
+    }
+}

@@ -1,0 +1,68 @@
+//! What the supervisor does to a job's shared files, from outside the job.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use fuser::INodeNo;
+use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags};
+
+use crate::Pinned;
+use crate::numbering::volume_of;
+use crate::seals::{SEALS_ATTRIBUTE, Seals};
+use crate::tree::Inode;
+use crate::volume::Volume;
+
+#[derive(Clone)]
+pub struct SharedFiles(pub(crate) Arc<Volume>);
+
+impl SharedFiles {
+    /// A new file with no name.
+    pub fn create(&self, bytes: u64) -> io::Result<File> {
+        let file = self.0.page_cache.create_in(self.0.root())?;
+        file.set_len(bytes).map(|()| file)
+    }
+
+    /// The seals of the file at `path`, if it is one of these.
+    pub fn seals(&self, path: &Path) -> Option<Seals> {
+        self.with_inode(path, |inode| inode.seals)
+    }
+
+    /// Has the kernel drop the file's pages, and waits for that. Nothing may be [pinned](Self::pin).
+    pub fn drop_pages(&self, path: &Path) {
+        let Some(object) =
+            self.with_inode(path, |inode| inode.attributes.ino).and_then(|ino| self.0.object_of(ino))
+        else {
+            return;
+        };
+        self.0.shared.objects().invalidate_all(object);
+        drop(self.pin());
+    }
+
+    /// No other file system is asked anything.
+    fn with_inode<T>(&self, path: &Path, work: impl FnOnce(&mut Inode) -> T) -> Option<T> {
+        let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        let (device, ino) =
+            (rustix::fs::makedev(found.stx_dev_major, found.stx_dev_minor), INodeNo(found.stx_ino));
+        if device != self.0.page_cache.device || volume_of(ino) != self.0.number {
+            return None;
+        }
+        self.0.with_tree(|tree| Some(work(tree.inode(ino).ok()?)))
+    }
+
+    /// Writes can still get past them until [`enforce_seals`](Self::enforce_seals) has returned.
+    pub fn set_seals(&self, path: &Path, seals: Seals) {
+        self.with_inode(path, |inode| inode.seals = seals);
+    }
+
+    /// `path` must lead to one of these files. This waits for a write in progress, however long its page faults take.
+    pub fn enforce_seals(&self, path: &Path) -> io::Result<()> {
+        Ok(rustix::fs::setxattr(path, SEALS_ATTRIBUTE, &[], XattrFlags::empty())?)
+    }
+
+    /// For a call that writes to pages behind the page tables. Waits for eviction to catch up first.
+    pub fn pin(&self) -> Pinned {
+        self.0.shared.pin()
+    }
+}

@@ -1,0 +1,113 @@
+//! The kernel's side of the mount. Nobody else changes these files, so it may cache all that it hears for ever.
+
+mod requests;
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, Mode, Owner, ReplyAttr,
+    ReplyCreate, ReplyEmpty, ReplyEntry, Request,
+};
+
+use crate::Volumes;
+use crate::numbering::volume_of;
+use crate::tree::{Inode, Tree};
+use crate::volume::{Asked, FOREVER, Volume};
+
+const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE.union(FopenFlags::FOPEN_NOFLUSH);
+
+pub struct Kernel {
+    pub volumes: Volumes,
+}
+
+impl Kernel {
+    fn volume(&self, ino: INodeNo) -> Result<Arc<Volume>, Errno> {
+        self.volumes.read().get(&volume_of(ino)).cloned().ok_or(Errno::ENOENT)
+    }
+
+    /// Works on the names of the volume that `ino` is in.
+    fn with<T>(&self, ino: INodeNo, work: impl FnOnce(&mut Tree) -> Result<T, Errno>) -> Result<T, Errno> {
+        self.volume(ino)?.with_tree(work)
+    }
+
+    /// The attributes of the inode that `find` gives, in the volume that `ino` is in.
+    fn attributes(
+        &self,
+        ino: INodeNo,
+        find: impl FnOnce(&mut Tree) -> Result<INodeNo, Errno>,
+    ) -> Result<FileAttr, Errno> {
+        let volume = self.volume(ino)?;
+        volume.with_tree(|tree| find(tree).and_then(|ino| Ok(volume.attributes(tree.inode(ino)?))))
+    }
+
+    /// The same, for a reply that gives the kernel a reference to the inode.
+    fn entry(
+        &self,
+        ino: INodeNo,
+        find: impl FnOnce(&mut Tree) -> Result<INodeNo, Errno>,
+    ) -> Result<FileAttr, Errno> {
+        self.attributes(ino, |tree| find(tree).and_then(|ino| tree.remember(ino).map(|()| ino)))
+    }
+
+    /// For a file's bytes. A request for a job that has gone is dropped, which answers it with an error.
+    fn submit(&self, request: &Request, ino: INodeNo, submit: impl FnOnce(&Volume, Asked)) {
+        let asked = Asked { thread: request.pid(), sequence: request.request_id().0, ino };
+        _ = self.volume(ino).map(|volume| submit(&volume, asked));
+    }
+
+    /// With no name, it is an `O_TMPFILE`.
+    fn make(
+        &self,
+        folder: INodeNo,
+        name: Option<&OsStr>,
+        owner: Owner,
+        new: NewInode,
+    ) -> Result<FileAttr, Errno> {
+        let mut inode =
+            Inode::new(self.volume(folder)?.new_inode()?, new.kind, new.mode.bits(), owner.uid, owner.gid);
+        inode.attributes.size = new.link_target.len() as u64;
+        inode.link_target = new.link_target.into();
+        self.entry(folder, |tree| tree.create(inode, name.map(|name| (folder, name))))
+    }
+}
+
+struct NewInode<'a> {
+    kind: FileType,
+    mode: Mode,
+    link_target: &'a OsStr,
+}
+
+impl NewInode<'_> {
+    fn new(kind: FileType, mode: Mode) -> Self {
+        Self { kind, mode, link_target: OsStr::new("") }
+    }
+}
+
+fn reply_entry(reply: ReplyEntry, result: Result<FileAttr, Errno>) {
+    match result {
+        Ok(attributes) => reply.entry(&FOREVER, &attributes, Generation(0)),
+        Err(error) => reply.error(error),
+    }
+}
+
+fn reply_created(reply: ReplyCreate, result: Result<FileAttr, Errno>) {
+    match result {
+        Ok(attributes) => reply.created(&FOREVER, &attributes, Generation(0), FileHandle(0), OPENED),
+        Err(error) => reply.error(error),
+    }
+}
+
+fn reply_attributes(reply: ReplyAttr, result: Result<FileAttr, Errno>) {
+    match result {
+        Ok(attributes) => reply.attr(&FOREVER, &attributes),
+        Err(error) => reply.error(error),
+    }
+}
+
+fn reply_empty(reply: ReplyEmpty, result: Result<(), Errno>) {
+    match result {
+        Ok(()) => reply.ok(),
+        Err(error) => reply.error(error),
+    }
+}

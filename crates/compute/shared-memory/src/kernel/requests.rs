@@ -1,0 +1,204 @@
+//! A function for each FUSE request.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use fuser::{
+    Errno, FallocateFlags, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, LockOwner,
+    Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
+    ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr,
+    WriteFlags, XattrFlags,
+};
+use sk_cache::shared::Object;
+use sk_cache::table::PAGE;
+
+use super::{FOREVER, Kernel, NewInode, OPENED, reply_attributes, reply_created, reply_empty, reply_entry};
+use crate::seals::{self, AGAINST_WRITES, CAPABILITY_ATTRIBUTE, SEALS_ATTRIBUTE, Seals};
+use crate::tree::{Inode, NAMES_MAX};
+use crate::volume::Volume;
+
+const WRITE_BYTES_MAX: u32 = 256 << 10;
+/// Bounds the write-backs that wait in our memory for room.
+const WRITE_BACKS_MAX: u16 = 16;
+
+// The signatures are long and say nothing, so each is kept to a line or two.
+#[rustfmt::skip]
+impl Filesystem for Kernel {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // Background reads that wait for room would take the slots of the write-backs that make it.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_READ | InitFlags::FUSE_ASYNC_DIO);
+        // Or the kernel would ask about capabilities before every write.
+        _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+        _ = config.set_max_write(WRITE_BYTES_MAX);
+        _ = config.set_max_background(WRITE_BACKS_MAX);
+        // A congested mount starts no write-back unless somebody waits, and eviction would then clean page by page.
+        _ = config.set_congestion_threshold(WRITE_BACKS_MAX);
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if folder != INodeNo::ROOT {
+            return reply_entry(reply, self.entry(folder, |tree| tree.find(folder, name)));
+        }
+        // Jobs cannot see the root. There every inode goes by its number, even one that was unlinked.
+        let ino = INodeNo(name.to_str().and_then(|name| name.parse().ok()).unwrap_or(0));
+        reply_entry(reply, self.entry(ino, |_| Ok(ino)));
+    }
+
+    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        _ = self.volume(ino).map(|volume| volume.with_tree(|tree| tree.forget(ino, lookups)));
+    }
+
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        if ino == INodeNo::ROOT {
+            return reply.attr(&FOREVER, &Inode::new(ino, FileType::Directory, 0o700, 0, 0).attributes);
+        }
+        reply_attributes(reply, self.attributes(ino, |_| Ok(ino)));
+    }
+
+    fn setattr(&self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, clears_set_id: bool,
+        reply: ReplyAttr) {
+        let changed = self.attributes(ino, |tree| {
+            let inode = tree.inode(ino)?;
+            if seals::forbid_changes(inode.seals, &inode.attributes, &changes) {
+                return Err(Errno::EPERM);
+            }
+            inode.apply(&changes);
+            if clears_set_id {
+                inode.clear_set_id_bits();
+            }
+            Ok(ino)
+        });
+        match changes.size.filter(|_| changed.is_ok()) {
+            Some(size) => self.submit(request, ino, |volume, asked| volume.resize(asked, size, reply)),
+            None => reply_attributes(reply, changed),
+        }
+    }
+
+    /// This and the next two are how seals work. See [`seals`].
+    fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
+        let is_sealed = || self.with(ino, |tree| Ok(tree.inode(ino)?.seals.intersects(AGAINST_WRITES))) == Ok(true);
+        if name == CAPABILITY_ATTRIBUTE && size == 0 && is_sealed() { reply.size(1) } else { reply.error(Errno::ENODATA) }
+    }
+
+    fn removexattr(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        reply_empty(reply, if name == CAPABILITY_ATTRIBUTE { Ok(()) } else { Err(Errno::ENODATA) });
+    }
+
+    fn setxattr(&self, _: &Request, _: INodeNo, name: &OsStr, _: &[u8], _: XattrFlags, _: u32, _: bool, reply: ReplyEmpty) {
+        reply_empty(reply, if name == SEALS_ATTRIBUTE { Ok(()) } else { Err(Errno::EOPNOTSUPP) });
+    }
+
+    fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
+        match self.with(ino, |tree| Ok(tree.inode(ino)?.link_target.clone())) {
+            Ok(target) => reply.data(target.as_bytes()),
+            Err(error) => reply.error(error),
+        }
+    }
+
+    fn mknod(&self, _: &Request, folder: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, _: u32,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        reply_entry(reply, self.make(folder, Some(name), owner, NewInode::new(kind, mode)));
+    }
+
+    fn mkdir(&self, _: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        reply_entry(reply, self.make(folder, Some(name), owner, NewInode::new(FileType::Directory, mode)));
+    }
+
+    fn symlink(&self, _: &Request, folder: INodeNo, name: &OsStr, target: &Path,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        let new = NewInode { kind: FileType::Symlink, mode: Mode::from_bits_truncate(0o777), link_target: target.as_ref() };
+        reply_entry(reply, self.make(folder, Some(name), owner, new));
+    }
+
+    fn create(&self, _: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
+        reply_created(reply, self.make(folder, Some(name), owner, NewInode::new(FileType::RegularFile, mode)));
+    }
+
+    fn tmpfile(&self, _: &Request, folder: INodeNo, mode: Mode, _: Mode, _: OpenFlags, _: bool,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
+        reply_created(reply, self.make(folder, None, owner, NewInode::new(FileType::RegularFile, mode)));
+    }
+
+    fn link(&self, _: &Request, ino: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        reply_entry(reply, self.entry(folder, |tree| tree.link(ino, folder, name).map(|()| ino)));
+    }
+
+    fn unlink(&self, _: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        reply_empty(reply, self.with(folder, |tree| tree.unlink(folder, name)));
+    }
+
+    fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.unlink(request, folder, name, reply);
+    }
+
+    fn rename(&self, _: &Request, folder: INodeNo, name: &OsStr, new_folder: INodeNo, new_name: &OsStr,
+        flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
+        if flags.contains(RenameFlags::RENAME_WHITEOUT) {
+            return reply.error(Errno::EINVAL);
+        }
+        // The kernel's own cache of names is complete enough to have refused a RENAME_NOREPLACE.
+        let exchange = flags.contains(RenameFlags::RENAME_EXCHANGE);
+        reply_empty(reply, self.with(folder, |tree| tree.rename((folder, name), (new_folder, new_name), exchange)));
+    }
+
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.opened(FileHandle(0), OPENED);
+    }
+
+    fn read(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        _: Option<LockOwner>, reply: ReplyData) {
+        self.submit(request, ino, |volume, asked| volume.read(asked, offset, length.into(), reply));
+    }
+
+    fn write(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], flags: WriteFlags,
+        _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
+        if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+            _ = self.with(ino, |tree| tree.inode(ino).map(Inode::clear_set_id_bits));
+        }
+        let write = if flags.contains(WriteFlags::FUSE_WRITE_CACHE) { Volume::write_back } else { Volume::write };
+        self.submit(request, ino, |volume, asked| write(volume, asked, offset, data, reply));
+    }
+
+    fn fallocate(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
+        reply: ReplyEmpty) {
+        if mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
+            return self.submit(request, ino, |volume, asked| volume.punch_hole(asked, offset, length, reply));
+        }
+        // The job's reservation already guarantees the room.
+        reply_empty(reply, self.with(ino, |tree| {
+            let Inode { attributes, seals, .. } = tree.inode(ino)?;
+            match mode {
+                _ if offset + length > attributes.size && seals.contains(Seals::GROW) => return Err(Errno::EPERM),
+                FallocateFlags::FALLOC_FL_KEEP_SIZE => {}
+                _ if !mode.is_empty() => return Err(Errno::EOPNOTSUPP),
+                _ if offset + length > Object::MOST_BYTES => return Err(Errno::EFBIG),
+                _ => attributes.size = attributes.size.max(offset + length),
+            }
+            Ok(())
+        }));
+    }
+
+    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn readdir(&self, _: &Request, folder: INodeNo, _: FileHandle, after: u64, mut reply: ReplyDirectory) {
+        _ = self.with(folder, |tree| {
+            Ok(tree.list(folder, after).any(|(place, name, inode)| reply.add(inode.ino, place, inode.kind, name)))
+        });
+        reply.ok();
+    }
+
+    fn statfs(&self, _: &Request, ino: INodeNo, reply: ReplyStatfs) {
+        let sizes = |volume: Arc<Volume>| (volume.size_bytes / PAGE, volume.shared.objects().used_pages());
+        let ((pages, used), names) = (self.volume(ino).map_or((0, 0), sizes), self.with(ino, |tree| Ok(tree.size() / 2)));
+        let (free, names) = (pages.saturating_sub(used), names.unwrap_or(0));
+        reply.statfs(pages, free, free, NAMES_MAX, NAMES_MAX.saturating_sub(names), PAGE as u32, 255, PAGE as u32);
+    }
+}

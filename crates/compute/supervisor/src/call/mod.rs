@@ -1,0 +1,178 @@
+//! What a trapped call asks for.
+
+mod decode;
+
+use std::ops::Range;
+
+use crate::addresses::pages;
+
+/// The `futex` commands that store to their first word, and those that store to their second.
+pub const CHANGING_FIRST_FUTEX: [i32; 4] =
+    [libc::FUTEX_LOCK_PI, libc::FUTEX_LOCK_PI2, libc::FUTEX_TRYLOCK_PI, libc::FUTEX_UNLOCK_PI];
+pub const CHANGING_SECOND_FUTEX: [i32; 3] =
+    [libc::FUTEX_WAKE_OP, libc::FUTEX_WAIT_REQUEUE_PI, libc::FUTEX_CMP_REQUEUE_PI];
+
+/// The advice for which the kernel copies pages that a fork has shared.
+pub const COPYING_ADVICE: [i32; 2] = [libc::MADV_POPULATE_WRITE, libc::MADV_COLLAPSE];
+
+/// A call that changes an address space. A space runs these one at a time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LayoutCall {
+    Map(Map),
+    Unmap(Range<u64>),
+    Remap(Remap),
+    /// `brk`.
+    Break(u64),
+    Advise(Range<u64>, i32),
+    Lock(Range<u64>),
+    Unlock(Range<u64>),
+    /// An `mprotect` of a large range.
+    MakeWritable(Range<u64>),
+    /// `shmat`.
+    Attach(Attach),
+    /// `shmdt`.
+    Detach(u64),
+    CreateMemfd {
+        name: u64,
+        flags: u32,
+    },
+    SetStackLimit,
+    /// Adds a seccomp filter, which may forbid the calls that create an agent.
+    AddFilter,
+    Fork,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Call {
+    Layout(LayoutCall),
+    LockAll {
+        flags: i32,
+    },
+    /// A `madvise` with [`COPYING_ADVICE`].
+    Copy {
+        bytes: u64,
+    },
+    /// `shmget`.
+    CreateSegment {
+        bytes: u64,
+    },
+    GetSeals(i32),
+    AddSeals {
+        descriptor: i32,
+        seals: u32,
+    },
+    SetTidAddress(u64),
+    Futex {
+        /// The word that the kernel stores to.
+        changed: Option<u64>,
+        /// The kernel then knows a word by its page.
+        may_be_shared: bool,
+    },
+    /// `sysinfo`.
+    SystemInformation(u64),
+    /// Sends `SIGKILL` or `SIGSTOP`, which an agent cannot block.
+    Kill {
+        target: i32,
+        signal: i32,
+    },
+    /// The same, to the process that a descriptor names.
+    KillByDescriptor {
+        pidfd: i32,
+        signal: i32,
+        flags: u32,
+    },
+    /// `exit_group` or `execve`.
+    EndOtherThreads,
+    SetAffinity {
+        target: i32,
+        mask: u64,
+        mask_bytes: usize,
+    },
+    /// A wait whose deadline we must note, in case we have to restart it.
+    TimedWait,
+    /// `process_vm_writev`.
+    WriteRemotely,
+    /// `ftruncate` with its descriptor, or `truncate`.
+    Resize(Option<i32>),
+    Open {
+        flags: i32,
+    },
+    /// `openat2`, whose flags are in memory.
+    OpenHow(u64),
+    /// An `F_SETFL` with `O_DIRECT`.
+    SetDirect {
+        descriptor: i32,
+        flags: i32,
+    },
+    /// One that the kernel will reject or that changes nothing.
+    Other,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Map {
+    pub address: u64,
+    /// In whole pages.
+    pub length: u64,
+    pub protection: i32,
+    pub flags: i32,
+    pub descriptor: i32,
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attach {
+    pub id: i32,
+    pub address: u64,
+    pub flags: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remap {
+    pub from: Range<u64>,
+    pub new_length: u64,
+    /// What `MREMAP_FIXED` replaces.
+    pub onto: Option<Range<u64>>,
+    pub may_move: bool,
+    /// `MREMAP_DONTUNMAP`.
+    pub keeps_source: bool,
+}
+
+impl Remap {
+    /// The part of the source that is not cut off.
+    pub fn kept(&self) -> Range<u64> {
+        self.from.start..self.from.end.min(self.from.start + self.new_length)
+    }
+
+    pub fn must_move(&self) -> bool {
+        self.onto.is_some() || self.keeps_source
+    }
+
+    pub fn growth_bytes(&self) -> u64 {
+        self.new_length.saturating_sub(self.from.end - self.from.start)
+    }
+}
+
+impl Map {
+    pub fn has(&self, flag: i32) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.has(libc::MAP_SHARED)
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.protection & libc::PROT_WRITE != 0
+    }
+
+    /// What `MAP_FIXED` replaces.
+    pub fn replaces(&self) -> Option<Range<u64>> {
+        pages(self.address, self.length)
+            .filter(|_| self.has(libc::MAP_FIXED) && !self.has(libc::MAP_FIXED_NOREPLACE))
+    }
+
+    /// Where the program would like it, if it says.
+    pub fn hinted(&self) -> Option<Range<u64>> {
+        pages(self.address, self.length).filter(|_| self.address != 0)
+    }
+}

@@ -1,0 +1,137 @@
+//! The core file of a paged process. The kernel's own would show zeros for evicted pages, since it waits for no fault.
+//!
+//! It is written from front to back, so one that is cut short lacks pages but has no wrong ones.
+
+mod destination;
+mod elf;
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use sk_sys::ptrace::Tracee;
+
+pub use self::destination::{Pattern, own_id};
+use self::elf::{Notes, Segment};
+use crate::addresses::{PAGE, overlap};
+use crate::procfs::{self, DumpTraits, Mapping};
+use crate::thread_memory::ThreadMemory;
+
+/// A process whose threads are all stopped at their exits.
+pub struct CrashedProcess<'a> {
+    /// The one that got the signal comes first.
+    pub threads: &'a [Tracee],
+    pub signal: i32,
+    pub signal_information: Option<[u64; 16]>,
+    /// Mappings to leave out.
+    pub hidden: &'a [Range<u64>],
+    pub limit_bytes: u64,
+}
+
+pub struct CoreFile {
+    file: File,
+    /// The memory that has yet to be copied.
+    left: VecDeque<Range<u64>>,
+    length: u64,
+    limit_bytes: u64,
+    buffer: Vec<u8>,
+}
+
+impl CoreFile {
+    /// Writes all but the memory.
+    pub fn begin(crashed: &CrashedProcess, mut file: File) -> io::Result<Self> {
+        let pid = crashed.threads[0].0;
+        let mut mappings = procfs::mappings_for_dump(pid)?;
+        mappings.retain(|(mapping, _)| crashed.hidden.iter().all(|it| overlap(it, &mapping.range).is_none()));
+        // We see the names from outside the job's root.
+        let root = fs::read_link(format!("/proc/{pid}/root"))?.display().to_string();
+        for (mapping, _) in &mut mappings {
+            mapping.name =
+                mapping.name.strip_prefix(root.trim_end_matches('/')).unwrap_or(&mapping.name).into();
+        }
+        let notes = Notes::of(crashed, mappings.iter().map(|(mapping, _)| mapping))?;
+        let segments: Vec<_> =
+            mappings.iter().filter_map(|(mapping, traits)| segment_of(mapping, traits)).collect();
+        let mut front = elf::front(&notes, &segments)?;
+        front.truncate(crashed.limit_bytes.try_into().unwrap_or(usize::MAX));
+
+        file.write_all(&front)?;
+        let left = segments.into_iter().map(|segment| segment.range).collect();
+        Ok(Self {
+            file,
+            left,
+            length: front.len() as u64,
+            limit_bytes: crashed.limit_bytes,
+            buffer: Vec::new(),
+        })
+    }
+
+    /// Copies up to `most_bytes` more, and gives those of its parts that held only zeros. `None` at the end.
+    ///
+    /// A page that even the program could not have read is a hole, as in the kernel's core files. Unless `is_lost`
+    /// says that it may have had contents.
+    pub fn copy_piece(
+        &mut self,
+        memory: &ThreadMemory,
+        most_bytes: u64,
+        is_lost: impl Fn() -> bool,
+    ) -> io::Result<Option<Vec<Range<u64>>>> {
+        let room = self.limit_bytes.saturating_sub(self.length) / PAGE * PAGE;
+        let Some(range) = self.left.front_mut().filter(|_| room > 0) else {
+            return self.file.set_len(self.length).map(|()| None);
+        };
+        let start = range.start;
+        range.start = range.end.min(start + most_bytes.min(room));
+        self.buffer.resize((range.start - start) as usize, 0);
+        self.left.pop_front_if(|range| range.is_empty());
+
+        if memory.read(start, &mut self.buffer).is_err() {
+            for (address, page) in (start..).step_by(PAGE as usize).zip(self.buffer.chunks_mut(PAGE as usize))
+            {
+                match memory.read(address, page) {
+                    Err(error) if error.raw_os_error() == Some(libc::EFAULT) && !is_lost() => page.fill(0),
+                    read => read?,
+                }
+            }
+        }
+        let is_zero: Vec<_> =
+            self.buffer.chunks(PAGE as usize).map(|page| page == [0; PAGE as usize]).collect();
+        let (mut done, mut zeros) = (0, Vec::new());
+        for run in is_zero.chunk_by(|a, b| a == b) {
+            let end = done + run.len() as u64 * PAGE;
+            match run[0] {
+                true => zeros.push(start + done..start + end),
+                false => {
+                    self.file.write_all_at(&self.buffer[done as usize..end as usize], self.length + done)?
+                }
+            }
+            done = end;
+        }
+        self.length += done;
+        Ok(Some(zeros))
+    }
+}
+
+/// Chooses as Linux does by default (core(5)). What we cannot read gets no segment, as a debugger would show zeros for
+/// an empty one.
+fn segment_of(mapping: &Mapping, traits: &DumpTraits) -> Option<Segment> {
+    if traits.is_excluded || mapping.protection & libc::PROT_READ == 0 {
+        return None;
+    }
+    let stored_bytes =
+        if mapping.inode == 0 || traits.has_private_pages || mapping.name.ends_with(" (deleted)") {
+            mapping.bytes()
+        } else if mapping.offset == 0 && !mapping.shared {
+            // A program's or library's header, by which a debugger knows its build.
+            PAGE
+        } else {
+            // The debugger finds it in the file.
+            return None;
+        };
+    Some(Segment {
+        range: mapping.range.start..mapping.range.start + stored_bytes,
+        protection: mapping.protection,
+    })
+}

@@ -1,0 +1,225 @@
+//! Which calls stop in the tracer, and which are refused. A stop costs tens of microseconds, so few do.
+
+mod bpf;
+
+use libc::*;
+use linux_raw_sys::general::{__NR_futex_requeue, __NR_futex_wait, __NR_futex_wake, MADV_GUARD_INSTALL};
+use sk_sys::agent::Area;
+use sk_sys::seccomp::{Instruction, NotificationFd};
+
+use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
+use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, argument, argument_high};
+use crate::call::{CHANGING_FIRST_FUTEX, CHANGING_SECOND_FUTEX, COPYING_ADVICE};
+use crate::paged::LARGE_FILE_MAPPING;
+use crate::restart::SHORTEST_TIMED_EPOLL_MS;
+
+const USERFAULTFD_IOC_NEW: i32 = 0xAA00;
+
+/// The advice that changes what memory holds, here or in a forked child.
+const TRACKED_ADVICE: [i32; 7] = [
+    MADV_DONTNEED,
+    MADV_DONTNEED_LOCKED,
+    MADV_FREE,
+    MADV_DONTFORK,
+    MADV_DOFORK,
+    MADV_WIPEONFORK,
+    MADV_KEEPONFORK,
+];
+
+pub fn program() -> Vec<Instruction> {
+    let mut rules = layout_rules();
+    for (_, clauses) in &mut rules {
+        clauses.splice(0..0, Area::CANDIDATES.map(|area| (made_by_agent(area), Allow)));
+    }
+    // Rules are tried in order, and this call is the most frequent.
+    rules.insert(0, (SYS_futex, futex_clauses()));
+    rules.push((NotificationFd::CALL, Area::CANDIDATES.map(|area| (made_by_agent(area), Notify)).into()));
+    rules.extend(process_rules());
+    rules.extend(shared_futex_rules());
+    rules.extend(timed_wait_rules());
+    rules.extend(pinning_rules());
+    rules.extend(refusals());
+    bpf::compile(&rules)
+}
+
+type Rules = Vec<(i64, Vec<Clause>)>;
+
+/// The calls that the agent makes too.
+fn layout_rules() -> Rules {
+    let (protection, flags) = (argument(2), argument(3));
+    let mmap = vec![
+        (vec![flags.has_any(MAP_DROPPABLE)], Refuse(EINVAL)),
+        (vec![flags.has_any(MAP_HUGETLB)], Refuse(ENOMEM)),
+        (vec![flags.has_any(MAP_ANONYMOUS | MAP_FIXED | MAP_SHARED)], Trap),
+        (vec![protection.has_any(PROT_WRITE)], Trap),
+        // Reservations of /dev/zero.
+        (vec![protection.is(PROT_NONE)], Trap),
+    ];
+    // Allocators and compilers make small ones all the time. The periodic scan finds what those add up to.
+    let large = [argument(1).is_at_least(LARGE_FILE_MAPPING as u32), !argument_high(1).is(0)];
+    let mprotect: Vec<_> = large.map(|large| (vec![protection.has_any(PROT_WRITE), large], Trap)).into();
+    let trapped_advice = TRACKED_ADVICE.into_iter().chain(COPYING_ADVICE);
+    let mut madvise = any_of(trapped_advice.map(|advice| argument(2).is(advice)), Trap);
+    madvise.push((vec![argument(2).is(MADV_GUARD_INSTALL as i32)], Refuse(EINVAL)));
+    // Merging a page loses its write protection, so a store could slip in while it is evicted.
+    madvise.push((vec![argument(2).is(MADV_MERGEABLE)], Refuse(EINVAL)));
+    // What kernels before 6.13 accepted.
+    let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
+    let clone =
+        vec![(vec![argument(0).has_any(CLONE_UNTRACED)], Trap), (vec![!argument(0).has_any(CLONE_VM)], Trap)];
+    vec![
+        (SYS_mmap, mmap),
+        (SYS_munmap, always(Trap)),
+        (SYS_mremap, always(Trap)),
+        (SYS_mprotect, mprotect.clone()),
+        (SYS_pkey_mprotect, mprotect),
+        (SYS_madvise, madvise),
+        (SYS_process_madvise, vec![(hints.map(|hint| !argument(3).is(hint)).into(), Refuse(EINVAL))]),
+        (SYS_brk, always(Trap)),
+        (SYS_mlock2, always(Trap)),
+        (SYS_clone, clone),
+        (SYS_ioctl, vec![(vec![argument(1).is(USERFAULTFD_IOC_NEW)], Refuse(EPERM))]),
+    ]
+}
+
+fn process_rules() -> Rules {
+    let unblockable = |index| any_of([SIGKILL, SIGSTOP].map(|signal| argument(index).is(signal)), Trap);
+    let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
+    prlimit.extend(trap_if_not_null(2));
+    let mut fcntl = any_of([F_ADD_SEALS, F_GET_SEALS].map(|command| argument(1).is(command)), Trap);
+    fcntl.push((vec![argument(1).is(F_SETFL), argument(2).has_any(O_DIRECT)], Trap));
+    vec![
+        (SYS_fcntl, fcntl),
+        (SYS_fork, always(Trap)),
+        (SYS_set_tid_address, always(Trap)),
+        (SYS_sysinfo, always(Trap)),
+        (SYS_mlock, always(Trap)),
+        (SYS_munlock, always(Trap)),
+        (SYS_mlockall, always(Trap)),
+        (SYS_munlockall, always(Trap)),
+        (SYS_memfd_create, always(Trap)),
+        (
+            SYS_shmget,
+            vec![
+                (vec![argument(2).has_any(SHM_HUGETLB)], Refuse(ENOMEM)),
+                (vec![argument(2).has_any(IPC_CREAT)], Trap),
+                (vec![argument(0).is(IPC_PRIVATE)], Trap),
+            ],
+        ),
+        (SYS_shmat, always(Trap)),
+        (SYS_shmdt, always(Trap)),
+        (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
+        (SYS_prlimit64, prlimit),
+        (SYS_seccomp, vec![(vec![argument(0).is(SECCOMP_SET_MODE_FILTER as i32)], Trap)]),
+        (
+            SYS_prctl,
+            vec![
+                (vec![argument(0).is(PR_SET_SECCOMP)], Trap),
+                (vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)),
+            ],
+        ),
+        (SYS_sched_setaffinity, always(Trap)),
+        (SYS_pidfd_send_signal, unblockable(1)),
+        (SYS_kill, unblockable(1)),
+        (SYS_tkill, unblockable(1)),
+        (SYS_tgkill, unblockable(2)),
+        (SYS_rt_sigqueueinfo, unblockable(1)),
+        (SYS_rt_tgsigqueueinfo, unblockable(2)),
+        (SYS_execve, always(Trap)),
+        (SYS_execveat, always(Trap)),
+        (SYS_exit_group, always(Trap)),
+    ]
+}
+
+/// The commands that store, and those that look up a page. Ordinary mutexes and condition variables use none of them.
+fn futex_clauses() -> Vec<Clause> {
+    let has_bit =
+        |command, bit| if command & bit != 0 { argument(1).has_any(bit) } else { !argument(1).has_any(bit) };
+    let commands = CHANGING_FIRST_FUTEX.into_iter().chain(CHANGING_SECOND_FUTEX);
+    let storing = commands.map(|command| ([8, 4, 2, 1].map(|bit| has_bit(command, bit)).into(), Trap));
+    trap_unless_private(1).into_iter().chain(storing).collect()
+}
+
+/// The other calls that may look up the page of a futex.
+fn shared_futex_rules() -> Rules {
+    vec![
+        (__NR_futex_wake.into(), trap_unless_private(3)),
+        (__NR_futex_wait.into(), trap_unless_private(3)),
+        // Their flags are in memory.
+        (__NR_futex_requeue.into(), always(Trap)),
+        (SYS_futex_waitv, always(Trap)),
+        // It goes on with a timed wait after a stop.
+        (SYS_restart_syscall, always(Trap)),
+    ]
+}
+
+fn trap_unless_private(flags: u32) -> Vec<Clause> {
+    vec![(vec![!argument(flags).has_any(FUTEX_PRIVATE_FLAG)], Trap)]
+}
+
+/// Waits that the kernel cannot restart with the time that is left. The tracer notes when they begin.
+fn timed_wait_rules() -> Rules {
+    let timeout = argument(3);
+    let epoll = vec![(vec![timeout.is_at_least(SHORTEST_TIMED_EPOLL_MS), !timeout.has_any(i32::MIN)], Trap)];
+    vec![
+        (SYS_epoll_wait, epoll.clone()),
+        (SYS_epoll_pwait, epoll),
+        (SYS_epoll_pwait2, trap_if_not_null(3)),
+        (SYS_rt_sigtimedwait, trap_if_not_null(2)),
+        (SYS_semtimedop, trap_if_not_null(3)),
+        (SYS_io_getevents, trap_if_not_null(4)),
+    ]
+}
+
+/// Calls after which the kernel may write to pages behind the page tables or drop such pages, and opens that no file
+/// system sees.
+fn pinning_rules() -> Rules {
+    let open = |flags| {
+        let unless =
+            |flag| (vec![argument(flags).has_any(O_WRONLY | O_RDWR), !argument(flags).has_any(flag)], Trap);
+        // A file that must be new is not `/proc/PID/mem`.
+        vec![(vec![argument(flags).has_any(O_DIRECT | O_PATH)], Trap), unless(O_CREAT), unless(O_EXCL)]
+    };
+    vec![
+        (SYS_creat, always(Trap)),
+        (SYS_open, open(1)),
+        (SYS_openat, open(2)),
+        (SYS_openat2, always(Trap)),
+        (SYS_process_vm_writev, always(Trap)),
+        (SYS_ftruncate, always(Trap)),
+        (SYS_truncate, always(Trap)),
+    ]
+}
+
+/// Calls that would change memory unseen. Each fails as on an older or hardened kernel.
+fn refusals() -> Rules {
+    vec![
+        // Its flags are in memory, where the filter cannot see them. Every C library falls back to `clone`.
+        (SYS_clone3, always(Refuse(ENOSYS))),
+        // A ring can run `madvise` and open files for direct I/O.
+        (SYS_io_uring_setup, always(Refuse(EPERM))),
+        (SYS_io_uring_register, always(Refuse(EPERM))),
+        (SYS_userfaultfd, always(Refuse(EPERM))),
+        // These families can write their results to pinned pages.
+        (SYS_socket, any_of([AF_ALG, AF_RDS].map(|family| argument(0).is(family)), Refuse(EAFNOSUPPORT))),
+        (SYS_mseal, always(Refuse(ENOSYS))),
+        (SYS_memfd_secret, always(Refuse(ENOSYS))),
+    ]
+}
+
+fn made_by_agent(area: Area) -> Vec<Test> {
+    let (high, low) = ((area.entry() >> 32) as i32, area.entry() as u32);
+    vec![CALLER_HIGH.is(high), CALLER_LOW.is_at_least(low), !CALLER_LOW.is_at_least(low + 4096)]
+}
+
+fn always(verdict: Verdict) -> Vec<Clause> {
+    vec![(Vec::new(), verdict)]
+}
+
+fn any_of(tests: impl IntoIterator<Item = Test>, verdict: Verdict) -> Vec<Clause> {
+    tests.into_iter().map(|test| (vec![test], verdict)).collect()
+}
+
+fn trap_if_not_null(index: u32) -> Vec<Clause> {
+    any_of([!argument(index).is(0), !argument_high(index).is(0)], Trap)
+}

@@ -1,0 +1,92 @@
+//! What all of a job's address spaces have in common.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::fs::File;
+use std::io;
+
+use rustix::thread::CpuSet;
+use sk_pager::{JobMemory, KillReason};
+use sk_shared_memory::SharedFiles;
+use sk_sys::seccomp::NotificationFd;
+
+use crate::Machine;
+use crate::segments::Segments;
+
+pub struct Job {
+    pub memory: JobMemory,
+    pub shared_files: SharedFiles,
+    pub segments: RefCell<Segments>,
+    /// All the shared anonymous mappings that have been left to the kernel. We cannot tell when one is gone.
+    pub unpaged_shared_bytes: Cell<u64>,
+    pub machine: Machine,
+    pub userfaultfd_device: File,
+    /// Passes descriptors to agents. Taken from the first process when it has installed the filter.
+    pub notification_fd: OnceCell<NotificationFd>,
+}
+
+impl Job {
+    pub fn new(memory: JobMemory, shared_files: SharedFiles, machine: Machine) -> io::Result<Self> {
+        let userfaultfd_device = File::open("/dev/userfaultfd").map_err(|error| {
+            let text =
+                format!("cannot open /dev/userfaultfd ({error}); run `splitkernel doctor` on this node");
+            io::Error::new(error.kind(), text)
+        })?;
+        let (segments, unpaged_shared_bytes, notification_fd) = Default::default();
+        Ok(Self {
+            memory,
+            shared_files,
+            segments,
+            unpaged_shared_bytes,
+            machine,
+            userfaultfd_device,
+            notification_fd,
+        })
+    }
+
+    pub fn notification_fd(&self) -> io::Result<&NotificationFd> {
+        self.notification_fd.get().ok_or(io::ErrorKind::NotConnected.into())
+    }
+
+    /// The most writable memory that a process may map before it is paged.
+    pub fn light_process_limit(&self) -> u64 {
+        let when_full = (self.memory.cache_bytes() / 16).clamp(2 << 20, 8 << 20);
+        (self.free_cache_bytes() / 4).clamp(when_full, 64 << 20)
+    }
+
+    /// The most that the job's light processes may hold together.
+    pub fn light_total_limit(&self) -> u64 {
+        (self.memory.cache_bytes() / 4).max(self.free_cache_bytes())
+    }
+
+    /// The same, for a fork. Light relatives are each charged for the pages that they share, and only the pager counts those
+    /// once, so their charge must stay small beside the reservation, however large the cache.
+    pub fn light_fork_limit(&self) -> u64 {
+        self.light_total_limit().min(self.machine.memory_bytes / 8)
+    }
+
+    pub fn has_cache_to_spare(&self) -> bool {
+        self.free_cache_bytes() >= self.memory.cache_bytes() / 4
+    }
+
+    fn free_cache_bytes(&self) -> u64 {
+        self.memory.cache_bytes().saturating_sub(self.memory.cached_bytes())
+    }
+
+    /// The largest writable mapping that is not refused out of hand.
+    ///
+    /// Linux refuses one larger than RAM and swap together. We are laxer, so that a job that asks for
+    /// more than `--mem` is told so when it uses it, instead of failing in its own way.
+    pub fn largest_commitment(&self) -> u64 {
+        self.machine.memory_bytes.max(1 << 40)
+    }
+
+    pub fn cpu_set(&self) -> CpuSet {
+        let mut set = CpuSet::new();
+        self.machine.cpus.iter().for_each(|&cpu| set.set(cpu));
+        set
+    }
+
+    pub fn kill(&self, why: String) {
+        self.memory.kill(KillReason::Supervision(why));
+    }
+}

@@ -1,0 +1,103 @@
+//! Watches the calls that change a job's address spaces, and keeps the pager in step with them.
+//!
+//! A job starts like this:
+//!
+//! 1. Its first process, single-threaded and still root, waits.
+//! 2. The job's shim calls [`Supervisor::start`], and the process is let go on.
+//! 3. The process calls [`enter`], drops its privileges, and executes the program.
+//!
+//! From then on the `filter` makes the kernel stop some calls, and the `tracer` handles each stop. A small process is
+//! *light*, and is left almost alone. A large one is *adopted*: it gets a userfaultfd, and an *agent*, which is a hidden
+//! task that makes calls in its address space for us. What we then know and do about that space is in `paged`.
+//!
+//! `docs/internals/supervisor.md` explains the design.
+
+mod addresses;
+mod call;
+mod core_file;
+mod filter;
+mod futex_words;
+mod inject;
+mod job;
+mod opens;
+mod paged;
+mod procfs;
+mod registers;
+mod remote_write;
+mod restart;
+mod segments;
+mod shared_futex;
+mod stops;
+mod thread_memory;
+mod tracer;
+
+use std::io;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
+use std::time::Duration;
+
+use sk_pager::JobMemory;
+use sk_shared_memory::SharedFiles;
+
+use crate::job::Job;
+use crate::tracer::Tracer;
+
+/// The virtual node, as its programs see it.
+#[derive(Clone, Debug)]
+pub struct Machine {
+    pub memory_bytes: u64,
+    /// The real numbers of its CPUs.
+    pub cpus: Vec<usize>,
+}
+
+/// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
+pub fn enter() -> io::Result<()> {
+    let _notifications = sk_sys::seccomp::install(&filter::program())?;
+    // At this first trapped call the tracer takes its copy of the notification descriptor, by which it passes files to agents.
+    rustix::system::sysinfo();
+    Ok(())
+}
+
+/// The thread that traces one job. If it ends for any reason, the kernel kills the job's processes.
+pub struct Supervisor {
+    paging_requests: SyncSender<SyncSender<()>>,
+}
+
+impl Supervisor {
+    /// Returns once `host_pid` is traced.
+    pub fn start(
+        host_pid: i32,
+        memory: JobMemory,
+        shared_files: SharedFiles,
+        machine: Machine,
+    ) -> io::Result<Self> {
+        let job = Job::new(memory, shared_files, machine)?;
+        paged::allow_growing_stacks()?;
+        let (paging_requests, requests) = mpsc::sync_channel(4);
+        let (report, seized) = mpsc::sync_channel(1);
+        let cpus = job.cpu_set();
+        let trace = move || match Tracer::seize(host_pid, job, requests) {
+            Ok(tracer) => {
+                let _ = report.send(Ok(()));
+                // A stopped thread leaves its CPU free. On any other we would wait behind another job.
+                let _ = rustix::thread::sched_setaffinity(None, &cpus);
+                // Every supervised call waits for us, so we must not get one share among the job's busy threads.
+                let _ =
+                    rustix::process::setpriority_process(Some(rustix::thread::gettid()), sk_pager::NICENESS);
+                tracer.run();
+            }
+            Err(error) => drop(report.send(Err(error))),
+        };
+        thread::Builder::new().name("supervisor".into()).spawn(trace)?;
+        seized.recv().map_err(io::Error::other)??;
+        Ok(Self { paging_requests })
+    }
+
+    /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.
+    ///
+    /// Returns whether that was done within `timeout`. It works on stopped processes.
+    pub fn page_every_process(&self, timeout: Duration) -> bool {
+        let (report, done) = mpsc::sync_channel(1);
+        self.paging_requests.try_send(report).is_ok() && done.recv_timeout(timeout).is_ok()
+    }
+}

@@ -1,0 +1,72 @@
+//! Opens after which the kernel could write to a page behind our back, and opens that a fenced node would not refuse.
+//!
+//! They are judged by the file that they gave, since a name can reach it in any number of ways.
+
+use std::io;
+
+use sk_sys::ptrace::{Registers, Tracee};
+
+use crate::procfs;
+use crate::registers::{answered, call_site, failure, replaced};
+
+/// A result that is to be stored here is thrown away, since no program has this address.
+const NOWHERE: u64 = u64::MAX;
+
+/// One more call that a thread makes for us before its open returns, and what to give back to it afterwards.
+pub struct InjectedCall {
+    registers: Registers,
+    blocked_signals: u64,
+    has_begun: bool,
+}
+
+/// Looks at what an open has given. Returns the call that the thread is to make next, if there is one.
+pub fn end(
+    tracee: Tracee,
+    entry: &Registers,
+    result: u64,
+    flags: i32,
+) -> io::Result<Option<Box<InjectedCall>>> {
+    if flags & libc::O_DIRECT != 0 {
+        // It was taken away.
+        tracee.set_registers(&Registers { rax: result, ..*entry })?;
+    }
+    let descriptor = result as i32;
+    if descriptor < 0 {
+        return Ok(None);
+    }
+    // Such a write holds its page for an instant with no call that we see, and an eviction then would lose it.
+    if procfs::writes_to_memory(tracee.0, descriptor) {
+        return InjectedCall::begin(tracee, libc::SYS_close, &[result], failure(libc::EACCES)).map(Some);
+    }
+    // The kernel answers an `O_PATH` open from its cache of names. A `statfs` does ask the storage nodes, and on a
+    // fenced node never returns. But a program's own filter might kill it for a call that it did not make.
+    if flags & libc::O_PATH != 0
+        && procfs::is_path_only(tracee.0, descriptor)
+        && !procfs::has_own_filter(tracee.0)?
+    {
+        return InjectedCall::begin(tracee, libc::SYS_fstatfs, &[result, NOWHERE], descriptor.into())
+            .map(Some);
+    }
+    Ok(None)
+}
+
+impl InjectedCall {
+    /// Sends the thread back to make this call, after which its open gives `result`. It may fault or wait for storage
+    /// nodes on the way, so we must not wait for it.
+    fn begin(tracee: Tracee, number: i64, arguments: &[u64], result: i64) -> io::Result<Box<Self>> {
+        let (exit, blocked_signals) = (tracee.registers()?, tracee.blocked_signals()?);
+        let call = answered(&replaced(&exit, number, arguments), number);
+        tracee.set_blocked_signals(u64::MAX)?;
+        tracee.set_registers(&Registers { rip: call_site(&exit), ..call })?;
+        Ok(Box::new(Self { registers: answered(&exit, result), blocked_signals, has_begun: false }))
+    }
+
+    /// The thread stops on its way into that call, and on its way out, when this gives nothing back.
+    pub fn follow(mut self: Box<Self>, tracee: Tracee) -> io::Result<Option<Box<Self>>> {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            return Ok(Some(self));
+        }
+        tracee.set_registers(&self.registers)?;
+        tracee.set_blocked_signals(self.blocked_signals).map(|()| None)
+    }
+}

@@ -1,0 +1,94 @@
+//! Tells the pager what a layout call did, at its exit.
+
+use std::io;
+use std::ops::Range;
+
+use libc::*;
+use sk_pager::Change;
+use sk_shared_memory::Seals;
+use sk_sys::agent::checked;
+use sk_sys::ptrace::Tracee;
+
+use super::{Effect, Held, Kind};
+use crate::job::Job;
+use crate::paged::Paged;
+use crate::procfs;
+use crate::registers::failure;
+
+impl Paged {
+    /// Records what a call did, given its raw result, and returns the result that the program is to see.
+    pub fn finish(&mut self, job: &Job, tracee: Tracee, effect: Effect, mut result: i64) -> io::Result<i64> {
+        let Effect { kind, mut held } = effect;
+        let locks_may_differ = !self.locks.is_empty() && held.is_some();
+        let mut affected = held.as_ref().map_or(Vec::new(), |held| held.ranges.clone());
+        if let (Kind::Remap(remap), Ok(to)) = (&kind, checked(result)) {
+            self.remap_attachment(remap, to);
+            affected.push(to..to + remap.new_length);
+        }
+        match (kind, checked(result).ok()) {
+            (Kind::Map { length, paged }, Some(start)) => {
+                let range = start..start + length;
+                if !self.finish_map(&mut self.guard(held.take(), &range), range, paged)? {
+                    result = failure(ENOMEM);
+                }
+            }
+            (Kind::Unmap(range), Some(_)) => self.remove(&mut self.guard(held.take(), &range), range),
+            // The kernel can move several unpaged mappings at once. What lay under the holes between them stays,
+            // so for those we look at what is left, below.
+            (Kind::Remap(remap) | Kind::MoveIntoPlace(remap), Some(to))
+                if self.layout.touches(&remap.from) =>
+            {
+                self.finish_remap(self.guard(held.take(), &remap.from), &remap, to)?
+            }
+            (Kind::MoveIntoPlace(remap), _) => {
+                self.unmap(&remap.from)?;
+                self.forget_what_is_gone(held.take())?;
+            }
+            (Kind::Advise(range, advice), Some(_)) => {
+                self.record_advice(&mut self.guard(held.take(), &range), &range, advice)
+            }
+            (Kind::Advise(range, advice), None) => {
+                result = self.advise_each_mapping(&mut self.guard(held.take(), &range), &range, advice)?
+            }
+            (Kind::Lock(range, pin), value) => self.finish_lock(&range, pin.is_some(), value.is_some())?,
+            (Kind::Attach { attach, aside }, start) => {
+                match start {
+                    Some(start) => result = self.finish_attach(job, &attach, start)?,
+                    None => self.unmap_all(aside.as_slice())?,
+                }
+                self.forget_what_is_gone(held.take())?;
+            }
+            (Kind::CreateMemfd(seals), Some(descriptor)) if seals != Seals::SEAL => {
+                job.shared_files.set_seals(&procfs::descriptor_path(tracee.0, descriptor as i32), seals);
+            }
+            (Kind::SetStackLimit, Some(_)) => self.follow_stack_limit(job, tracee)?,
+            (Kind::Fork(fork), _) => drop(fork),
+            // A call that fails may still have unmapped what it was to replace.
+            _ => self.forget_what_is_gone(held.take())?,
+        }
+        self.check_attachments(job, &affected)?;
+        if locks_may_differ {
+            self.pin_locked_ranges();
+        }
+        Ok(result)
+    }
+
+    pub(super) fn forget_what_is_gone(&mut self, held: Option<Held>) -> io::Result<()> {
+        let Some(Held { ranges, mut change }) = held else { return Ok(()) };
+        for range in &ranges {
+            let present: rangemap::RangeSet<u64> = self
+                .mappings_within(range)?
+                .into_iter()
+                .filter(|it| it.is_anonymous())
+                .map(|it| it.range)
+                .collect();
+            present.gaps(range).for_each(|gap| self.remove(&mut change, gap));
+        }
+        Ok(())
+    }
+
+    /// The guard that was taken at the call's entry, or else one for `range`, where nothing was paged.
+    pub(super) fn guard(&self, held: Option<Held>, range: &Range<u64>) -> Change {
+        held.map_or_else(|| self.change(range), |held| held.change)
+    }
+}

@@ -1,0 +1,74 @@
+//! Keeps a program's resource limits from applying to the creation of its agent, and applies them to what the agent maps.
+
+use std::io;
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use sk_sys::agent::Area;
+use sk_sys::ptrace::Tracee;
+
+use super::Paged;
+use crate::procfs;
+
+/// Each limit that an agent could meet, its name in `/proc`, and a value that is enough.
+const NEEDS: [(Resource, &str, Option<u64>); 7] = [
+    (Resource::Nofile, "Max open files", Some(16)),
+    (Resource::Nproc, "Max processes", Some(4096)),
+    (Resource::As, "Max address space", None),
+    (Resource::Data, "Max data size", None),
+    (Resource::Memlock, "Max locked memory", None),
+    (Resource::Cpu, "Max cpu time", None),
+    (Resource::Fsize, "Max file size", None),
+];
+
+/// Raises a process's tight limits until dropped. An agent that is made meanwhile keeps the raised ones.
+pub struct Lifted {
+    pid: Option<Pid>,
+    former: Vec<(Resource, Rlimit)>,
+}
+
+impl Lifted {
+    pub fn new(pid: i32) -> io::Result<Self> {
+        let limits = procfs::Limits::of(pid)?;
+        let mut lifted = Self { pid: Pid::from_raw(pid), former: Vec::new() };
+        for (resource, name, enough) in NEEDS {
+            let is_tight =
+                |limit: &Option<u64>| limit.is_some_and(|limit| limit < enough.unwrap_or(u64::MAX));
+            let Rlimit { current, maximum } = limits.get(name)?;
+            if is_tight(&current) {
+                // Raising a hard limit takes a privilege that we may lack, and the limit may yet be enough.
+                let raise = |to| prlimit(lifted.pid, resource, Rlimit { current: to, maximum: to });
+                let former = if is_tight(&maximum) {
+                    raise(enough).or_else(|_| raise(maximum))
+                } else {
+                    raise(maximum)
+                };
+                lifted.former.extend(former.map(|former| (resource, former)));
+            }
+        }
+        Ok(lifted)
+    }
+}
+
+impl Drop for Lifted {
+    fn drop(&mut self) {
+        for (resource, former) in self.former.drain(..) {
+            let _ = prlimit(self.pid, resource, former);
+        }
+    }
+}
+
+impl Paged {
+    /// Whether the program may have so much more writable memory. The kernel would check only the agent's limits.
+    pub(super) fn is_within_limits(&self, tracee: Tracee, more_bytes: u64) -> io::Result<bool> {
+        let (limits, sizes) = (procfs::Limits::of(tracee.0)?, procfs::sizes(tracee.0)?);
+        for (name, used) in
+            [("Max address space", sizes.mapped_bytes), ("Max data size", sizes.writable_bytes)]
+        {
+            let wanted = used.saturating_sub(Area::BYTES) + more_bytes;
+            if limits.get(name)?.current.is_some_and(|limit| wanted > limit) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,108 @@
+//! What `/proc` says about a task. See proc(5).
+
+mod descriptors;
+mod mappings;
+mod signals;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use rustix::process::Rlimit;
+
+pub use self::descriptors::*;
+pub use self::mappings::*;
+pub use self::signals::*;
+use crate::addresses::PAGE;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sizes {
+    pub mapped_bytes: u64,
+    /// Private writable mappings and the stack, touched or not.
+    pub writable_bytes: u64,
+    pub anonymous_resident_bytes: u64,
+}
+
+pub fn sizes(pid: i32) -> io::Result<Sizes> {
+    let text = read(pid, "statm")?;
+    let pages: Vec<u64> = text.split_ascii_whitespace().filter_map(|field| field.parse().ok()).collect();
+    let [mapped, resident, file_backed, _, _, writable, ..] = pages[..] else { return Err(malformed()) };
+    Ok(Sizes {
+        mapped_bytes: mapped * PAGE,
+        writable_bytes: writable * PAGE,
+        anonymous_resident_bytes: resident.saturating_sub(file_backed) * PAGE,
+    })
+}
+
+/// Reads even what the task may not, but fails at a page that is evicted.
+pub fn peek(pid: i32, address: u64, into: &mut [u8]) -> io::Result<()> {
+    File::open(format!("/proc/{pid}/mem"))?.read_exact_at(into, address)
+}
+
+pub fn heap_start(pid: i32) -> io::Result<u64> {
+    stat_field(pid, 47)?.parse().map_err(|_| malformed())
+}
+
+pub fn arguments_and_environment(pid: i32) -> io::Result<[Range<u64>; 2]> {
+    let address = |field| stat_field(pid, field)?.parse::<u64>().map_err(|_| malformed());
+    Ok([address(48)?..address(49)?, address(50)?..address(51)?])
+}
+
+pub fn has_exited(pid: i32) -> bool {
+    stat_field(pid, 3).map_or(true, |state| state == "Z" || state == "X")
+}
+
+/// Whether it is stopped for its tracer, or dead.
+pub fn is_still(pid: i32) -> bool {
+    stat_field(pid, 3).map_or(true, |state| matches!(&*state, "t" | "Z" | "X"))
+}
+
+/// The call that it sleeps in, which is -1 in a page fault. Gives nothing while it runs.
+pub fn blocked_call(pid: i32) -> Option<i64> {
+    read(pid, "syscall").ok()?.split(' ').next()?.parse().ok()
+}
+
+/// Whether the task has a seccomp filter besides ours and those that it inherited from the monitor.
+pub fn has_own_filter(pid: i32) -> io::Result<bool> {
+    let count = |pid| status_field(pid, "Seccomp_filters:")?.parse::<u32>().map_err(|_| malformed());
+    Ok(count(pid)? > count(std::process::id() as i32)? + 1)
+}
+
+pub struct Limits(String);
+
+impl Limits {
+    pub fn of(pid: i32) -> io::Result<Self> {
+        read(pid, "limits").map(Self)
+    }
+
+    pub fn get(&self, name: &str) -> io::Result<Rlimit> {
+        let line = self.0.lines().find_map(|line| line.strip_prefix(name)).ok_or_else(malformed)?;
+        let mut values = line.split_ascii_whitespace().map(|value| value.parse().ok());
+        Ok(Rlimit { current: values.next().flatten(), maximum: values.next().flatten() })
+    }
+}
+
+/// What follows `label` in the task's status.
+pub fn status_field(pid: i32, label: &str) -> io::Result<String> {
+    let text = read(pid, "status")?;
+    text.lines().find_map(|line| Some(line.strip_prefix(label)?.trim().to_owned())).ok_or_else(malformed)
+}
+
+fn read(pid: i32, file: &str) -> io::Result<String> {
+    // These files claim to be empty, so `fs::read` would begin with tiny reads.
+    let mut bytes = Vec::with_capacity(8192);
+    File::open(format!("/proc/{pid}/{file}"))?.take(u64::MAX).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+/// Fields count from 1. The second is the task's name, which may hold anything.
+fn stat_field(pid: i32, number: usize) -> io::Result<String> {
+    let text = read(pid, "stat")?;
+    let field = text.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(number - 3));
+    field.map(str::to_owned).ok_or_else(malformed)
+}
+
+fn malformed() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a file in /proc has an unknown format")
+}

@@ -1,0 +1,206 @@
+//! Hides the interruptions that only a traced thread suffers.
+//!
+//! A tracee is woken by signals that it ignores, and by the tracer. Most calls restart by themselves.
+//! Those listed in signal(7) under "stop signals" fail with `EINTR` instead, and a long read or write
+//! returns early. Both are set going again here.
+
+mod transfers;
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use sk_sys::ptrace::{Registers, Tracee};
+
+use crate::procfs;
+use crate::registers::{arguments, call_site};
+use crate::thread_memory::ThreadMemory;
+
+/// Shorter waits are not worth a stop. If one is interrupted, its time counts from then.
+pub const SHORTEST_TIMED_EPOLL_MS: u32 = 20;
+
+const EINTR: u64 = -libc::EINTR as u64;
+/// Makes the kernel restart the call, unless a signal handler runs, when it gives `EINTR`.
+const ERESTARTNOHAND: u64 = -514i64 as u64;
+/// The same, except that a handler with `SA_RESTART` restarts it too.
+const ERESTARTSYS: u64 = -512i64 as u64;
+
+/// One thread's interrupted call, if it has one.
+#[derive(Default)]
+pub struct Restart {
+    /// When the latest timed wait that was trapped should end.
+    trapped_deadline: Option<Instant>,
+    followed: Option<Followed>,
+}
+
+/// A call that we have set going again, and follow to its end.
+struct Followed {
+    /// As they were when it was interrupted.
+    registers: Registers,
+    number: u64,
+    phase: Phase,
+    kind: Kind,
+}
+
+#[derive(PartialEq, Eq)]
+enum Phase {
+    AboutToRestart,
+    Running,
+    InterruptedAgain,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Wait { deadline: Option<Instant> },
+    RestOfTransfer,
+}
+
+impl Followed {
+    /// Whether the thread has done nothing since, except perhaps step back to its `syscall` instruction.
+    fn has_yet_to_restart(&self, now: &Registers) -> bool {
+        let places = [(self.registers.rip, ERESTARTNOHAND), (call_site(&self.registers), self.number)];
+        self.phase == Phase::AboutToRestart && places.contains(&(now.rip, now.rax))
+    }
+}
+
+impl Restart {
+    /// Whether the thread must stop at the entry to and exit from calls.
+    pub fn is_following(&self) -> bool {
+        self.followed.is_some()
+    }
+
+    /// When to interrupt the thread, because its wait has then lasted as long as it asked for.
+    pub fn deadline(&self) -> Option<Instant> {
+        match self.followed {
+            Some(Followed {
+                kind: Kind::Wait { deadline },
+                phase: Phase::AboutToRestart | Phase::Running,
+                ..
+            }) => deadline,
+            _ => None,
+        }
+    }
+
+    pub fn on_timed_wait(&mut self, thread: &ThreadMemory, registers: &Registers, now: Instant) {
+        if self.followed.is_none() {
+            self.trapped_deadline = timeout(thread, registers).and_then(|timeout| now.checked_add(timeout));
+        }
+    }
+
+    /// The thread is on its way back to its own code, and has stopped for `signal` or for the tracer.
+    pub fn on_interruption(
+        &mut self,
+        thread: &ThreadMemory,
+        signal: Option<i32>,
+        now: Instant,
+    ) -> io::Result<()> {
+        let tracee = thread.tracee;
+        let mut registers = tracee.registers()?;
+        let earlier = self.followed.take();
+        if let Some(earlier) = earlier.as_ref().filter(|earlier| earlier.has_yet_to_restart(&registers)) {
+            registers = earlier.registers;
+            tracee.set_registers(&registers)?;
+        }
+
+        let (again, kind) = if registers.rax == EINTR && is_restartable_wait(&registers) {
+            let deadline = match earlier {
+                Some(Followed { kind: Kind::Wait { deadline }, .. }) => deadline,
+                _ => self.first_deadline(thread, &registers, now),
+            };
+            if deadline.is_some_and(|deadline| deadline <= now) {
+                return tracee.set_registers(&Registers { rax: timed_out(&registers) as u64, ..registers });
+            }
+            (registers, Kind::Wait { deadline })
+        } else if let Some(rest) = transfers::rest(thread, &registers)
+            && signal.map_or(Ok(true), |signal| is_spurious(tracee, signal))?
+        {
+            (rest, Kind::RestOfTransfer)
+        } else {
+            return Ok(());
+        };
+        self.followed =
+            Some(Followed { registers, number: again.orig_rax, phase: Phase::AboutToRestart, kind });
+        tracee.set_registers(&Registers { rax: ERESTARTNOHAND, ..again })
+    }
+
+    /// The thread is entering or leaving a call. Returns whether [`Self::on_interruption`] must follow.
+    pub fn on_syscall(&mut self, tracee: Tracee) -> io::Result<bool> {
+        let Some(mut followed) = self.followed.take() else { return Ok(false) };
+        let registers = tracee.registers()?;
+        match (&followed.phase, followed.kind) {
+            (Phase::AboutToRestart, _) => {
+                // Any other call is a signal handler's.
+                if (registers.orig_rax, registers.rip) == (followed.number, followed.registers.rip) {
+                    followed.phase = Phase::Running;
+                    self.followed = Some(followed);
+                }
+                Ok(false)
+            }
+            (_, Kind::Wait { .. }) => {
+                followed.phase = Phase::InterruptedAgain;
+                self.followed = Some(followed).filter(|_| registers.rax == EINTR);
+                Ok(self.followed.is_some())
+            }
+            (_, Kind::RestOfTransfer) => {
+                let written = (registers.rax as i64).max(0) as u64;
+                let registers_now = Registers { rax: followed.registers.rax + written, ..followed.registers };
+                tracee.set_registers(&registers_now)?;
+                Ok(written > 0 || registers.rax == ERESTARTSYS)
+            }
+        }
+    }
+
+    fn first_deadline(&self, thread: &ThreadMemory, registers: &Registers, now: Instant) -> Option<Instant> {
+        let timeout = timeout(thread, registers)?;
+        let is_epoll = matches!(registers.orig_rax as i64, libc::SYS_epoll_wait | libc::SYS_epoll_pwait);
+        if is_epoll && timeout < Duration::from_millis(SHORTEST_TIMED_EPOLL_MS.into()) {
+            return Some(now + timeout);
+        }
+        self.trapped_deadline
+    }
+}
+
+fn is_restartable_wait(registers: &Registers) -> bool {
+    use libc::*;
+    const WAITS: [i64; 7] = [
+        SYS_epoll_wait,
+        SYS_epoll_pwait,
+        SYS_epoll_pwait2,
+        SYS_rt_sigtimedwait,
+        SYS_semop,
+        SYS_semtimedop,
+        SYS_io_getevents,
+    ];
+    // These fail so on a socket with a timeout, which then starts afresh.
+    const RECEIVES: [i64; 7] =
+        [SYS_accept, SYS_accept4, SYS_read, SYS_readv, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg];
+    const SENDS: [i64; 6] = [SYS_connect, SYS_write, SYS_writev, SYS_sendto, SYS_sendmsg, SYS_sendmmsg];
+    WAITS.iter().chain(&RECEIVES).chain(&SENDS).any(|&number| number as u64 == registers.orig_rax)
+}
+
+fn timeout(thread: &ThreadMemory, registers: &Registers) -> Option<Duration> {
+    let index = match registers.orig_rax as i64 {
+        libc::SYS_epoll_wait | libc::SYS_epoll_pwait => {
+            return u64::try_from(registers.r10 as i32).ok().map(Duration::from_millis);
+        }
+        libc::SYS_rt_sigtimedwait => 2,
+        libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => 3,
+        libc::SYS_io_getevents => 4,
+        _ => return None,
+    };
+    let [seconds, nanoseconds] = thread.read_words(arguments(registers)[index]).ok()?;
+    Duration::from_secs(seconds).checked_add(Duration::from_nanos(nanoseconds))
+}
+
+/// What a wait gives when its time is up.
+fn timed_out(registers: &Registers) -> i32 {
+    match registers.orig_rax as i64 {
+        libc::SYS_rt_sigtimedwait | libc::SYS_semtimedop => -libc::EAGAIN,
+        _ => 0,
+    }
+}
+
+/// Whether an untraced thread's transfer would have gone on through `signal`.
+fn is_spurious(tracee: Tracee, signal: i32) -> io::Result<bool> {
+    // These two come from the write itself, and would come again.
+    Ok(signal != libc::SIGPIPE && signal != libc::SIGXFSZ && procfs::ignores(tracee.0, signal)?)
+}

@@ -1,0 +1,76 @@
+//! The reads and writes that Linux carries to their end, unless a signal comes.
+
+use libc::*;
+use rustix::net::{SocketType, sockopt::socket_type};
+use sk_sys::ptrace::Registers;
+
+use crate::procfs;
+use crate::registers::{arguments, replaced};
+use crate::thread_memory::ThreadMemory;
+
+/// `/dev/zero`, `/dev/urandom` and their kin.
+const MEMORY_DEVICES: u32 = 1;
+
+/// If the thread is returning from such a call that is partly done, a call that does the next part.
+pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
+    let [descriptor, buffer, length, flags, ..] = arguments(registers);
+    let done = u64::try_from(registers.rax as i64).ok().filter(|&done| done > 0)?;
+    let rest = |start: u64, length: u64| {
+        Some((start.checked_add(done)?, length.checked_sub(done).filter(|&left| left > 0)?))
+    };
+    let number = registers.orig_rax as i64;
+    match number {
+        libc::SYS_write | libc::SYS_sendto | libc::SYS_read | libc::SYS_recvfrom => {
+            let (start, left) = rest(buffer, length)?;
+            let goes_to_the_end = match number {
+                libc::SYS_read => is_endless(thread, descriptor),
+                libc::SYS_recvfrom => waits_for_all(thread, descriptor, flags),
+                _ => true,
+            };
+            goes_to_the_end.then(|| replaced(registers, number, &[descriptor, start, left]))
+        }
+        libc::SYS_getrandom => {
+            rest(descriptor, buffer).map(|(start, left)| replaced(registers, number, &[start, left]))
+        }
+        libc::SYS_writev => {
+            let [start, left] = next_part(thread, buffer, length, done)?;
+            Some(replaced(registers, SYS_write, &[descriptor, start, left]))
+        }
+        libc::SYS_sendmsg | libc::SYS_recvmsg => {
+            let (header, flags) = (buffer, length);
+            let simpler = match number {
+                libc::SYS_sendmsg => SYS_sendto,
+                _ => waits_for_all(thread, descriptor, flags).then_some(SYS_recvfrom)?,
+            };
+            let [_, _, vectors, count] = thread.read_words(header).ok()?;
+            let [start, left] = next_part(thread, vectors, count, done)?;
+            Some(replaced(registers, simpler, &[descriptor, start, left, flags, 0, 0]))
+        }
+        _ => None,
+    }
+}
+
+/// What is left of the first of `count` I/O vectors that `done` bytes have not used up.
+fn next_part(thread: &ThreadMemory, vectors: u64, count: u64, mut done: u64) -> Option<[u64; 2]> {
+    for index in 0..count.min(UIO_MAXIOV as u64) {
+        let [start, length] = thread.read_words(vectors.checked_add(16 * index)?).ok()?;
+        if done < length {
+            return Some([start.checked_add(done)?, length - done]);
+        }
+        done -= length;
+    }
+    None
+}
+
+fn is_endless(thread: &ThreadMemory, descriptor: u64) -> bool {
+    procfs::open_file(thread.tracee.0, descriptor as i32)
+        .is_some_and(|(kind, (major, _))| kind.is_char_device() && major == MEMORY_DEVICES)
+}
+
+fn waits_for_all(thread: &ThreadMemory, descriptor: u64, flags: u64) -> bool {
+    flags as i32 & (MSG_WAITALL | MSG_PEEK | MSG_DONTWAIT | MSG_OOB) == MSG_WAITALL
+        && thread
+            .tracee
+            .descriptor(descriptor as i32)
+            .is_ok_and(|it| socket_type(it) == Ok(SocketType::STREAM))
+}

@@ -1,0 +1,79 @@
+//! When a light process is handed to the pager.
+
+use std::io;
+use std::time::Instant;
+
+use sk_sys::ptrace::Tracee;
+
+use super::charges::Charges;
+use super::tracees::{AddressSpace, Light, Memory, Tracees};
+use crate::call::LayoutCall;
+use crate::inject::Borrowed;
+use crate::job::Job;
+use crate::paged::{MAPPINGS_NEEDED, Paged};
+use crate::procfs;
+
+/// Whether a process must be adopted before it makes this call.
+pub fn is_needed(job: &Job, tracees: &mut Tracees, tracee: Tracee, call: &LayoutCall) -> io::Result<bool> {
+    if let Memory::Forked(_) = tracees.space_of(tracee).memory {
+        return Ok(true);
+    }
+    if *call == LayoutCall::Fork && is_crowded_by_a_copy_of(job, tracees, tracee)? {
+        return Ok(true);
+    }
+    let Some(light) = tracees.space_of_mut(tracee).light_mut() else { return Ok(false) };
+    Ok(light.is_wanted || light.is_outgrown_by(job, tracee, call)?)
+}
+
+/// Whether the light processes would hold too much together, if this one forked and both stayed light.
+fn is_crowded_by_a_copy_of(job: &Job, tracees: &mut Tracees, tracee: Tracee) -> io::Result<bool> {
+    let Some(light) = tracees.space_of_mut(tracee).light_mut() else { return Ok(false) };
+    light.note_measurement(procfs::sizes(tracee.0)?.anonymous_resident_bytes);
+    let copy = light.resident_bytes;
+    Ok(tracees.light_bytes() + copy > job.light_fork_limit())
+}
+
+/// Whether a space is waiting for one of its threads to pause, so that it can be adopted.
+pub fn is_due(space: &AddressSpace) -> bool {
+    match &space.memory {
+        Memory::Light(light) => light.is_wanted && space.layout_call.is_none(),
+        Memory::Forked(forked) => forked.is_wanted,
+        Memory::Paged(_) | Memory::Ending => false,
+    }
+}
+
+/// If not, a light process stays light until it is next found too large. A forked child has the room of its parent's.
+pub fn has_room_for_agent(space: &mut AddressSpace, user: Tracee) -> io::Result<bool> {
+    let Some(light) = space.light_mut() else { return Ok(true) };
+    let has_room = procfs::spare_mappings(user.0)? >= MAPPINGS_NEEDED;
+    (light.is_wanted, light.is_fresh) = (light.is_wanted && has_room, light.is_fresh && has_room);
+    Ok(has_room)
+}
+
+/// Adopts the thread's space, and gives the thread back.
+pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Borrowed) -> io::Result<()> {
+    let tracee = thread.tracee();
+    let memory = &mut tracees.space_of_mut(tracee).memory;
+    let paged = match std::mem::replace(memory, Memory::Light(Light::default())) {
+        Memory::Light(light) => Paged::adopt(job, &mut thread, light.is_fresh),
+        Memory::Forked(forked) => Paged::inherit(job, &mut thread, forked),
+        Memory::Paged(_) | Memory::Ending => unreachable!("a space is adopted once"),
+    };
+    let mut paged = paged.map_err(|error| {
+        let advice = "its limits on processes, descriptors or address space, or its own seccomp filter";
+        io::Error::other(format!("a process's memory could not be paged ({error}); check {advice}"))
+    })?;
+    for user in tracees.space_of(tracee).users.clone() {
+        if let Some(words) = tracees.task_mut(user).futex_words() {
+            words.pin_in(paged.space());
+        }
+    }
+    if !job.has_cache_to_spare() {
+        // Or others would take the room of its libraries' data before the next scan.
+        paged.measure_unpaged(Instant::now(), tracees.count());
+    }
+    tracees.space_of_mut(tracee).memory = Memory::Paged(paged);
+    tracees.task_mut(tracee).must_pause |= thread.give_back()?;
+    charges.update(tracees);
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! Charges the job's cache for the memory that the pager does not page.
+
+use std::rc::Rc;
+use std::time::Instant;
+
+use sk_pager::{Account, Usage};
+use sk_sys::ptrace::Tracee;
+
+use super::tracees::{Memory, Tracees};
+use crate::job::Job;
+use crate::paged::Paged;
+use crate::procfs;
+
+pub struct Charges {
+    job: Rc<Job>,
+    account: Account,
+    /// What the kernel held of System V segments at the last scan.
+    segment_bytes: u64,
+}
+
+impl Charges {
+    pub fn new(job: Rc<Job>) -> Self {
+        Self { account: job.memory.account(), job, segment_bytes: 0 }
+    }
+
+    pub fn update(&self, tracees: &Tracees) {
+        self.account.set(self.usage(tracees));
+    }
+
+    /// Charges for memory that a process is about to get.
+    pub fn make_room(&self, tracees: &Tracees) {
+        self.account.set_when_there_is_room(self.usage(tracees));
+    }
+
+    /// Makes room for what a light process is about to touch.
+    pub fn expect_growth(&self, tracees: &mut Tracees, tracee: Tracee, bytes: u64) {
+        if bytes > 0
+            && !self.job.has_cache_to_spare()
+            && let Some(light) = tracees.space_of_mut(tracee).light_mut()
+        {
+            light.expect(bytes);
+            self.make_room(tracees);
+        }
+    }
+
+    /// Each Python has 2 MiB of libraries' data, so a dozen of them would leave a small cache no room for anything else.
+    pub fn is_crowded(&self, tracees: &Tracees) -> bool {
+        unpaged_bytes(tracees) > self.job.memory.cache_bytes() / 8 && !self.job.has_cache_to_spare()
+    }
+
+    /// Looks up what every process really holds.
+    pub fn measure(&mut self, tracees: &mut Tracees, now: Instant) {
+        self.segment_bytes = self.job.segments.borrow_mut().resident_bytes(now);
+        let threads = tracees.count();
+        for (_, space) in tracees.spaces_mut() {
+            match &mut space.memory {
+                Memory::Light(light) => {
+                    let sizes = space.users.last().and_then(|user| procfs::sizes(user.0).ok());
+                    light.note_measurement(sizes.unwrap_or_default().anonymous_resident_bytes);
+                }
+                Memory::Paged(paged) => paged.measure_unpaged(now, threads),
+                Memory::Forked(_) | Memory::Ending => {}
+            }
+        }
+        self.update(tracees);
+    }
+
+    fn usage(&self, tracees: &Tracees) -> Usage {
+        let shared_bytes = self.segment_bytes + self.job.unpaged_shared_bytes.get();
+        let bytes = tracees.light_bytes() + unpaged_bytes(tracees) + shared_bytes;
+        Usage { local_bytes: bytes, total_bytes: bytes }
+    }
+}
+
+fn unpaged_bytes(tracees: &Tracees) -> u64 {
+    tracees.paged().map(Paged::unpaged_bytes).sum()
+}

@@ -1,0 +1,166 @@
+//! The beginning and end of a call that changes an address space. A space runs one at a time.
+
+use std::io;
+
+use sk_sys::ptrace::{Registers, Tracee};
+
+use super::charges::Charges;
+use super::remote_writes::RemoteWrites;
+use super::tracees::{CallInProgress, Memory, Tracees};
+use crate::addresses::PAGE;
+use crate::call::LayoutCall;
+use crate::job::Job;
+use crate::paged::{self, Plan};
+use crate::registers::failure;
+use crate::thread_memory::ThreadMemory;
+
+/// The pager has missed a change, which is fatal even if the thread that made it is dead.
+#[derive(Debug, thiserror::Error)]
+enum OutOfStep {
+    #[error("a process was killed while it changed memory that another shares")]
+    Abandoned,
+    #[error("a change to its memory could not be followed: {0}")]
+    NotFollowed(io::Error),
+}
+
+pub fn is_out_of_step(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<OutOfStep>())
+}
+
+pub fn refuse_for_lack_of_memory(
+    tracee: Tracee,
+    entry: &Registers,
+    call: &LayoutCall,
+) -> io::Result<Option<i64>> {
+    match call {
+        // It fails by giving the old break, which is what 0 asks for.
+        LayoutCall::Break(_) => tracee.set_registers(&Registers { rdi: 0, ..*entry }).map(|()| None),
+        _ => Ok(Some(failure(libc::ENOMEM))),
+    }
+}
+
+/// The kernel never sees the name, because the call becomes an `open`. See memfd_create(2).
+fn objection_to_memfd_name(thread: &ThreadMemory, mut address: u64) -> Option<i32> {
+    let mut name = [0; 250];
+    let (first, second) = name.split_at_mut(250.min(PAGE - address % PAGE) as usize);
+    for part in [first, second].into_iter().filter(|part| !part.is_empty()) {
+        match thread.read(address, part) {
+            Err(_) => return Some(libc::EFAULT),
+            Ok(()) if part.contains(&0) => return None,
+            Ok(()) => address += part.len() as u64,
+        }
+    }
+    Some(libc::EINVAL)
+}
+
+/// The error of a call that we must refuse, because the kernel would not.
+pub fn objection(job: &Job, tracees: &Tracees, tracee: Tracee, call: &LayoutCall) -> io::Result<Option<i32>> {
+    Ok(match call {
+        LayoutCall::Attach(attach) => {
+            let mut segments = job.segments.borrow_mut();
+            segments.refresh(tracee)?;
+            // By the time that the kernel looked, there could be a segment that we would not cover.
+            (segments.bytes(attach.id) == 0).then_some(libc::EINVAL)
+        }
+        LayoutCall::CreateMemfd { name, .. } => objection_to_memfd_name(&tracees.memory_of(tracee), *name),
+        _ => None,
+    })
+}
+
+/// Returns the call's result if it is to be skipped.
+pub fn begin(
+    job: &Job,
+    tracees: &mut Tracees,
+    charges: &Charges,
+    tracee: Tracee,
+    entry: &Registers,
+    call: LayoutCall,
+) -> io::Result<Option<i64>> {
+    let space = tracees.space_of_mut(tracee);
+    let Memory::Paged(paged) = &mut space.memory else {
+        if let LayoutCall::Map(map) = &call {
+            paged::count_if_shared(job, tracee, map);
+        }
+        // Its end matters only if another thread could cause an adoption meanwhile.
+        if space.users.len() > 1 {
+            space.layout_call = Some(CallInProgress { tracee, registers: *entry, effect: None });
+        }
+        return Ok(None);
+    };
+    let unpaged_bytes = paged.unpaged_bytes();
+    let plan = paged.plan(job, tracee, entry, call)?;
+    if paged.unpaged_bytes() > unpaged_bytes {
+        charges.make_room(tracees);
+    }
+    match plan {
+        Plan::Ignore => Ok(None),
+        Plan::Answer(result) => Ok(Some(result)),
+        Plan::Run(registers, effect) => {
+            tracees.space_of_mut(tracee).layout_call =
+                Some(CallInProgress { tracee, registers: *entry, effect: Some(effect) });
+            if *registers != *entry {
+                tracee.set_registers(&registers)?;
+            }
+            Ok(None)
+        }
+    }
+}
+
+/// The thread is on its way out of its layout call.
+pub fn on_exit(
+    job: &Job,
+    tracees: &mut Tracees,
+    remote_writes: &mut RemoteWrites,
+    tracee: Tracee,
+) -> io::Result<()> {
+    let exit = tracee.registers()?;
+    let restored = end(job, tracees, remote_writes, tracee, Some(exit.rax as i64))?.unwrap_or(exit);
+    if restored != exit {
+        tracee.set_registers(&restored)?;
+    }
+    Ok(())
+}
+
+/// For a thread that is gone with no stop at its exit, as when it was killed just before we resumed it. Nobody can say
+/// whether its call ran, which matters only if another process shares its memory.
+pub fn abandon(
+    job: &Job,
+    tracees: &mut Tracees,
+    remote_writes: &mut RemoteWrites,
+    tracee: Tracee,
+) -> io::Result<()> {
+    let (task, space) = (tracees.task(tracee), tracees.space_of(tracee));
+    let effect =
+        space.layout_call.as_ref().filter(|it| it.tracee == tracee).and_then(|it| it.effect.as_ref());
+    if effect.is_some_and(|it| it.needs_result())
+        && space.users.iter().any(|&user| tracees.task(user).process != task.process)
+    {
+        return Err(io::Error::other(OutOfStep::Abandoned));
+    }
+    end(job, tracees, remote_writes, tracee, None).map(drop)
+}
+
+/// Ends the thread's layout call, if it has one. Returns the registers that it is to go on with, if it was paged.
+pub fn end(
+    job: &Job,
+    tracees: &mut Tracees,
+    remote_writes: &mut RemoteWrites,
+    tracee: Tracee,
+    result: Option<i64>,
+) -> io::Result<Option<Registers>> {
+    let call = tracees.space_of_mut(tracee).take_call_of(tracee);
+    let remap = call.as_ref().and_then(|call| call.effect.as_ref()?.remap());
+    if let (Some(remap), Some(to @ 0..)) = (remap, result) {
+        remote_writes.follow_move(tracees.task(tracee).space, remap, to as u64);
+    }
+    let space = tracees.space_of_mut(tracee);
+    let (Some(CallInProgress { registers, effect: Some(effect), .. }), Memory::Paged(paged)) =
+        (call, &mut space.memory)
+    else {
+        return Ok(None);
+    };
+    match paged.finish(job, tracee, effect, result.unwrap_or(failure(libc::ENOSYS))) {
+        Ok(result) => Ok(Some(Registers { rax: result as u64, ..registers })),
+        Err(error) => Err(io::Error::other(OutOfStep::NotFollowed(error))),
+    }
+}

@@ -1,0 +1,87 @@
+//! What the birth, `execve` and exit of a thread do to the table.
+
+use std::io;
+
+use sk_sys::ptrace::{Registers, Tracee};
+
+use super::charges::Charges;
+use super::tracees::{Light, Memory, Task, Tracees};
+use crate::futex_words::FutexWords;
+use crate::job::Job;
+use crate::procfs;
+
+/// The code segment of 64-bit programs.
+const USER_CS: u64 = 0x33;
+
+/// Takes on the child that the parent's `call` has made. Returns whether it has a new address space.
+pub fn add_child(
+    job: &Job,
+    tracees: &mut Tracees,
+    parent: Tracee,
+    child: Tracee,
+    call: &Registers,
+) -> io::Result<bool> {
+    let flags = match call.orig_rax as i64 {
+        libc::SYS_clone => call.rdi as i32,
+        libc::SYS_vfork => libc::CLONE_VM,
+        _ => 0,
+    };
+    let is_fork = flags & libc::CLONE_VM == 0;
+    let space = if is_fork {
+        let memory = memory_for_child(job, tracees, parent)?;
+        tracees.add_space(memory)
+    } else {
+        tracees.task(parent).space
+    };
+    let process = if flags & libc::CLONE_THREAD != 0 { tracees.task(parent).process } else { child };
+    let tid_address = if flags & libc::CLONE_CHILD_CLEARTID != 0 { call.r10 } else { 0 };
+    tracees.add(child, Task { tid_address, ..Task::new(process, space) });
+    Ok(is_fork)
+}
+
+/// Ends the parent's layout call, which is the fork.
+fn memory_for_child(job: &Job, tracees: &mut Tracees, parent: Tracee) -> io::Result<Memory> {
+    let space = tracees.space_of_mut(parent);
+    let call = space.take_call_of(parent);
+    let forked = match &space.memory {
+        Memory::Light(light) => return Ok(Memory::Light(Light { is_wanted: false, ..*light })),
+        Memory::Paged(paged) => call.and_then(|call| paged.for_child(job, call.effect?.into_fork()?)),
+        Memory::Forked(_) | Memory::Ending => None,
+    };
+    forked.map(Memory::Forked).ok_or_else(|| io::Error::other("a process was forked unseen"))
+}
+
+/// The child of a thread that was killed in its `clone`, if it made one.
+pub fn unreported_child(tracees: &Tracees, parent: Tracee, registers: &Registers) -> Option<Tracee> {
+    let is_clone = matches!(registers.orig_rax as i64, libc::SYS_clone | libc::SYS_fork | libc::SYS_vfork);
+    let id = i32::try_from(registers.rax).ok().filter(|&id| is_clone && id > 0)?;
+    let child = Tracee(parent.resolve(id).ok()?);
+    (!tracees.contains(child) && !procfs::has_exited(child.0)).then_some(child)
+}
+
+/// Measures a light process that has just executed a program, and has it adopted at once if that is large.
+pub fn begin_program(job: &Job, tracees: &mut Tracees, charges: &Charges, tracee: Tracee) -> io::Result<()> {
+    if tracee.registers()?.cs != USER_CS {
+        return Err(io::Error::other("it ran a 32-bit program, and the rack runs only x86-64 programs"));
+    }
+    let mapped_bytes = procfs::sizes(tracee.0)?.writable_bytes;
+    let is_wanted = mapped_bytes > job.light_process_limit();
+    let light = Light { mapped_bytes, is_wanted, is_fresh: is_wanted, ..Light::default() };
+    tracees.space_of_mut(tracee).memory = Memory::Light(light);
+    tracees.task_mut(tracee).must_pause = is_wanted;
+    charges.expect_growth(tracees, tracee, if is_wanted { 0 } else { mapped_bytes });
+    Ok(())
+}
+
+/// Notes that the thread is exiting, and keeps in the cache what the kernel is about to store to for it.
+pub fn begin_exit(job: &Job, tracees: &mut Tracees, tracee: Tracee) {
+    let space = tracees.space_of(tracee);
+    let is_alone = space.paged().is_none() && space.users.len() == 1;
+    // Nobody in a killed job waits for these words, and their pages may be lost.
+    let words = if is_alone || job.memory.is_killed() {
+        FutexWords::default()
+    } else {
+        FutexWords::for_exit(&tracees.memory_of(tracee), tracees.task(tracee).tid_address)
+    };
+    tracees.task_mut(tracee).exit_words = Some(words);
+}

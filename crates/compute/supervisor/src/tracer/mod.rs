@@ -1,0 +1,394 @@
+//! The one thread that owns a job's tracees. It takes their stops one at a time, and hands each to the parts that it concerns.
+//!
+//! | Part | Owns |
+//! |---|---|
+//! | `tracees` | The table of threads and address spaces |
+//! | `unclaimed` | New threads whose parents have yet to report them |
+//! | `charges` | The account for memory that is not paged |
+//! | `remote_writes`, `kills`, `seals` | The calls that others must wait for, and the threads that wait |
+//! | `crashes` | Core files that are being written |
+//! | `scan` | When to look next at what no stop announces |
+//!
+//! The other modules have no state, and are given the parts that they work on. Begin with `traps` and `lifecycle`.
+
+mod adoption;
+mod charges;
+mod crashes;
+mod direct_io;
+mod file_mappings;
+mod killed_writes;
+mod kills;
+mod layout_calls;
+mod lifecycle;
+mod remote_writes;
+mod scan;
+mod seals;
+mod signals;
+mod tracees;
+mod traps;
+mod unclaimed;
+mod virtual_node;
+
+use std::io;
+use std::rc::Rc;
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::Instant;
+
+use rustix::process::Signal;
+use sk_colocation::Colocation;
+use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
+
+use self::charges::Charges;
+use self::crashes::Crashes;
+use self::kills::Kills;
+use self::remote_writes::RemoteWrites;
+use self::scan::Scan;
+use self::seals::Sealing;
+use self::signals::kill;
+use self::tracees::{ExitAction, Tracees};
+use self::traps::Trap;
+use self::unclaimed::Unclaimed;
+use crate::inject::{Borrowed, Position};
+use crate::job::Job;
+use crate::opens;
+use crate::registers::{answered, failure};
+use crate::stops::Stops;
+
+/// After about this many stops, every thread is asked whether it has one.
+const STOPS_A_ROUND: usize = 64;
+
+pub struct Tracer {
+    job: Rc<Job>,
+    /// The process whose status is the job's.
+    first: Tracee,
+    stops: Stops,
+    colocation: Colocation,
+    tracees: Tracees,
+    unclaimed: Unclaimed,
+    remote_writes: RemoteWrites,
+    kills: Kills,
+    sealing: Sealing,
+    crashes: Crashes,
+    charges: Charges,
+    scan: Scan,
+}
+
+impl Tracer {
+    pub fn seize(pid: i32, job: Job, paging_requests: Receiver<SyncSender<()>>) -> io::Result<Self> {
+        let (job, stops, mut tracees) = (Rc::new(job), Stops::new()?, Tracees::default());
+        let first = Tracee::seize(pid)?;
+        tracees.add_light_process(first);
+        Ok(Self {
+            first,
+            stops,
+            colocation: Colocation::default(),
+            tracees,
+            unclaimed: Unclaimed::default(),
+            remote_writes: RemoteWrites::new(job.clone()),
+            kills: Kills::default(),
+            sealing: Sealing::default(),
+            crashes: Crashes::new(job.clone()),
+            charges: Charges::new(job.clone()),
+            scan: Scan::new(job.clone(), paging_requests),
+            job,
+        })
+    }
+
+    /// Returns when no tracee is left, or when one cannot be kept safe. The rest then die with this thread.
+    pub fn run(mut self) {
+        if let Err(error) = self.serve() {
+            self.job.kill(error.to_string());
+            // Their memory must outlive them, so they must be dead before the spaces close.
+            self.kill_all_and_wait();
+        }
+    }
+
+    fn serve(&mut self) -> io::Result<()> {
+        let mut handled = 0;
+        loop {
+            let looks = self.kills.next_look().into_iter().chain(self.sealing.next_look());
+            let due = looks.fold(self.scan.due(), Instant::min);
+            let has_more =
+                self.crashes.write_core_files(&mut self.tracees, self.remote_writes.is_under_way());
+            match if has_more { self.stops.ready() } else { self.stops.next(due) } {
+                Ok(Some((tracee, stop))) => {
+                    self.handle_with_followers(tracee, stop)?;
+                    handled += 1;
+                }
+                Ok(None) => {}
+                Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(()),
+                Err(error) => return Err(error),
+            }
+            if handled > STOPS_A_ROUND.max(4 * self.tracees.count()) {
+                handled = 0;
+                self.handle_overlooked()?;
+            }
+            self.advance_kills()?;
+            self.advance_sealing()?;
+            let now = Instant::now();
+            if now >= self.scan.due() {
+                self.scan.run(
+                    now,
+                    &mut self.tracees,
+                    &mut self.charges,
+                    self.remote_writes.is_under_way(),
+                )?;
+                self.unclaimed.kill_overdue(now, self.tracees.count() > 0);
+            }
+        }
+    }
+
+    /// The kernel reports stops in a fixed order of threads, so a few busy ones could keep the rest waiting for ever.
+    fn handle_overlooked(&mut self) -> io::Result<()> {
+        for tracee in self.tracees.tasks().map(|(tracee, _)| tracee).collect::<Vec<_>>() {
+            if let Some(stop) = self.stops.overlooked(tracee) {
+                self.handle_with_followers(tracee, stop)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles a stop, and then the threads that were waiting for it to end a layout call or a remote write.
+    fn handle_with_followers(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        let key = self.tracees.find(tracee).map(|task| task.space);
+        self.unless_killed(tracee, |tracer| tracer.handle(tracee, stop))?;
+        while let Some(next) = key.and_then(|key| self.tracees.next_admitted(key)) {
+            self.handle_deferred(next, Stop::Trapped)?;
+        }
+        while let Some((next, stop)) = self.remote_writes.next_admitted() {
+            self.handle_deferred(next, stop)?;
+        }
+        Ok(())
+    }
+
+    /// Lets the kills go ahead that are safe by now, and the threads that have outlived theirs.
+    fn advance_kills(&mut self) -> io::Result<()> {
+        for (maker, stop) in self.kills.take_ready(&mut self.tracees) {
+            if !self.stops.was_killed(maker) {
+                self.unless_killed(maker, |tracer| tracer.dispatch(maker, stop))?;
+            }
+        }
+        let survivors = self.kills.take_survivors(&self.tracees);
+        survivors.into_iter().try_for_each(|(thread, stop)| self.handle_deferred(thread, stop))
+    }
+
+    /// Answers the call that adds seals if it has ended, and takes those that were waiting for it.
+    fn advance_sealing(&mut self) -> io::Result<()> {
+        if let Some((caller, result)) = self.sealing.take_ended()
+            && !self.stops.was_killed(caller)
+        {
+            self.unless_killed(caller, |tracer| {
+                caller.set_registers(&answered(&caller.registers()?, result))?;
+                tracer.tracees.resume(caller, 0)
+            })?;
+        }
+        while let Some(next) = self.sealing.next_admitted() {
+            self.handle_deferred(next, Stop::Trapped)?;
+        }
+        Ok(())
+    }
+
+    fn handle_deferred(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        if self.stops.was_killed(tracee) {
+            return Ok(());
+        }
+        self.unless_killed(tracee, |tracer| tracer.handle(tracee, stop))
+    }
+
+    /// An error is none if the thread's death explains it.
+    fn unless_killed(
+        &mut self,
+        tracee: Tracee,
+        work: impl FnOnce(&mut Self) -> io::Result<()>,
+    ) -> io::Result<()> {
+        match work(self) {
+            Err(error) if layout_calls::is_out_of_step(&error) || !self.stops.was_killed(tracee) => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn handle(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        if !self.tracees.contains(tracee) {
+            return self.unclaimed.on_stop(tracee, stop);
+        }
+        if self.remote_writes.defer(&self.tracees, tracee, stop)
+            || self.kills.defer(&mut self.tracees, tracee, stop)?
+        {
+            return Ok(());
+        }
+        self.dispatch(tracee, stop)
+    }
+
+    fn dispatch(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        if !matches!(stop, Stop::Trapped | Stop::Syscall) {
+            sk_colocation::unpin();
+        }
+        match stop {
+            Stop::Trapped => self.on_trap(tracee),
+            Stop::Syscall => self.on_syscall(tracee),
+            Stop::Cloned => self.on_clone(tracee),
+            Stop::Executed => self.on_exec(tracee),
+            Stop::Exiting => self.on_exit(tracee),
+            Stop::Dead => self.remove(tracee),
+            Stop::Paused { job_control } => self.on_pause(tracee, job_control),
+            Stop::Signal(signal) => self.on_signal(tracee, signal),
+        }
+    }
+
+    fn on_trap(&mut self, tracee: Tracee) -> io::Result<()> {
+        let Self { job, stops, tracees, remote_writes, sealing, crashes, charges, colocation, .. } = self;
+        let entry = traps::entry(job, tracee)?;
+        Trap { tracee, entry, job, stops, tracees, remote_writes, sealing, crashes, charges, colocation }
+            .handle()
+    }
+
+    /// A thread that we follow call by call is entering or leaving one.
+    fn on_syscall(&mut self, tracee: Tracee) -> io::Result<()> {
+        if self.tracees.is_in_layout_call(tracee) {
+            layout_calls::on_exit(&self.job, &mut self.tracees, &mut self.remote_writes, tracee)?;
+            return self.tracees.resume(tracee, 0);
+        }
+        let task = self.tracees.task_mut(tracee);
+        let Some(exit_action) = task.exit_action.take() else {
+            task.must_pause |= task.restart.on_syscall(tracee)?;
+            return self.tracees.resume(tracee, 0);
+        };
+        let exit = tracee.registers()?;
+        match exit_action {
+            ExitAction::Restore(entry) => tracee.set_registers(&Registers { rax: exit.rax, ..*entry })?,
+            ExitAction::Open { entry, flags } => {
+                task.exit_action = opens::end(tracee, &entry, exit.rax, flags)?.map(ExitAction::InjectedCall);
+            }
+            ExitAction::InjectedCall(injected) => {
+                task.exit_action = injected.follow(tracee)?.map(ExitAction::InjectedCall)
+            }
+            ExitAction::EndPiece => self.remote_writes.end_piece(task, tracee, exit.rax as i64)?,
+            ExitAction::EndResize => self.remote_writes.forget(tracee),
+            ExitAction::Futex { may_be_shared: true, .. } => task.shared_futex.on_exit(tracee, &exit)?,
+            ExitAction::Futex { .. } | ExitAction::EndKill => {}
+        }
+        self.tracees.resume(tracee, 0)
+    }
+
+    fn on_clone(&mut self, parent: Tracee) -> io::Result<()> {
+        let (child, registers) = (parent.event_subject()?, parent.registers()?);
+        // If the parent was killed just now, those came from its exit, which will claim the child instead.
+        if registers.rax as i64 != failure(libc::ENOSYS) {
+            return Ok(());
+        }
+        self.claim(parent, child, &registers)?;
+        self.tracees.resume(parent, 0)
+    }
+
+    fn claim(&mut self, parent: Tracee, child: Tracee, call: &Registers) -> io::Result<()> {
+        if lifecycle::add_child(&self.job, &mut self.tracees, parent, child, call)? {
+            self.scan.look_soon();
+        }
+        if let Some(stop) = self.unclaimed.claim(child) {
+            self.stops.put_back(child, stop);
+        }
+        Ok(())
+    }
+
+    fn on_exec(&mut self, tracee: Tracee) -> io::Result<()> {
+        // Whichever thread called `execve`, it now has the leader's id, and the leader is gone.
+        let was_leader = tracee.event_subject().is_ok_and(|former| former == tracee);
+        self.remove(tracee)?;
+        self.tracees.add_light_process(tracee);
+        self.scan.look_soon();
+        if !was_leader {
+            let formers = self.tracees.tasks().filter(|&(id, task)| task.process == tracee && id != tracee);
+            let formers: Vec<_> = formers.map(|(id, _)| id).collect();
+            formers.into_iter().try_for_each(|former| self.remove(former))?;
+        }
+        lifecycle::begin_program(&self.job, &mut self.tracees, &self.charges, tracee)?;
+        self.tracees.resume(tracee, 0)
+    }
+
+    fn on_exit(&mut self, tracee: Tracee) -> io::Result<()> {
+        self.tracees.space_of_mut(tracee).waiting.retain(|other| *other != tracee);
+        self.remote_writes.forget(tracee);
+        self.sealing.forget(tracee);
+        self.tracees.task_mut(tracee).exit_action = None;
+        // A thread that is killed skips the stops that would have told us how its last call went.
+        let registers = tracee.registers()?;
+        if !killed_writes::undo(&self.job, &mut self.remote_writes, tracee, &registers) {
+            return Ok(());
+        }
+        let result = Some(registers.rax as i64).filter(|&result| result != failure(libc::ENOSYS));
+        if let Some(child) = lifecycle::unreported_child(&self.tracees, tracee, &registers) {
+            self.claim(tracee, child, &registers)?;
+        }
+        layout_calls::end(&self.job, &mut self.tracees, &mut self.remote_writes, tracee, result)?;
+        lifecycle::begin_exit(&self.job, &mut self.tracees, tracee);
+        if self.crashes.hold_if_crashed(&mut self.tracees, tracee)? {
+            return Ok(());
+        }
+        self.tracees.retire_if_ending(self.tracees.task(tracee).space);
+        tracee.resume(Resume::Freely, 0)
+    }
+
+    fn remove(&mut self, tracee: Tracee) -> io::Result<()> {
+        let ended = layout_calls::abandon(&self.job, &mut self.tracees, &mut self.remote_writes, tracee);
+        self.remote_writes.forget(tracee);
+        self.sealing.forget(tracee);
+        self.tracees.remove(tracee);
+        ended
+    }
+
+    fn on_pause(&mut self, tracee: Tracee, job_control: bool) -> io::Result<()> {
+        self.tracees.task_mut(tracee).must_pause = false;
+        let space = self.tracees.space_of_mut(tracee);
+        if adoption::is_due(space) && adoption::has_room_for_agent(space, tracee)? {
+            // This ends with another such stop.
+            let thread = Borrowed::new(&mut self.stops, tracee, Position::Paused)?;
+            return adoption::adopt(&self.job, &mut self.tracees, &self.charges, thread);
+        }
+        self.hide_interruption(tracee, None)?;
+        if job_control { tracee.resume(Resume::WhenContinued, 0) } else { self.tracees.resume(tracee, 0) }
+    }
+
+    fn on_signal(&mut self, tracee: Tracee, signal: i32) -> io::Result<()> {
+        if signal == libc::SIGBUS && self.job.memory.is_killed() {
+            // It may have touched a page that the pager gave up. It stays stopped until it dies.
+            return Ok(());
+        }
+        if signal == libc::SIGBUS && file_mappings::correct_bus_error(self.tracees.space_of(tracee), tracee)?
+        {
+            return self.tracees.resume(tracee, 0);
+        }
+        self.hide_interruption(tracee, Some(signal))?;
+        self.crashes.before_signal(&self.tracees, tracee, signal)?;
+        self.tracees.resume(tracee, signal)
+    }
+
+    /// Sets going again a call that was interrupted only because the thread is traced.
+    fn hide_interruption(&mut self, tracee: Tracee, signal: Option<i32>) -> io::Result<()> {
+        let thread = self.tracees.memory_of(tracee);
+        let restart = &mut self.tracees.task_mut(tracee).restart;
+        restart.on_interruption(&thread, signal, Instant::now())?;
+        if let Some(deadline) = restart.deadline() {
+            self.scan.no_later_than(deadline);
+        }
+        Ok(())
+    }
+
+    fn kill_all_and_wait(&mut self) {
+        // It goes first, so that it cannot see a child die and exit as if nothing were wrong.
+        if self.tracees.contains(self.first) {
+            kill(self.first.0, Signal::KILL);
+        }
+        // A thread that is waiting on the pager must not be waiting on us.
+        self.tracees.spaces_mut().for_each(|(_, space)| space.layout_call = None);
+        let finish = |tracee: Tracee| {
+            kill(tracee.0, Signal::KILL);
+            let _ = tracee.resume(Resume::Freely, 0);
+        };
+        self.tracees.tasks().map(|(tracee, _)| tracee).chain(self.unclaimed.all()).for_each(finish);
+        while let Ok(stop) = ptrace::wait(None, true) {
+            stop.filter(|(_, stop)| *stop != Stop::Dead).into_iter().for_each(|(tracee, _)| finish(tracee));
+        }
+    }
+}

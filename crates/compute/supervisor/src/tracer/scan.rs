@@ -1,0 +1,144 @@
+//! The periodic scan: what the tracer does by the clock, because no stop announces it.
+
+use std::cmp::Reverse;
+use std::io;
+use std::rc::Rc;
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::charges::Charges;
+use super::file_mappings;
+use super::tracees::{ExitAction, Memory, Tracees};
+use crate::job::Job;
+use crate::paged::{LARGE_FILE_MAPPING, WORTH_PAGING};
+
+/// How long a light process can grow its stack, or touch what it has mapped, unnoticed.
+const INTERVAL: Duration = Duration::from_millis(20);
+/// Scans may take at most this share of the tracer's time.
+const TIME_SHARE: u32 = 50;
+/// And this share while processes keep starting.
+const BUSY_TIME_SHARE: u32 = 5;
+
+pub struct Scan {
+    job: Rc<Job>,
+    due: Instant,
+    /// New processes bring the next scan no further forward than this.
+    earliest: Instant,
+    /// Each asks that every process be paged, and is told when they are.
+    paging_requests: Receiver<SyncSender<()>>,
+    /// The one that is being carried out.
+    paging_request: Option<SyncSender<()>>,
+}
+
+impl Scan {
+    pub fn new(job: Rc<Job>, paging_requests: Receiver<SyncSender<()>>) -> Self {
+        let now = Instant::now();
+        Self { job, due: now + INTERVAL, earliest: now, paging_requests, paging_request: None }
+    }
+
+    pub fn due(&self) -> Instant {
+        self.due
+    }
+
+    pub fn no_later_than(&mut self, deadline: Instant) {
+        self.due = self.due.min(deadline);
+    }
+
+    pub fn look_soon(&mut self) {
+        self.no_later_than(self.earliest.max(Instant::now() + INTERVAL));
+    }
+
+    pub fn run(
+        &mut self,
+        now: Instant,
+        tracees: &mut Tracees,
+        charges: &mut Charges,
+        has_remote_write: bool,
+    ) -> io::Result<()> {
+        check_agents(tracees)?;
+        let least_bytes = if charges.is_crowded(tracees) { WORTH_PAGING } else { LARGE_FILE_MAPPING };
+        charges.measure(tracees, now);
+        // The file mappings that have come to hold too much.
+        let paged = tracees.spaces_mut().filter_map(|(key, space)| Some((key, space.paged_mut()?)));
+        let candidates: Vec<_> =
+            paged.map(|(key, paged)| (key, paged.take_candidates(least_bytes))).collect();
+        for (key, ranges) in candidates.iter().filter(|_| !has_remote_write) {
+            ranges.iter().try_for_each(|it| file_mappings::page(tracees, charges, *key, it, least_bytes))?;
+        }
+        // A borrowed thread is stopped again by the filter, which a slow first process has yet to install.
+        if self.job.notification_fd.get().is_some() {
+            self.choose_processes_to_page(tracees);
+        }
+        tracees.fail_orphaned_accesses();
+        restart_futex_waits(tracees, now);
+        let took = now.elapsed();
+        self.due = now + INTERVAL.max(took * TIME_SHARE).min(Duration::from_millis(500));
+        self.earliest = self.due.min(now + took * BUSY_TIME_SHARE);
+        self.end_restarted_waits(tracees, now);
+        Ok(())
+    }
+
+    /// Interrupts light processes that are too large, alone or together, the largest first, and forked
+    /// children that still have no agent.
+    fn choose_processes_to_page(&mut self, tracees: &mut Tracees) {
+        if self.paging_request.is_none() {
+            self.paging_request = self.paging_requests.try_recv().ok();
+        }
+        let (mut total, wants_all) = (tracees.light_bytes(), self.paging_request.is_some());
+        let (mut lights, mut wanted) = (Vec::new(), Vec::new());
+        for space in tracees.spaces() {
+            match (&space.memory, tracees.running_user(space)) {
+                (Memory::Light(light), Some(user)) => lights.push((light.resident_bytes, user)),
+                (Memory::Forked(_), Some(user)) => wanted.push(user),
+                _ => {}
+            }
+        }
+        if lights.is_empty() && wanted.is_empty() {
+            self.paging_request.take().map(|report| report.try_send(()));
+        }
+        lights.sort_by_key(|&(bytes, _)| Reverse(bytes));
+        for (bytes, user) in lights {
+            if wants_all || bytes > self.job.light_process_limit() || total > self.job.light_total_limit() {
+                total -= bytes;
+                wanted.push(user);
+            }
+        }
+        for user in wanted {
+            tracees.space_of_mut(user).want_adopted();
+            tracees.pause(user);
+        }
+    }
+
+    /// A wait that we restarted began its timeout afresh, so we interrupt it when the first one would have ended.
+    fn end_restarted_waits(&mut self, tracees: &mut Tracees, now: Instant) {
+        let waits = tracees.tasks().filter_map(|(tracee, task)| Some((tracee, task.restart.deadline()?)));
+        for (tracee, deadline) in waits.collect::<Vec<_>>() {
+            if deadline <= now {
+                tracees.pause(tracee);
+            }
+            self.no_later_than(if deadline <= now { now + Duration::from_millis(1) } else { deadline });
+        }
+    }
+}
+
+/// The kernel restarts a wait that a pause has interrupted.
+fn restart_futex_waits(tracees: &mut Tracees, now: Instant) {
+    let due = tracees.tasks().filter(|(_, task)| {
+        matches!(task.exit_action, Some(ExitAction::Futex { may_be_shared: true, .. }))
+            && task.shared_futex.must_restart(now)
+    });
+    for tracee in due.map(|(tracee, _)| tracee).collect::<Vec<_>>() {
+        tracees.pause(tracee);
+    }
+}
+
+fn check_agents(tracees: &Tracees) -> io::Result<()> {
+    let mut agents: Vec<_> =
+        tracees.paged().map(|it| PollFd::from_borrowed_fd(it.agent().pidfd(), PollFlags::IN)).collect();
+    match poll(&mut agents, Some(&Timespec::default())) {
+        Ok(1..) => Err(io::Error::other("an sk-agent process, which pages its memory, was killed")),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,172 @@
+//! The table of a job's threads, and of the address spaces that they use.
+
+mod light;
+mod space;
+mod task;
+
+use std::collections::HashMap;
+use std::io;
+
+use sk_sys::ptrace::{Resume, Tracee};
+
+pub use self::light::Light;
+pub use self::space::{AddressSpace, CallInProgress, Memory, SpaceKey};
+pub use self::task::{ExitAction, Task};
+use crate::paged::{OrphanedSpace, Paged};
+use crate::thread_memory::ThreadMemory;
+
+/// Every task is among the users of its space, and a space lasts as long as it has one.
+#[derive(Default)]
+pub struct Tracees {
+    tasks: HashMap<Tracee, Task>,
+    spaces: HashMap<SpaceKey, AddressSpace>,
+    next_key: u64,
+    /// Spaces whose threads are gone, and that other processes may still be reading.
+    orphans: Vec<OrphanedSpace>,
+}
+
+impl Tracees {
+    /// Adds a thread to its task's space.
+    pub fn add(&mut self, tracee: Tracee, task: Task) {
+        self.tasks.insert(tracee, task);
+        self.space_of_mut(tracee).users.push(tracee);
+    }
+
+    /// The caller must add a thread to it.
+    pub fn add_space(&mut self, memory: Memory) -> SpaceKey {
+        self.next_key += 1;
+        let key = SpaceKey(self.next_key);
+        self.spaces.insert(key, AddressSpace::new(memory));
+        key
+    }
+
+    /// Adds a process of one thread, which has not been measured yet.
+    pub fn add_light_process(&mut self, tracee: Tracee) {
+        let space = self.add_space(Memory::Light(Light::default()));
+        self.add(tracee, Task::new(tracee, space));
+    }
+
+    pub fn remove(&mut self, tracee: Tracee) {
+        let space = self.space_of_mut(tracee);
+        space.users.retain(|other| *other != tracee);
+        space.waiting.retain(|other| *other != tracee);
+        let is_unused = space.users.is_empty();
+        let key = self.tasks.remove(&tracee).expect("it was just used").space;
+        if is_unused {
+            let space = self.spaces.remove(&key);
+            self.orphans.extend(space.and_then(|space| space.paged()?.orphan().ok()));
+        } else {
+            self.retire_if_ending(key);
+        }
+    }
+
+    /// Takes a space from the pager once all its threads are exiting, and none is kept for a core file.
+    pub fn retire_if_ending(&mut self, key: SpaceKey) {
+        let is_leaving = |user| self.tasks[user].is_exiting() && !self.tasks[user].is_held_for_core;
+        if self.spaces[&key].users.iter().all(is_leaving)
+            && let Memory::Paged(paged) = std::mem::replace(&mut self.space_mut(key).memory, Memory::Ending)
+        {
+            self.orphans.extend(paged.orphan());
+            paged.retire();
+        }
+    }
+
+    /// Fails the accesses that wait in spaces with no threads left.
+    pub fn fail_orphaned_accesses(&mut self) {
+        self.orphans.retain(OrphanedSpace::fail_accesses);
+    }
+
+    pub fn count(&self) -> usize {
+        self.tasks.len()
+    }
+
+    pub fn contains(&self, tracee: Tracee) -> bool {
+        self.tasks.contains_key(&tracee)
+    }
+
+    pub fn find(&self, tracee: Tracee) -> Option<&Task> {
+        self.tasks.get(&tracee)
+    }
+
+    pub fn task(&self, tracee: Tracee) -> &Task {
+        &self.tasks[&tracee]
+    }
+
+    pub fn task_mut(&mut self, tracee: Tracee) -> &mut Task {
+        self.tasks.get_mut(&tracee).expect("only claimed threads are handled")
+    }
+
+    pub fn tasks(&self) -> impl Iterator<Item = (Tracee, &Task)> {
+        self.tasks.iter().map(|(&tracee, task)| (tracee, task))
+    }
+
+    pub fn space(&self, key: SpaceKey) -> &AddressSpace {
+        &self.spaces[&key]
+    }
+
+    pub fn space_mut(&mut self, key: SpaceKey) -> &mut AddressSpace {
+        self.spaces.get_mut(&key).expect("a space outlives its users")
+    }
+
+    pub fn space_of(&self, tracee: Tracee) -> &AddressSpace {
+        self.space(self.task(tracee).space)
+    }
+
+    pub fn space_of_mut(&mut self, tracee: Tracee) -> &mut AddressSpace {
+        self.space_mut(self.task(tracee).space)
+    }
+
+    pub fn spaces(&self) -> impl Iterator<Item = &AddressSpace> {
+        self.spaces.values()
+    }
+
+    pub fn spaces_mut(&mut self) -> impl Iterator<Item = (SpaceKey, &mut AddressSpace)> {
+        self.spaces.iter_mut().map(|(&key, space)| (key, space))
+    }
+
+    pub fn paged(&self) -> impl Iterator<Item = &Paged> {
+        self.spaces().filter_map(AddressSpace::paged)
+    }
+
+    pub fn light_bytes(&self) -> u64 {
+        self.spaces().filter_map(AddressSpace::light).map(|light| light.resident_bytes).sum()
+    }
+
+    /// One of its threads that is not exiting.
+    pub fn running_user(&self, space: &AddressSpace) -> Option<Tracee> {
+        space.users.iter().copied().find(|user| !self.tasks[user].is_exiting())
+    }
+
+    /// A thread that was waiting for a layout call that has ended. The space may be gone.
+    pub fn next_admitted(&mut self, key: SpaceKey) -> Option<Tracee> {
+        self.spaces.get_mut(&key).filter(|space| space.layout_call.is_none())?.waiting.pop_front()
+    }
+
+    pub fn is_in_layout_call(&self, tracee: Tracee) -> bool {
+        self.space_of(tracee).layout_call.as_ref().is_some_and(|call| call.tracee == tracee)
+    }
+
+    pub fn memory_of(&self, tracee: Tracee) -> ThreadMemory {
+        let space = self.space_of(tracee);
+        let effect = space.layout_call.as_ref().and_then(|call| call.effect.as_ref());
+        let changing = effect.map(|effect| effect.held().to_vec());
+        ThreadMemory { tracee, space: space.paged().map(|paged| paged.space().clone()), changing }
+    }
+
+    /// Asks the thread to stop. If it stops for something else first the kernel forgets that we asked, so we remember.
+    pub fn pause(&mut self, tracee: Tracee) {
+        self.task_mut(tracee).must_pause = true;
+        let _ = tracee.interrupt();
+    }
+
+    /// Lets the thread go on, with `signal` unless that is 0, to the next stop that we need of it.
+    pub fn resume(&self, tracee: Tracee, signal: i32) -> io::Result<()> {
+        let task = self.task(tracee);
+        if task.must_pause {
+            tracee.interrupt()?;
+        }
+        let is_followed =
+            self.is_in_layout_call(tracee) || task.exit_action.is_some() || task.restart.is_following();
+        tracee.resume(if is_followed { Resume::ToSyscall } else { Resume::Freely }, signal)
+    }
+}

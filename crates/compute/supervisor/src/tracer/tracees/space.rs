@@ -1,0 +1,91 @@
+//! What the tracer knows of one address space.
+
+use std::collections::VecDeque;
+
+use sk_pager::Space;
+use sk_sys::ptrace::{Registers, Tracee};
+
+use super::light::Light;
+use crate::paged::{Effect, ForkedSpace, Paged};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SpaceKey(pub u64);
+
+pub struct AddressSpace {
+    pub memory: Memory,
+    /// The threads that run in it.
+    pub users: Vec<Tracee>,
+    /// The one layout call in progress, and the threads that are stopped until it ends.
+    pub layout_call: Option<CallInProgress>,
+    pub waiting: VecDeque<Tracee>,
+}
+
+pub enum Memory {
+    Light(Light),
+    /// A forked child of a paged process, until it has an agent.
+    Forked(ForkedSpace),
+    Paged(Paged),
+    /// All its threads are exiting.
+    Ending,
+}
+
+pub struct CallInProgress {
+    pub tracee: Tracee,
+    /// As the program set them.
+    pub registers: Registers,
+    /// `None` if the space is not paged.
+    pub effect: Option<Effect>,
+}
+
+impl AddressSpace {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, users: Vec::new(), layout_call: None, waiting: VecDeque::new() }
+    }
+
+    /// Says whether no layout call is in progress. If one is, the thread joins those that wait for its end.
+    pub fn admit(&mut self, tracee: Tracee) -> bool {
+        if self.layout_call.is_some() {
+            self.waiting.push_back(tracee);
+        }
+        self.layout_call.is_none()
+    }
+
+    /// Ends the layout call in progress, if it is this thread's.
+    pub fn take_call_of(&mut self, tracee: Tracee) -> Option<CallInProgress> {
+        self.layout_call.take_if(|call| call.tracee == tracee)
+    }
+
+    pub fn paged(&self) -> Option<&Paged> {
+        if let Memory::Paged(paged) = &self.memory { Some(paged) } else { None }
+    }
+
+    pub fn paged_mut(&mut self) -> Option<&mut Paged> {
+        if let Memory::Paged(paged) = &mut self.memory { Some(paged) } else { None }
+    }
+
+    /// The pager's side of it, which a forked child has before its agent.
+    pub fn space(&self) -> Option<&Space> {
+        match &self.memory {
+            Memory::Paged(paged) => Some(paged.space()),
+            Memory::Forked(forked) => Some(forked.space()),
+            Memory::Light(_) | Memory::Ending => None,
+        }
+    }
+
+    pub fn light(&self) -> Option<&Light> {
+        if let Memory::Light(light) = &self.memory { Some(light) } else { None }
+    }
+
+    pub fn light_mut(&mut self) -> Option<&mut Light> {
+        if let Memory::Light(light) = &mut self.memory { Some(light) } else { None }
+    }
+
+    /// It is to be adopted at its next stop.
+    pub fn want_adopted(&mut self) {
+        match &mut self.memory {
+            Memory::Light(light) => light.is_wanted = true,
+            Memory::Forked(forked) => forked.is_wanted = true,
+            Memory::Paged(_) | Memory::Ending => {}
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What the tracer knows of one thread.
+
+use sk_sys::ptrace::{Registers, Tracee};
+
+use super::space::SpaceKey;
+use crate::futex_words::FutexWords;
+use crate::opens::InjectedCall;
+use crate::remote_write::RemoteWrite;
+use crate::restart::Restart;
+use crate::shared_futex::SharedFutex;
+
+pub struct Task {
+    /// Its process's leader.
+    pub process: Tracee,
+    pub space: SpaceKey,
+    /// The word that the kernel clears when it exits.
+    pub tid_address: u64,
+    pub restart: Restart,
+    pub shared_futex: SharedFutex,
+    pub exit_action: Option<ExitAction>,
+    /// A `process_vm_writev` that it is making piece by piece.
+    pub remote_write: Option<Box<RemoteWrite>>,
+    /// It must reach a [`Stop::Paused`] before it runs its own code again.
+    pub must_pause: bool,
+    /// Present once it is exiting.
+    pub exit_words: Option<FutexWords>,
+    /// It waits at its exit until its process's core file is written.
+    pub is_held_for_core: bool,
+}
+
+/// What is left to do at the exit from a call, other than a layout call.
+pub enum ExitAction {
+    /// Put back the registers as the program set them.
+    Restore(Box<Registers>),
+    /// Look at the file that it has opened, perhaps with these flags.
+    Open { entry: Box<Registers>, flags: i32 },
+    /// Follow a call that we have sent it to make after an open.
+    InjectedCall(Box<InjectedCall>),
+    /// Let pages be evicted again, after a piece of a `process_vm_writev`.
+    EndPiece,
+    /// Let those pieces go on, after a shared file's size has changed.
+    EndResize,
+    /// Let the threads go on that it has not killed after all.
+    EndKill,
+    /// Let a futex word be evicted again, and see whether the call must be repeated.
+    Futex { words: FutexWords, may_be_shared: bool },
+}
+
+impl Task {
+    pub fn new(process: Tracee, space: SpaceKey) -> Self {
+        Self {
+            process,
+            space,
+            tid_address: 0,
+            restart: Restart::default(),
+            shared_futex: SharedFutex::default(),
+            exit_action: None,
+            remote_write: None,
+            must_pause: false,
+            exit_words: None,
+            is_held_for_core: false,
+        }
+    }
+
+    /// Those that the kernel may be about to store to.
+    pub fn futex_words(&mut self) -> Option<&mut FutexWords> {
+        match &mut self.exit_action {
+            Some(ExitAction::Futex { words, .. }) => Some(words),
+            _ => self.exit_words.as_mut(),
+        }
+    }
+
+    pub fn is_exiting(&self) -> bool {
+        self.exit_words.is_some()
+    }
+}

@@ -1,0 +1,254 @@
+//! What happens at the entry to a trapped call.
+
+use std::io;
+use std::time::Instant;
+
+use sk_colocation::Colocation;
+use sk_sys::ptrace::{Registers, Tracee};
+use sk_sys::seccomp::NotificationFd;
+
+use super::charges::Charges;
+use super::crashes::Crashes;
+use super::remote_writes::{NOBODY, RemoteWrites};
+use super::seals::{Begun, Sealing};
+use super::tracees::{ExitAction, Tracees};
+use super::{adoption, direct_io, file_mappings, layout_calls, seals, signals, virtual_node};
+use crate::call::{Call, LayoutCall};
+use crate::futex_words::FutexWords;
+use crate::inject::{Borrowed, Position};
+use crate::job::Job;
+use crate::procfs;
+use crate::registers::{answered, failure};
+use crate::remote_write::RemoteWrite;
+use crate::stops::Stops;
+
+/// One thread's call, and the parts that it may concern.
+pub struct Trap<'a> {
+    pub tracee: Tracee,
+    pub entry: Registers,
+    pub job: &'a Job,
+    pub stops: &'a mut Stops,
+    pub tracees: &'a mut Tracees,
+    pub remote_writes: &'a mut RemoteWrites,
+    pub sealing: &'a mut Sealing,
+    pub crashes: &'a mut Crashes,
+    pub charges: &'a Charges,
+    pub colocation: &'a Colocation,
+}
+
+/// The call's registers, after taking away a flag by which a child would escape us.
+pub fn entry(job: &Job, tracee: Tracee) -> io::Result<Registers> {
+    // The first process's first trapped call comes just after it has installed the filter.
+    if job.notification_fd.get().is_none() {
+        let listener = tracee.descriptor(procfs::seccomp_listener(tracee.0)?)?;
+        job.notification_fd.get_or_init(|| NotificationFd::new(listener));
+    }
+    let mut registers = tracee.registers()?;
+    if registers.orig_rax as i64 == libc::SYS_clone && registers.rdi as i32 & libc::CLONE_UNTRACED != 0 {
+        registers.rdi &= !(libc::CLONE_UNTRACED as u64);
+        tracee.set_registers(&registers)?;
+    }
+    Ok(registers)
+}
+
+impl Trap<'_> {
+    pub fn handle(mut self) -> io::Result<()> {
+        let (tracee, call) = (self.tracee, Call::decode(&self.entry));
+        self.colocate(&call);
+        let may_go_on = match call {
+            // We use the caller's memory for the last two, and a fault where a stack has grown waits for any change.
+            Call::Layout(_) | Call::SystemInformation(_) | Call::OpenHow(_) => {
+                self.tracees.space_of_mut(tracee).admit(tracee)
+            }
+            Call::WriteRemotely => self.begin_remote_write()?,
+            Call::Resize(descriptor) => self.remote_writes.begin_resize(self.tracees, tracee, descriptor),
+            Call::GetSeals(_) => self.sealing.admit(tracee),
+            Call::AddSeals { descriptor, seals } => {
+                self.sealing.admit(tracee) && self.begin_sealing(descriptor, seals)?
+            }
+            _ => true,
+        };
+        if !may_go_on {
+            // It stays stopped, and comes here again when the call that it waits for has ended.
+            return Ok(());
+        }
+        if let Some(result) = self.begin(call)? {
+            tracee.set_registers(&answered(&self.entry, result))?;
+        }
+        self.tracees.resume(tracee, 0)
+    }
+
+    /// Allocators and interpreters can map and unmap thousands of times in a row. Nothing else is worth following.
+    fn colocate(&self, call: &Call) {
+        let is_small = matches!(call, Call::Layout(call) if *call != LayoutCall::Fork);
+        if is_small && self.tracees.space_of(self.tracee).paged().is_some() {
+            self.colocation.follow(self.tracee.0 as u32);
+        } else {
+            sk_colocation::unpin();
+        }
+    }
+
+    /// Returns the call's result if we answer it ourselves, and `None` if the kernel is to run it.
+    fn begin(&mut self, call: Call) -> io::Result<Option<i64>> {
+        let (job, tracee) = (self.job, self.tracee);
+        Ok(match call {
+            Call::CreateSegment { bytes } => self.create_segment(bytes)?,
+            Call::GetSeals(descriptor) => {
+                seals::get(job, tracee, descriptor).map(|seals| seals.bits().into())
+            }
+            Call::Layout(call) => self.begin_layout_call(call)?,
+            Call::LockAll { flags } => Some(lock_all(flags)),
+            Call::Copy { bytes } => {
+                job.memory.expect_copies(bytes);
+                None
+            }
+            Call::SetTidAddress(address) => {
+                self.tracees.task_mut(tracee).tid_address = address;
+                None
+            }
+            Call::Futex { changed, may_be_shared } => {
+                let words =
+                    changed.map(|address| FutexWords::for_call(&self.tracees.memory_of(tracee), address));
+                let mut users = self.tracees.space_of(tracee).users.iter();
+                let is_tid_word = users.any(|&user| self.tracees.task(user).tid_address == self.entry.rdi);
+                self.tracees.task_mut(tracee).shared_futex.on_entry(&self.entry, is_tid_word, Instant::now());
+                self.run_then(ExitAction::Futex { words: words.unwrap_or_default(), may_be_shared })
+            }
+            Call::SystemInformation(address) => {
+                Some(virtual_node::describe(job, self.tracees, tracee, address))
+            }
+            Call::Kill { target, signal } => {
+                if signal == libc::SIGKILL {
+                    self.crashes.cut_short(tracee, |process| signals::is_meant(tracee, target, process));
+                }
+                signals::kill_sparing_agents(self.tracees, tracee, target, signal)
+            }
+            Call::KillByDescriptor { pidfd, signal, .. } => {
+                procfs::pidfd_target(tracee.0, pidfd).and_then(|target| {
+                    self.crashes.cut_short(tracee, |process| signal == libc::SIGKILL && process.0 == target);
+                    signals::spare_if_agent(self.tracees, target)
+                })
+            }
+            Call::SetAffinity { target, mask, mask_bytes } => {
+                Some(virtual_node::confine(job, &self.tracees.memory_of(tracee), target, mask, mask_bytes))
+            }
+            Call::TimedWait => {
+                let thread = self.tracees.memory_of(tracee);
+                self.tracees.task_mut(tracee).restart.on_timed_wait(&thread, &self.entry, Instant::now());
+                None
+            }
+            Call::Open { flags } => {
+                if flags & libc::O_DIRECT != 0 {
+                    tracee.set_registers(&direct_io::without_flag(&self.entry))?;
+                }
+                self.run_then(ExitAction::Open { entry: Box::new(self.entry), flags })
+            }
+            // As on a file system without direct I/O.
+            Call::OpenHow(how) if direct_io::is_asked_for(&self.tracees.memory_of(tracee), how) => {
+                Some(failure(libc::EINVAL))
+            }
+            Call::OpenHow(_) => {
+                self.run_then(ExitAction::Open { entry: Box::new(self.entry), flags: libc::O_PATH })
+            }
+            Call::SetDirect { descriptor, flags } => {
+                match direct_io::set_flags_of_pipe(tracee, descriptor, flags) {
+                    Some(()) => Some(0),
+                    None => self.run_instead(&direct_io::without_flag(&self.entry))?,
+                }
+            }
+            Call::WriteRemotely
+            | Call::Resize(_)
+            | Call::AddSeals { .. }
+            | Call::EndOtherThreads
+            | Call::Other => None,
+        })
+    }
+
+    /// Leaves the call to the kernel, and stops the thread again at its exit.
+    fn run_then(&mut self, exit_action: ExitAction) -> Option<i64> {
+        self.tracees.task_mut(self.tracee).exit_action = Some(exit_action);
+        None
+    }
+
+    /// Has the kernel run the call with other arguments, which the program does not get to see.
+    fn run_instead(&mut self, changed: &Registers) -> io::Result<Option<i64>> {
+        self.tracee.set_registers(changed)?;
+        Ok(self.run_then(ExitAction::Restore(Box::new(self.entry))))
+    }
+
+    fn create_segment(&mut self, bytes: u64) -> io::Result<Option<i64>> {
+        if bytes > self.job.largest_commitment() {
+            return Ok(Some(failure(libc::ENOMEM)));
+        }
+        self.job.segments.borrow_mut().refresh(self.tracee)?;
+        // Reserving would ask this node for RAM.
+        self.run_instead(&Registers { rdx: self.entry.rdx | libc::SHM_NORESERVE as u64, ..self.entry })
+    }
+
+    fn begin_layout_call(&mut self, call: LayoutCall) -> io::Result<Option<i64>> {
+        let (job, tracee) = (self.job, self.tracee);
+        if let Some(errno) = layout_calls::objection(job, self.tracees, tracee, &call)? {
+            return Ok(Some(failure(errno)));
+        }
+        // One that has no room for an agent is no longer wanted for its size, and may not need one for this call.
+        if adoption::is_needed(job, self.tracees, tracee, &call)?
+            && !self.adopt_if_there_is_room()?
+            && adoption::is_needed(job, self.tracees, tracee, &call)?
+        {
+            return layout_calls::refuse_for_lack_of_memory(tracee, &self.entry, &call);
+        }
+        let growth = self.tracees.space_of_mut(tracee).light_mut().map_or(0, |light| light.grow(&call));
+        self.charges.expect_growth(self.tracees, tracee, growth);
+        if !self.remote_writes.is_under_way() {
+            file_mappings::page_before(self.tracees, self.charges, tracee, &call)?;
+        }
+        layout_calls::begin(job, self.tracees, self.charges, tracee, &self.entry, call)
+    }
+
+    /// Returns false if the thread must wait.
+    fn begin_sealing(&mut self, descriptor: i32, seals: u32) -> io::Result<bool> {
+        match self.sealing.begin(self.job, self.tracees, self.tracee, descriptor, seals) {
+            Begun::NotOurs => Ok(true),
+            Begun::Refused(result) => {
+                self.tracee.set_registers(&answered(&self.entry, result)).map(|()| true)
+            }
+            Begun::UnderWay => Ok(false),
+        }
+    }
+
+    /// Returns false if the thread must wait.
+    fn begin_remote_write(&mut self) -> io::Result<bool> {
+        let tracee = self.tracee;
+        if self.tracees.task(tracee).remote_write.is_none() {
+            if !self.tracees.space_of_mut(tracee).admit(tracee) {
+                return Ok(false);
+            }
+            let Some(write) = RemoteWrite::of(&self.tracees.memory_of(tracee), &self.entry) else {
+                // The kernel says what is wrong with its vectors. But another thread could put them right first.
+                return self.run_instead(&Registers { rdi: NOBODY, ..self.entry }).map(|_| true);
+            };
+            // A piece is described in the agent's scratch page.
+            if self.tracees.space_of(tracee).paged().is_none() && !self.adopt_if_there_is_room()? {
+                return tracee.set_registers(&answered(&self.entry, failure(libc::ENOMEM))).map(|()| true);
+            }
+            self.tracees.task_mut(tracee).remote_write = Some(Box::new(write));
+        }
+        self.remote_writes.begin_piece(self.tracees, tracee, &self.entry)
+    }
+
+    fn adopt_if_there_is_room(&mut self) -> io::Result<bool> {
+        let has_room = adoption::has_room_for_agent(self.tracees.space_of_mut(self.tracee), self.tracee)?;
+        if has_room {
+            let thread = Borrowed::new(self.stops, self.tracee, Position::Trapped)?;
+            adoption::adopt(self.job, self.tracees, self.charges, thread)?;
+        }
+        Ok(has_room)
+    }
+}
+
+/// Locking everything would make the cache's bound meaningless, so `mlockall` succeeds and does nothing.
+fn lock_all(flags: i32) -> i64 {
+    let scope = libc::MCL_CURRENT | libc::MCL_FUTURE;
+    let is_valid = flags & scope != 0 && flags & !(scope | libc::MCL_ONFAULT) == 0;
+    if is_valid { 0 } else { failure(libc::EINVAL) }
+}

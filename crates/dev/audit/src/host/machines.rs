@@ -1,0 +1,122 @@
+//! A rack on this host in which each node has a network and a disk of its own, set up as an operator would.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use anyhow::{Result, ensure};
+use sk_testkit::procfs::{self, Signal};
+
+use super::clock::Clocks;
+use super::disk::Disk;
+use super::network::Network;
+use crate::command::{Rack, output_of, shell};
+use crate::record::role;
+
+/// With two CPUs, the load needs four compute nodes. A fourth memory or storage node gives repair a place to go.
+const ROLES: [(&str, usize); 4] = [("manager", 3), ("compute", 4), ("memory", 4), ("storage", 4)];
+const FOLDER: &str = "/run/rack";
+
+pub struct Machines {
+    pub rack: Rack,
+    pub network: Network,
+    pub clocks: Clocks,
+    pub disks: BTreeMap<String, Disk>,
+    running: BTreeMap<String, Child>,
+    logs: PathBuf,
+}
+
+impl Machines {
+    pub fn names() -> Vec<String> {
+        ROLES
+            .iter()
+            .flat_map(|(role, count)| (0..*count).map(move |index| format!("{role}-{index}")))
+            .collect()
+    }
+
+    /// The caller must have mount and network namespaces of its own.
+    pub fn boot(logs: &Path, trusted_network: bool, short_of_dram: bool) -> Result<Self> {
+        shell(&format!("mount -t tmpfs none /run; mkdir {FOLDER}"))?;
+        fs::create_dir_all(logs)?;
+        let network = Network::new(&Self::names())?;
+        let clocks = Clocks::new(FOLDER.as_ref(), &Self::names())?;
+        let mut disks = BTreeMap::new();
+        let spill = if short_of_dram { "spill = \"1400M\"\n" } else { "" };
+        let mut config = format!("trusted_network = {trusted_network}\n{spill}[nodes]\n");
+        for node in Self::names() {
+            let disk = Disk::new(format!("{FOLDER}/{node}"))?;
+            let capacity = match role(&node) {
+                "compute" => r#", capacity = "1G""#,
+                "memory" if short_of_dram => r#", capacity = "76M""#,
+                "memory" => r#", capacity = "16G""#,
+                _ => "",
+            };
+            let (address, data_dir) = (network.address(&node), disk.data_dir());
+            config +=
+                &format!("{node} = {{ address = \"{address}:7100\", data_dir = {data_dir:?}{capacity} }}\n");
+            disks.insert(node, disk);
+        }
+        fs::write(format!("{FOLDER}/rack.toml"), config)?;
+        let rack = Rack(FOLDER.into());
+        output_of(&mut rack.command("credentials"))?;
+        let mut machines = Self { rack, network, clocks, disks, running: BTreeMap::new(), logs: logs.into() };
+        Self::names().iter().try_for_each(|node| machines.start(node))?;
+        Ok(machines)
+    }
+
+    pub fn start(&mut self, node: &str) -> Result<()> {
+        let log = File::options().append(true).create(true).open(self.logs.join(format!("{node}.log")))?;
+        let mut command = self.network.enter(node);
+        // The scheduler shares CPUs out by session. In ours, all nodes together would get no more than one job.
+        command.arg("setsid").arg(sk_testkit::binary()).args(["--rack", FOLDER, "node", node]);
+        self.clocks.install(node, &mut command);
+        let process = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
+        self.running.insert(node.into(), process);
+        Ok(())
+    }
+
+    pub fn pid(&self, node: &str) -> u32 {
+        self.running[node].id()
+    }
+
+    pub fn signal(&self, node: &str, signal: Signal) {
+        procfs::signal(self.pid(node), signal);
+    }
+
+    /// Kills a node, unless that is done, and waits for it to be gone.
+    pub fn bury(&mut self, node: &str) -> Result<()> {
+        self.signal(node, Signal::KILL);
+        self.running.remove(node).expect("it was running").wait()?;
+        Ok(())
+    }
+
+    /// Nobody restarts nodes here, so that one which gives up by itself is noticed.
+    pub fn ensure_all_run(&mut self) -> Result<()> {
+        for (node, process) in &mut self.running {
+            let status = process.try_wait()?;
+            ensure!(status.is_none(), "{node} has ended by itself, with {}", status.unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    pub fn back_up_disks(&self) -> Result<()> {
+        for (node, disk) in self.disks.iter().filter(|(node, _)| matches!(role(node), "manager" | "storage"))
+        {
+            self.signal(node, Signal::STOP);
+            let outcome = disk.back_up();
+            self.signal(node, Signal::CONT);
+            outcome?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        for process in self.running.values_mut() {
+            _ = process.kill();
+            _ = process.wait();
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The whole audit on one host: a rack of its own, the load, the faults and the check.
+
+mod clock;
+mod corruption;
+mod delay;
+mod disk;
+mod machines;
+mod nemesis;
+mod network;
+mod scenario;
+
+use std::cell::RefCell;
+use std::num::NonZero;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use self::machines::Machines;
+use self::nemesis::Nemesis;
+use self::scenario::{EVERY_KIND, Scenario};
+use crate::check;
+use crate::load::status::Status;
+use crate::load::{Load, poll};
+use crate::record::{FAULTS, Recorder};
+
+/// Set once we are in namespaces of our own.
+const INSIDE: &str = "SK_AUDIT_INSIDE";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A new folder for the nodes' logs, and a record of each round
+    folder: PathBuf,
+    /// Each round has all the faults in a random order, then a power loss of the idle rack, then a check
+    #[arg(long, default_value_t = 1)]
+    rounds: u32,
+    /// Each is KIND:TARGET[+TARGET][:LENGTH]
+    #[arg(long, value_delimiter = ',', default_value = EVERY_KIND)]
+    faults: Vec<Scenario>,
+    /// How many faults follow each other before the rack may become whole. Two lost disks may lose files
+    #[arg(long, default_value = "1")]
+    burst: NonZero<usize>,
+    /// Let pages and files travel in the clear, which takes other paths through the code
+    #[arg(long)]
+    trusted_network: bool,
+    /// Give memory nodes so little DRAM that pages keep being compressed, spilled and brought back
+    #[arg(long)]
+    short_of_dram: bool,
+    /// Chooses the faults and the requests, but not their timing [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    #[command(flatten)]
+    check: check::Options,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    if std::env::var_os(INSIDE).is_none() {
+        return Err(in_namespaces()?.exec().into());
+    }
+    let seed = options.seed.unwrap_or_else(rand::random);
+    println!("seed {seed}");
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut machines =
+        Machines::boot(&options.folder.join("logs"), options.trusted_network, options.short_of_dram)?;
+    let mut failed_rounds = 0;
+    for round in 0..options.rounds {
+        let record = options.folder.join(format!("round-{round}"));
+        let outcome = play(&mut machines, &record, options, SmallRng::from_rng(&mut random));
+        let verdict = check::run(&[record], &options.check);
+        outcome?;
+        failed_rounds += verdict.inspect_err(|error| println!("{error}")).map_or(1, |()| 0);
+    }
+    ensure!(failed_rounds == 0, "{failed_rounds} rounds failed, with seed {seed}");
+    Ok(())
+}
+
+/// This command again. However it ends, the kernel then removes its processes, mounts and links.
+fn in_namespaces() -> Result<Command> {
+    let mut command = Command::new("unshare");
+    command.args(["--net", "--pid", "--mount-proc", "--kill-child"]).env(INSIDE, "1");
+    // The shell is there to reap orphans.
+    command
+        .args(["sh", "-c", r#""$0" "$@"; exit"#])
+        .arg(std::env::current_exe()?)
+        .args(std::env::args_os().skip(1));
+    Ok(command)
+}
+
+fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: SmallRng) -> Result<()> {
+    let mut scenarios = options.faults.clone();
+    scenarios.shuffle(&mut random);
+    let load = &Load::prepare(&machines.rack, record, random.random())?;
+    let nemesis = RefCell::new(Nemesis { machines, load, faults: Recorder::create(record, FAULTS)?, random });
+    let meanwhile = || {
+        let mut nemesis = nemesis.borrow_mut();
+        load.wait_until_all_are_served()?;
+        if options.short_of_dram {
+            poll(|| Status::of(&nemesis.machines.rack).has_every_form().then_some(()))
+                .context("the load does not make memory nodes compress, spill and recall pages")?;
+        }
+        nemesis.machines.back_up_disks()?;
+        for burst in scenarios.chunks(options.burst.get()) {
+            load.wait_until_all_are_served()?;
+            burst.iter().try_for_each(|scenario| nemesis.inflict(scenario))?;
+            nemesis.wait_until_whole()?;
+        }
+        load.wait_until_all_are_served()
+    };
+    // The last word is the disks'.
+    load.run(meanwhile, || {
+        let mut nemesis = nemesis.borrow_mut();
+        nemesis.inflict(&"power-loss:all".parse().expect("it is well formed"))?;
+        nemesis.wait_until_whole()
+    })
+}

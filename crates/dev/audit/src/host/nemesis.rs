@@ -1,0 +1,243 @@
+//! Inflicts faults and writes them down.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use sk_testkit::procfs::{self, Signal};
+
+use super::corruption::flip_bits;
+use super::machines::Machines;
+use super::scenario::{Length, Scenario, Target};
+use crate::check::{HANG_SECONDS, NEWS_SECONDS, OUTAGE_SECONDS};
+use crate::load::status::Status;
+use crate::load::{Load, TIME_LIMIT_MINUTES, poll};
+use crate::record::{Fault, Kind, LOGIN, Recorder, now, role};
+
+const LONG: Duration = Duration::from_secs(7);
+const LASTING: Duration = Duration::from_secs(14);
+const DELAY: Duration = Duration::from_millis(500);
+const LOSS: f64 = 0.05;
+const THROTTLE_MBITS: u32 = 5;
+const CLOCK_STEP_SECONDS: i64 = 2 * 60 * TIME_LIMIT_MINUTES as i64;
+
+pub struct Nemesis<'a> {
+    pub machines: &'a mut Machines,
+    pub load: &'a Load,
+    pub faults: Recorder,
+    pub random: SmallRng,
+}
+
+impl Nemesis<'_> {
+    pub fn inflict(&mut self, scenario: &Scenario) -> Result<()> {
+        let nodes = self.choose(&scenario.targets, Vec::new())?;
+        println!("{:.1} {:?} {nodes:?} {:?}", now(), scenario.kind, scenario.length);
+        let mut faults = vec![self.strike(scenario, nodes)?];
+        let mut outcome = self.wait_out(&mut faults[0], scenario.length);
+        if scenario.length == Length::ThenAnother && outcome.is_ok() {
+            let others = self.choose(&scenario.targets, faults[0].nodes.clone())?;
+            faults.push(self.strike(scenario, others)?);
+            outcome = self.wait_out(&mut faults[1], Length::Random);
+        }
+        for fault in faults {
+            self.undo(&fault)?;
+            self.faults.note(&Fault { ended: now(), ..fault });
+        }
+        outcome
+    }
+
+    pub fn wait_until_whole(&mut self) -> Result<()> {
+        sleep(Duration::from_secs_f64(NEWS_SECONDS));
+        let whole = poll(|| Status::of(&self.machines.rack).is_whole().then_some(()));
+        self.machines.ensure_all_run()?;
+        whole.context("the rack did not become whole again")
+    }
+
+    fn choose(&mut self, targets: &[Target], mut taken: Vec<String>) -> Result<Vec<String>> {
+        let leaders = poll(|| {
+            let status = Status::of(&self.machines.rack);
+            Some((status.leader.clone()?, status.names_leader()?.name.clone()))
+        });
+        let (leader, names_leader) = leaders.context("a group has no leader")?;
+        let first_compute = "compute-0".to_owned();
+        let spared = taken.len();
+        for target in targets {
+            let (of_role, favourite) = match target {
+                Target::All => return Ok(Machines::names()),
+                Target::Compute => ("compute", None),
+                Target::Paging => ("compute", Some(&first_compute)),
+                Target::Memory => ("memory", None),
+                Target::Storage => ("storage", Some(&names_leader).filter(|_| self.random.random())),
+                Target::Manager => ("manager", Some(&leader).filter(|_| self.random.random())),
+                Target::Follower => ("manager", None),
+                Target::NamesLeader => ("storage", Some(&names_leader)),
+                Target::Leader => ("manager", Some(&leader)),
+            };
+            let free =
+                Machines::names().into_iter().filter(|node| role(node) == of_role && !taken.contains(node));
+            let free = free.filter(|node| *target != Target::Follower || *node != leader);
+            let any = free.choose(&mut self.random).context("too many targets of one role")?;
+            taken.push(favourite.filter(|node| !taken.contains(node)).cloned().unwrap_or(any));
+        }
+        Ok(taken.split_off(spared))
+    }
+
+    fn choose_peers(&mut self, scenario: &Scenario, nodes: &[String]) -> Vec<String> {
+        let others = Machines::names().into_iter().chain([LOGIN.into()]).filter(|peer| !nodes.contains(peer));
+        let is_chosen = |peer: &String| match &scenario.peers[..] {
+            [] => self.random.random(),
+            roles => roles.iter().any(|wanted| wanted == role(peer)),
+        };
+        if scenario.kind == Kind::CutFrom { others.filter(is_chosen).collect() } else { Vec::new() }
+    }
+
+    /// A compute node's outages are all as long as it must outlive.
+    fn flap(&mut self, fault: &mut Fault, length: Duration) -> Result<()> {
+        let network = &self.machines.network;
+        while now() < fault.struck + length.as_secs_f64() {
+            let has_jobs = fault.nodes.iter().any(|node| role(node) == "compute");
+            let outage =
+                if has_jobs { OUTAGE_SECONDS } else { self.random.random_range(0.2..OUTAGE_SECONDS) };
+            let began = now();
+            fault.nodes.iter().try_for_each(|node| network.unplug(node))?;
+            sleep(Duration::from_secs_f64((began + outage - now()).max(0.0)));
+            fault.nodes.iter().try_for_each(|node| network.plug_in(node))?;
+            fault.outage = fault.outage.max(now() - began);
+            sleep(Duration::from_millis(self.random.random_range(400..1500)));
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, scenario: &Scenario, mut nodes: Vec<String>) -> Result<Fault> {
+        let (kind, peers) = (scenario.kind, self.choose_peers(scenario, &nodes));
+        let machines = &*self.machines;
+        let signal_all = |signal| nodes.iter().for_each(|node| machines.signal(node, signal));
+        let began = now();
+        match kind {
+            Kind::Crash | Kind::OldDisk | Kind::EmptyDisk => signal_all(Signal::KILL),
+            Kind::Freeze | Kind::PowerLoss => signal_all(Signal::STOP),
+            Kind::CutOff => nodes.iter().try_for_each(|node| machines.network.unplug(node))?,
+            Kind::CutLink => {
+                nodes.shuffle(&mut self.random);
+                let both_ways = [(&nodes[0], &nodes[1]), (&nodes[1], &nodes[0])];
+                machines.network.cut(&both_ways[..self.random.random_range(1..=2)])?;
+            }
+            Kind::CutFrom => {
+                let ways = [0..1, 1..2, 0..2].choose(&mut self.random).cloned().expect("there are ways");
+                let at_once = if scenario.length == Length::Spreading { 1 } else { peers.len().max(1) };
+                for (index, peers) in peers.chunks(at_once).enumerate() {
+                    sleep(if index == 0 { Duration::ZERO } else { LONG });
+                    let outwards = nodes.iter().flat_map(|node| peers.iter().map(move |peer| (node, peer)));
+                    let links =
+                        outwards.flat_map(|(node, peer)| [(node, peer), (peer, node)][ways.clone()].to_vec());
+                    machines.network.cut(&links.collect::<Vec<_>>())?;
+                }
+            }
+            Kind::ClockStep => {
+                nodes.iter().try_for_each(|node| machines.clocks.set_offset(node, CLOCK_STEP_SECONDS))?
+            }
+            Kind::Delay => {
+                let inwards = DELAY * self.random.random_range(0..=1);
+                nodes.iter().try_for_each(|node| machines.network.delay(node, DELAY, inwards, 0.0))?;
+            }
+            Kind::Loss => nodes
+                .iter()
+                .try_for_each(|node| machines.network.delay(node, Duration::ZERO, Duration::ZERO, LOSS))?,
+            Kind::FullDisk => nodes.iter().try_for_each(|node| machines.disks[node].fill())?,
+            Kind::Throttle => {
+                let queue = Duration::from_millis(self.random.random_range(20..500));
+                nodes.iter().try_for_each(|node| machines.network.throttle(node, THROTTLE_MBITS, queue))?;
+            }
+            Kind::Flap => {}
+            Kind::KillPagers => {
+                nodes.iter().for_each(|node| kill_pagers(machines.pid(node), &mut self.random))
+            }
+            Kind::Corruption => {
+                nodes.iter().try_for_each(|node| flip_bits(machines.pid(node), &mut self.random))?
+            }
+        }
+        let struck = now();
+        if kind == Kind::PowerLoss {
+            nodes.iter().try_for_each(|node| machines.disks[node].cut_power())?;
+            nodes.iter().try_for_each(|node| machines.network.unplug(node))?;
+            nodes.iter().for_each(|node| machines.signal(node, Signal::KILL));
+        }
+        Ok(Fault { kind, nodes, peers, outage: 0.0, began, struck, ended: struck })
+    }
+
+    fn wait_out(&mut self, fault: &mut Fault, length: Length) -> Result<()> {
+        match length {
+            Length::PastGrace if fault.kind == Kind::Flap => {
+                self.flap(fault, Duration::from_secs_f64(HANG_SECONDS))?
+            }
+            _ if fault.kind == Kind::Flap => self.flap(fault, LASTING)?,
+            _ if fault.kind == Kind::ClockStep => {
+                sleep(LASTING / 2);
+                fault
+                    .nodes
+                    .iter()
+                    .try_for_each(|node| self.machines.clocks.set_offset(node, -CLOCK_STEP_SECONDS))?;
+                sleep(LASTING / 2);
+            }
+            Length::Lasting => sleep(LASTING),
+            Length::Spreading => sleep(LONG),
+            Length::Random => sleep(Duration::from_millis(self.random.random_range(100..4000))),
+            Length::Long => {
+                sleep(LONG);
+                // The checker will have something to say about the second case.
+                poll(|| (!(2.0..HANG_SECONDS).contains(&self.load.longest_wait_seconds())).then_some(()));
+            }
+            Length::PastGrace => sleep(Duration::from_secs_f64(HANG_SECONDS)),
+            Length::Replaced | Length::ThenAnother => {
+                let replaced = |status: &Status| {
+                    let mut victims = status.nodes.iter().filter(|node| fault.nodes.contains(&node.name));
+                    status.fully_replicated && victims.all(|node| node.state == "down")
+                };
+                poll(|| Some(Status::of(&self.machines.rack)).filter(replaced))
+                    .context("the node was not replaced")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn undo(&mut self, fault: &Fault) -> Result<()> {
+        let machines = &mut *self.machines;
+        fault.peers.iter().try_for_each(|peer| machines.network.mend(peer))?;
+        for node in &fault.nodes {
+            match fault.kind {
+                Kind::KillPagers | Kind::Flap => {}
+                Kind::Delay | Kind::Loss => machines.network.end_delay(node)?,
+                Kind::FullDisk => machines.disks[node].make_room()?,
+                Kind::Throttle => machines.network.end_throttle(node)?,
+                Kind::ClockStep => machines.clocks.set_offset(node, 0)?,
+                Kind::Freeze => machines.signal(node, Signal::CONT),
+                Kind::CutOff => machines.network.plug_in(node)?,
+                Kind::CutLink | Kind::CutFrom => machines.network.mend(node)?,
+                _ => machines.bury(node)?,
+            }
+        }
+        for node in fault.nodes.iter().filter(|_| fault.kind.is_fatal()) {
+            let disk = &machines.disks[node];
+            match fault.kind {
+                Kind::PowerLoss => disk.power_on().and(machines.network.plug_in(node))?,
+                Kind::OldDisk => disk.restore()?,
+                Kind::EmptyDisk => disk.wipe()?,
+                _ => {}
+            }
+            machines.start(node)?;
+        }
+        Ok(())
+    }
+}
+
+/// One or all of the tasks that page jobs: their agents and their shims.
+fn kill_pagers(monitor: u32, random: &mut SmallRng) {
+    let is_pager = |pid: &u32| matches!(&*procfs::name_of(*pid), "sk-agent" | "job-shim");
+    let mut pagers: Vec<_> = procfs::descendants(monitor).into_iter().filter(is_pager).collect();
+    pagers.shuffle(random);
+    let count = if random.random() { 1 } else { pagers.len() };
+    pagers.iter().take(count).for_each(|&pager| procfs::signal(pager, Signal::KILL));
+}

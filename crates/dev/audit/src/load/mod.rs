@@ -1,0 +1,218 @@
+//! The clients. They work against any rack, know nothing of its faults, and judge nothing.
+
+mod batch;
+mod client;
+mod conversation;
+mod mount;
+pub mod status;
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use sk_testkit::TIMEOUT;
+
+use self::client::{Client, Seat, Work};
+use self::mount::Mount;
+use self::status::Status;
+use crate::command::{Rack, copy_stripped};
+use crate::record::{EVENTS, Ending, Event, Listing, Recorder};
+use crate::worker::files::{self, CLIENTS, Operation, Register};
+use crate::worker::memory;
+
+/// No worker lives so long, so one that reaches it was timed by a wall clock.
+pub const TIME_LIMIT_MINUTES: u32 = 24 * 60;
+const SAMPLE_PAUSE: Duration = Duration::from_millis(200);
+const WORKER_RESERVATION_BYTES: u64 = 512 << 20;
+/// Counting their parents, and room for batch jobs.
+const WORKERS_AT_MOST: u64 = 14;
+
+/// What all clients need.
+struct Shared {
+    rack: Rack,
+    /// Of the load's folder among the rack's files.
+    name: String,
+    /// Each worker's `--mem`.
+    reservation_bytes: u64,
+    events: Recorder,
+    stopped: AtomicBool,
+}
+
+impl Shared {
+    fn goes_on(&self) -> bool {
+        !self.stopped.load(Ordering::Relaxed)
+    }
+
+    fn folder_in_jobs(&self) -> String {
+        format!("/rack/{}", self.name)
+    }
+}
+
+pub struct Load {
+    shared: Shared,
+    seed: u64,
+    clients: Vec<Client>,
+    inodes_before: u64,
+    mounts: [Mount; 2],
+}
+
+impl Load {
+    /// The rack must be whole, and run nothing else.
+    pub fn prepare(rack: &Rack, record: &Path, seed: u64) -> Result<Self> {
+        let status =
+            poll(|| Some(Status::of(rack)).filter(|status| status.is_whole() && status.inodes().is_some()));
+        let status = status.context("the rack is not whole")?;
+        let name = format!("audit-{seed}");
+        let mounts = [Mount::new(rack)?, Mount::new(rack)?];
+        install_workers(&mounts[0].path().join(&name))?;
+        let mut seats = job_seats(&status)?;
+        let on_mounts = (CLIENTS / 2..CLIENTS).zip(mounts.iter().cycle());
+        seats.extend(on_mounts.map(|(id, mount)| (Work::Files(id), Seat::Mount(mount.path().join(&name)))));
+        // The first job makes these, and they stay.
+        let homes =
+            [".home", ".home/root"].iter().filter(|home| !mounts[0].path().join(home).exists()).count();
+        let clients = seats.into_iter().enumerate();
+        Ok(Self {
+            clients: clients
+                .map(|(index, (work, seat))| Client::new(format!("client-{index}"), work, seat))
+                .collect(),
+            shared: Shared {
+                rack: rack.clone(),
+                name,
+                reservation_bytes: WORKER_RESERVATION_BYTES.min(status.reservable_bytes / WORKERS_AT_MOST),
+                events: Recorder::create(record, EVENTS)?,
+                stopped: false.into(),
+            },
+            seed,
+            inodes_before: status.inodes().unwrap_or(0) + homes as u64,
+            mounts,
+        })
+    }
+
+    /// Works for as long as `meanwhile` takes. Then the jobs end, `afterwards` is called, and all files are
+    /// read once more with nothing cached.
+    pub fn run(
+        &self,
+        meanwhile: impl FnOnce() -> Result<()>,
+        afterwards: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let Shared { rack, events, .. } = &self.shared;
+        let finished = AtomicBool::new(false);
+        scope(|scope| {
+            scope.spawn(|| {
+                while !finished.load(Ordering::Relaxed) {
+                    events.note(&Event::Sample(status::sample(rack)));
+                    sleep(SAMPLE_PAUSE);
+                }
+                events.note(&Event::Sample(status::sample(rack)));
+            });
+            let outcome = self.work(meanwhile).and_then(|submissions| self.end(submissions, afterwards));
+            finished.store(true, Ordering::Relaxed);
+            outcome
+        })
+    }
+
+    pub fn wait_until_all_are_served(&self) -> Result<()> {
+        let before: Vec<_> = self.clients.iter().map(Client::progress).collect();
+        let served =
+            || self.clients.iter().zip(&before).all(|(client, before)| client.progress() > before + 1);
+        poll(|| served().then_some(())).context("some client is no longer served")
+    }
+
+    /// Of the requests that running workers have not yet answered.
+    pub fn longest_wait_seconds(&self) -> f64 {
+        self.clients.iter().map(Client::seconds_waited).fold(0.0, f64::max)
+    }
+
+    /// Gives the number of submissions.
+    fn work(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<u64> {
+        scope(|scope| {
+            for (client, index) in self.clients.iter().zip(1..) {
+                let random = SmallRng::seed_from_u64(self.seed ^ index << 56);
+                scope.spawn(move || client.work(&self.shared, random));
+            }
+            let folder = self.mounts[0].path().join(&self.shared.name);
+            let submitter = scope.spawn(move || batch::submit_until_stopped(&self.shared, &folder));
+            let outcome = meanwhile();
+            self.shared.stopped.store(true, Ordering::Relaxed);
+            outcome.map(|()| submitter.join().expect("it does not panic"))
+        })
+    }
+
+    fn end(&self, submissions: u64, afterwards: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Shared { rack, name, events, .. } = &self.shared;
+        let memory_bytes =
+            dwindle(rack, |status| Some(status.nodes_of("memory").map(|node| node.used_bytes).sum()));
+        afterwards()?;
+        let cold = Mount::new(rack)?;
+        let folder = cold.path().join(name);
+        let reader = Client::new("last".into(), Work::Files(0), Seat::Mount(folder.clone()));
+        let reads = Register::all().map(Operation::Read).chain((0..CLIENTS).map(Operation::Survey));
+        reader.perform(&self.shared, reads.chain([Operation::Count]));
+        let log = files::read_log(&folder)?;
+        let starts = fs::read_to_string(folder.join(batch::STARTS))?.lines().map(String::from).collect();
+        fs::remove_dir_all(folder)?;
+        let listings: Vec<Listing> = rack.json("jobs")?;
+        // Each attempt of a batch job keeps its log, and there is a folder for each thousand that the ids reach into.
+        let last_id = listings.iter().map(|listing| listing.id).max().unwrap_or(0);
+        let requeues: u64 = listings.iter().map(|listing| listing.attempt).sum();
+        let kept = self.inodes_before + submissions + requeues + last_id / 1000 + 1;
+        let inodes = dwindle(rack, |status| Some(status.inodes()?.saturating_sub(kept)));
+        events.note(&Event::Ending(Ending { memory_bytes, inodes, log, starts, listings }));
+        Ok(())
+    }
+}
+
+/// Each job takes a CPU. Dealing them out in this order leaves one for the batch jobs, even with two a node.
+fn job_seats(status: &Status) -> Result<Vec<(Work, Seat)>> {
+    let nodes: Vec<_> = status.nodes_of("compute").collect();
+    let cpus = nodes.iter().map(|node| node.cpus).min().unwrap_or(0) * nodes.len();
+    ensure!(cpus >= 8 && nodes.len() > 1, "the load needs 8 CPUs, on two or more compute nodes");
+    let mut next = nodes.iter().map(|node| node.name.clone()).cycle();
+    let mut seat = |depth| Seat::Job(next.by_ref().take(depth).collect());
+    let works =
+        [Work::Churn, Work::Browse, Work::Browse].into_iter().chain((0..CLIENTS / 2).map(Work::Files));
+    let mut seats: Vec<_> = works.map(|work| (work, seat(1))).collect();
+    if cpus >= 10 {
+        seats.push((Work::Churn, seat(2)));
+    }
+    Ok(seats)
+}
+
+fn install_workers(folder: &Path) -> Result<()> {
+    let built = tempfile::tempdir()?;
+    memory::compile(&built.path().join("memory-worker"))?;
+    copy_stripped(&std::env::current_exe()?, &built.path().join("sk-audit"))?;
+    copy_stripped(&sk_testkit::binary(), &built.path().join("splitkernel"))?;
+    fs::create_dir(folder)?;
+    for program in ["memory-worker", "sk-audit", "splitkernel"] {
+        fs::copy(built.path().join(program), folder.join(program))?;
+    }
+    Ok(())
+}
+
+/// Waits for something to fall to nothing, and gives what is left of it.
+fn dwindle(rack: &Rack, measure: impl Fn(&Status) -> Option<u64>) -> u64 {
+    let mut left = u64::MAX;
+    poll(|| {
+        left = measure(&Some(Status::of(rack)).filter(Status::is_whole)?)?;
+        (left == 0).then_some(())
+    });
+    left
+}
+
+/// Gives up after [`TIMEOUT`]. It does not panic, since the record must still be checked.
+pub fn poll<T>(mut probe: impl FnMut() -> Option<T>) -> Option<T> {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match probe() {
+            None if Instant::now() < deadline => sleep(Duration::from_millis(100)),
+            found => return found,
+        }
+    }
+}

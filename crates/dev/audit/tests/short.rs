@@ -1,0 +1,77 @@
+//! Short audits. They need root and loop devices.
+
+use std::process::Command;
+
+/// A failed audit's record and logs are kept.
+fn audit(options: &[&str], faults: &[&str]) {
+    let folder = tempfile::TempDir::with_prefix("sk-audit-").unwrap();
+    let mut audit = Command::new(env!("CARGO_BIN_EXE_sk-audit"));
+    audit.arg("run").arg(folder.path()).args(options).args(["--busy-host", "--faults", &faults.join(",")]);
+    assert!(audit.status().unwrap().success(), "the record is in {}", folder.keep().display());
+}
+
+#[test]
+fn every_promise_holds_under_load_while_nodes_of_each_role_fail() {
+    audit(
+        &["--trusted-network"],
+        &["power-loss:leader+memory", "cut-off:compute:long", "crash:memory+memory", "old-disk:names-leader"],
+    );
+}
+
+#[test]
+fn fsynced_data_survives_kills_pauses_wipes_old_disks_and_power_loss() {
+    audit(
+        &["--trusted-network"],
+        &[
+            "crash:storage,freeze:storage,empty-disk:storage,old-disk:storage,power-loss:storage",
+            "crash:manager,freeze:manager,empty-disk:manager,old-disk:manager",
+            "crash:compute,freeze:compute",
+            "power-loss:leader+names-leader,freeze:leader+names-leader,freeze:storage:replaced,power-loss:all",
+        ],
+    );
+}
+
+#[test]
+fn a_leader_that_is_deaf_or_slow_costs_no_job() {
+    audit(
+        &["--trusted-network"],
+        &[
+            "cut-from:leader/compute+memory+login:lasting",
+            "delay:leader+names-leader:lasting",
+            "cut-from:names-leader/compute:lasting",
+        ],
+    );
+}
+
+#[test]
+fn a_memory_node_that_is_cut_or_throttled_and_a_compute_node_that_flaps_cost_no_job() {
+    audit(
+        &["--trusted-network"],
+        &["throttle:memory:lasting", "cut-from:memory/memory:lasting", "flap:compute:lasting"],
+    );
+}
+
+#[test]
+fn a_compute_node_that_is_cut_from_memory_or_storage_costs_only_its_own_jobs() {
+    audit(&["--trusted-network"], &["cut-from:paging/memory:lasting", "cut-from:compute/storage:lasting"]);
+}
+
+#[test]
+fn a_compute_node_that_loses_its_memory_nodes_one_by_one_costs_only_its_own_jobs() {
+    audit(&["--trusted-network"], &["cut-from:paging/memory:spreading"]);
+}
+
+#[test]
+fn steps_of_the_leaders_clocks_cost_no_job() {
+    audit(&[], &["clock-step:leader+names-leader:lasting"]);
+}
+
+#[test]
+fn compressed_and_spilled_pages_outlive_memory_nodes_that_fail() {
+    audit(&["--trusted-network", "--short-of-dram"], &["crash:memory", "freeze:memory", "power-loss:memory"]);
+}
+
+#[test]
+fn damage_to_a_nodes_plain_compressed_and_spilled_pages_costs_no_job() {
+    audit(&["--short-of-dram"], &["corruption:memory"]);
+}

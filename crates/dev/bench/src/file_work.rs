@@ -1,0 +1,170 @@
+//! What people do with files besides streaming them, in a job on `/rack` and on this host's own disk.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+
+use crate::harness::cpus::Cpus;
+use crate::harness::rack::{Rack, RackOptions, output_of};
+use crate::harness::stats::median;
+use crate::harness::workloads;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    rack: RackOptions,
+    /// Interleaved pairs of runs
+    #[arg(long, default_value_t = 3)]
+    pairs: usize,
+    /// Measure only these
+    #[arg(long, value_delimiter = ',', default_value = "import,tar,git,pip,pgbench,rows,mapping,spill")]
+    parts: Vec<Part>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Part {
+    Import,
+    Tar,
+    Git,
+    Pip,
+    Pgbench,
+    Rows,
+    Mapping,
+    Spill,
+}
+
+/// One job: a step of `workloads/files/step`.
+struct Step {
+    name: &'static str,
+    /// Which of the pair's two compute nodes runs it.
+    node: usize,
+    /// Without one, it only prepares the next step.
+    label: Option<&'static str>,
+}
+
+impl Part {
+    fn steps(self) -> Vec<Step> {
+        let step = |name, node, label| Step { name, node, label: Some(label) };
+        match self {
+            Self::Import => vec![
+                step("import", 0, "import pandas, sklearn: cold (target 2x)"),
+                step("import", 0, "import pandas, sklearn: warm (target 1.2x)"),
+            ],
+            Self::Tar => vec![
+                step("tar", 0, "tar x of 5,000 files (target 3x)"),
+                step("grep", 1, "grep -r of them, from another node"),
+                step("remove", 1, "rm -r of them"),
+            ],
+            Self::Git => vec![
+                step("clone", 0, "git clone (target 3x)"),
+                Step { name: "settle", node: 0, label: None },
+                step("status", 0, "git status, ten times (target 3x)"),
+                Step { name: "pause", node: 0, label: None },
+                step("glance", 0, "git status, once after a pause"),
+            ],
+            Self::Pip => vec![step("pip", 0, "pip install (target 3x)")],
+            Self::Pgbench => vec![step("pgbench", 0, "pgbench, 1,000 transactions (target 1.67x)")],
+            Self::Rows => vec![step("rows", 0, "random rows of a mapped file (target 1.5x)")],
+            Self::Mapping => vec![
+                step("read", 0, "a cold file by read"),
+                step("map", 1, "through a private mapping (target 1.3x that)"),
+            ],
+            Self::Spill => vec![step("spill", 0, "DuckDB spilling to /tmp (target 1.5x)")],
+        }
+    }
+}
+
+struct Bench {
+    rack: Rack,
+    cpus: Cpus,
+    /// On the same disk as the storage nodes.
+    host_folder: PathBuf,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let cpus = options.rack.compute_cpus(4)?;
+    // Each pair has nodes of its own, which have never seen the input.
+    let nodes =
+        format!("--compute {} --compute-cpus {cpus} --node-memory 8G --node-cache 8G", 2 * options.pairs);
+    let rack = Rack::up(&options.rack, &nodes)?;
+    let host = tempfile::TempDir::with_prefix("sk-bench-file-work-")?;
+    let bench = Bench { rack, cpus, host_folder: host.path().into() };
+    bench.prepare(options.parts.contains(&Part::Spill))?;
+
+    println!("{:<48}{:>8}{:>8}{:>8}  range", "seconds, median", "host", "rack", "ratio");
+    for (number, part) in options.parts.iter().enumerate() {
+        let steps = part.steps();
+        let mut times = vec![Vec::new(); steps.len()];
+        for pair in 0..options.pairs {
+            for (step, times) in steps.iter().zip(&mut times) {
+                times.push(bench.time(step, 2 * pair + step.node, &format!("out-{number}-{pair}"))?);
+            }
+        }
+        for (step, times) in steps.iter().zip(times) {
+            step.label.inspect(|label| print_row(label, &times));
+        }
+    }
+    Ok(())
+}
+
+fn print_row(label: &str, times: &[[f64; 2]]) {
+    let [host, rack] = [0, 1].map(|side| median(&times.iter().map(|pair| pair[side]).collect::<Vec<_>>()));
+    let mut ratios: Vec<_> = times.iter().map(|[host, rack]| rack / host).collect();
+    ratios.sort_by(f64::total_cmp);
+    let (ratio, best, worst) = (median(&ratios), ratios[0], ratios[ratios.len() - 1]);
+    println!("{label:<48}{host:>8.3}{rack:>8.3}{ratio:>7.2}x  {best:.2} to {worst:.2}");
+}
+
+impl Bench {
+    fn prepare(&self, with_spill: bool) -> Result<()> {
+        fs::set_permissions(&self.host_folder, fs::Permissions::from_mode(0o755))?;
+        let prepare = std::path::absolute(workloads::path("files/prepare"))?;
+        output_of(Command::new(prepare).current_dir(&self.host_folder))?;
+        if with_spill {
+            let folder = self.host_folder.join("spill");
+            workloads::prepare_job("mix", "duckdb", rand::random::<u32>().into(), 6.0, &folder)?;
+            // By default it would spill beside its input.
+            let program = fs::read_to_string(folder.join("revenue.py"))?;
+            let spilling =
+                program.replace("config={", r#"config={"temp_directory": "/tmp/sk-file-work-spill", "#);
+            fs::write(folder.join("revenue.py"), spilling)?;
+        }
+        // Through the login mount, which caches nothing for the compute nodes.
+        let copy = r#"mkdir "$1" && find . -type d -print0 | (cd "$1" && xargs -0 mkdir -p) &&
+            find . ! -type d -print0 | xargs -0 -P 16 -n 64 cp -a --parents -t "$1""#;
+        let mut upload = Command::new("sh");
+        upload.args(["-c", copy, "sh"]).arg(self.rack.files().join("file-work"));
+        output_of(upload.current_dir(&self.host_folder))?;
+        self.rack.wait_until_replicated()
+    }
+
+    /// On the host, and then on the rack.
+    fn time(&self, step: &Step, node: usize, folder: &str) -> Result<[f64; 2]> {
+        let mut native = self.cpus.command("./step");
+        native.current_dir(&self.host_folder).args([step.name, folder]);
+        let mut job = self.rack.command("run");
+        job.args(["-w", &format!("compute-{node}"), "-c", &self.cpus.count().to_string()]);
+        job.args(["--mem", "6G", "-D", "/rack/file-work", "--", "./step", step.name, folder]);
+        let ((expected, host), (output, rack)) = (timed(&mut native)?, timed(&mut job)?);
+        ensure!(
+            output == expected,
+            "{} printed {output:?} on the rack, and {expected:?} on the host",
+            step.name
+        );
+        Ok([host, rack])
+    }
+}
+
+/// Gives the output, and the time from start to exit unless the output names another.
+fn timed(command: &mut Command) -> Result<(String, f64)> {
+    let start = Instant::now();
+    let output = output_of(command)?;
+    Ok(match output.rsplit_once("seconds ") {
+        Some((output, seconds)) => (output.into(), seconds.trim().parse()?),
+        None => (output, start.elapsed().as_secs_f64()),
+    })
+}

@@ -1,0 +1,124 @@
+//! Benchmarks and long checks. Each is a subcommand with a module of its own, and checks every answer.
+//!
+//! What they share is in [`harness`].
+
+mod calls;
+mod churn;
+mod day;
+mod differential;
+mod distant;
+mod failover;
+mod file_work;
+mod files;
+mod fuzz;
+mod grow;
+mod harness;
+mod large;
+mod ltp;
+mod matrix;
+mod redundancy;
+mod render;
+mod shared;
+mod slowdown;
+mod spawn;
+mod storm;
+mod suites;
+mod transfer;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[derive(Parser)]
+#[command(name = "sk-bench", about = "Measures splitkernel on a rack that it starts on this host")]
+enum Benchmark {
+    /// Real programs with a small cache, against plain Linux
+    Slowdown(slowdown::Options),
+    /// All of `slowdown` that docs/performance.md gives, with several racks side by side
+    Matrix(matrix::Options),
+    /// Puts the results of `slowdown` into docs/performance.md, with a plot
+    Render(render::Options),
+    /// What a short process (fork, exec, exit) costs inside a job, against plain Linux
+    Spawn(spawn::Options),
+    /// Shared memory many times the cache, against plain Linux
+    Shared(shared::Options),
+    /// What mmap, brk, fork and their kin cost inside a job, against plain Linux
+    Calls(calls::Options),
+    /// Random mapping, fork, load and store operations against a model, with a tiny cache
+    Fuzz(fuzz::Options),
+    /// Random memory calls, many of which fail or race, compared with plain Linux
+    Differential(differential::Options),
+    /// The Linux Test Project's cases about memory, processes, futexes and files
+    Ltp(ltp::Options),
+    /// stress-ng, memtester and CPython's own tests, with a tiny cache
+    Suites(suites::Options),
+    /// What moving pages to and from memory nodes costs, with no pager in the way
+    Transfer(transfer::Options),
+    /// Runs a command, such as another benchmark, with a real network's delay on 127.0.0.1
+    Distant(distant::Options),
+    /// A job's longest stall when a memory node crashes or goes silent, and the speed of the repair
+    Failover(failover::Options),
+    /// One compute node missing at random as fast as it can
+    Storm(storm::Options),
+    /// Many compute nodes missing at once, with a memory node slowed and then killed
+    Storms(storm::many::Options),
+    /// The same storms on 64 by 48 nodes, in a queueing model
+    StormModel(storm::model::Options),
+    /// Thousands of new jobs a minute on 128 nodes, through a manager failover
+    Churn(churn::Options),
+    /// One very large process: writing, forking, losing a memory node and reading back
+    Large(large::Options),
+    /// Reading, writing, syncing and creating files, against this host's own disk and loopback
+    Files(files::Options),
+    /// Imports, tar, git, pip, PostgreSQL, mapped files and spilling, against this host's own disk
+    FileWork(file_work::Options),
+    #[command(hide = true, subcommand)]
+    FileLoad(files::Load),
+    /// Adding memory and storage nodes under load
+    Grow(grow::Options),
+    /// Thousands of short real jobs while machines fail, against ordinary servers
+    Day(day::Options),
+    /// Long jobs that ask for twice their memory, against servers with all the rack's cores and DRAM
+    LongDay(day::long::Options),
+    /// Carries the records of long days to 64 compute, 48 memory and 16 storage machines, in a simulation
+    DayModel(day::long::model::Options),
+    /// How much memory nodes hold in DRAM with compression and with second copies on disk, and at what cost
+    Redundancy(redundancy::Options),
+    /// A job that keeps missing, on memory nodes that are full of idle pages and on empty ones, in turns
+    HotPages(redundancy::hot::Options),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Benchmark::parse() {
+        Benchmark::Slowdown(options) => slowdown::run(options),
+        Benchmark::Matrix(options) => matrix::run(options),
+        Benchmark::Render(options) => render::run(options),
+        Benchmark::Calls(options) => calls::run(options),
+        Benchmark::Suites(options) => suites::run(options),
+        Benchmark::Spawn(options) => spawn::run(options),
+        Benchmark::Shared(options) => shared::run(options),
+        Benchmark::Fuzz(options) => fuzz::run(options),
+        Benchmark::Differential(options) => differential::run(options),
+        Benchmark::Ltp(options) => ltp::run(options),
+        Benchmark::Transfer(options) => transfer::run(options),
+        Benchmark::Distant(options) => distant::run(options),
+        Benchmark::Failover(options) => failover::run(options),
+        Benchmark::Storm(options) => storm::run(options),
+        Benchmark::Storms(options) => storm::many::run(options),
+        Benchmark::StormModel(options) => storm::model::run(options),
+        Benchmark::Churn(options) => churn::run(options),
+        Benchmark::Large(options) => large::run(options),
+        Benchmark::Files(options) => files::run(options),
+        Benchmark::FileWork(options) => file_work::run(options),
+        Benchmark::FileLoad(load) => load.run(),
+        Benchmark::Grow(options) => grow::run(options),
+        Benchmark::Day(options) => day::run(options),
+        Benchmark::LongDay(options) => day::long::run(options),
+        Benchmark::DayModel(options) => day::long::model::run(options),
+        Benchmark::Redundancy(options) => redundancy::run(options),
+        Benchmark::HotPages(options) => redundancy::hot::run(options),
+    };
+    outcome
+        .inspect_err(|error| eprintln!("sk-bench: {error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}

@@ -1,0 +1,41 @@
+//! Temporary racks for tests: the real binary, driven through its command line and watched from outside.
+//!
+//! Everything here panics with a message when it fails.
+
+mod account;
+mod arbitrary;
+mod job;
+mod link;
+pub mod network;
+pub mod procfs;
+mod rack;
+pub mod stand_in;
+
+use std::time::{Duration, Instant};
+
+pub use account::Account;
+pub use arbitrary::Fuzzer;
+pub use job::{Finished, Running, finish, start};
+pub use link::CuttableLink;
+pub use rack::{Node, Rack, binary};
+
+/// How long a test waits for what must happen. It is no promise of speed, and allows for a busy host.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Polls until `probe` gives something.
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(found) = probe() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(25));
+    }
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    wait_for(what, || condition().then_some(()));
+}

@@ -1,0 +1,286 @@
+//! Decides who has failed or is sick, from heartbeats, refused connections, nodes' complaints and the time.
+//!
+//! Every replica runs a detector, so a new leader already knows how long each node has been silent. Only the
+//! leader's verdicts count, and it needs witnesses for them. A wrong one costs time or a compute node's jobs, but
+//! never an answer.
+
+mod blame;
+mod hearing;
+mod probation;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::manager::{Heartbeat, NodeStatus, Unheard};
+use sk_protocol::placement::{COPIES, Room};
+use sk_protocol::storage;
+use sk_protocol::view::{Member, MemberState, RackView};
+
+pub use self::blame::BadLink;
+use self::blame::Blame;
+use self::hearing::Hearing;
+use self::probation::Probation;
+use crate::state::{MemberChange, Members};
+
+pub const TICK: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub suspect_after: Duration,
+    /// Leaves a second and a half of the five for the fence to reach storage, and the news to reach parents.
+    pub fence_compute_after: Duration,
+    pub fence_others_after: Duration,
+}
+
+impl Timing {
+    pub fn of(config: &RackConfig) -> Self {
+        let silence = Duration::from_millis(config.silence_ms);
+        Self {
+            suspect_after: silence,
+            fence_compute_after: silence + Duration::from_millis(2500),
+            fence_others_after: silence + Duration::from_secs(config.grace_seconds),
+        }
+    }
+
+    /// For a heartbeat to be overdue, or a complaint to have outlasted a second probe.
+    fn late_after(&self) -> Duration {
+        self.suspect_after * 3 / 5
+    }
+
+    /// A complaint is made some time after its link has failed.
+    fn fence_cut_compute_after(&self) -> Duration {
+        self.fence_compute_after - self.suspect_after / 2
+    }
+}
+
+pub struct Detector {
+    me: NodeName,
+    /// Of the replicas.
+    majority: usize,
+    timing: Timing,
+    hearing: Hearing,
+    probation: Probation,
+    /// These two are as of the last tick.
+    bad_links: Vec<BadLink>,
+    blame: Blame,
+}
+
+/// Why a node that is heard gets no work.
+#[derive(Debug, PartialEq)]
+pub enum Sickness {
+    /// Its links to these nodes are cut or slow.
+    Links(BTreeSet<NodeName>),
+    /// It has failed repeatedly, and must stay well for this much longer.
+    Probation(Duration),
+}
+
+impl Detector {
+    pub fn new(me: NodeName, replicas: usize, timing: Timing) -> Self {
+        Self {
+            me,
+            majority: replicas / 2 + 1,
+            timing,
+            hearing: Hearing::new(timing),
+            probation: Probation::default(),
+            bad_links: Vec::new(),
+            blame: Blame::new(),
+        }
+    }
+
+    /// Call this every [`TICK`]. `now` may count from any fixed moment.
+    pub fn tick(&mut self, now: Duration, view: &RackView, has_leader: bool) {
+        self.hearing.tick(now, view, has_leader);
+        self.bad_links = self.hearing.bad_links(view);
+        self.blame = blame::assign(&self.bad_links, view);
+        for (&name, member) in &view.members {
+            let node = NodeId { name, incarnation: member.incarnation };
+            if self.hearing.unheard(node) == Unheard::Refused {
+                self.probation.forget(name);
+            } else {
+                let is_well = self.status(node).is_some() && !self.blame.contains_key(&name);
+                self.probation.observe(self.hearing.clock(), name, view, is_well);
+            }
+        }
+    }
+
+    pub fn heard(&mut self, beat: Heartbeat) {
+        self.hearing.heard(beat);
+    }
+
+    /// The node's machine refused a connection to its port.
+    pub fn refused(&mut self, node: NodeId) {
+        self.hearing.refused(node);
+    }
+
+    /// The node's own latest word, if it seems alive.
+    pub fn status(&self, node: NodeId) -> Option<&NodeStatus> {
+        self.hearing.status(node)
+    }
+
+    /// What this replica tells the others. The more it has to tell, the less fit it is to lead.
+    pub fn testimony(&self, view: &RackView) -> Vec<(NodeId, Unheard)> {
+        let missed = self.hearing.members(view).filter(|&node| !self.hearing.is_prompt(node));
+        missed.map(|node| (node, self.hearing.unheard(node))).collect()
+    }
+
+    /// The links that have been bad for a while, between nodes that are alive.
+    pub fn bad_links(&self) -> impl Iterator<Item = BadLink> {
+        let unheard = self.hearing.deaf_witnesses(self.me).map(|(reporter, accused)| BadLink {
+            reporter,
+            accused,
+            is_cut: true,
+            age: self.timing.suspect_after,
+        });
+        self.bad_links.iter().copied().filter(|link| self.is_lasting(link)).chain(unheard)
+    }
+
+    pub fn sickness(&self, name: NodeName) -> Option<Sickness> {
+        let wait = self.probation.remaining(self.hearing.clock(), name);
+        match self.blame.get(&name) {
+            Some(links) => {
+                Some(Sickness::Links(links.iter().filter_map(|link| link.other_end(name)).collect()))
+            }
+            None => (!wait.is_zero()).then_some(Sickness::Probation(wait)),
+        }
+    }
+
+    /// What should change, given what the replicas have agreed so far.
+    pub fn verdicts(&self, members: &Members) -> Vec<MemberChange> {
+        let (mut changes, mut sick) = (Vec::new(), Vec::new());
+        for (&name, member) in
+            members.view.members.iter().filter(|(_, member)| member.state != MemberState::Fenced)
+        {
+            let node = NodeId { name, incarnation: member.incarnation };
+            if let Some(status) = self.status(node) {
+                let standing = self.judge_the_living(node, member, members);
+                let is_in_service = member.state != MemberState::Suspected
+                    && standing.is_none()
+                    && !self.probation.is_behind(node)
+                    && !self.blame.contains_key(&name);
+                changes.extend(progress(node, status, members, is_in_service));
+                changes.extend(self.judge_repair_links(node, member));
+                match standing {
+                    Some(MemberChange::Suspect(_)) if name.role == Role::Memory => sick.extend(standing),
+                    _ => changes.extend(standing),
+                }
+            } else {
+                changes.extend(self.judge_the_silent(node, member, members));
+            }
+        }
+        // Two memory nodes that go out together both stay in the chains that they share. So they go in turn.
+        let is_suspicion = |change: &MemberChange| matches!(change, MemberChange::Suspect(node) if node.name.role == Role::Memory);
+        if !changes.iter().any(is_suspicion) {
+            changes.extend(sick.into_iter().next());
+        }
+        changes
+    }
+
+    fn judge_the_silent(&self, node: NodeId, member: &Member, members: &Members) -> Option<MemberChange> {
+        let Unheard::For(silence) = self.hearing.agreed(node, self.me, self.majority) else {
+            return Some(MemberChange::Fence { node, why: "refuses connections".into() });
+        };
+        let limit = match node.name.role {
+            Role::Compute => self.timing.fence_compute_after,
+            _ => self.timing.fence_others_after,
+        };
+        if silence >= limit && !self.may_still_serve_pages(node, members) {
+            return Some(MemberChange::Fence { node, why: format!("has been silent for {silence:.1?}") });
+        }
+        (silence >= self.timing.suspect_after && member.state != MemberState::Suspected)
+            .then_some(MemberChange::Suspect(node))
+    }
+
+    /// Whether it has pages that have not been replaced, and a compute node that has not waited out its grace time.
+    fn may_still_serve_pages(&self, node: NodeId, members: &Members) -> bool {
+        let grace = self.timing.fence_others_after - self.timing.suspect_after;
+        let mut readers =
+            members.of_role(Role::Compute).filter(|(_, member)| member.state != MemberState::Fenced);
+        members.view.placement.uses(node.name)
+            && readers.any(|(reader, _)| !self.hearing.has_missed(reader, node, grace))
+    }
+
+    /// Only a compute node is ever fenced while it is heard. Others keep their data, and merely get no more.
+    fn judge_the_living(&self, node: NodeId, member: &Member, members: &Members) -> Option<MemberChange> {
+        let is_out = member.state == MemberState::Suspected;
+        if let Some(links) = self.blame.get(&node.name) {
+            if let Some(role) = self.lost_role(node.name, links, members) {
+                return Some(MemberChange::Fence { node, why: format!("is cut off from the {role} nodes") });
+            }
+            let lasting = links.iter().filter(|link| self.is_lasting(link)).count();
+            let is_proven = lasting >= if node.name.role == Role::Memory { 1 } else { 2 };
+            return (is_proven && !is_out).then_some(MemberChange::Suspect(node));
+        }
+        // Holding out a node with a last copy would only hold up new jobs.
+        let has_pages = || members.view.placement.groups.iter().any(|group| group.holders.contains(&node));
+        match (is_out, self.sickness(node.name).is_some() && !has_pages()) {
+            // Replicas' records may differ, so what an earlier leader has put into service stays there.
+            (false, true) if !members.is_ready(node.name) => Some(MemberChange::Suspect(node)),
+            (true, false) if self.may_return(node, &members.view) => Some(MemberChange::Restore(node)),
+            _ => None,
+        }
+    }
+
+    /// The role from which a compute node has been cut for so long that its jobs cannot go on, and their locks must go.
+    fn lost_role(&self, name: NodeName, links: &[BadLink], members: &Members) -> Option<Role> {
+        // One that has never been given work has none to lose, and would only join again.
+        if name.role != Role::Compute || !members.is_ready(name) {
+            return None;
+        }
+        let is_lost = |link: &&BadLink| link.is_cut && link.age >= self.timing.fence_cut_compute_after();
+        let lost = |role| links.iter().filter(is_lost).filter(|link| link.accused.role == role).count();
+        // Any one member of the names group passes requests on.
+        let names_group = members.of_role(Role::Storage).count().clamp(2, storage::COPIES);
+        let limits = [(Role::Memory, COPIES), (Role::Storage, names_group)];
+        limits.into_iter().find(|&(role, limit)| lost(role) >= limit).map(|(role, _)| role)
+    }
+
+    /// Goes by the latest heartbeats, since a node that has just been heard again had no links to judge at the last tick.
+    fn may_return(&self, node: NodeId, view: &RackView) -> bool {
+        let links = self.hearing.bad_links(view);
+        let is_in =
+            |peer| view.members.get(&peer).is_some_and(|member| member.state != MemberState::Suspected);
+        // Its peer may be the one at fault, but until that is out of service their chains would stall.
+        let stalls_a_chain = node.name.role == Role::Memory
+            && links.iter().filter_map(|link| link.other_end(node.name)).any(is_in);
+        self.hearing.is_prompt(node)
+            && !stalls_a_chain
+            && !blame::assign(&links, view).contains_key(&node.name)
+    }
+
+    /// A sick memory node may be left with a last copy, which must then go to a node that it can reach.
+    fn judge_repair_links(&self, node: NodeId, member: &Member) -> Option<MemberChange> {
+        let applies = node.name.role == Role::Memory && member.state == MemberState::Suspected;
+        let ends = self
+            .bad_links
+            .iter()
+            .filter(|_| applies)
+            .filter_map(|link| Some((link, link.other_end(node.name)?)));
+        let is_cut = |(link, peer): &(&BadLink, NodeName)| peer.role == Role::Memory && link.is_cut;
+        let cut_from: BTreeSet<_> = ends.filter(is_cut).map(|(_, peer)| peer).collect();
+        (cut_from != member.cut_from).then_some(MemberChange::CutFrom(node, cut_from))
+    }
+
+    fn is_lasting(&self, link: &BadLink) -> bool {
+        link.age >= self.timing.late_after()
+    }
+}
+
+/// What a node has got done that the replicas have yet to agree on.
+fn progress(
+    node: NodeId,
+    status: &NodeStatus,
+    members: &Members,
+    is_in_service: bool,
+) -> impl Iterator<Item = MemberChange> {
+    let is_news = status.ready != members.is_ready(node.name) && (is_in_service || !status.ready);
+    let ready = is_news.then_some(MemberChange::Ready(node, status.ready));
+    let filled: Vec<_> =
+        status.filled.iter().copied().filter(|&filled| members.view.placement.awaits(node, filled)).collect();
+    let is_news = |room: &Room| {
+        node.name.role == Role::Memory && members.view.placement.rooms.get(&node.name) != Some(room)
+    };
+    let room = status.room.filter(is_news).map(|room| MemberChange::Room(node, room));
+    ready.into_iter().chain(room).chain((!filled.is_empty()).then_some(MemberChange::Filled(node, filled)))
+}

@@ -1,0 +1,130 @@
+//! What the leader does unasked: it acts on the detector's verdicts, confirms fences, and cancels abandoned jobs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use sk_protocol::ids::{JobId, NodeId, Role};
+use sk_protocol::manager::NodeStatus;
+use sk_protocol::storage::Disk;
+use sk_storage_client::StorageClient;
+use sk_transport::NodeContext;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
+
+use crate::monitor::Monitor;
+use crate::state::{Command, MemberChange};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A queued job's `run` command asks after it every second.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+
+impl Monitor {
+    pub async fn do_duties(self: &Arc<Self>, context: &NodeContext) -> anyhow::Result<()> {
+        let storage = StorageClient::new(context.endpoint.clone(), &context.config);
+        let mut group = self.group.watch();
+        let mut leading = JoinSet::new();
+        loop {
+            let status = group.borrow_and_update().clone();
+            self.heartbeats.report(NodeStatus {
+                ready: status.caught_up,
+                note: status.waiting,
+                ..NodeStatus::default()
+            });
+            if !status.is_leader {
+                leading.shutdown().await;
+            } else if leading.is_empty() {
+                self.watched.lock().clear();
+                leading.spawn(self.clone().act_on_verdicts());
+                leading.spawn(self.clone().confirm_fences(storage.clone()));
+                leading.spawn(self.clone().cancel_abandoned_jobs());
+            }
+            group.changed().await?;
+        }
+    }
+
+    async fn act_on_verdicts(self: Arc<Self>) {
+        loop {
+            // The detector's lock is never held while waiting for the state's.
+            let changes = self.read(|state| self.detector.lock().verdicts(&state.members));
+            if changes.is_empty() {
+                self.alarm.notified().await;
+                continue;
+            }
+            for change in &changes {
+                match change {
+                    MemberChange::Suspect(node) => match self.detector.lock().sickness(node.name) {
+                        Some(sickness) => {
+                            tracing::warn!(?sickness, "suspecting {}, which is sick", node.name)
+                        }
+                        None => tracing::warn!("suspecting {}, which is silent", node.name),
+                    },
+                    MemberChange::Restore(node) => tracing::info!("{} is back in service", node.name),
+                    MemberChange::Fence { node, why } => tracing::warn!("fencing {}, which {why}", node.name),
+                    _ => {}
+                }
+            }
+            if self.propose(Command::Members(changes)).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
+    /// A compute node's jobs are declared dead only once nothing that they do can reach a file.
+    async fn confirm_fences(self: Arc<Self>, storage: StorageClient) {
+        let mut views = self.news.view.subscribe();
+        let mut tasks = JoinSet::new();
+        let mut under_way = BTreeMap::<NodeId, AbortHandle>::new();
+        loop {
+            let wanted = self.read(|state| {
+                for (node, member) in state.members.of_role(Role::Storage) {
+                    storage.learn_address(Disk(node.name.index), &member.address);
+                }
+                state.members.unconfirmed_fences.clone()
+            });
+            // A later incarnation's fence covers the earlier ones.
+            under_way
+                .extract_if(.., |node, _| wanted.get(&node.name) != Some(&node.incarnation))
+                .for_each(|(_, task)| task.abort());
+            while tasks.try_join_next().is_some() {}
+            for node in wanted.into_iter().map(|(name, incarnation)| NodeId { name, incarnation }) {
+                under_way
+                    .entry(node)
+                    .or_insert_with(|| tasks.spawn(self.clone().confirm_fence(storage.clone(), node)));
+            }
+            views.changed().await.expect("the manager holds the sender");
+        }
+    }
+
+    async fn confirm_fence(self: Arc<Self>, storage: StorageClient, node: NodeId) {
+        storage.fence(node).await;
+        while self.propose(Command::FenceHolds(node)).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        tracing::info!("the fence of {} holds, and its jobs have ended", node.name);
+    }
+
+    /// What fails here is simply found again in the next round.
+    async fn cancel_abandoned_jobs(self: Arc<Self>) {
+        loop {
+            let slept = Instant::now();
+            sleep(MAINTENANCE_INTERVAL).await;
+            let queued = self.read(|state| state.queue.queued_attached_jobs().collect());
+            let abandoned = self.abandoned_among(queued, slept);
+            if !abandoned.is_empty() {
+                let _ = self.propose(Command::Abandoned(abandoned)).await;
+            }
+        }
+    }
+
+    /// The queued jobs that nobody has asked after for too long. `slept` is when this replica last looked.
+    fn abandoned_among(&self, queued: Vec<JobId>, slept: Instant) -> Vec<JobId> {
+        let mut watched = self.watched.lock();
+        let now = Instant::now();
+        // After a pause of our own, nobody has had the chance to ask.
+        let last_asked = |job| watched.get(&job).copied().filter(|_| now - slept < ABANDONED_AFTER / 2);
+        *watched = queued.into_iter().map(|job| (job, last_asked(job).unwrap_or(now))).collect();
+        watched.iter().filter(|(_, asked)| now - **asked > ABANDONED_AFTER).map(|(job, _)| *job).collect()
+    }
+}

@@ -1,0 +1,27 @@
+//! The global manager: members, epochs, the job queue and virtual nodes, on three replicas.
+//!
+//! [`state`] is what the replicas agree on, and [`detector`] is what one replica has heard. Neither has a clock or a
+//! socket. The other modules feed them, and carry out what they decide.
+
+pub mod detector;
+mod duties;
+mod heartbeats;
+mod metrics;
+mod monitor;
+mod replicated;
+mod service;
+mod start;
+pub mod state;
+mod status;
+#[cfg(test)]
+mod tests;
+
+pub use start::run;
+
+/// The version of what a replica keeps on its disk. The Raft log's framing has its own.
+///
+/// 1. The first.
+/// 2. Jobs have scripts, tasks and more kinds of dependency.
+/// 3. A placement group names the holder of its first copies.
+/// 4. Reports have miss curves, and jobs are expected to use their mean.
+pub const DISK_FORMAT: u32 = 4;

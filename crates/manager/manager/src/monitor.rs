@@ -1,0 +1,49 @@
+//! What the parts of one replica share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use sk_consensus::{Group, GroupError};
+use sk_membership::Heartbeats;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName};
+use sk_protocol::job::Timestamp;
+use sk_protocol::manager::ManagerRelayRpc;
+use sk_transport::Client;
+use tokio::sync::Notify;
+
+use crate::detector::Detector;
+use crate::replicated::{News, Replicated};
+use crate::state::{Command, RackState, Reply};
+
+pub struct Monitor {
+    pub name: NodeName,
+    pub started: Instant,
+    pub config: Arc<RackConfig>,
+    pub group: Group<Replicated>,
+    pub news: Arc<News>,
+    /// Replicas hear from each other as from any node. They never join, so they have no real incarnation.
+    pub heartbeats: Arc<Heartbeats>,
+    pub relays: BTreeMap<NodeName, Client<ManagerRelayRpc>>,
+    pub detector: Mutex<Detector>,
+    /// The detector may have something that cannot wait for the next tick.
+    pub alarm: Notify,
+    /// When each queued attached job was last asked after, at this replica.
+    pub watched: Mutex<BTreeMap<JobId, Instant>>,
+}
+
+impl Monitor {
+    pub async fn propose(&self, command: Command) -> Result<Reply, GroupError> {
+        self.group.propose(&(Timestamp::now(), command)).await
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&RackState) -> T) -> T {
+        self.group.read_local(|replicated| read(&replicated.state))
+    }
+}
+
+pub fn replica_id(name: NodeName) -> NodeId {
+    NodeId { name, incarnation: Incarnation(0) }
+}

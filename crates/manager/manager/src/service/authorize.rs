@@ -1,0 +1,43 @@
+//! Who may ask the manager for what.
+
+use sk_protocol::ids::NodeName;
+use sk_protocol::manager::Request;
+use sk_transport::Peer;
+
+/// A user's credential decides who they are, whatever their request says.
+pub fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str> {
+    let is = |name: NodeName| peer.node() == Some(name);
+    match (&mut request, peer) {
+        (Request::Join { name, .. }, _) if !is(*name) => {
+            return Err("a node joins only with its own credential");
+        }
+        (Request::Orders { node, .. } | Request::Ended { node, .. } | Request::Overdue { node, .. }, _)
+            if !is(node.name) =>
+        {
+            return Err("only a compute node itself may speak for its jobs");
+        }
+        (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
+            return Err("only the rack's administrator may drain a node");
+        }
+        (
+            Request::Submit { .. }
+            | Request::Cancel { .. }
+            | Request::CancelTask { .. }
+            | Request::Requeue { .. },
+            Peer::Node(_),
+        ) => {
+            return Err("a node's credential cannot submit or cancel jobs");
+        }
+        (Request::Submit { spec, .. }, Peer::User(user)) => spec.user = user.clone(),
+        (
+            Request::Watch { uid, .. }
+            | Request::Cancel { uid, .. }
+            | Request::CancelTask { uid, .. }
+            | Request::Requeue { uid, .. }
+            | Request::Jobs { uid, .. },
+            Peer::User(user),
+        ) => *uid = user.uid,
+        _ => {}
+    }
+    Ok(request)
+}

@@ -1,0 +1,183 @@
+//! Answers requests: checks who asks, then reads the state or proposes a command.
+
+mod authorize;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use sk_consensus::GroupError;
+use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
+use sk_protocol::job::{JobInfo, JobState};
+use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
+use sk_transport::Peer;
+use tokio::sync::Notify;
+use tokio::time::timeout_at;
+
+use self::authorize::authorize;
+use crate::monitor::Monitor;
+use crate::state::{Application, Command, ROOT, RackState, Reply, check_spec};
+
+/// A configured node that has never joined is waited for this long.
+const START_UP: Duration = Duration::from_secs(120);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
+
+type Answer = Result<Response, GroupError>;
+
+impl Monitor {
+    pub async fn answer(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        match authorize(&peer, request) {
+            Ok(request) => self.respond(request).await,
+            Err(refusal) => Response::Refused(refusal.into()),
+        }
+    }
+
+    /// The leader takes a replica's word for who asks.
+    pub async fn relay(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+        if peer.node().is_some_and(|node| node.role == Role::Manager) {
+            return self.respond(request).await;
+        }
+        let request = match authorize(&peer, request) {
+            Ok(request) => request,
+            Err(refusal) => return Response::Refused(refusal.into()),
+        };
+        let (leader, mut group) = (self.group.status().leader, self.group.watch());
+        if let Some(relay) =
+            leader.filter(|&leader| leader != self.name).and_then(|leader| self.relays.get(&leader))
+        {
+            tokio::select! {
+                response = relay.call(request.clone(), RELAY_TIMEOUT) => if let Ok(response) = response { return response },
+                _ = group.wait_for(|status| status.leader != leader) => {}
+            }
+        }
+        self.respond(request).await
+    }
+
+    async fn respond(&self, request: Request) -> Response {
+        self.carry_out(request).await.unwrap_or_else(|_| {
+            let status = self.group.status();
+            Response::NotLeader { leader: status.leader, reason: status.waiting }
+        })
+    }
+
+    async fn carry_out(&self, request: Request) -> Answer {
+        let status = self.group.status();
+        match request {
+            Request::Status { from_any_replica: true } => Ok(Response::Status(self.status())),
+            Request::View if status.caught_up => {
+                Ok(Response::View(self.read(|state| (*state.members.view).clone())))
+            }
+            _ if !status.is_leader => Err(GroupError::NotLeader(status.leader)),
+            Request::View => Err(GroupError::Uncertain),
+            Request::Status { .. } => self.group.read(|_| ()).await.map(|()| Response::Status(self.status())),
+            Request::Join { token, name, address, capacity_bytes, cpus } => {
+                self.command(Command::Join(Application { token, name, address, capacity_bytes, cpus }), ROOT)
+                    .await
+            }
+            Request::Orders { node, after } => self.orders(node, after).await,
+            Request::Ended { node, attempt, outcome } => {
+                self.command(Command::Ended { node, attempt, outcome }, ROOT).await
+            }
+            Request::Overdue { node, attempt } => {
+                self.command(Command::Overdue { node, attempt }, ROOT).await
+            }
+            Request::Submit { token, age, spec } => {
+                // Checked here too, to keep what is oversized out of the log.
+                if let Err(refusal) = check_spec(&spec) {
+                    return Ok(Response::Refused(refusal));
+                }
+                let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
+                self.command(Command::Submit { token, age, spec, all_nodes_known }, uid).await
+            }
+            Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
+            Request::Cancel { job, uid } => self.command(Command::Cancel { job, uid }, uid).await,
+            Request::CancelTask { job, uid } => self.command(Command::CancelTask { job, uid }, uid).await,
+            Request::Requeue { attempt, uid } => self.command(Command::Requeue { attempt, uid }, uid).await,
+            Request::Jobs { filter, uid } => {
+                let page = self.group.read(|replicated| replicated.state.jobs(&filter, uid)).await?;
+                Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))
+            }
+            Request::Drain { node, draining } => self.command(Command::Drain { node, draining }, ROOT).await,
+        }
+    }
+
+    async fn command(&self, command: Command, uid: u32) -> Answer {
+        Ok(match self.propose(command).await? {
+            Reply::Done => Response::Done,
+            Reply::Refused(reason) => Response::Refused(reason),
+            Reply::Submitted(job) => job_response(self.read(|state| state.job(job, uid))),
+            Reply::Joined(node) => {
+                Response::Joined { node, view: self.read(|state| (*state.members.view).clone()) }
+            }
+        })
+    }
+
+    /// Whether the rack's size is settled, as far as a job's needs go. While it first starts, it is not.
+    fn all_nodes_known(&self) -> bool {
+        let view = self.news.view.borrow();
+        let mut needed =
+            self.config.nodes.keys().filter(|name| matches!(name.role, Role::Compute | Role::Memory));
+        let is_known = |name: &NodeName| match name.role {
+            Role::Memory => view.placement.rooms.contains_key(name),
+            _ => view.members.contains_key(name),
+        };
+        self.started.elapsed() > START_UP || needed.all(is_known)
+    }
+
+    /// Even a deposed leader has only committed orders, so they need no confirmation.
+    async fn orders(&self, node: NodeId, after: OrderNumber) -> Answer {
+        let orders =
+            |state: &RackState| Some(state.queue.orders(node, after)).filter(|orders| !orders.is_empty());
+        Ok(Response::Orders(
+            self.long_poll(self.news.of_orders(node.name), orders).await?.unwrap_or_default(),
+        ))
+    }
+
+    async fn watch(&self, id: JobId, seen: Option<Seen>, uid: u32) -> Answer {
+        self.watched.lock().entry(id).and_modify(|asked| *asked = Instant::now());
+        if let Some(seen) = seen {
+            let news = |state: &RackState| {
+                Some(state.job(id, uid)).filter(|job| !job.as_ref().is_ok_and(|job| Seen::from(job) == seen))
+            };
+            match self.long_poll(self.news.of_job(id), news).await? {
+                // A deposed leader may be behind what the asker has seen, so only progress is passed on unconfirmed.
+                Some(Ok(job)) if has_advanced(&job, &seen) => return Ok(Response::Job(job.into())),
+                None => return Ok(job_response(self.read(|state| state.job(id, uid)))),
+                Some(_) => {}
+            }
+        }
+        self.group.read(|replicated| job_response(replicated.state.job(id, uid))).await
+    }
+
+    async fn long_poll<T>(
+        &self,
+        signal: &Notify,
+        news: impl Fn(&RackState) -> Option<T>,
+    ) -> Result<Option<T>, GroupError> {
+        let deadline = tokio::time::Instant::now() + LONG_POLL;
+        let mut group = self.group.watch();
+        loop {
+            let signalled = signal.notified();
+            if let Some(news) = self.read(&news) {
+                return Ok(Some(news));
+            }
+            tokio::select! {
+                waited = timeout_at(deadline, signalled) => if waited.is_err() { return Ok(None) },
+                _ = group.wait_for(|status| !status.is_leader) => return Err(GroupError::NotLeader(None)),
+            }
+        }
+    }
+}
+
+fn job_response(job: Result<JobInfo, String>) -> Response {
+    job.map_or_else(Response::Refused, |job| Response::Job(job.into()))
+}
+
+fn has_advanced(job: &JobInfo, seen: &Seen) -> bool {
+    let stage = |state| match state {
+        JobState::Pending => 0,
+        JobState::Running => 1,
+        JobState::Completing => 2,
+        _ => 3,
+    };
+    (job.attempt.attempt, stage(job.state)) > (seen.attempt, stage(seen.state))
+}

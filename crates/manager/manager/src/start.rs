@@ -1,0 +1,44 @@
+//! Starts the parts of one replica.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use sk_consensus::Group;
+use sk_membership::Heartbeats;
+use sk_protocol::ids::Role;
+use sk_protocol::manager::{ManagerRelayRpc, ManagerRpc};
+use sk_protocol::view::RackView;
+use sk_transport::NodeContext;
+use tokio::sync::Notify;
+
+use crate::detector::{Detector, Timing};
+use crate::metrics;
+use crate::monitor::{Monitor, replica_id};
+use crate::replicated::{News, Replicated};
+
+/// Runs one replica, for ever.
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    let news = Arc::new(News::default());
+    let folder = context.data_dir().join("raft");
+    let replicas = || context.config.nodes_of(Role::Manager);
+    let monitor = Arc::new(Monitor {
+        name: context.name,
+        started: Instant::now(),
+        config: context.config.clone(),
+        group: Group::start(&context, &folder, Replicated::new(news.clone())).await?,
+        news,
+        heartbeats: Heartbeats::start(&context, replica_id(context.name), RackView::default())?,
+        relays: replicas().map(|(name, node)| (name, context.endpoint.client(name, &node.address))).collect(),
+        detector: Mutex::new(Detector::new(context.name, replicas().count(), Timing::of(&context.config))),
+        alarm: Notify::new(),
+        watched: Mutex::default(),
+    });
+    metrics::register(&monitor, &context.metrics);
+    monitor.hear_heartbeats(&context)?;
+    let served = monitor.clone();
+    context.listener.serve::<ManagerRpc, _>(move |peer, request| served.clone().answer(peer, request));
+    let served = monitor.clone();
+    context.listener.serve::<ManagerRelayRpc, _>(move |peer, request| served.clone().relay(peer, request));
+    monitor.do_duties(&context).await
+}

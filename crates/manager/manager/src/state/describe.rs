@@ -1,0 +1,170 @@
+//! Questions about the queue. Nothing here changes it.
+
+use std::ops::Bound;
+
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::job::{ArrayTask, Condition, JobInfo, JobState, Order, OutputFiles, VirtualNode};
+use sk_protocol::manager::{JobFilter, OrderNumber};
+
+use super::RackState;
+use super::queue::{Job, Priority, Queue, ROOT};
+
+const PAGE_JOBS: usize = 500;
+/// This many fit in one message, even with the largest programs.
+const PAGE_ORDERS: usize = 32;
+
+impl Job {
+    fn array_task(&self) -> Option<ArrayTask> {
+        self.array_index.map(|index| ArrayTask { array: self.submission, index })
+    }
+}
+
+impl Queue {
+    pub fn reserved_bytes(&self) -> u64 {
+        self.reserved_bytes
+    }
+
+    pub fn running_jobs(&self) -> usize {
+        self.loads.values().map(|load| load.jobs.len()).sum()
+    }
+
+    pub fn pending_jobs(&self) -> usize {
+        self.unfinished_jobs - self.running_jobs()
+    }
+
+    /// The jobs on a compute node, and the CPUs that they hold.
+    pub fn load_of(&self, node: NodeName) -> (u32, u32) {
+        self.loads.get(&node).map_or((0, 0), |load| (load.jobs.len() as u32, load.taken.cpus))
+    }
+
+    pub fn orders(&self, node: NodeId, after: OrderNumber) -> Vec<(OrderNumber, Order)> {
+        let mut orders = Vec::new();
+        for &id in self.loads.get(&node.name).into_iter().flat_map(|load| &load.jobs) {
+            let job = &self.jobs[&id];
+            let Some(start) = job.start.as_ref().filter(|start| start.node == node) else { continue };
+            let attempt = AttemptId { job: id, attempt: job.attempt };
+            if start.order > after {
+                let spec = self.spec_of(job).clone();
+                let (user, resources) = (spec.user.clone(), spec.resources.clone());
+                let is_need_known = start.expected.known_cache_bytes > 0;
+                let virtual_node = VirtualNode { attempt, compute: node, user, resources, is_need_known };
+                orders.push((start.order, Order::Start { virtual_node, spec, array_task: job.array_task() }));
+            }
+            if let Some(stop) = job.stop.as_ref().filter(|stop| stop.order > after) {
+                orders.push((
+                    stop.order,
+                    Order::Stop { attempt, state: stop.state, reason: stop.reason.clone() },
+                ));
+            }
+        }
+        orders.sort_by_key(|(number, _)| *number);
+        orders.truncate(PAGE_ORDERS);
+        orders
+    }
+
+    pub fn queued_attached_jobs(&self) -> impl Iterator<Item = JobId> {
+        self.runnable.iter().map(|&(_, id)| id).filter(|id| self.spec_of(&self.jobs[id]).batch.is_none())
+    }
+}
+
+impl RackState {
+    pub fn job(&self, id: JobId, uid: u32) -> Result<JobInfo, String> {
+        let job = self.queue.find(id, uid)?;
+        let submission = &self.queue.submissions[&job.submission];
+        let spec = &submission.spec;
+        let end = job.end.as_ref().filter(|_| job.state.has_ended());
+        let reason = match job.state {
+            JobState::Pending => Some(self.why_waiting(id, job)),
+            JobState::Completing => job.stop.as_ref().map(|stop| stop.reason.clone()),
+            _ => end.and_then(|(_, outcome)| outcome.reason.clone()),
+        };
+        let address = |node: NodeId| self.members.view.members[&node.name].address.clone();
+        Ok(JobInfo {
+            attempt: AttemptId { job: id, attempt: job.attempt },
+            name: spec.name.clone(),
+            uid: spec.user.uid,
+            resources: spec.resources.clone(),
+            time_limit_seconds: spec.time_limit_seconds,
+            tasks: spec.tasks,
+            labels: spec.labels.clone(),
+            array_task: job.array_task(),
+            output: spec.batch.as_ref().map(|batch| OutputFiles {
+                directory: batch.program.directory.clone(),
+                output: batch.output.clone(),
+                error: batch.error.clone(),
+            }),
+            state: job.state,
+            reason,
+            hold: submission.hold_of(id).filter(|_| job.state == JobState::Pending),
+            compute: job.start.as_ref().map(|start| (start.node, address(start.node))),
+            exit: end.map(|(_, outcome)| outcome.exit),
+            report: end.and_then(|(_, outcome)| outcome.report.clone()),
+            submitted: submission.submitted,
+            started: job.start.as_ref().map(|start| start.at),
+            ended: end.map(|(at, _)| *at),
+        })
+    }
+
+    /// One page of jobs, and whether there may be more.
+    pub fn jobs(&self, filter: &JobFilter, uid: u32) -> Result<(Vec<JobInfo>, bool), String> {
+        let wanted = match filter.job {
+            Some(id) => {
+                self.queue.find(id, uid).map(|_| id..=self.queue.tasks_of(id).last().unwrap_or(id))?
+            }
+            None => JobId(0)..=JobId(u64::MAX),
+        };
+        let start = if filter.after < *wanted.start() {
+            Bound::Included(*wanted.start())
+        } else {
+            Bound::Excluded(filter.after)
+        };
+        let jobs = self.queue.jobs.range((start, Bound::Unbounded)).take_while(|(id, _)| wanted.contains(id));
+        let shown = jobs.filter(|(_, job)| !(filter.active_only && job.state.has_ended()));
+        let own = shown.filter(|(_, job)| uid == ROOT || self.queue.spec_of(job).user.uid == uid);
+        let page: Vec<_> = own.take(PAGE_JOBS).filter_map(|(&id, _)| self.job(id, uid).ok()).collect();
+        let more = page.len() == PAGE_JOBS;
+        Ok((page, more))
+    }
+
+    /// The words change only when the cause does, since every change wakes whoever watches the job.
+    fn why_waiting(&self, id: JobId, job: &Job) -> String {
+        let Self { members, queue } = self;
+        let submission = &queue.submissions[&job.submission];
+        let resources = &submission.spec.resources;
+        if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
+            return format!("it waits for job {job} to {must}");
+        }
+        if submission.held.contains(&id) {
+            return "its array already runs as many tasks as it may".into();
+        }
+        if let Some(hold) = members.admission_hold() {
+            return hold.into();
+        }
+        let priority = submission.priority();
+        let mut rooms = queue.rooms(members);
+        rooms.retain(|room| room.suits(resources, priority));
+        let (reservable, expected) = (members.reservable_bytes(), queue.expectation(job));
+        let fitting = || rooms.iter().filter(|room| room.fits(resources, priority));
+        let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
+        if rooms.is_empty() {
+            let node = resources.node.map_or("a suitable compute node".into(), |node| node.to_string());
+            format!("it waits for {node} to be up and taking jobs")
+        } else if resources.memory.0 > reservable {
+            format!("too few memory nodes are up to protect {} of memory", resources.memory)
+        } else if resources.memory.0 > reservable.saturating_sub(queue.reserved_bytes) {
+            format!("it waits for other jobs to free {} of memory", resources.memory)
+        } else if priority != Priority::Child && expected.memory_bytes > queue.unexpected_dram(members) {
+            "it waits for other jobs to free DRAM, so that its memory need not be on disk".into()
+        } else if fitting().any(|room| room.has_cache_for(resources, expected, priority)) {
+            "the free resources are kept for an earlier job".into()
+        } else if fitting().next().is_some() {
+            format!(
+                "it waits{place} for as much cache as its earlier runs needed; --cache starts it with less"
+            )
+        } else if priority == Priority::Child || rooms.iter().any(|room| room.free.cpus >= resources.cpus) {
+            format!("it waits for other jobs to free enough cache{place}")
+        } else {
+            format!("it waits for other jobs to free enough CPUs{place}")
+        }
+    }
+}

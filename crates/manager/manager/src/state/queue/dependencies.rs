@@ -1,0 +1,216 @@
+//! What jobs wait for in other jobs.
+//!
+//! A condition is judged at submission, and again whenever its job starts or ends. Once decided it is dropped, so
+//! nothing here refers to a job that has been forgotten.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::ids::JobId;
+use sk_protocol::job::{Condition, Dependency, Hold, JobState, Milestone, Outcome};
+
+use super::{Queue, Submission};
+
+/// Jobs that can never start, for the caller to end.
+type Hopeless = Vec<(JobId, Outcome)>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Awaited {
+    undecided: BTreeSet<Condition>,
+    /// For a singleton, the latest of the earlier submissions with its name that have not ended.
+    namesake: Option<JobId>,
+}
+
+impl Awaited {
+    pub fn is_empty(&self) -> bool {
+        self.undecided.is_empty() && self.namesake.is_none()
+    }
+
+    fn about(&self, job: JobId) -> impl Iterator<Item = Condition> {
+        let first = Condition { job, task_only: false, must: Milestone::Start };
+        self.undecided.range(first..).copied().take_while(move |condition| condition.job == job)
+    }
+}
+
+impl Submission {
+    pub fn first_awaited_by(&self, task: JobId) -> Option<Condition> {
+        let namesake = self.awaited.namesake.map(end_of);
+        let followed = self.following.get(&task).copied().map(success_of_task);
+        self.awaited.undecided.first().copied().or(namesake).or(followed)
+    }
+
+    pub fn hold_of(&self, task: JobId) -> Option<Hold> {
+        let by_limit = self.held.contains(&task).then_some(Hold::ArrayLimit);
+        self.first_awaited_by(task).map(|_| Hold::Dependency).or(by_limit)
+    }
+}
+
+impl Queue {
+    pub(super) fn check_dependency(&self, dependency: &Dependency, uid: u32) -> Result<(), String> {
+        let conditions = || dependency.conditions.iter();
+        for job in conditions().map(|condition| condition.job).chain(dependency.corresponding) {
+            self.find(job, uid)?;
+        }
+        let is_false = |condition: &&Condition| self.verdict(**condition) == Some(false);
+        let has_another_way = dependency.any && !conditions().all(|condition| is_false(&condition));
+        match conditions().find(is_false) {
+            Some(Condition { job, must, .. }) if dependency.refuse_if_hopeless && !has_another_way => {
+                Err(format!("job {job} did not {must}, so this job could never start"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes a new submission wait for what it asks, or releases it.
+    pub(super) fn begin_waiting(&mut self, id: JobId) -> Hopeless {
+        let dependency = self.submissions[&id].spec.dependency.clone();
+        self.dependents.extend(dependency.conditions.iter().map(|condition| (condition.job, id)));
+        self.submission(id).awaited.undecided = dependency.conditions.iter().copied().collect();
+        if dependency.singleton {
+            self.await_namesake(id);
+        }
+        let mut hopeless = dependency.corresponding.map(|array| self.follow(id, array)).unwrap_or_default();
+        for condition in &dependency.conditions {
+            if !self.judge(id, condition.job, &mut hopeless) {
+                return hopeless;
+            }
+        }
+        self.release(id);
+        hopeless
+    }
+
+    /// For a submission whose jobs have all ended.
+    pub(in crate::state) fn stop_waiting(&mut self, id: JobId) {
+        let Awaited { undecided, namesake } = std::mem::take(&mut self.submission(id).awaited);
+        for job in undecided.iter().map(|condition| condition.job).chain(namesake) {
+            self.dependents.remove(&(job, id));
+        }
+    }
+
+    /// Call this when a job has started or ended.
+    pub(in crate::state) fn tell_dependents(&mut self, id: JobId) -> Hopeless {
+        let mut hopeless = Vec::new();
+        for job in BTreeSet::from([id, self.jobs[&id].submission]) {
+            for dependent in paired_with(&self.dependents, job) {
+                if self.judge(dependent, job, &mut hopeless) {
+                    self.release(dependent);
+                }
+            }
+        }
+        let Some(succeeded) = self.verdict(success_of_task(id)) else { return hopeless };
+        for task in paired_with(&self.followers, id) {
+            if succeeded {
+                let submission = self.jobs[&task].submission;
+                self.followers.remove(&(id, task));
+                self.submission(submission).following.remove(&task);
+                self.submission(submission).held.insert(task);
+                self.release(submission);
+            } else {
+                hopeless.push((task, never_starts(success_of_task(id))));
+            }
+        }
+        hopeless
+    }
+
+    /// Drops what has been decided about `job`. Returns whether the submission may still start.
+    fn judge(&mut self, id: JobId, job: JobId, hopeless: &mut Hopeless) -> bool {
+        let any = self.submissions[&id].spec.dependency.any;
+        for condition in self.submissions[&id].awaited.about(job).collect::<Vec<_>>() {
+            let Some(holds) = self.verdict(condition) else { continue };
+            let undecided = &mut self.submission(id).awaited.undecided;
+            // The condition stays, so that nothing releases the submission before it is ended.
+            if !holds && (!any || undecided.len() == 1) {
+                hopeless.extend(self.tasks_of(id).map(|task| (task, never_starts(condition))));
+                return false;
+            }
+            if holds && any {
+                for dropped in std::mem::take(undecided) {
+                    self.unlink_if_unused(dropped.job, id);
+                }
+                break;
+            }
+            undecided.remove(&condition);
+        }
+        if self.submissions[&id].awaited.namesake == Some(job) && self.verdict(end_of(job)).is_some() {
+            self.await_namesake(id);
+        }
+        self.unlink_if_unused(job, id);
+        true
+    }
+
+    fn unlink_if_unused(&mut self, job: JobId, dependent: JobId) {
+        let awaited = &self.submissions[&dependent].awaited;
+        if awaited.namesake != Some(job) && awaited.about(job).next().is_none() {
+            self.dependents.remove(&(job, dependent));
+        }
+    }
+
+    /// `None` while it is still open.
+    fn verdict(&self, Condition { job, task_only, must }: Condition) -> Option<bool> {
+        let array = self.submissions.get(&job).filter(|_| !task_only);
+        let state = self.jobs[&job].state;
+        let (has_ended, has_failed) = match array {
+            Some(array) => (array.unfinished == 0, array.any_failed),
+            None => (state.has_ended(), state.has_ended() && state != JobState::Completed),
+        };
+        match must {
+            Milestone::Start => {
+                let tasks = job..JobId(job.0 + array.map_or(1, |array| array.tasks as u64));
+                // The last task is the likeliest to be waiting still.
+                self.jobs.range(tasks).rev().all(|(_, task)| task.state != JobState::Pending).then_some(true)
+            }
+            Milestone::End => has_ended.then_some(true),
+            Milestone::Succeed => (has_ended || has_failed).then_some(!has_failed),
+            Milestone::Fail => has_ended.then_some(has_failed),
+        }
+    }
+
+    fn await_namesake(&mut self, id: JobId) {
+        let own = &self.submissions[&id].spec;
+        let namesake = self.submissions.range(..id).rfind(|(_, other)| {
+            other.unfinished > 0 && other.spec.name == own.name && other.spec.user.uid == own.user.uid
+        });
+        let namesake = namesake.map(|(&namesake, _)| namesake);
+        self.submission(id).awaited.namesake = namesake;
+        self.dependents.extend(namesake.map(|namesake| (namesake, id)));
+    }
+
+    /// Makes each task wait for the one with its index in `array`. One that has no such partner does not wait.
+    fn follow(&mut self, id: JobId, array: JobId) -> Hopeless {
+        let partners: BTreeMap<_, _> =
+            self.tasks_of(array).map(|task| (self.jobs[&task].array_index, task)).collect();
+        let mut hopeless = Vec::new();
+        for task in self.tasks_of(id) {
+            let Some(&partner) = partners.get(&self.jobs[&task].array_index) else { continue };
+            match self.verdict(success_of_task(partner)) {
+                Some(true) => continue,
+                Some(false) => hopeless.push((task, never_starts(success_of_task(partner)))),
+                None => {}
+            }
+            self.submission(id).held.remove(&task);
+            self.submission(id).following.insert(task, partner);
+            self.followers.insert((partner, task));
+        }
+        hopeless
+    }
+
+    fn submission(&mut self, id: JobId) -> &mut Submission {
+        self.submissions.get_mut(&id).expect("only ended submissions are forgotten")
+    }
+}
+
+fn paired_with(pairs: &BTreeSet<(JobId, JobId)>, first: JobId) -> Vec<JobId> {
+    pairs.range((first, JobId(0))..=(first, JobId(u64::MAX))).map(|&(_, second)| second).collect()
+}
+
+fn end_of(job: JobId) -> Condition {
+    Condition { job, task_only: false, must: Milestone::End }
+}
+
+fn success_of_task(job: JobId) -> Condition {
+    Condition { job, task_only: true, must: Milestone::Succeed }
+}
+
+fn never_starts(Condition { job, must, .. }: Condition) -> Outcome {
+    Outcome::killed(JobState::Cancelled, format!("job {job}, which it depends on, did not {must}"))
+}

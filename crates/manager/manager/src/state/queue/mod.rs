@@ -1,0 +1,263 @@
+//! The record of every job, and how jobs get into it.
+
+mod dependencies;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::ids::{JobId, NodeId, NodeName};
+use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp};
+use sk_protocol::manager::{OrderNumber, Token};
+
+use self::dependencies::Awaited;
+use super::admission::encoded_bytes;
+use super::capacity::Share;
+use super::expectation::{Expectation, Experience, Kind};
+
+/// The user who sees, and may cancel, everybody's jobs.
+pub const ROOT: u32 = 0;
+/// No one user may fill more than half of either bound.
+const ACTIVE_JOBS_MAX: usize = 50_000;
+const ACTIVE_BYTES_MAX: usize = 64 << 20;
+/// A token this young cannot have been forgotten in practice, and replicas' clocks may differ by this much.
+const TOKEN_SLACK: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Queue {
+    pub(super) jobs: BTreeMap<JobId, Job>,
+    /// Under the id of their first job.
+    pub(super) submissions: BTreeMap<JobId, Submission>,
+    /// The pending jobs that lack only room, in the order in which they get it.
+    pub(super) runnable: BTreeSet<(Priority, JobId)>,
+    pub(super) loads: BTreeMap<NodeName, Load>,
+    pub(super) reserved_bytes: u64,
+    pub(super) experience: Experience,
+    pub(super) last_order: OrderNumber,
+    pub(super) usage: BTreeMap<u32, Usage>,
+    pub(super) unfinished_jobs: usize,
+    last_job: JobId,
+    pub(super) tokens: BTreeMap<Token, JobId>,
+    /// Pairs of a job or array, and a submission that waits for it.
+    pub(super) dependents: BTreeSet<(JobId, JobId)>,
+    /// Pairs of a task, and the task with its index in a later array that waits for it.
+    pub(super) followers: BTreeSet<(JobId, JobId)>,
+    /// The submissions whose jobs have all ended, oldest first.
+    pub(super) history: VecDeque<JobId>,
+    pub(super) history_jobs: usize,
+    pub(super) newest_forgotten: Timestamp,
+    #[serde(skip)]
+    pub touched: Touched,
+}
+
+/// Whom to wake. The queue's owner takes this after each command.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Touched {
+    pub jobs: Vec<JobId>,
+    pub nodes: Vec<NodeName>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Priority {
+    /// Its parent holds resources while it waits.
+    Child,
+    Ordinary,
+}
+
+/// What one `run` or `submit` asked for: a job, or an array of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Submission {
+    pub spec: Arc<JobSpec>,
+    pub kind: Option<Kind>,
+    pub submitted: Timestamp,
+    pub tasks: usize,
+    pub awaited: Awaited,
+    /// The tasks that dependencies or the array's limit keep from being runnable.
+    pub held: BTreeSet<JobId>,
+    /// The tasks that each wait for one task of another array. They are held only after that.
+    pub following: BTreeMap<JobId, JobId>,
+    pub token: Token,
+    pub unfinished: usize,
+    pub any_failed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Job {
+    pub submission: JobId,
+    pub array_index: Option<u32>,
+    pub attempt: u32,
+    pub node_failures: u32,
+    /// The later jobs that have started while it waited only to run better.
+    pub overtaken: u32,
+    pub state: JobState,
+    pub start: Option<Start>,
+    pub stop: Option<Stop>,
+    /// Of a requeued job, this is how its last attempt ended.
+    pub end: Option<(Timestamp, Outcome)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Start {
+    pub order: OrderNumber,
+    pub at: Timestamp,
+    pub node: NodeId,
+    pub share: Share,
+    pub expected: Expectation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Stop {
+    pub order: OrderNumber,
+    pub state: JobState,
+    pub reason: String,
+    /// Another attempt is to follow.
+    pub requeue: bool,
+}
+
+/// What runs on one compute node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Load {
+    pub jobs: BTreeSet<JobId>,
+    pub taken: Share,
+    pub expected: Expectation,
+}
+
+/// What one user has in the queue. An array counts in full until its last task ends, since all are kept until then.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Usage {
+    pub jobs: usize,
+    pub bytes: usize,
+}
+
+impl Submission {
+    pub fn priority(&self) -> Priority {
+        if self.spec.parent.is_some() { Priority::Child } else { Priority::Ordinary }
+    }
+}
+
+impl Queue {
+    /// The job that an earlier try with this token made, if there was one.
+    pub(super) fn earlier_submission(
+        &self,
+        now: Timestamp,
+        token: Token,
+        age: Duration,
+    ) -> Result<Option<JobId>, String> {
+        let known = self.tokens.get(&token).copied();
+        let first_try = now.0.saturating_sub(age.saturating_add(TOKEN_SLACK).as_millis() as u64);
+        if known.is_none() && age > TOKEN_SLACK && first_try < self.newest_forgotten.0 {
+            return Err(
+                "this submission was interrupted for so long that the rack cannot tell whether it already \
+                        ran; check for its results before you submit it again"
+                    .into(),
+            );
+        }
+        Ok(known)
+    }
+
+    pub(super) fn submit(
+        &mut self,
+        now: Timestamp,
+        token: Token,
+        mut spec: JobSpec,
+    ) -> Result<JobId, String> {
+        let uid = spec.user.uid;
+        // A job that submitted this one may wait for it, and would never give up the cache that it waited for.
+        let kind = Kind::of(&spec).filter(|_| spec.parent.is_none());
+        // A batch job's parent does not wait for it, and so has nothing to lend.
+        spec.parent = spec.parent.filter(|&parent| {
+            spec.batch.is_none()
+                && self.find(parent, uid).is_ok_and(|parent| parent.state == JobState::Running)
+        });
+        self.check_dependency(&spec.dependency, uid)?;
+        let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
+        let indexes: Vec<_> =
+            array.map_or(vec![None], |array| array.indexes.iter().copied().map(Some).collect());
+        self.charge(uid, Usage { jobs: indexes.len(), bytes: encoded_bytes(&spec) })?;
+
+        let (id, tasks) = (JobId(self.last_job.0 + 1), indexes.len());
+        let held = indexes.into_iter().map(|array_index| self.add_job(id, array_index)).collect();
+        self.tokens.insert(token, id);
+        let spec = Arc::new(spec);
+        let submission = Submission {
+            kind,
+            spec,
+            submitted: now,
+            tasks,
+            awaited: Awaited::default(),
+            held,
+            following: BTreeMap::new(),
+            token,
+            unfinished: tasks,
+            any_failed: false,
+        };
+        self.submissions.insert(id, submission);
+        let hopeless = self.begin_waiting(id);
+        self.finish_all(now, hopeless);
+        Ok(id)
+    }
+
+    fn add_job(&mut self, submission: JobId, array_index: Option<u32>) -> JobId {
+        let state = JobState::Pending;
+        let job = Job {
+            submission,
+            array_index,
+            attempt: 0,
+            node_failures: 0,
+            overtaken: 0,
+            state,
+            start: None,
+            stop: None,
+            end: None,
+        };
+        self.last_job.0 += 1;
+        self.jobs.insert(self.last_job, job);
+        self.unfinished_jobs += 1;
+        self.last_job
+    }
+
+    fn charge(&mut self, uid: u32, more: Usage) -> Result<(), String> {
+        let add = |a: Usage, b: &Usage| Usage { jobs: a.jobs + b.jobs, bytes: a.bytes + b.bytes };
+        let exceeds =
+            |usage: Usage, part| usage.jobs > ACTIVE_JOBS_MAX / part || usage.bytes > ACTIVE_BYTES_MAX / part;
+        let own = self.usage.get(&uid).into_iter().fold(more, add);
+        if exceeds(own, 2) || exceeds(self.usage.values().fold(more, add), 1) {
+            return Err(
+                "the queue is full; wait for some jobs to end, or submit similar jobs as one array".into()
+            );
+        }
+        self.usage.insert(uid, own);
+        Ok(())
+    }
+
+    /// Someone else's job looks the same as none.
+    pub(super) fn find(&self, id: JobId, uid: u32) -> Result<&Job, String> {
+        let job = self.jobs.get(&id).filter(|job| uid == ROOT || self.spec_of(job).user.uid == uid);
+        job.ok_or_else(|| {
+            format!("you have no job {id}, or it ended long ago; `splitkernel jobs` lists yours")
+        })
+    }
+
+    pub(super) fn spec_of(&self, job: &Job) -> &Arc<JobSpec> {
+        &self.submissions[&job.submission].spec
+    }
+
+    /// The job itself, or all the tasks of the array that it names.
+    pub(super) fn tasks_of(&self, id: JobId) -> impl Iterator<Item = JobId> + use<> {
+        (id.0..).take(self.submissions.get(&id).map_or(1, |submission| submission.tasks)).map(JobId)
+    }
+
+    /// Makes as many of a submission's held tasks runnable as its dependencies and its limit allow.
+    pub(super) fn release(&mut self, id: JobId) {
+        let submission = self.submissions.get_mut(&id).expect("only ended submissions are forgotten");
+        let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
+        let most = array.and_then(|array| array.running_max).map_or(usize::MAX, |most| most as usize);
+        while submission.awaited.is_empty()
+            && submission.unfinished - submission.held.len() - submission.following.len() < most
+            && let Some(task) = submission.held.pop_first()
+        {
+            self.runnable.insert((submission.priority(), task));
+        }
+    }
+}

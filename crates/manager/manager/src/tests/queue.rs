@@ -1,0 +1,213 @@
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use sk_protocol::job::JobState::{Cancelled, Completed, Failed, NodeFail, Pending, Running, Timeout};
+use sk_protocol::job::Order;
+use sk_protocol::manager::{JobFilter, OrderNumber};
+
+use super::*;
+
+fn submission(token: u128, age_seconds: u64) -> Command {
+    Command::Submit {
+        token: Token(token),
+        age: Duration::from_secs(age_seconds),
+        spec: attached(1, 1).into(),
+        all_nodes_known: true,
+    }
+}
+
+#[test]
+fn a_repeated_submission_makes_one_job_and_one_order() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    assert_eq!(rack.apply(submission(1, 0)), rack.apply(submission(1, 1)));
+    let node = rack.id("compute-0");
+    let [(number, Order::Start { .. })] = rack.state.queue.orders(node, OrderNumber(0))[..] else { panic!() };
+    assert!(rack.state.queue.orders(node, number).is_empty());
+}
+
+#[test]
+fn the_history_is_bounded_and_a_forgotten_submission_cannot_run_again() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    rack.now = Timestamp(100_000);
+    rack.apply(submission(1, 0));
+    rack.end(JobId(1), Completed);
+    for _ in 0..3 {
+        let job = rack.submit(array(10_000, Some(1)));
+        rack.apply(Command::Cancel { job, uid: UID });
+        rack.end(job, Cancelled);
+    }
+    assert!(rack.state.job(JobId(10_001), 0).is_err());
+    assert_eq!(rack.state_of(JobId(10_002)), Cancelled);
+    rack.now = Timestamp(200_000);
+    assert!(matches!(rack.apply(submission(1, 100)), Reply::Refused(_)));
+    assert!(matches!(rack.apply(submission(2, 50)), Reply::Submitted(_)));
+}
+
+#[test]
+fn one_user_cannot_fill_the_queue() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let refusal = (0..3).find_map(|_| rack.try_submit(array(10_000, None)).err()).unwrap();
+    assert!(refusal.contains("queue is full"));
+    let mut other = array(10_000, None);
+    other.user.uid += 1;
+    rack.submit(other);
+}
+
+#[test]
+fn arrays_that_never_quite_end_cannot_grow_the_queue_without_bound() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    for _ in 0..2 {
+        let first = rack.submit(array(10_000, Some(1)));
+        (1..10_000)
+            .for_each(|task| _ = rack.apply(Command::CancelTask { job: JobId(first.0 + task), uid: UID }));
+    }
+    assert_eq!(rack.state.queue.pending_jobs() + rack.state.queue.running_jobs(), 2);
+    assert!(rack.try_submit(array(10_000, None)).unwrap_err().contains("queue is full"));
+}
+
+#[test]
+fn jobs_die_with_their_node_only_once_its_fence_holds() {
+    let mut rack = Rack::new(2, &[4, 4, 4]);
+    let [doomed, bystander] = [(); 2].map(|()| rack.submit(attached(1, 1)));
+    let node = rack.fence("compute-0");
+    rack.end(doomed, Completed);
+    assert_eq!(rack.state_of(doomed), Running);
+
+    let successor = rack.join("compute-0", 1);
+    assert!(rack.state.queue.orders(successor, OrderNumber(0)).is_empty());
+    let later = rack.submit(attached(1, 1));
+    rack.apply(Command::FenceHolds(node));
+    assert_eq!([doomed, bystander, later].map(|job| rack.state_of(job)), [NodeFail, Running, Running]);
+    assert_eq!(rack.job(doomed).exit, Some(Exit::KILLED));
+    assert!(rack.state.members.unconfirmed_fences.is_empty());
+}
+
+#[test]
+fn a_job_is_requeued_three_times_and_old_attempts_are_ignored() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let job = rack.submit(batch(|batch| batch.requeue = true));
+    for attempt in 0..4 {
+        assert_eq!((rack.state_of(job), rack.job(job).attempt.attempt), (Running, attempt));
+        let old = rack.id("compute-0");
+        let new = rack.join("compute-0", 1);
+        rack.apply(Command::FenceHolds(old));
+        rack.report(new, AttemptId { job, attempt }, Completed);
+    }
+    assert_eq!(rack.state_of(job), NodeFail);
+}
+
+#[test]
+fn an_array_keeps_to_its_limit_and_dependents_wait_for_all_of_it() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let first = rack.submit(array(3, Some(2)));
+    let tasks = [0, 1, 2].map(|index| JobId(first.0 + index));
+    let after_all = rack.submit(JobSpec { dependency: after(Milestone::Succeed, [first]), ..batch(|_| ()) });
+    let after_one =
+        rack.submit(JobSpec { dependency: after(Milestone::Succeed, [tasks[1]]), ..batch(|_| ()) });
+    rack.assert_waits(tasks[2], "its array");
+    rack.end(tasks[1], Completed);
+    rack.end(tasks[0], Completed);
+    assert_eq!([after_one, after_all].map(|job| rack.state_of(job)), [Running, Pending]);
+    rack.end(tasks[2], Completed);
+    assert_eq!(rack.state_of(after_all), Running);
+}
+
+#[test]
+fn a_failure_cancels_the_whole_chain_that_depends_on_it() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let first = rack.submit(batch(|_| ()));
+    let last = (0..10_000).fold(first, |before, _| {
+        rack.submit(JobSpec { dependency: after(Milestone::Succeed, [before]), ..batch(|_| ()) })
+    });
+    rack.end(first, Failed);
+    assert_eq!(rack.state_of(last), Cancelled);
+    assert!(
+        rack.try_submit(JobSpec { dependency: after(Milestone::Succeed, [first]), ..batch(|_| ()) }).is_err()
+    );
+}
+
+#[test]
+fn a_time_limit_ignores_the_leaders_clock_and_requeues_nothing() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let job = rack.submit(JobSpec { time_limit_seconds: Some(60), ..batch(|batch| batch.requeue = true) });
+    rack.now = Timestamp(3_600_000);
+    rack.submit(batch(|_| ()));
+    assert_eq!(rack.state_of(job), Running, "only its node's monotonic clock counts");
+    rack.end(job, Timeout);
+    assert_eq!(rack.state_of(job), Timeout);
+}
+
+#[test]
+fn a_job_whose_node_fails_after_its_time_limit_is_not_requeued() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let job = rack.submit(JobSpec { time_limit_seconds: Some(60), ..batch(|batch| batch.requeue = true) });
+    let info = rack.state.job(job, 0).unwrap();
+    rack.apply(Command::Overdue { node: info.compute.unwrap().0, attempt: info.attempt });
+    assert_eq!(rack.state_of(job), JobState::Completing);
+    let node = rack.fence("compute-0");
+    rack.apply(Command::FenceHolds(node));
+    assert_eq!(rack.state_of(job), Timeout);
+}
+
+#[test]
+fn users_see_and_cancel_only_their_own_jobs() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let job = rack.submit(attached(1, 1));
+    let stranger = UID + 1;
+    assert!(rack.state.job(job, stranger).is_err());
+    assert!(rack.state.jobs(&JobFilter::default(), stranger).unwrap().0.is_empty());
+    assert!(matches!(rack.apply(Command::Cancel { job, uid: stranger }), Reply::Refused(_)));
+    assert_eq!(rack.apply(Command::Cancel { job, uid: 0 }), Reply::Done);
+}
+
+/// A replica that restores a snapshot at any point must go on exactly like one that never did.
+#[test]
+fn random_histories_leak_nothing_and_survive_snapshots() {
+    for seed in 0..20 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut rack = Rack::new(3, &[8, 8, 8]);
+        let active = |rack: &Rack| {
+            rack.state.jobs(&JobFilter { active_only: true, ..JobFilter::default() }, 0).unwrap().0
+        };
+        for _ in 0..300 {
+            let some = active(&rack).choose(&mut random).cloned();
+            let id = some.as_ref().map(|job| job.attempt.job);
+            match (random.random_range(0..8), some) {
+                (0, _) => {
+                    _ = rack.try_submit(JobSpec { parent: id, ..attached(random.random_range(1..5), 2) })
+                }
+                (1, _) => {
+                    _ = rack.try_submit(JobSpec {
+                        dependency: after(Milestone::Succeed, id),
+                        ..array(3, Some(2))
+                    })
+                }
+                (2, _) => _ = rack.submit(batch(|batch| batch.requeue = true)),
+                (3, Some(job)) => _ = rack.apply(Command::Cancel { job: job.attempt.job, uid: UID }),
+                (4, Some(JobInfo { compute: Some((node, _)), .. })) => {
+                    rack.join(&node.name.to_string(), 1);
+                    rack.apply(Command::FenceHolds(node));
+                }
+                (_, Some(job)) if job.state != Pending => {
+                    rack.end(job.attempt.job, *[Completed, Failed].choose(&mut random).unwrap())
+                }
+                _ => {}
+            }
+            assert!(rack.state.queue.reserved_bytes() <= rack.state.members.reservable_bytes());
+        }
+        assert_eq!(
+            postcard::from_bytes::<RackState>(&postcard::to_stdvec(&rack.state).unwrap()).unwrap(),
+            rack.state
+        );
+        while let Some(job) = active(&rack).iter().find(|job| job.state != Pending) {
+            rack.end(job.attempt.job, Completed);
+        }
+        let queue = &rack.state.queue;
+        assert_eq!(
+            (queue.pending_jobs(), queue.running_jobs(), queue.reserved_bytes()),
+            (0, 0, 0),
+            "seed {seed}"
+        );
+        assert_eq!(queue.load_of(name("compute-0")), (0, 0));
+    }
+}

@@ -1,0 +1,222 @@
+//! Who is blamed when a machine fails by halves.
+
+use sk_protocol::view::MemberState::{self, Fenced, Suspected, Up};
+
+use super::watched::Watched;
+use super::*;
+
+fn watched() -> Watched {
+    Watched::of(Rack::new(3, &[4, 4, 4, 4]), 3)
+}
+
+fn only(node: &str, state: MemberState) -> [(String, MemberState); 1] {
+    [(node.into(), state)]
+}
+
+#[track_caller]
+fn assert_says(watched: &Watched, words: &str) {
+    let problems = watched.status().problems;
+    assert!(problems.iter().any(|problem| problem.contains(words)), "{problems:?}");
+}
+
+#[test]
+fn a_leaders_word_alone_condemns_nobody() {
+    let mut watched = watched();
+    watched.unheard_by_leader.extend(watched.rack.state.members.view.members.keys());
+    watched.run(40_000);
+    watched.detector.refused(watched.rack.id("compute-0"));
+    watched.run(1000);
+    assert_eq!(watched.out(), []);
+}
+
+#[test]
+fn witnesses_do_not_delay_a_fence() {
+    let mut watched = watched();
+    watched.silent.insert(name("compute-0"));
+    watched.run(3500);
+    assert_eq!(watched.out(), only("compute-0", Fenced));
+}
+
+#[test]
+fn a_lasting_cut_takes_the_memory_node_out_of_service_until_it_heals() {
+    let mut watched = watched();
+    watched.cut("compute-0", "memory-0");
+    watched.run(500);
+    assert_eq!(watched.out(), []);
+    watched.run(200);
+    assert_eq!(watched.out(), only("memory-0", Suspected));
+    watched.run(60_000);
+    assert_eq!(watched.out(), only("memory-0", Suspected));
+    assert_says(&watched, "memory-0 is sick, and gets no work: its links to compute-0 are cut or slow");
+    watched.cuts.clear();
+    watched.run(100);
+    assert_eq!(watched.out(), []);
+}
+
+#[test]
+fn a_cut_never_costs_the_last_copy() {
+    let mut watched = Watched::new();
+    watched.rack.fence("memory-1");
+    watched.cut("compute-0", "memory-0");
+    watched.run(60_000);
+    let groups = &watched.rack.state.members.view.placement.groups;
+    assert!(watched.state("memory-0") != Fenced && groups.iter().all(|group| group.lost_with.is_empty()));
+}
+
+#[test]
+fn a_last_copy_is_kept_while_any_compute_node_may_reach_it() {
+    let mut watched = Watched::new();
+    watched.silent.extend(["memory-0", "memory-1", "memory-2"].map(name));
+    watched.cut("compute-0", "memory-0");
+    watched.run(100_000);
+    assert_eq!(watched.state("memory-0"), Suspected);
+    watched.cut("compute-1", "memory-0");
+    watched.run(29_000);
+    assert_eq!(watched.state("memory-0"), Suspected);
+    watched.run(1100);
+    assert_eq!(watched.state("memory-0"), Fenced, "or new jobs would wait for it for ever");
+}
+
+#[test]
+fn a_compute_node_that_loses_one_memory_node_after_another_is_the_one_that_goes() {
+    let mut watched = watched();
+    watched.cut("compute-0", "memory-0");
+    watched.run(13_000);
+    watched.cut("compute-0", "memory-1");
+    watched.run(1000);
+    assert_eq!(watched.out(), only("compute-0", Suspected));
+    watched.run(2100);
+    assert_eq!(watched.out(), only("compute-0", Fenced));
+
+    watched.rack.join("compute-0", 1);
+    watched.rack.change(MemberChange::Ready(watched.rack.id("compute-0"), false));
+    watched.run(60_000);
+    assert_eq!(watched.out(), only("compute-0", Suspected), "it stays out, and is not fenced over and over");
+}
+
+#[test]
+fn a_slow_node_goes_and_none_of_those_that_it_complains_of() {
+    let mut watched = watched();
+    ["memory-0", "memory-1", "memory-3"].into_iter().for_each(|peer| watched.slow_down("memory-2", peer));
+    watched.run(60_000);
+    assert_eq!(watched.out(), only("memory-2", Suspected));
+
+    watched.cuts.clear();
+    ["memory-0", "memory-1"].into_iter().for_each(|peer| watched.slow_down("compute-1", peer));
+    watched.run(60_000);
+    assert_eq!(watched.out(), only("compute-1", Suspected), "its jobs are slow, but live");
+}
+
+#[test]
+fn when_every_link_is_slow_nobody_is_blamed() {
+    let mut watched = watched();
+    for (compute, memory) in (0..3).flat_map(|compute| (0..4).map(move |memory| (compute, memory))) {
+        watched.slow_down(&format!("compute-{compute}"), &format!("memory-{memory}"));
+    }
+    watched.run(10_000);
+    assert_eq!(watched.out(), []);
+    assert_says(
+        &watched,
+        "compute-0 and 2 more: the link to memory-0, memory-1, memory-2 and 1 more is slow",
+    );
+}
+
+#[test]
+fn a_last_copy_on_a_sick_node_is_repaired_to_one_that_it_reaches() {
+    let mut watched = watched();
+    watched.cut("memory-0", "memory-2");
+    watched.run(1000);
+    watched.cut("memory-0", "memory-3");
+    watched.run(1000);
+    assert_eq!(watched.out(), only("memory-0", Suspected));
+    let groups = &watched.rack.state.members.view.placement.groups;
+    let mut last_copies =
+        groups.iter().filter(|group| group.holders == [watched.rack.id("memory-0")]).peekable();
+    assert!(last_copies.peek().is_some());
+    assert!(last_copies.all(|group| group.incoming == Some(watched.rack.id("memory-1"))));
+}
+
+#[test]
+fn a_compute_node_is_fenced_if_it_is_cut_from_all_storage_but_not_from_some() {
+    let mut watched = watched();
+    watched.cut("compute-0", "storage-0");
+    watched.run(10_000);
+    assert_eq!(watched.out(), []);
+    assert_says(&watched, "compute-0: the link to storage-0 is cut");
+    watched.cut("compute-0", "storage-1");
+    watched.run(10_000);
+    assert_eq!(watched.out(), only("compute-0", Suspected));
+    watched.cut("compute-0", "storage-2");
+    watched.run(3100);
+    assert_eq!(watched.out(), only("compute-0", Fenced));
+}
+
+#[test]
+fn a_node_that_keeps_failing_stays_out_twice_as_long_each_time() {
+    let mut watched = watched();
+    let fail_and_count_seconds_out = |watched: &mut Watched| {
+        watched.silent.insert(name("memory-0"));
+        watched.run(1500);
+        watched.silent.clear();
+        watched.run(200);
+        let mut seconds = 0;
+        while watched.state("memory-0") != Up {
+            watched.run(1000);
+            seconds += 1;
+        }
+        seconds
+    };
+    assert_eq!([(); 5].map(|()| fail_and_count_seconds_out(&mut watched)), [0, 2, 4, 8, 16]);
+    watched.run(61_000);
+    assert_eq!(fail_and_count_seconds_out(&mut watched), 0);
+}
+
+#[test]
+fn a_node_that_is_fenced_and_joins_again_between_two_ticks_must_still_prove_itself() {
+    let mut watched = watched();
+    watched.cut("compute-0", "memory-0");
+    watched.cut("compute-0", "memory-1");
+    watched.run(1000);
+    watched.rack.fence("compute-0");
+    watched.cuts.clear();
+    let (token, name) = (Token(1), name("compute-0"));
+    watched.rack.apply(Command::Join(Application {
+        token,
+        name,
+        address: String::new(),
+        capacity_bytes: GIB,
+        cpus: 4,
+    }));
+    watched.run(1000);
+    assert_eq!(watched.out(), only("compute-0", Suspected));
+    watched.run(1500);
+    assert_eq!(watched.out(), []);
+}
+
+#[test]
+fn a_sick_node_is_not_taken_back_because_a_late_heartbeat_has_come() {
+    let mut watched = watched();
+    watched.slow_down("compute-0", "memory-0");
+    watched.run(1000);
+    watched.silent.insert(name("memory-0"));
+    watched.run(800);
+    watched.silent.clear();
+    watched.run(50);
+    assert_eq!(watched.out(), only("memory-0", Suspected));
+}
+
+#[test]
+fn a_node_with_a_last_copy_is_not_held_out() {
+    let mut watched = watched();
+    watched.silent.insert(name("memory-0"));
+    watched.run(1500);
+    watched.silent.clear();
+    watched.run(200);
+    watched.rack.finish_copying();
+    watched.rack.fence("memory-2");
+    watched.silent.insert(name("memory-0"));
+    watched.run(1500);
+    watched.silent.clear();
+    watched.run(200);
+    assert_eq!(watched.state("memory-0"), Up);
+}

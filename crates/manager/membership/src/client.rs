@@ -1,0 +1,181 @@
+//! The manager's requests as methods.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome};
+use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Token};
+use sk_protocol::view::RackView;
+use sk_transport::Endpoint;
+
+use crate::route::{ManagerError, Route, Waiting};
+
+const ELECTION: Duration = Duration::from_millis(1500);
+
+/// Every call finds the leader, outlasts elections, and takes effect once. Clones share their connections.
+#[derive(Clone)]
+pub struct ManagerClient {
+    route: Arc<Route>,
+    uid: u32,
+    timeout: Option<Duration>,
+    explain: Arc<dyn Fn(&str) + Send + Sync>,
+}
+
+/// Sends a request, and takes apart the one kind of response that it can get.
+macro_rules! ask {
+    ($client:expr, $request:expr, $response:pat => $value:expr) => {
+        match $client.ask($request).await? {
+            $response => Ok($value),
+            _ => Err(ManagerError::Refused("the manager gave an answer of the wrong kind".into())),
+        }
+    };
+}
+
+impl ManagerClient {
+    /// Acts as root, and waits for a leader for as long as it takes.
+    pub fn new(endpoint: &Endpoint, config: &RackConfig) -> Self {
+        let explain = Arc::new(|reason: &str| tracing::warn!("waiting: {reason}"));
+        Self { route: Arc::new(Route::new(endpoint, config)), uid: 0, timeout: None, explain }
+    }
+
+    /// Sees and cancels only this user's jobs. A user's own credential does so whatever is said here.
+    pub fn acting_as(self, uid: u32) -> Self {
+        Self { uid, ..self }
+    }
+
+    /// Gives up after this long without a leader. The request may still take effect.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..self }
+    }
+
+    /// `explain` is told the reason, once a call, when the call has waited longer than an election takes.
+    pub fn on_wait(self, explain: impl Fn(&str) + Send + Sync + 'static) -> Self {
+        Self { explain: Arc::new(explain), ..self }
+    }
+
+    /// For an array, gives its first task.
+    pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo, ManagerError> {
+        let request =
+            Request::Submit { token: Token(rand::random()), age: Duration::ZERO, spec: spec.into() };
+        ask!(self, request, Response::Job(job) => *job)
+    }
+
+    pub async fn job(&self, job: JobId) -> Result<JobInfo, ManagerError> {
+        ask!(self, Request::Watch { job, seen: None, uid: self.uid }, Response::Job(job) => *job)
+    }
+
+    /// Returns when the job's state, reason or attempt differs. An attached job stays queued only while watched.
+    pub async fn watch(&self, known: &JobInfo) -> Result<JobInfo, ManagerError> {
+        let seen = Seen::from(known);
+        loop {
+            let request = Request::Watch { job: known.attempt.job, seen: Some(seen.clone()), uid: self.uid };
+            let job = ask!(self, request, Response::Job(job) => *job)?;
+            if Seen::from(&job) != seen {
+                return Ok(job);
+            }
+        }
+    }
+
+    /// An array's id cancels all its tasks. Running jobs are still COMPLETING when this returns.
+    pub async fn cancel(&self, job: JobId) -> Result<(), ManagerError> {
+        ask!(self, Request::Cancel { job, uid: self.uid }, Response::Done => ())
+    }
+
+    /// Spares the rest of the array, also if this is its first task.
+    pub async fn cancel_task(&self, job: JobId) -> Result<(), ManagerError> {
+        ask!(self, Request::CancelTask { job, uid: self.uid }, Response::Done => ())
+    }
+
+    pub async fn requeue(&self, attempt: AttemptId) -> Result<(), ManagerError> {
+        ask!(self, Request::Requeue { attempt, uid: self.uid }, Response::Done => ())
+    }
+
+    pub async fn jobs(&self, mut filter: JobFilter) -> Result<Vec<JobInfo>, ManagerError> {
+        let mut all = Vec::new();
+        loop {
+            let request = Request::Jobs { filter: filter.clone(), uid: self.uid };
+            let (page, more) = ask!(self, request, Response::Jobs { jobs, more } => (jobs, more))?;
+            all.extend(page);
+            match all.last() {
+                Some(last) if more => filter.after = last.attempt.job,
+                _ => return Ok(all),
+            }
+        }
+    }
+
+    /// The leader's word, or if none turns up, any replica's.
+    pub async fn status(&self) -> Result<RackStatus, ManagerError> {
+        let brief =
+            self.clone().with_timeout(self.timeout.map_or(ELECTION, |timeout| ELECTION.min(timeout / 2)));
+        match brief.ask(Request::Status { from_any_replica: false }).await {
+            Ok(Response::Status(status)) => Ok(status),
+            _ => ask!(self, Request::Status { from_any_replica: true }, Response::Status(status) => status),
+        }
+    }
+
+    pub async fn view(&self) -> Result<RackView, ManagerError> {
+        ask!(self, Request::View, Response::View(view) => view)
+    }
+
+    /// Starts or calls off a drain. A restart of the node also ends it.
+    pub async fn drain(&self, node: NodeName, draining: bool) -> Result<(), ManagerError> {
+        ask!(self, Request::Drain { node, draining }, Response::Done => ())
+    }
+
+    /// Take this once per incarnation.
+    pub fn orders(&self, node: NodeId) -> Orders {
+        let client = Self { timeout: None, ..self.clone() };
+        Orders { client, node, after: OrderNumber(0), fetched: VecDeque::new() }
+    }
+
+    /// Tries for as long as it takes. A fenced node's word is ignored.
+    pub async fn ended(&self, node: NodeId, attempt: AttemptId, outcome: Outcome) {
+        let client = Self { timeout: None, ..self.clone() };
+        if let Err(error) = client.ask(Request::Ended { node, attempt, outcome }).await {
+            tracing::error!(job = %attempt.job, "the manager refused a job's outcome: {error}");
+        }
+    }
+
+    /// Tries for as long as it takes.
+    pub async fn overdue(&self, node: NodeId, attempt: AttemptId) {
+        _ = Self { timeout: None, ..self.clone() }.ask(Request::Overdue { node, attempt }).await;
+    }
+
+    pub(crate) async fn join(&self, request: Request) -> Result<(NodeId, RackView), ManagerError> {
+        ask!(self, request, Response::Joined { node, view } => (node, view))
+    }
+
+    async fn ask(&self, request: Request) -> Result<Response, ManagerError> {
+        self.route.ask(&request, Waiting { timeout: self.timeout, explain: &*self.explain }).await
+    }
+}
+
+/// What the manager tells one incarnation of a compute node to do.
+pub struct Orders {
+    client: ManagerClient,
+    node: NodeId,
+    after: OrderNumber,
+    fetched: VecDeque<Order>,
+}
+
+impl Orders {
+    /// Safe to cancel.
+    pub async fn next(&mut self) -> Order {
+        loop {
+            if let Some(order) = self.fetched.pop_front() {
+                return order;
+            }
+            let response = self.client.ask(Request::Orders { node: self.node, after: self.after }).await;
+            let Ok(Response::Orders(orders)) = response else {
+                panic!("only a compute node asks for orders, and it is never refused: {response:?}");
+            };
+            for (number, order) in orders {
+                self.after = number;
+                self.fetched.push_back(order);
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The heartbeat thread: a link to each replica of the manager.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::{Fuse, FusedFuture, FutureExt};
+use parking_lot::Mutex;
+use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::manager::{
+    Echo, HEARTBEAT_INTERVAL, HEARTBEATS, Heartbeat, NodeStatus, Unheard, Unreachable,
+};
+use sk_protocol::view::RackView;
+use sk_transport::{AsyncReader, AsyncWriter, Endpoint, Link, NodeContext};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+/// Echoes come once a second. After an outage, TCP's backoff could leave the old link silent for as long again.
+const ECHO_TIMEOUT: Duration = Duration::from_millis(1500);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(2);
+const URGENT_NICE: i32 = -20;
+
+/// Starts a thread for work whose delay would look like a failure. It runs ahead of others, where that is allowed.
+pub fn spawn_urgent_thread(name: &str) -> io::Result<Handle> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().name(name.into()).spawn(move || {
+        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), URGENT_NICE);
+        runtime.block_on(std::future::pending::<()>());
+    })?;
+    Ok(handle)
+}
+
+pub struct Heartbeats {
+    endpoint: Endpoint,
+    thread: Handle,
+    /// What the next beat will say. Receivers are woken only by what cannot wait for it.
+    next: watch::Sender<Heartbeat>,
+    last_echo: Mutex<Instant>,
+    pub(crate) view: watch::Sender<Arc<RackView>>,
+}
+
+impl Heartbeats {
+    pub fn start(context: &NodeContext, node: NodeId, view: RackView) -> io::Result<Arc<Self>> {
+        let next = Heartbeat {
+            node,
+            epoch: view.epoch,
+            status: NodeStatus::default(),
+            unreachable: Vec::new(),
+            unheard: Vec::new(),
+        };
+        let heartbeats = Arc::new(Self {
+            endpoint: context.endpoint.clone(),
+            thread: spawn_urgent_thread("heartbeats")?,
+            next: watch::Sender::new(next),
+            last_echo: Mutex::new(Instant::now()),
+            view: watch::Sender::new(Arc::new(view)),
+        });
+        for (replica, config) in context.config.nodes_of(Role::Manager) {
+            heartbeats.thread.spawn(heartbeats.clone().keep_link(replica, config.address.clone()));
+        }
+        Ok(heartbeats)
+    }
+
+    pub fn report(&self, status: NodeStatus) {
+        self.next.send_if_modified(|next| {
+            let old = std::mem::replace(&mut next.status, status);
+            let urgent =
+                |status: &NodeStatus| (status.ready, status.fully_replicated, status.epoch, status.room);
+            urgent(&old) != urgent(&next.status) || old.filled != next.status.filled
+        });
+    }
+
+    pub(crate) fn node(&self) -> NodeId {
+        self.next.borrow().node
+    }
+
+    pub(crate) fn start_again_as(&self, node: NodeId, view: RackView) {
+        self.next.send_modify(|next| (next.node, next.status) = (node, NodeStatus::default()));
+        self.learn(view);
+    }
+
+    /// A replica's word on the nodes that it does not hear. News of a crash is sent at once.
+    pub fn testify(&self, unheard: Vec<(NodeId, Unheard)>) {
+        self.next.send_if_modified(|next| {
+            let is_urgent =
+                unheard.iter().any(|entry| entry.1 == Unheard::Refused && !next.unheard.contains(entry));
+            next.unheard = unheard;
+            is_urgent
+        });
+    }
+
+    /// Reports the peer in every beat from now on, or with `None`, no longer.
+    pub(crate) fn complain(&self, peer: NodeId, how: Option<Unreachable>) {
+        self.next.send_if_modified(|next| {
+            let old = next.unreachable.extract_if(.., |(known, _)| *known == peer).last();
+            next.unreachable.extend(how.map(|how| (peer, how)));
+            old.map(|(_, how)| how) != how
+        });
+    }
+
+    pub(crate) fn complains_of(&self, peer: NodeId) -> bool {
+        self.next.borrow().unreachable.iter().any(|(known, _)| *known == peer)
+    }
+
+    pub(crate) fn is_in_touch(&self) -> bool {
+        self.last_echo.lock().elapsed() < OUT_OF_TOUCH_AFTER
+    }
+
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.thread.spawn(task);
+    }
+
+    /// A link that has gone quiet is kept until a new one is made, since it may only be slow.
+    async fn keep_link(self: Arc<Self>, replica: NodeName, address: String) {
+        let echoes = Notify::new();
+        let mut current = std::pin::pin!(Fuse::terminated());
+        loop {
+            let is_open = !current.is_terminated();
+            let replacement = async {
+                while is_open && timeout(ECHO_TIMEOUT, echoes.notified()).await.is_ok() {}
+                self.endpoint.connect(replica, &address, HEARTBEATS).await
+            };
+            let failure: Option<io::Error> = tokio::select! {
+                outcome = &mut current => Result::err(outcome),
+                link = replacement => {
+                    link.map(|link| current.set(self.use_link(link, &echoes).fuse())).err().map(Into::into)
+                }
+            };
+            if let Some(error) = failure {
+                tracing::debug!(%replica, %error, "a heartbeat link failed");
+                sleep(RECONNECT_PAUSE).await;
+            }
+        }
+    }
+
+    async fn use_link(&self, link: Link, echoes: &Notify) -> io::Result<()> {
+        let (reader, writer) = link.into_async()?.split();
+        tokio::try_join!(self.send_beats(writer), self.receive_echoes(reader, echoes)).map(drop)
+    }
+
+    async fn send_beats(&self, mut link: AsyncWriter) -> io::Result<()> {
+        let mut next = self.next.subscribe();
+        loop {
+            let mut beat = next.borrow_and_update().clone();
+            beat.epoch = self.view.borrow().epoch;
+            link.send(&beat).await?;
+            let _ = timeout(until_next_beat(), next.changed()).await;
+        }
+    }
+
+    async fn receive_echoes(&self, mut link: AsyncReader, echoes: &Notify) -> io::Result<()> {
+        while let Some(echo) = link.receive::<Echo>().await? {
+            *self.last_echo.lock() = Instant::now();
+            echoes.notify_one();
+            if let Some(view) = echo.view {
+                self.learn(postcard::from_bytes(&view).map_err(io::Error::other)?);
+            }
+        }
+        Err(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn learn(&self, view: RackView) {
+        self.view.send_if_modified(|known| {
+            let is_newer = view.epoch > known.epoch;
+            if is_newer {
+                *known = Arc::new(view);
+            }
+            is_newer
+        });
+    }
+}
+
+/// Beats fall on multiples of the interval, so that one wake-up serves all links.
+fn until_next_beat() -> Duration {
+    let interval = HEARTBEAT_INTERVAL.as_millis() as u64;
+    Duration::from_millis(interval - sk_protocol::job::Timestamp::now().0 % interval)
+}

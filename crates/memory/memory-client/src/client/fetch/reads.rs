@@ -1,0 +1,284 @@
+//! The reads that are under way, and what to ask of whom. There is no socket or clock in this file.
+//!
+//! A read goes in rounds. Each asks one node for every page that is still missing, and ends when all of its
+//! requests have been answered or given up.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use sk_protocol::ids::{Epoch, NodeId};
+use sk_protocol::page::{PAGE_BYTES, PageVersion};
+use sk_protocol::placement::{Group, GroupId};
+use sk_protocol::view::RackView;
+use slab::Slab;
+
+use super::avoidance::Avoidance;
+use super::estimate::{Estimator, MAX_TIMEOUT, MIN_LONG_TIMEOUT, MIN_TIMEOUT, back_off};
+use crate::search::{Next, Search};
+use crate::{JobPages, MemoryLost, Urgency};
+
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// A request costs as much as several pages, so a read of this many goes to as few nodes as it easily can.
+const FEW_PAGES: usize = 32;
+
+/// Small, and used again once the read has come back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReadId(pub usize);
+
+pub struct Read {
+    pub job: JobPages,
+    pub urgency: Urgency,
+    pub wanted: Vec<PageVersion>,
+    began: Instant,
+    /// The places of the pages that no node is being asked for.
+    missing: Vec<usize>,
+    search: Search,
+    /// Of this round.
+    open_requests: usize,
+    /// The round asks only nodes that have let the read down, and none has made it wait. The next could spin.
+    is_futile: bool,
+}
+
+/// What one node is being asked for.
+pub struct Request {
+    pub read: ReadId,
+    pub node: NodeId,
+    /// They ascend.
+    pub places: Vec<usize>,
+    /// How often the node has let this read down.
+    pub strikes: usize,
+    /// Some other node has all of the group, so this one is not worth a long wait.
+    pub has_other_copy: bool,
+    wrong: Vec<PageVersion>,
+}
+
+/// Pages for which a node sent something else.
+pub struct Complaint {
+    pub job: JobPages,
+    pub node: NodeId,
+    pub pages: Vec<PageVersion>,
+}
+
+pub struct Reads {
+    reads: Slab<Read>,
+    /// Of all reads.
+    open_requests: usize,
+    grace: Duration,
+    avoided: BTreeMap<NodeId, Avoidance>,
+    /// Those that wait for their next round, and until when.
+    between_rounds: Vec<(Instant, ReadId)>,
+    /// For each urgency.
+    finished: [VecDeque<(ReadId, Result<(), MemoryLost>)>; 2],
+    pub complaints: Vec<Complaint>,
+    pub estimator: Estimator,
+}
+
+impl Reads {
+    pub fn new(grace: Duration) -> Self {
+        Self {
+            reads: Slab::new(),
+            open_requests: 0,
+            grace,
+            avoided: BTreeMap::new(),
+            between_rounds: Vec::new(),
+            finished: Default::default(),
+            complaints: Vec::new(),
+            estimator: Estimator::default(),
+        }
+    }
+
+    pub fn add(&mut self, now: Instant, job: JobPages, urgency: Urgency, wanted: Vec<PageVersion>) -> ReadId {
+        let (missing, search) = ((0..wanted.len()).collect(), Search::default());
+        let read =
+            Read { job, urgency, wanted, began: now, missing, search, open_requests: 0, is_futile: false };
+        ReadId(self.reads.insert(read))
+    }
+
+    pub fn get(&self, read: ReadId) -> &Read {
+        &self.reads[read.0]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    pub fn open_requests(&self) -> usize {
+        self.open_requests
+    }
+
+    /// How long the node may be silent on a connection.
+    pub fn timeout(&self, request: &Request) -> Duration {
+        let usual = self.estimator.timeout(self.get(request.read).urgency, request.strikes);
+        if request.has_other_copy { usual } else { usual.max(back_off(MIN_LONG_TIMEOUT, request.strikes)) }
+    }
+
+    /// A node is tried again once its time is up and its late answers have come.
+    pub fn reconsider_avoided(&mut self, now: Instant, owes_answers: impl Fn(NodeId) -> bool) {
+        self.avoided.retain(|&node, avoidance| avoidance.outlasts_read(now) || owes_answers(node));
+    }
+
+    /// Begins a round. Each request must come back to [`Self::close`]. If there are none, the read has failed.
+    pub fn plan(&mut self, now: Instant, view: &RackView, id: ReadId) -> Vec<Request> {
+        let read = &mut self.reads[id.0];
+        // If no node can have the page any more, the search knows which were lost.
+        let late_group = (now > read.began + self.grace).then(|| read.group_of(view, read.missing[0]));
+        let requests = if let Some(group) = late_group.filter(|group| group.keepers().next().is_some()) {
+            let nodes = group.failed.iter().copied().chain(group.holders.iter().map(|node| node.name));
+            Err(MemoryLost::OutOfReach { nodes: nodes.collect(), seconds: self.grace.as_secs() })
+        } else {
+            read.plan(id, view, |node| self.avoided.contains_key(&node))
+        };
+        self.open_requests += requests.as_ref().map_or(0, Vec::len);
+        requests.unwrap_or_else(|loss| {
+            let loss = read.job.0.failure.get().cloned().unwrap_or(loss);
+            self.finished[read.urgency as usize].push_back((id, Err(loss)));
+            Vec::new()
+        })
+    }
+
+    /// Call it as soon as a page has landed in `into`, while it is in the CPU's cache.
+    pub fn check(&mut self, request: &mut Request, place: usize, its_map: Epoch, into: &[u8]) {
+        let read = &mut self.reads[request.read.0];
+        let page = read.wanted[place];
+        if !page.matches(read.job.0.digest_key, &into[place * PAGE_BYTES..][..PAGE_BYTES]) {
+            read.search.denied(place, request.node, its_map);
+            read.missing.push(place);
+            request.wrong.push(page);
+        }
+    }
+
+    /// The node has been silent for `waited`, or has refused. `request.places` holds those that were not checked.
+    pub fn give_up(&mut self, now: Instant, request: Request, waited: Duration) {
+        let read = &mut self.reads[request.read.0];
+        read.missing.extend(&request.places);
+        read.search.silent(request.node);
+        read.is_futile &= waited < MIN_TIMEOUT;
+        self.avoided.insert(request.node, Avoidance::new(now, waited.max(MIN_TIMEOUT)));
+        self.close(now, request);
+    }
+
+    pub fn close(&mut self, now: Instant, Request { read: id, node, wrong, .. }: Request) {
+        let read = &mut self.reads[id.0];
+        if !wrong.is_empty() {
+            self.complaints.push(Complaint { job: read.job.clone(), node, pages: wrong });
+        }
+        read.open_requests -= 1;
+        self.open_requests -= 1;
+        match (read.open_requests, read.missing.is_empty()) {
+            (0, true) => self.finished[read.urgency as usize].push_back((id, Ok(()))),
+            (0, false) => {
+                self.between_rounds.push((if read.is_futile { now + RETRY_DELAY } else { now }, id))
+            }
+            _ => {}
+        }
+    }
+
+    /// A read whose next round should be planned.
+    pub fn take_due(&mut self, now: Instant) -> Option<ReadId> {
+        let position = self.between_rounds.iter().position(|&(due, _)| due <= now)?;
+        Some(self.between_rounds.remove(position).1)
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.between_rounds.iter().map(|&(due, _)| due).min()
+    }
+
+    pub fn has_finished(&self) -> bool {
+        self.finished.iter().any(|finished| !finished.is_empty())
+    }
+
+    pub fn take_finished(&mut self) -> Option<(ReadId, Result<(), MemoryLost>)> {
+        let (id, outcome) = self.finished.iter_mut().find_map(VecDeque::pop_front)?;
+        self.reads.remove(id.0);
+        Some((id, outcome))
+    }
+}
+
+/// Requests that wait for a handshake.
+#[derive(Default)]
+pub struct Waiting {
+    requests: Vec<(Instant, Request)>,
+    is_late: bool,
+}
+
+impl Waiting {
+    /// A handshake takes several round trips.
+    fn timeout(reads: &Reads, request: &Request) -> Duration {
+        (reads.timeout(request) * 4).min(MAX_TIMEOUT)
+    }
+
+    pub fn add(&mut self, now: Instant, request: Request) {
+        self.requests.push((now, request));
+    }
+
+    pub fn take(&mut self) -> impl Iterator<Item = Request> {
+        self.requests.drain(..).map(|(_, request)| request)
+    }
+
+    /// Whether some request has stopped waiting.
+    pub fn is_late(&self) -> bool {
+        self.is_late
+    }
+
+    pub fn deadline(&self, reads: &Reads) -> Option<Instant> {
+        self.requests.iter().map(|(since, request)| *since + Self::timeout(reads, request)).min()
+    }
+
+    /// Gives up the requests whose time is up, or all of them, and returns the longest wait among those.
+    pub fn give_up(&mut self, now: Instant, reads: &mut Reads, all: bool) -> Option<Duration> {
+        let is_over = |(since, request): &mut _| all || *since + Self::timeout(reads, request) <= now;
+        let over: Vec<(Instant, Request)> = self.requests.extract_if(.., is_over).collect();
+        self.is_late |= !over.is_empty();
+        let give_up = |(since, request)| {
+            let waited = now.saturating_duration_since(since);
+            reads.give_up(now, request, waited);
+            waited
+        };
+        over.into_iter().map(give_up).max()
+    }
+}
+
+impl Read {
+    fn plan(
+        &mut self,
+        id: ReadId,
+        view: &RackView,
+        is_slow: impl Fn(NodeId) -> bool,
+    ) -> Result<Vec<Request>, MemoryLost> {
+        let mut requests = Vec::<Request>::new();
+        let mut places = std::mem::take(&mut self.missing);
+        places.sort_unstable();
+        let (wanted, is_first_try) = (&self.wanted, self.search.is_fresh());
+        let go_together =
+            |&a: &usize, &b: &usize| is_first_try && wanted[a].number.region() == wanted[b].number.region();
+        for run in places.chunk_by(go_together) {
+            let (group, number) = (self.group_of(view, run[0]), wanted[run[0]].number);
+            let is_asked = |node| requests.iter().any(|request| request.node == node) && !is_slow(node);
+            let joins = places.len() <= FEW_PAGES && group.holders.iter().copied().any(is_asked);
+            let costs_more = |node| if joins { !is_asked(node) } else { is_slow(node) };
+            let node = match self.search.next(&view.placement, group, run[0], number, costs_more) {
+                Next::Ask(node) => node,
+                Next::GiveUp(loss) => return Err(loss),
+            };
+            match requests.iter_mut().find(|request| request.node == node) {
+                Some(request) => request.places.extend(run),
+                None => requests.push(Request {
+                    read: id,
+                    node,
+                    places: run.to_vec(),
+                    strikes: self.search.strikes(node),
+                    has_other_copy: group.holders.iter().any(|&holder| holder != node),
+                    wrong: Vec::new(),
+                }),
+            }
+        }
+        self.open_requests = requests.len();
+        self.is_futile = requests.iter().all(|request| request.strikes > 0);
+        Ok(requests)
+    }
+
+    fn group_of<'a>(&self, view: &'a RackView, place: usize) -> &'a Group {
+        let (map, region) = (&view.placement, self.wanted[place].number.region());
+        map.group(GroupId::of(self.job.0.attempt, region, map.group_count()))
+    }
+}

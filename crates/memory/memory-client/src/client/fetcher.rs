@@ -1,0 +1,74 @@
+//! Reads for an event loop: many at once, and no call ever blocks.
+
+use std::ops::DerefMut;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Instant;
+
+use sk_protocol::page::{PAGE_BYTES, PageVersion};
+
+use super::fetch::{Buffers, Driver, ReadId};
+use crate::{JobPages, LinkEstimate, MemoryLost, Urgency};
+
+/// [`submit`](Self::submit) reads, then call [`poll`](Self::poll) until they have all come back.
+///
+/// A caller may sleep until the descriptor is readable or the [`deadline`](Self::deadline) has come, whichever is
+/// first. It must ask for the deadline anew before every sleep.
+pub struct Fetcher<B> {
+    driver: Driver,
+    buffers: Vec<Option<B>>,
+}
+
+pub struct Fetched<B> {
+    /// After a failure its contents mean nothing.
+    pub into: B,
+    pub outcome: Result<(), MemoryLost>,
+}
+
+impl<B: DerefMut<Target = [u8]>> Fetcher<B> {
+    pub(crate) fn new(driver: Driver) -> Self {
+        Self { driver, buffers: Vec::new() }
+    }
+
+    /// Page `i` of `wanted` lands at `into[i * 4096..]`. They may lie in any regions, and in any order.
+    pub fn submit(&mut self, job: &JobPages, urgency: Urgency, wanted: Vec<PageVersion>, into: B) {
+        assert!(into.len() >= wanted.len() * PAGE_BYTES);
+        let ReadId(index) = self.driver.submit(job, urgency, wanted);
+        if index >= self.buffers.len() {
+            self.buffers.resize_with(index + 1, || None);
+        }
+        self.buffers[index] = Some(into);
+    }
+
+    /// Receives a few dozen pages at most, those of demand reads first. A read comes back once all its pages
+    /// have matched their digests.
+    pub fn poll(&mut self, now: Instant) -> Option<Fetched<B>> {
+        let (ReadId(index), outcome) = self.driver.poll(now, &mut self.buffers)?;
+        Some(Fetched { into: self.buffers[index].take().expect("a read has a buffer"), outcome })
+    }
+
+    /// When to poll even if nothing arrives. It is in the past while `poll` has work left over.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.driver.deadline()
+    }
+
+    /// Whether every read has come back.
+    pub fn is_idle(&self) -> bool {
+        self.driver.is_idle()
+    }
+
+    pub fn link(&self) -> LinkEstimate {
+        self.driver.link()
+    }
+}
+
+impl<B> AsFd for Fetcher<B> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.driver.as_fd()
+    }
+}
+
+impl<B: DerefMut<Target = [u8]>> Buffers for Vec<Option<B>> {
+    fn of(&mut self, ReadId(index): ReadId) -> &mut [u8] {
+        self[index].as_mut().expect("a read has a buffer")
+    }
+}

@@ -1,0 +1,186 @@
+//! One job's changes to its address spaces.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Condvar, Mutex};
+use sk_memory_link::PageSource;
+use sk_protocol::ids::AttemptId;
+use sk_protocol::memory::{Edit, MAX_PAGES};
+use sk_protocol::page::{DigestKey, Mapping, PageNumber, PageVersion, SpaceId};
+use sk_protocol::placement::GroupId;
+
+use super::Shared;
+use crate::MemoryLost;
+
+/// A write waits while this many of its job's pages are unacknowledged.
+const WINDOW_PAGES: usize = 16384;
+/// Other changes never wait, so a job that makes this many while its nodes are away is given up.
+const MAX_UNACKNOWLEDGED: usize = 1 << 22;
+
+pub struct WriteBatch {
+    /// All of these get the pages, and share their frames.
+    pub spaces: Vec<SpaceId>,
+    /// In ascending order.
+    pub pages: Vec<PageVersion>,
+    pub data: Arc<dyn PageSource>,
+}
+
+/// Runs on the client's own thread, and must not wait for a write or a flush.
+pub type Done = Box<dyn FnOnce(Result<(), MemoryLost>) + Send>;
+
+/// Changes take effect in the order of the calls. Only `write` and `flush` may block.
+#[derive(Clone)]
+pub struct JobPages(pub(crate) Arc<Job>);
+
+pub(crate) struct Job {
+    client: Arc<Shared>,
+    pub attempt: AttemptId,
+    pub digest_key: DigestKey,
+    pub reservation_bytes: u64,
+    pub failure: OnceLock<MemoryLost>,
+    pages_in_flight: Mutex<usize>,
+    window_opened: Condvar,
+}
+
+impl Job {
+    pub fn fail(&self, failure: MemoryLost) {
+        let _ = self.failure.set(failure);
+    }
+
+    fn outcome(&self) -> Result<(), MemoryLost> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn record(&self, edit: Edit, data: Option<Part>) {
+        if !matches!(edit, Edit::Close) {
+            self.client.worker.start();
+        }
+        self.client.change(|log| {
+            log.record(self.attempt, edit, data);
+            if log.unacknowledged(self.attempt) > MAX_UNACKNOWLEDGED {
+                self.fail(MemoryLost::Backlog);
+                log.record(self.attempt, Edit::Close, None);
+            }
+        });
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.record(Edit::Close, None);
+        self.client.jobs.lock().remove(&self.attempt);
+    }
+}
+
+impl JobPages {
+    pub(crate) fn new(
+        client: Arc<Shared>,
+        attempt: AttemptId,
+        digest_key: DigestKey,
+        reservation_bytes: u64,
+    ) -> Self {
+        let job = Arc::new(Job {
+            client,
+            attempt,
+            digest_key,
+            reservation_bytes,
+            failure: OnceLock::new(),
+            pages_in_flight: Mutex::new(0),
+            window_opened: Condvar::new(),
+        });
+        job.client.jobs.lock().insert(attempt, Arc::downgrade(&job));
+        Self(job)
+    }
+
+    /// Calls `done` once two nodes hold the pages, or the job is closed. The data has been dropped by then.
+    pub fn write(&self, WriteBatch { spaces, pages, data }: WriteBatch, done: Done) {
+        let mut in_flight = self.0.pages_in_flight.lock();
+        self.0.window_opened.wait_while(&mut in_flight, |pages| *pages >= WINDOW_PAGES);
+        *in_flight += pages.len();
+        drop(in_flight);
+
+        let batch = Arc::new(Batch(Some(InFlight {
+            job: self.0.clone(),
+            pages: pages.len(),
+            data,
+            done: done.into(),
+        })));
+        for (first, pages) in (0..).step_by(MAX_PAGES).zip(pages.chunks(MAX_PAGES)) {
+            let edit = Edit::Write { spaces: spaces.clone(), pages: pages.to_vec() };
+            self.0.record(edit, Some(Part { batch: batch.clone(), first }));
+        }
+    }
+
+    /// Gives the new space `child` the pages and the layout that `parent` has now.
+    pub fn fork(&self, parent: SpaceId, child: SpaceId) {
+        self.0.record(Edit::Fork { parent, child }, None);
+    }
+
+    pub fn discard(&self, space: SpaceId, pages: Range<PageNumber>) {
+        self.0.record(Edit::Discard { space, pages }, None);
+    }
+
+    pub fn set_layout(&self, space: SpaceId, layout: Vec<Mapping>) {
+        self.0.record(Edit::SetLayout { space, layout: layout.into() }, None);
+    }
+
+    pub fn drop_space(&self, space: SpaceId) {
+        self.0.record(Edit::DropSpace { space }, None);
+    }
+
+    /// Waits until every earlier change has all its copies.
+    pub fn flush(&self) -> Result<(), MemoryLost> {
+        let Job { client, attempt, .. } = &*self.0;
+        let mut log = client.log.lock();
+        let mark = log.mark(*attempt);
+        client.acknowledged.wait_while(&mut log, |log| !log.has_passed(*attempt, &mark));
+        self.0.outcome()
+    }
+
+    /// In a process that serves one job: the groups that have been sent anything, in order.
+    pub fn used_groups(&self) -> Vec<GroupId> {
+        self.0.client.log.lock().used_groups()
+    }
+
+    /// Gives up the changes that still wait, and ignores later ones. A monitor's client also frees the job's memory.
+    pub fn close(&self) {
+        self.0.record(Edit::Close, None);
+        self.0.client.acknowledged.notify_all();
+    }
+}
+
+/// As much of a batch as fits in one change.
+pub(crate) struct Part {
+    batch: Arc<Batch>,
+    first: usize,
+}
+
+impl Part {
+    pub fn run(&self, first: usize, limit: usize) -> &[u8] {
+        self.batch.0.as_ref().expect("only dropping takes it").data.run(self.first + first, limit)
+    }
+}
+
+/// A write is done when neither the log nor any socket's queue refers to it.
+struct Batch(Option<InFlight>);
+
+struct InFlight {
+    job: Arc<Job>,
+    pages: usize,
+    data: Arc<dyn PageSource>,
+    done: Mutex<Done>,
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        let Some(InFlight { job, pages, data, done }) = self.0.take() else { return };
+        let callbacks = job.client.callbacks.clone();
+        let _ = callbacks.send(Box::new(move || {
+            drop(data);
+            *job.pages_in_flight.lock() -= pages;
+            job.window_opened.notify_all();
+            done.into_inner()(job.outcome());
+        }));
+    }
+}

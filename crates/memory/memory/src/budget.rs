@@ -1,0 +1,59 @@
+//! How a node divides its capacity, so that frames, tables and buffers together stay within it.
+
+use sk_protocol::memory::MAX_PAGES;
+use sk_protocol::page::{PAGE_BYTES, REGION_PAGES};
+use sk_protocol::size::{GIB, MIB};
+
+const PAGE: u64 = PAGE_BYTES as u64;
+/// A page's entries in its table and its list of versions, and the handle of its frame or slot, in a full region.
+const RECORD_BYTES: u64 = 106;
+/// What the handle takes, of that.
+pub const HANDLE_BYTES: u64 = 48;
+/// The program itself, its threads and its links.
+const IDLE_BYTES: u64 = 10 * MIB;
+/// Room for the largest read and the largest write at once. A smaller capacity is exceeded.
+const FRAMES_BYTES_MIN: u64 = 16 * MIB;
+
+/// The first five are amounts of frames and records together, from the highest down.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// Reads of cold pages, and moves, may go up to here. So both go on however full the node is.
+    pub frames_bytes: u64,
+    pub writes_bytes: u64,
+    /// With no room on disk, repair stops short of writes, for which a job is waiting.
+    pub repair_bytes: u64,
+    /// Beyond this, pages are compressed or spilled...
+    pub short_bytes: u64,
+    /// ...until no more than this is in use.
+    pub target_bytes: u64,
+    /// The frames that are left for pages when the disk is full too.
+    pub promised_bytes: u64,
+    /// The most pages in one pull, whose answer passes through the heap.
+    pub pull_pages: usize,
+}
+
+impl Budget {
+    pub fn new(capacity_bytes: u64, spill_bytes: u64) -> Self {
+        let buffers_bytes = IDLE_BYTES + (capacity_bytes / 24).min(GIB / 2);
+        // Records for a huge disk must not take all the frames.
+        let records_bytes = ((capacity_bytes + spill_bytes) / PAGE * RECORD_BYTES).min(capacity_bytes / 2);
+        let frames_bytes = capacity_bytes.saturating_sub(buffers_bytes).max(FRAMES_BYTES_MIN + records_bytes);
+        let frames_bytes = frames_bytes / (2 * MIB) * (2 * MIB);
+        let step = (frames_bytes / 128 / PAGE * PAGE).max(2 * MIB);
+        let writes_bytes = frames_bytes - (step / 2).max(MAX_PAGES as u64 * PAGE);
+        Self {
+            frames_bytes,
+            writes_bytes,
+            repair_bytes: writes_bytes - 2 * step,
+            short_bytes: writes_bytes - 3 * step,
+            target_bytes: writes_bytes - 4 * step,
+            promised_bytes: (writes_bytes - 2 * step - records_bytes) / PAGE * PAGE,
+            pull_pages: ((capacity_bytes / 1024 / PAGE) as usize).clamp(16, REGION_PAGES),
+        }
+    }
+
+    /// The most that a node can keep on disk, and still have half its capacity for frames.
+    pub fn spill_bytes_max(capacity_bytes: u64) -> u64 {
+        (capacity_bytes / 2 / RECORD_BYTES * PAGE).saturating_sub(capacity_bytes)
+    }
+}

@@ -1,0 +1,15 @@
+//! The memory monitor: it owns address spaces and keeps their pages in two copies.
+//!
+//! [`store`] and [`node`] are the protocol, as plain values. [`run`] gives them sockets and threads.
+
+mod budget;
+mod disk;
+mod frames;
+mod monitor;
+pub mod node;
+mod service;
+mod start;
+mod status;
+pub mod store;
+
+pub use start::run;

@@ -1,0 +1,87 @@
+//! Answers other memory nodes that repair, compute nodes that got a bad page, and `inspect`.
+
+use std::sync::Arc;
+
+use sk_protocol::ids::Role;
+use sk_protocol::memory::{Answer, Found, JobKey, MAX_PAGES, Query, Usage};
+use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_PAGES, SpaceId};
+use sk_protocol::placement::GroupId;
+use sk_protocol::rpc::Payload;
+use sk_transport::Peer;
+
+use crate::monitor::Monitor;
+
+/// Pages may be on disk, and pass through the heap. So only a few are answered at once, on threads of their own.
+pub async fn serve(monitor: Arc<Monitor>, peer: Peer, query: Query) -> Result<Answer, String> {
+    let _turn = monitor.queries.acquire().await;
+    let answering = monitor.clone();
+    let answer = tokio::task::spawn_blocking(move || answer(&answering, &peer, query));
+    answer.await.map_err(|error| error.to_string())?
+}
+
+fn answer(monitor: &Monitor, peer: &Peer, query: Query) -> Result<Answer, String> {
+    match (peer, query) {
+        (_, Query::Pull { pages, .. } | Query::Check { pages, .. }) if pages.len() > MAX_PAGES => {
+            Err(format!("ask for at most {MAX_PAGES} pages at a time"))
+        }
+        (Peer::Node(name), Query::Pull { job, pages }) if name.role == Role::Memory => {
+            Ok(give(monitor, job, pages.into_iter().map(Some).collect()))
+        }
+        (Peer::Node(name), Query::Check { job, pages }) if *name == job.owner.name => {
+            give(monitor, job, pages.into_iter().map(Some).collect());
+            Ok(Answer::Checked)
+        }
+        (Peer::Admin, Query::Describe { job, groups }) => describe(monitor, job, &groups),
+        (Peer::Admin, Query::Peek { job, space, region }) => peek(monitor, job, space, region),
+        _ => Err(format!("{peer} may not ask that of a memory node")),
+    }
+}
+
+fn give(monitor: &Monitor, job: JobKey, pages: Vec<Option<PageVersion>>) -> Answer {
+    let mut contents = Vec::with_capacity(pages.len() * PAGE_BYTES);
+    let named: Vec<_> = pages.iter().flatten().copied().collect();
+    let mut frames = monitor.store.read_checked(job, &named);
+    let fetch = |page: Option<_>| match page.and_then(|_| frames.next()) {
+        Some(Ok(frame)) => {
+            contents.extend_from_slice(&frame);
+            Found::Intact
+        }
+        Some(Err(found)) => found,
+        None => Found::Absent,
+    };
+    let found: Vec<Found> = pages.into_iter().map(fetch).collect();
+    if found.contains(&Found::Damaged) {
+        monitor.repair_due.notify_one();
+    }
+    Answer::Pages { found, contents: Payload::from(contents) }
+}
+
+fn describe(monitor: &Monitor, job: JobKey, groups: &[GroupId]) -> Result<Answer, String> {
+    let mut usage = Usage::default();
+    for &group in groups {
+        check_holds(monitor, group)?;
+        if let Some(shard) = monitor.store.shards(group).get(&job) {
+            shard.add_usage(&mut usage);
+        }
+    }
+    Ok(Answer::Usage(usage))
+}
+
+fn peek(monitor: &Monitor, job: JobKey, space: SpaceId, region: u64) -> Result<Answer, String> {
+    let group = monitor.store.group_of(job.attempt, region);
+    check_holds(monitor, group)?;
+    let table = match monitor.store.shards(group).get(&job) {
+        Some(shard) if shard.has_gaps => return Err("part of that memory was lost".into()),
+        Some(shard) => shard.table(space, region),
+        None => vec![None; REGION_PAGES],
+    };
+    Ok(give(monitor, job, table))
+}
+
+fn check_holds(monitor: &Monitor, group: GroupId) -> Result<(), String> {
+    let (me, view) = monitor.act(|node| (node.id(), node.view().clone()));
+    match view.placement.groups.get(group.index()) {
+        Some(group) if group.holders.contains(&me) => Ok(()),
+        _ => Err("its pages are being moved; try again".into()),
+    }
+}

@@ -1,0 +1,156 @@
+//! Keeps frames free by compressing and spilling pages, and brings pages back when there is room.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::placement::Room;
+
+use crate::budget::HANDLE_BYTES;
+use crate::monitor::Monitor;
+use crate::node::Fill;
+use crate::store::{Census, Form, Means, Plan};
+
+const PAGE: u64 = PAGE_BYTES as u64;
+const CALM_INTERVAL: Duration = Duration::from_secs(1);
+/// While pages are on disk, or the node is full.
+const BUSY_INTERVAL: Duration = Duration::from_millis(100);
+/// Enough to keep a disk busy while some compress.
+const MOVERS: usize = 3;
+/// Recalls stop after this long, to look at what jobs are doing now.
+const ROUND: Duration = Duration::from_millis(250);
+
+pub fn run(monitor: &Monitor) -> ! {
+    let (pool, store) = (&monitor.pool, &monitor.store);
+    loop {
+        let Round { was_short, has_moved } = round(monitor);
+        if let Some(disk) = &monitor.disk {
+            store.slots.reset_if_unused(|| disk.truncate());
+        }
+        let is_full = review_room(monitor);
+        let is_short = pool.used_bytes() > pool.budget.short_bytes;
+        // A node that became short during the round has not yet tried anything, and must not refuse writes.
+        let is_stuck = was_short && is_short && !has_moved;
+        if pool.set_stuck(is_stuck) {
+            monitor.report_due.notify_one();
+        }
+        if is_stuck {
+            std::thread::sleep(BUSY_INTERVAL);
+        } else if !has_moved {
+            let is_busy = is_full || store.slots.used() > 0;
+            pool.wait_for_review(if is_busy { BUSY_INTERVAL } else { CALM_INTERVAL });
+        }
+    }
+}
+
+/// Returns whether the node is full.
+pub fn review_room(monitor: &Monitor) -> bool {
+    let (pool, slots) = (&monitor.pool, &monitor.store.slots);
+    slots.set_limit(monitor.disk.as_ref().map_or(0, |disk| disk.usable_bytes() / PAGE));
+    let space_bytes = pool.budget.promised_bytes + slots.limit() * PAGE;
+    let fill = Fill {
+        used_bytes: pool.frames_bytes() + slots.used() * PAGE,
+        space_bytes,
+        has_spilled: slots.used() > 0,
+        takes_writes: pool.used_bytes() <= pool.budget.repair_bytes,
+    };
+    let (pressure, is_full) =
+        monitor.act(|node| (node.review_room(monitor.now(), monitor.grace, fill), node.is_short_of_room()));
+    let room = Room { space_bytes, pressure };
+    if std::mem::replace(&mut *monitor.room.lock(), room) != room {
+        monitor.report_due.notify_one();
+    }
+    is_full
+}
+
+struct Round {
+    was_short: bool,
+    /// Some page has changed its form.
+    has_moved: bool,
+}
+
+fn round(monitor: &Monitor) -> Round {
+    let (pool, store) = (&monitor.pool, &monitor.store);
+    let (me, view) = (monitor.membership.id(), monitor.membership.view());
+    let census = store.census(monitor.now(), me, &view.placement);
+    account(monitor, &census);
+    let is_short = pool.used_bytes() > pool.budget.short_bytes;
+    let holdings = if is_short || store.slots.used() > 0 { census.pages_by_job() } else { BTreeMap::new() };
+    monitor.act(|node| node.set_holdings(holdings));
+    if !is_short && census.regions.iter().all(|region| region.counts.compressed + region.counts.spilled == 0)
+    {
+        return Round { was_short: false, has_moved: false };
+    }
+
+    let has_disk_room =
+        store.slots.free() > 0 && monitor.disk.as_ref().is_some_and(|disk| !disk.is_failing());
+    let means = Means { compresses: monitor.compresses, has_disk_room };
+    let plan = Mutex::new(Plan::new(census, means, pool.budget.target_bytes, is_short));
+    let deadline = monitor.now() + ROUND;
+    // Recalls go one at a time, since each counts on the room that it has seen.
+    let helpers = if is_short { MOVERS - 1 } else { 0 };
+    let has_moved = std::thread::scope(|scope| {
+        let helpers: Vec<_> =
+            (0..helpers).map(|_| scope.spawn(|| carry_out(monitor, &plan, deadline))).collect();
+        let moved = carry_out(monitor, &plan, deadline);
+        moved + helpers.into_iter().map(|helper| helper.join().expect("a panic aborts")).sum::<u64>() > 0
+    });
+    Round { was_short: is_short, has_moved }
+}
+
+fn account(monitor: &Monitor, census: &Census) {
+    let total = |count: fn(&crate::store::Counts) -> u32| -> u64 {
+        census.regions.iter().map(|region| u64::from(count(&region.counts))).sum()
+    };
+    let handles = monitor.pool.frames_bytes() / PAGE + monitor.store.slots.used();
+    let records_bytes = census.heap_bytes as u64 + handles * HANDLE_BYTES;
+    monitor.pool.set_records(records_bytes);
+    monitor.figures.records_bytes.store(records_bytes, Ordering::Relaxed);
+    let on_disk = census.regions.iter().filter(|region| region.is_first_copy).map(|one| one.counts.spilled);
+    let figures = &monitor.figures;
+    let news = [
+        (&figures.compressed_bytes, total(|counts| counts.compressed) * PAGE),
+        (&figures.compressed_into_bytes, total(|counts| counts.compressed_bytes)),
+        (&figures.spilled_bytes, total(|counts| counts.spilled) * PAGE),
+        (&figures.spilled_first_copy_bytes, on_disk.map(u64::from).sum::<u64>() * PAGE),
+    ];
+    for (figure, bytes) in news {
+        if figure.swap(bytes, Ordering::Relaxed) != bytes {
+            monitor.report_due.notify_one();
+        }
+    }
+}
+
+/// Returns how many pages it moved.
+fn carry_out(monitor: &Monitor, plan: &Mutex<Plan>, deadline: Duration) -> u64 {
+    let (store, mut total) = (&monitor.store, 0);
+    let next = || plan.lock().next(monitor.pool.used_bytes());
+    while (total == 0 || monitor.now() < deadline)
+        && let Some(next) = next()
+    {
+        for converted in store.begin_move(next).into_iter().map_while(|batch| store.convert(batch)) {
+            let kinds = store.finish_move(converted);
+            for (bytes, pages) in monitor.figures.moved_bytes.iter().zip(kinds) {
+                bytes.fetch_add(pages * PAGE, Ordering::Relaxed);
+            }
+            let moved: u64 = kinds.iter().sum();
+            let counter = match next.to {
+                Form::Plain => &monitor.recalled_bytes,
+                Form::Compressed => &monitor.compression_bytes,
+                Form::Spilled => &monitor.spilling_bytes,
+            };
+            counter.inc_by(moved * PAGE);
+            total += moved;
+        }
+        if total > 0 {
+            plan.lock().note_progress();
+        }
+        // A page that could not be read is wanted from now on.
+        if store.wanted_count(store.group_of(next.job.attempt, next.region)) > 0 {
+            monitor.repair_due.notify_one();
+        }
+    }
+    total
+}

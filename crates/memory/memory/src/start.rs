@@ -1,0 +1,64 @@
+//! Starts the monitor's parts.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use sk_membership::Membership;
+use sk_protocol::ids::Role;
+use sk_protocol::memory::{CHANGES, MemoryRpc};
+use sk_transport::NodeContext;
+
+use crate::budget::Budget;
+use crate::disk::Disk;
+use crate::frames::{Hardware, Pool};
+use crate::monitor::Monitor;
+use crate::service::{changes, queries, reads, repair, scrub, tiering};
+use crate::status;
+
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    let capacity = context.node().capacity;
+    let capacity =
+        capacity.with_context(|| format!("give {} a capacity in the rack's file", context.name))?;
+    let disk = open_disk(&context, capacity.0)?;
+    let pool = Pool::start(Budget::new(capacity.0, disk.as_ref().map_or(0, |disk| disk.size_bytes)))
+        .with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
+    let (changes, reads) = (context.listener.accept(CHANGES), reads::Offered::on(&context.listener));
+    let membership = Membership::join(&context, capacity.0, 0).await?;
+    let monitor = Monitor::new(&context, membership, Hardware { pool, disk });
+    tiering::review_room(&monitor);
+
+    let answering = monitor.clone();
+    context.listener.serve::<MemoryRpc, _>(move |peer, query| queries::serve(answering.clone(), peer, query));
+    tokio::spawn(changes::accept(monitor.clone(), changes));
+    reads.serve(&monitor).context("cannot serve reads")?;
+    tokio::spawn(repair::hand_over_tables(monitor.clone()));
+    tokio::spawn(repair::pull_pages(monitor.clone(), context.config.repair_rate));
+    tokio::spawn(status::keep_reporting(monitor.clone()));
+    let scrubbed = monitor.clone();
+    std::thread::Builder::new().name("scrub".into()).spawn(move || scrub::run(&scrubbed))?;
+    let tiered = monitor.clone();
+    std::thread::Builder::new().name("tiering".into()).spawn(move || tiering::run(&tiered))?;
+    monitor.follow_views().await
+}
+
+/// A node does without a disk that cannot serve, unless the rack's file counts on one.
+fn open_disk(context: &NodeContext, capacity_bytes: u64) -> anyhow::Result<Option<Arc<Disk>>> {
+    let (size, folder) = (context.config.spill, context.data_dir());
+    let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+    let nodes = context.config.nodes_of(Role::Memory);
+    let sharers = nodes.filter(|(_, node)| host(&node.address) == host(&context.node().address)).count();
+    let size_bytes = size.map(|size| size.0.min(Budget::spill_bytes_max(capacity_bytes)));
+    if size_bytes == Some(0) {
+        return Ok(None);
+    }
+    match Disk::open(folder, size_bytes, capacity_bytes, sharers.max(1) as u64) {
+        Ok(disk) => Ok(Some(Arc::new(disk))),
+        Err(error) if size.is_none() => {
+            tracing::warn!(%error, "cannot spill pages to {}, so both copies stay in DRAM", folder.display());
+            Ok(None)
+        }
+        Err(error) => Err(error).with_context(|| {
+            format!("cannot spill pages to {}; give it a disk, or set `spill = \"0\"`", folder.display())
+        }),
+    }
+}

@@ -1,0 +1,104 @@
+//! All that a memory node holds: groups, then jobs, then regions, then tables and frames.
+//!
+//! `F` is a shared handle to one page's contents. Each group has a lock of its own, held only for work on
+//! tables, so a read waits for no socket and for no other group.
+
+mod codec;
+mod contents;
+mod moves;
+mod plan;
+mod read;
+mod region;
+mod shard;
+mod slots;
+#[cfg(test)]
+pub(crate) mod tests;
+mod versions;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use sk_protocol::ids::AttemptId;
+use sk_protocol::memory::JobKey;
+use sk_protocol::page::PageVersion;
+use sk_protocol::placement::GroupId;
+
+pub use self::contents::{Compressed, Contents, Form};
+pub use self::moves::{Batch, Converted, Move};
+pub use self::plan::{Census, Means, Plan};
+pub use self::read::Ready;
+pub use self::shard::Shard;
+pub use self::slots::Slots;
+pub use self::versions::Counts;
+
+pub trait Page: Clone + Deref<Target: Deref<Target = [u8]>> {}
+
+impl<F: Clone + Deref<Target: Deref<Target = [u8]>>> Page for F {}
+
+pub type Shards<F> = BTreeMap<JobKey, Shard<F>>;
+
+/// The frames and the disk in which pages take their other forms.
+pub trait Media<F>: Send + Sync {
+    /// Has `fill` write the new frames. Gives `None` if there are not that many to be had now.
+    fn make_frames(&self, count: usize, fill: &mut dyn FnMut(&mut [&mut [u8]])) -> Option<Vec<F>>;
+    fn write(&self, first_slot: u64, pages: &[&[u8]]) -> io::Result<()>;
+    fn read(&self, first_slot: u64, pages: &mut [&mut [u8]]) -> io::Result<()>;
+}
+
+pub struct Store<F> {
+    pub slots: Slots,
+    media: Arc<dyn Media<F>>,
+    groups: Vec<RwLock<Shards<F>>>,
+}
+
+impl<F: Page> Store<F> {
+    pub fn new(group_count: u16, media: Arc<dyn Media<F>>) -> Self {
+        Self { slots: Slots::default(), media, groups: (0..group_count).map(|_| RwLock::default()).collect() }
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> + use<F> {
+        (0..self.groups.len() as u16).map(GroupId)
+    }
+
+    pub fn group_of(&self, attempt: AttemptId, region: u64) -> GroupId {
+        GroupId::of(attempt, region, self.groups.len() as u16)
+    }
+
+    pub fn shards(&self, group: GroupId) -> RwLockReadGuard<'_, Shards<F>> {
+        self.groups[group.index()].read()
+    }
+
+    pub fn shards_mut(&self, group: GroupId) -> RwLockWriteGuard<'_, Shards<F>> {
+        self.groups[group.index()].write()
+    }
+
+    pub fn regions(&self, group: GroupId) -> Vec<(JobKey, u64)> {
+        let shards = self.shards(group);
+        shards
+            .iter()
+            .flat_map(|(&job, shard)| shard.regions().map(move |(region, _)| (job, region)))
+            .collect()
+    }
+
+    /// The pages of a region whose contents are here.
+    pub fn held(&self, job: JobKey, region: u64) -> Vec<PageVersion> {
+        let shards = self.shards(self.group_of(job.attempt, region));
+        shards.get(&job).map(|shard| shard.held(region)).unwrap_or_default()
+    }
+
+    pub fn has_compressed(&self, job: JobKey, region: u64) -> bool {
+        let shards = self.shards(self.group_of(job.attempt, region));
+        shards.get(&job).and_then(|shard| shard.region(region)).is_some_and(|one| one.counts().compressed > 0)
+    }
+
+    pub fn wanted_count(&self, group: GroupId) -> usize {
+        self.shards(group).values().map(Shard::wanted_count).sum()
+    }
+}
+
+pub fn in_one_region(a: &PageVersion, b: &PageVersion) -> bool {
+    a.number.region() == b.number.region()
+}

@@ -1,0 +1,177 @@
+//! Reading pages, whatever their form.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use sk_protocol::memory::{Found, JobKey};
+use sk_protocol::page::PageVersion;
+
+use super::contents::Contents;
+use super::{Page, Store, in_one_region};
+
+/// Frames for cold pages are short only while other answers that hold some are being sent.
+const FRAMES_RETRY: Duration = Duration::from_micros(200);
+const REGIONS_AT_ONCE: usize = 16;
+const CHECKED_AT_ONCE: usize = 128;
+
+/// The pages of a read that are not plain, each with its place in the read.
+type Cold<F> = Vec<(usize, Contents<F>)>;
+
+pub struct Ready<F> {
+    pub frames: Vec<Option<F>>,
+    /// The kernel may read lent frames after we have freed them. A reader bears that once, and asks again. So frames are
+    /// lent only from regions in which no move has ever begun, and never those made for one answer.
+    pub may_lend: bool,
+}
+
+impl<F: Page> Store<F> {
+    /// Gives `None` if it would have to wait, as for the disk. Then call [`Self::read`] where waiting harms nobody.
+    pub fn try_read(&self, job: JobKey, pages: &[PageVersion]) -> Option<Ready<F>> {
+        let (Ready { frames, may_lend }, cold) = self.look_up(job, pages);
+        let needs_disk = cold.iter().any(|(_, contents)| matches!(contents, Contents::Spilled(_)));
+        if needs_disk { None } else { Some(Ready { frames: self.complete(frames, &cold)?, may_lend }) }
+    }
+
+    /// Does not check contents: the reader will. The frames must not be lent.
+    pub fn read(&self, job: JobKey, pages: &[PageVersion]) -> Vec<Option<F>> {
+        retry(|| {
+            let (ready, cold) = self.look_up(job, pages);
+            self.complete(ready.frames, &cold)
+        })
+    }
+
+    /// Gives pages only if they are intact. A corrupt one is thrown away, and is wanted from then on.
+    ///
+    /// This does not count as a use, and may wait for the disk. Drop each frame before taking the next, or
+    /// several callers could hold all the frames that cold pages may have, and wait for more.
+    pub fn read_checked(&self, job: JobKey, pages: &[PageVersion]) -> impl Iterator<Item = Result<F, Found>> {
+        let runs = pages.chunk_by(in_one_region).flat_map(|run| run.chunks(CHECKED_AT_ONCE));
+        runs.flat_map(move |run| self.check_run(job, run))
+    }
+
+    fn check_run(&self, job: JobKey, pages: &[PageVersion]) -> Vec<Result<F, Found>> {
+        let group = self.group_of(job.attempt, pages[0].number.region());
+        let look_up = |shard: &super::Shard<F>| {
+            (shard.digest_key, pages.iter().map(|&page| shard.contents(page).cloned()).collect::<Vec<_>>())
+        };
+        let Some((digest_key, found)) = self.shards(group).get(&job).map(look_up) else {
+            return pages.iter().map(|_| Err(Found::Absent)).collect();
+        };
+        let mut frames = retry(|| self.load(found.iter().flatten())).into_iter();
+        let check = |(&page, contents): (&PageVersion, &Option<Contents<F>>)| {
+            let contents = contents.as_ref().ok_or(Found::Absent)?;
+            let intact = frames.next().flatten().filter(|frame| page.matches(digest_key, frame));
+            if intact.is_none() && contents.is_here() {
+                tracing::warn!(job = %job.attempt.job, page = %page.number, "found a corrupt page");
+                if let Some(shard) = self.shards_mut(group).get_mut(&job)
+                    && shard.contents(page).is_some_and(|now| now.is_same(contents))
+                {
+                    shard.set_contents(page, Contents::Wanted);
+                }
+            }
+            intact.ok_or(Found::Damaged)
+        };
+        pages.iter().zip(&found).map(check).collect()
+    }
+
+    /// A page is half a dozen cache misses away, each behind the last. So each step is taken for several pages before
+    /// the next, and their misses overlap. Locks and handles, whose atomic operations stall the CPU, are steps apart.
+    fn look_up(&self, job: JobKey, pages: &[PageVersion]) -> (Ready<F>, Cold<F>) {
+        let mut may_lend = true;
+        let (mut frames, mut cold) = (Vec::with_capacity(pages.len()), Vec::new());
+        let runs: Vec<_> = pages.chunk_by(in_one_region).collect();
+        for runs in runs.chunks(REGIONS_AT_ONCE) {
+            let numbers = runs.iter().map(|run| run[0].number.region());
+            // A writer holds one lock and waits for no other, and these do not queue behind one that waits.
+            let lock = |number| self.groups[self.group_of(job.attempt, number).index()].read_recursive();
+            let groups = step(numbers.clone().map(lock).map(Some));
+            let shards = step(groups.iter().map(|group| group.as_ref()?.get(&job)));
+            let regions = step(shards.iter().zip(numbers).map(|(shard, number)| (*shard)?.region(number)));
+            let each =
+                runs.iter().zip(regions).flat_map(|(run, region)| run.iter().map(move |page| (page, region)));
+            let newest: Vec<_> =
+                each.clone().map(|(page, region)| region?.newest(page.number.slot())).collect();
+            let found = each
+                .zip(newest)
+                .map(|((page, region), newest)| Some((region?, region?.contents_from(newest, page.digest)?)));
+            let found: Vec<_> = found.collect();
+            for (_, contents) in found.iter().flatten() {
+                if let Contents::Held(frame) = contents {
+                    std::hint::black_box(frame.as_ptr());
+                }
+            }
+            for region in regions.iter().flatten() {
+                region.used.note();
+                may_lend &= !region.has_moved.load(Ordering::Relaxed);
+            }
+            for found in found {
+                frames.push(match found {
+                    Some((_, Contents::Held(frame))) => Some(frame.clone()),
+                    Some((region, contents)) if contents.is_here() => {
+                        region.cold_reads.fetch_add(1, Ordering::Relaxed);
+                        cold.push((frames.len(), contents.clone()));
+                        None
+                    }
+                    _ => None,
+                });
+            }
+        }
+        (Ready { frames, may_lend }, cold)
+    }
+
+    fn complete(&self, mut frames: Vec<Option<F>>, cold: &Cold<F>) -> Option<Vec<Option<F>>> {
+        if !cold.is_empty() {
+            let loaded = self.load(cold.iter().map(|(_, contents)| contents))?;
+            cold.iter().zip(loaded).for_each(|(&(place, _), frame)| frames[place] = frame);
+        }
+        Some(frames)
+    }
+
+    /// A plain frame for each page that can be read. Gives `None` if frames are short.
+    pub(super) fn load<'a>(&self, pages: impl Iterator<Item = &'a Contents<F>>) -> Option<Vec<Option<F>>>
+    where
+        F: 'a,
+    {
+        let (mut frames, mut compressed, mut spilled) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, contents) in pages.enumerate() {
+            frames.push(None);
+            match contents {
+                Contents::Held(frame) => frames[place] = Some(frame.clone()),
+                Contents::Compressed(page) => compressed.push((place, page)),
+                Contents::Spilled(slot) => spilled.push((slot.number(), place)),
+                Contents::Wanted | Contents::Lost => {}
+            }
+        }
+        spilled.sort_unstable();
+        // For each new frame, the page that it is, if that could be read.
+        let mut places = Vec::new();
+        let made = self.media.make_frames(compressed.len() + spilled.len(), &mut |buffers| {
+            let (unpacked, mut buffers) = buffers.split_at_mut(compressed.len());
+            for (&(place, page), buffer) in compressed.iter().zip(unpacked) {
+                places.push(page.unpack(buffer).then_some(place));
+            }
+            for run in spilled.chunk_by(|one, next| one.0 + 1 == next.0) {
+                let buffers = buffers.split_off_mut(..run.len()).expect("a frame a page");
+                let is_read = self.media.read(run[0].0, buffers).is_ok();
+                places.extend(run.iter().map(|&(_, place)| is_read.then_some(place)));
+            }
+        })?;
+        for (frame, place) in made.into_iter().zip(places) {
+            place.into_iter().for_each(|place| frames[place] = Some(frame.clone()));
+        }
+        Some(frames)
+    }
+}
+
+fn step<T>(mut results: impl Iterator<Item = Option<T>>) -> [Option<T>; REGIONS_AT_ONCE] {
+    std::array::from_fn(|_| results.next().flatten())
+}
+
+fn retry<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    loop {
+        match attempt() {
+            Some(result) => return result,
+            None => std::thread::sleep(FRAMES_RETRY),
+        }
+    }
+}

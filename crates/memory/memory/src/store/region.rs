@@ -1,0 +1,259 @@
+//! The page tables of all of one job's spaces in one region, and the frames that they share.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use sk_protocol::memory::TableImage;
+use sk_protocol::page::{Digest, PageVersion, REGION_PAGES, SpaceId};
+
+use super::Page;
+use super::contents::Contents;
+use super::versions::{Counts, Index, SlotMap, Version, Versions};
+
+/// What the allocator adds to a table's lists or a region's, and a region's place in its shard.
+const OVERHEAD_BYTES: usize = 80;
+
+/// Both levels are copy-on-write: a fork shares tables, and tables share frames. A frame is found by its
+/// digest, so spaces that write the same page apart from each other share it too.
+pub struct Region<F> {
+    tables: Vec<Table>,
+    versions: Versions<F>,
+    /// Any read or write.
+    pub used: Recency,
+    /// A write that replaced a page.
+    pub rewritten: Recency,
+    /// Pages that reads have had to decompress or fetch from disk, since its last move.
+    pub cold_reads: AtomicU32,
+    /// Some move has begun here, ever.
+    pub has_moved: AtomicBool,
+}
+
+/// When something last happened. Only the census reads a clock.
+#[derive(Default)]
+pub struct Recency {
+    is_new: AtomicBool,
+    /// 0 for never.
+    last_ms: AtomicU64,
+}
+
+impl Recency {
+    pub fn note(&self) {
+        // Readers on several CPUs would otherwise fight over the cache line.
+        if !self.is_new.load(Relaxed) {
+            self.is_new.store(true, Relaxed);
+        }
+    }
+
+    pub fn age(&self, now: Duration) -> Duration {
+        if self.is_new.swap(false, Relaxed) {
+            self.last_ms.store((now.as_millis() as u64).max(1), Relaxed);
+        }
+        match self.last_ms.load(Relaxed) {
+            0 => Duration::MAX,
+            last_ms => now.saturating_sub(Duration::from_millis(last_ms)),
+        }
+    }
+}
+
+struct Table {
+    spaces: Vec<SpaceId>,
+    slots: SlotMap,
+}
+
+impl<F> Default for Region<F> {
+    fn default() -> Self {
+        Self {
+            tables: Vec::with_capacity(1),
+            versions: Versions::default(),
+            used: Recency { is_new: true.into(), ..Recency::default() },
+            rewritten: Recency::default(),
+            cold_reads: 0.into(),
+            has_moved: false.into(),
+        }
+    }
+}
+
+impl<F: Page> Region<F> {
+    pub fn is_empty(&self) -> bool {
+        self.counts().all == 0
+    }
+
+    pub fn contents(&self, page: PageVersion) -> Option<&Contents<F>> {
+        self.contents_from(self.newest(page.number.slot()), page.digest)
+    }
+
+    /// The two steps of `contents`.
+    pub fn newest(&self, slot: usize) -> Option<Index> {
+        self.versions.newest(slot)
+    }
+
+    pub fn contents_from(&self, newest: Option<Index>, digest: Digest) -> Option<&Contents<F>> {
+        Some(&self.versions.get(self.versions.find_from(newest, digest)?).contents)
+    }
+
+    /// Does nothing if no table has that version.
+    pub fn change(&mut self, page: PageVersion, change: impl FnOnce(&mut Version<F>)) {
+        if let Some(index) = self.versions.find(page.number.slot(), page.digest) {
+            self.versions.change(index, change);
+        }
+    }
+
+    /// Points the spaces' entries at these versions, whose contents the caller sets next.
+    pub fn map(&mut self, spaces: &[SpaceId], pages: &[PageVersion]) {
+        self.used.note();
+        let has_table = |space: &SpaceId| self.tables.iter().any(|table| table.spaces.contains(space));
+        let newcomers: Vec<SpaceId> = spaces.iter().copied().filter(|space| !has_table(space)).collect();
+        if !newcomers.is_empty() {
+            self.tables.push(Table { spaces: newcomers, slots: SlotMap::default() });
+        }
+        for table in self.unshare(spaces) {
+            for page in pages {
+                self.set_slot(table, page.number.slot(), Some(page.digest));
+            }
+        }
+    }
+
+    pub fn fork(&mut self, parent: SpaceId, child: SpaceId) {
+        if let Some(table) = self.tables.iter_mut().find(|table| table.spaces.contains(&parent)) {
+            table.spaces.push(child);
+        }
+    }
+
+    pub fn discard(&mut self, space: SpaceId, slots: Range<usize>) {
+        let Some(index) = self.tables.iter().position(|table| table.spaces.contains(&space)) else { return };
+        let table = &mut self.tables[index];
+        if table.slots.iter().all(|(slot, _)| slots.contains(&slot)) {
+            table.spaces.retain(|&other| other != space);
+            if table.spaces.is_empty() {
+                let table = self.tables.swap_remove(index);
+                table.slots.iter().for_each(|(_, version)| self.versions.release(version));
+            }
+        } else if slots.clone().any(|slot| table.slots.get(slot).is_some()) {
+            for table in self.unshare(&[space]) {
+                slots.clone().for_each(|slot| self.set_slot(table, slot, None));
+            }
+        }
+        if self.versions.is_mostly_vacant() {
+            self.compact();
+        }
+    }
+
+    /// Gives up the room of records whose pages have gone.
+    fn compact(&mut self) {
+        let mut compact = Self::with_tables(self.image());
+        compact.take_contents(self.versions());
+        (self.tables, self.versions) = (compact.tables, compact.versions);
+    }
+
+    /// Gives these spaces tables that no other space has, and returns those tables.
+    fn unshare(&mut self, spaces: &[SpaceId]) -> Vec<usize> {
+        let mut own = Vec::new();
+        for index in 0..self.tables.len() {
+            let table = &mut self.tables[index];
+            match table.spaces.iter().filter(|space| spaces.contains(space)).count() {
+                0 => {}
+                all if all == table.spaces.len() => own.push(index),
+                _ => {
+                    let spaces = table.spaces.extract_if(.., |space| spaces.contains(space)).collect();
+                    let copy = Table { spaces, slots: table.slots.clone() };
+                    copy.slots.iter().for_each(|(_, version)| self.versions.share(version));
+                    own.push(self.tables.len());
+                    self.tables.push(copy);
+                }
+            }
+        }
+        own
+    }
+
+    fn set_slot(&mut self, table: usize, slot: usize, digest: Option<Digest>) {
+        let slots = &mut self.tables[table].slots;
+        let entry = slots.get(slot);
+        if entry.map(|old| self.versions.get(old).digest) != digest {
+            if let Some(old) = entry {
+                self.versions.release(old);
+                self.rewritten.note();
+            }
+            slots.set(slot, digest.map(|digest| self.versions.acquire(slot, digest)));
+        }
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.versions.counts()
+    }
+
+    /// What its tables and lists take, without the pages.
+    pub fn heap_bytes(&self) -> usize {
+        let lists = |table: &Table| table.slots.heap_bytes() + size_of_val(&*table.spaces) + OVERHEAD_BYTES;
+        let tables =
+            self.tables.capacity() * size_of::<Table>() + self.tables.iter().map(lists).sum::<usize>();
+        size_of::<Self>() + OVERHEAD_BYTES + self.versions.heap_bytes() + tables
+    }
+
+    pub fn versions(&self) -> impl Iterator<Item = &Version<F>> {
+        self.versions.iter()
+    }
+
+    pub fn digest_at(&self, space: SpaceId, slot: usize) -> Option<Digest> {
+        let table = self.tables.iter().find(|table| table.spaces.contains(&space))?;
+        Some(self.versions.get(table.slots.get(slot)?).digest)
+    }
+
+    /// Each space, its pages here, and how many of them another space has too.
+    pub fn usage(&self) -> impl Iterator<Item = (SpaceId, usize, usize)> {
+        self.tables.iter().flat_map(|table| {
+            let versions = table.slots.iter().map(|(_, version)| self.versions.get(version));
+            let pages = versions.clone().count();
+            let shared = versions.filter(|version| table.spaces.len() > 1 || version.tables > 1).count();
+            table.spaces.iter().map(move |&space| (space, pages, shared))
+        })
+    }
+
+    pub fn image(&self) -> Vec<TableImage> {
+        let image = |table: &Table| TableImage {
+            spaces: table.spaces.clone(),
+            slots: table
+                .slots
+                .iter()
+                .map(|(slot, version)| (slot as u16, self.versions.get(version).digest))
+                .collect(),
+        };
+        self.tables.iter().map(image).collect()
+    }
+
+    /// Keeps whatever contents of `old` the image still names, and wants the rest.
+    pub fn from_image(image: Vec<TableImage>, old: Option<&Self>) -> Self {
+        let mut region = Self::with_tables(image);
+        if let Some(old) = old {
+            region.has_moved = old.has_moved.load(Relaxed).into();
+            region.take_contents(old.versions().filter(|version| version.contents.is_here()));
+        }
+        region
+    }
+
+    fn with_tables(image: Vec<TableImage>) -> Self {
+        let mut region = Self::default();
+        for TableImage { spaces, slots } in image {
+            region.tables.push(Table { spaces, slots: SlotMap::default() });
+            for (slot, digest) in slots {
+                region.set_slot(region.tables.len() - 1, usize::from(slot) % REGION_PAGES, Some(digest));
+            }
+        }
+        region
+    }
+
+    fn take_contents<'a>(&mut self, from: impl Iterator<Item = &'a Version<F>>)
+    where
+        F: 'a,
+    {
+        for kept in from {
+            if let Some(index) = self.versions.find(kept.slot.into(), kept.digest) {
+                self.versions.change(index, |version| {
+                    (version.contents, version.is_incompressible) =
+                        (kept.contents.clone(), kept.is_incompressible)
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! What a step is, and how its tasks are dealt out to nodes.
+
+mod streams;
+mod tasks;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use sk_compute::FileNaming;
+use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_protocol::ids::{JobId, NodeName};
+use sk_protocol::job::{ArrayTask, Program, Tasks};
+use sk_protocol::manager::NodeState;
+use sk_protocol::size::{ByteSize, MIB};
+
+use self::streams::Streams;
+use self::tasks::Children;
+use super::cpus::{self, Claim};
+use crate::job::Queue;
+use crate::job::syntax::NodeList;
+use crate::rack::Rack;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Step {
+    pub tasks: Tasks,
+    pub listed_nodes: Vec<NodeName>,
+    pub excluded_nodes: Vec<NodeName>,
+    /// Nobody asked for that number of nodes, so with fewer at hand the tasks share CPUs.
+    pub may_crowd: bool,
+    /// For each other node. The default is the job's own.
+    pub memory: Option<ByteSize>,
+    pub binds_tasks: bool,
+    pub overlaps: bool,
+    pub seconds: Option<u64>,
+    pub input: Option<PathBuf>,
+    pub output: Option<PathBuf>,
+    pub error: Option<PathBuf>,
+    pub appends: bool,
+    pub labels_lines: bool,
+    pub is_unbuffered: bool,
+    pub ends_on_failure: bool,
+    /// For the `srun` of a child job, which runs only its own node's tasks.
+    pub part: Option<Part>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    number: u32,
+    nodes: Vec<NodeName>,
+    /// The `SLURM_` variables of the step's own job, which its child job has replaced.
+    variables: Vec<(String, String)>,
+}
+
+/// From our own variables, since some tools remove Slurm's.
+pub struct ThisJob {
+    id: JobId,
+    node: NodeName,
+    pub tasks: Tasks,
+    pub cpus: u32,
+    memory: ByteSize,
+}
+
+impl ThisJob {
+    pub fn from_environment() -> Option<Self> {
+        fn fact<T: FromStr>(name: &str) -> Option<T> {
+            std::env::var(format!("SPLITKERNEL_{name}")).ok()?.parse().ok()
+        }
+        let tasks = Tasks {
+            count: fact("NTASKS")?,
+            nodes: fact("JOB_NUM_NODES")?,
+            cpus_each: fact("CPUS_PER_TASK")?,
+        };
+        let memory = ByteSize(fact::<u64>("MEM_PER_NODE")? * MIB);
+        Some(Self {
+            id: JobId(fact("JOB_ID")?),
+            node: fact("JOB_NODELIST")?,
+            tasks,
+            cpus: fact("CPUS_ON_NODE")?,
+            memory,
+        })
+    }
+}
+
+impl Step {
+    pub async fn run(mut self, rack: &Rack, job: &ThisJob, mut program: Program) -> Result<ExitCode> {
+        let is_first = self.part.is_none();
+        let part = match self.part.take() {
+            Some(part) => part,
+            None => self.plan(rack, job, &program).await?,
+        };
+        program.environment.retain(|(key, _)| !key.to_string_lossy().starts_with("SLURM_"));
+        part.variables.iter().for_each(|(key, value)| program.set_variable(key, Some(value)));
+        let own = part.nodes.iter().position(|&node| node == job.node).map(|number| number as u32);
+        let ranks = own.map_or(0..0, |number| ranks_on(self.tasks, number));
+        let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, self.overlaps)?;
+
+        let mut naming = naming_of(&program, job, part.number);
+        let streams = Streams::open(&self, &naming)?;
+        let mut children = Children::new(streams, program.ignored_signals)?;
+        for (local, rank) in ranks.enumerate() {
+            (naming.node_number, naming.rank) = (own.unwrap_or(0), rank);
+            let mut task = program.clone();
+            for (key, value) in [("PROCID", rank), ("LOCALID", local as u32), ("NODEID", naming.node_number)]
+            {
+                task.set_variable(&format!("SLURM_{key}"), Some(value.to_string()));
+            }
+            let cpus = self.binds_tasks.then(|| claim.share(local, self.tasks.cpus_each as usize));
+            cpus::confined_to(cpus, || children.start_task(&task, &naming))??;
+        }
+        for (number, &node) in (0..).zip(&part.nodes).filter(|&(_, &node)| is_first && node != job.node) {
+            let arguments = self.child_job(job, &part, number, node, &program)?;
+            children.start_child_job(&Program { arguments, ..program.clone() })?;
+        }
+        let kill_wait = Duration::from_secs(rack.config()?.kill_wait_seconds);
+        Ok(children.wait(self.seconds.map(Duration::from_secs), kill_wait, self.ends_on_failure).await)
+    }
+
+    /// Numbers the step, and chooses its nodes.
+    async fn plan(&mut self, rack: &Rack, job: &ThisJob, program: &Program) -> Result<Part> {
+        let nodes = self.choose_nodes(rack, job).await?;
+        self.tasks.nodes = nodes.len() as u32;
+        let (number, Tasks { count, cpus_each, .. }) = (cpus::next_step_number()?, self.tasks);
+        let list = NodeList(nodes.clone()).to_string();
+        let text = |(key, value): &(std::ffi::OsString, std::ffi::OsString)| {
+            Some((key.to_str()?.to_owned(), value.to_str()?.to_owned()))
+        };
+        let mut variables: Vec<_> = program.environment.iter().filter_map(text).collect();
+        variables.retain(|(key, _)| key.starts_with("SLURM_"));
+        let mut set = |keys: &[&str], value: &dyn ToString| {
+            variables.extend(keys.iter().map(|key| (format!("SLURM_{key}"), value.to_string())));
+        };
+        set(&["STEP_ID", "STEPID"], &number);
+        set(&["NTASKS", "NPROCS", "STEP_NUM_TASKS"], &count);
+        set(&["NNODES", "STEP_NUM_NODES"], &nodes.len());
+        set(&["CPUS_PER_TASK"], &cpus_each);
+        set(&["STEP_NODELIST"], &list);
+        let counts: Vec<_> =
+            (0..self.tasks.nodes).map(|number| ranks_on(self.tasks, number).len().to_string()).collect();
+        set(&["TASKS_PER_NODE", "STEP_TASKS_PER_NODE"], &counts.join(","));
+        if nodes.len() > 1 {
+            set(&["JOB_NODELIST", "NODELIST"], &list);
+            set(&["JOB_NUM_NODES"], &nodes.len());
+        }
+        Ok(Part { number, nodes, variables })
+    }
+
+    /// Those that were named, then this one, then those with the most CPUs to spare.
+    async fn choose_nodes(&self, rack: &Rack, job: &ThisJob) -> Result<Vec<NodeName>> {
+        let wanted = self.tasks.nodes as usize;
+        let mut nodes = Vec::new();
+        let mut add = |more: &[NodeName], excluded: &[NodeName]| {
+            for node in more.iter().filter(|node| !excluded.contains(node)) {
+                if nodes.len() < wanted && !nodes.contains(node) {
+                    nodes.push(*node);
+                }
+            }
+            nodes.len() == wanted
+        };
+        if !add(&[&self.listed_nodes[..], &[job.node]].concat(), &self.excluded_nodes) {
+            let queue = Queue::connect(rack)?;
+            let excluded =
+                [queue.manager.job(job.id).await?.resources.excluded, self.excluded_nodes.clone()].concat();
+            let mut others = queue.compute_nodes().await?;
+            others.retain(|node| node.state == NodeState::Up);
+            others.sort_by_key(|node| i64::from(node.allocated_cpus) - i64::from(node.cpus));
+            let is_complete = add(&others.iter().map(|node| node.name).collect::<Vec<_>>(), &excluded);
+            let found = nodes.len();
+            ensure!(
+                is_complete || (self.may_crowd && found > 0),
+                "the step needs {wanted} compute nodes, and {found} are up"
+            );
+        }
+        Ok(nodes)
+    }
+
+    /// The command line that runs one other node's tasks.
+    fn child_job(
+        &self,
+        job: &ThisJob,
+        part: &Part,
+        number: u32,
+        node: NodeName,
+        program: &Program,
+    ) -> Result<Vec<std::ffi::OsString>> {
+        let cpus =
+            (ranks_on(self.tasks, number).len() as u32).saturating_mul(self.tasks.cpus_each).min(job.cpus);
+        let options = [
+            format!("{JOB_COMMANDS_DIR}/splitkernel"),
+            "run".into(),
+            format!("--nodelist={node}"),
+            format!("--cpus-per-task={cpus}"),
+            format!("--mem={}K", self.memory.unwrap_or(job.memory).0 >> 10),
+            format!("--job-name={}.{}", job.id, part.number),
+            "--".into(),
+        ];
+        let step = Step { part: Some(part.clone()), seconds: None, ..Streams::for_child_job(self) };
+        Ok(options
+            .into_iter()
+            .map(Into::into)
+            .chain(super::command_for(&step, &program.arguments)?)
+            .collect())
+    }
+}
+
+/// Consecutive tasks share a node, and the first nodes take what is left over.
+fn ranks_on(Tasks { count, nodes, .. }: Tasks, node_number: u32) -> Range<u32> {
+    let first = |number: u32| number * (count / nodes) + number.min(count % nodes);
+    first(node_number)..first(node_number + 1)
+}
+
+fn naming_of<'a>(program: &'a Program, job: &ThisJob, step: u32) -> FileNaming<'a> {
+    let text = |name: &str| program.variable(&format!("SLURM_{name}")).and_then(|value| value.to_str());
+    let id = |name| text(name).and_then(|id| id.parse().ok()).map(JobId);
+    let index = text("ARRAY_TASK_ID").and_then(|index| index.parse().ok());
+    let array_task = id("ARRAY_JOB_ID").zip(index).map(|(array, index)| ArrayTask { array, index });
+    let name = text("JOB_NAME").unwrap_or_default();
+    let mut naming = FileNaming::of_job(id("JOB_ID").unwrap_or(job.id), name, array_task, Some(job.node));
+    naming.step = Some(step);
+    naming
+}

@@ -1,0 +1,137 @@
+//! Where the standard streams of a step's tasks lead.
+//!
+//! A file that tasks share is written by the first `srun` alone, since two nodes cannot append to one file safely.
+
+use std::fs::File;
+use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use sk_compute::FileNaming;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::process::ChildStdin;
+
+use super::Step;
+
+/// A longer line is passed on in pieces.
+const LINE_BYTES_MAX: u64 = 64 << 10;
+
+pub struct Streams {
+    step: Step,
+    /// For the tasks that have no files of their own.
+    shared: [File; 2],
+    input: File,
+}
+
+impl Streams {
+    pub fn open(step: &Step, naming: &FileNaming) -> Result<Self> {
+        let own = |stream: &dyn AsFd| anyhow::Ok(File::from(stream.as_fd().try_clone_to_owned()?));
+        let shared = |pattern: &Option<PathBuf>| pattern.clone().filter(|pattern| !is_for_each(pattern));
+        let output = match shared(&step.output) {
+            Some(pattern) => create(&naming.expand(&pattern), step.appends)?,
+            None => own(&io::stdout())?,
+        };
+        let error = match shared(&step.error) {
+            Some(pattern) => create(&naming.expand(&pattern), step.appends)?,
+            None if step.error.is_none() && shared(&step.output).is_some() => output.try_clone()?,
+            None => own(&io::stderr())?,
+        };
+        let input = match shared(&step.input) {
+            Some(pattern) => open(&naming.expand(&pattern))?,
+            None => own(&io::stdin())?,
+        };
+        Ok(Self { step: step.clone(), shared: [output, error], input })
+    }
+
+    /// What is shared passes through the child job's own streams.
+    pub fn for_child_job(step: &Step) -> Step {
+        let own = |pattern: &Option<PathBuf>| pattern.clone().filter(|pattern| is_for_each(pattern));
+        // Or else errors would follow the output into its file.
+        let error = own(&step.error).or(step.error.as_ref().map(|_| "/dev/stderr".into()));
+        Step { input: own(&step.input), output: own(&step.output), error, ..step.clone() }
+    }
+
+    /// A pipe that is to go to [`Streams::broadcast`], unless the task can read the input itself.
+    pub fn input_for(&self, task: Option<&FileNaming>) -> Result<Stdio> {
+        Ok(match self.step.input.as_deref().filter(|pattern| is_for_each(pattern)).zip(task) {
+            Some((pattern, naming)) => open(&naming.expand(pattern))?.into(),
+            // A task is in a process group of its own, which may not read the terminal.
+            None if self.step.tasks.count == 1 && !self.input.is_terminal() => self.input.try_clone()?.into(),
+            None => Stdio::piped(),
+        })
+    }
+
+    /// The output and the errors of a task, or with `None` of a child job.
+    pub fn outputs_for(&self, task: Option<&FileNaming>) -> Result<[File; 2]> {
+        let patterns =
+            [self.step.output.as_deref(), self.step.error.as_deref().or(self.step.output.as_deref())];
+        let [output, error] =
+            [0, 1].map(|stream| match patterns[stream].filter(|it| is_for_each(it)).zip(task) {
+                Some((pattern, naming)) => create(&naming.expand(pattern), self.step.appends),
+                None => Ok(self.shared[stream].try_clone()?),
+            });
+        Ok([output?, error?])
+    }
+
+    /// What to put before each line, or `None` if the child may write without our help.
+    pub fn prefix_for(&self, task: Option<&FileNaming>) -> Option<String> {
+        let width = (self.step.tasks.count - 1).to_string().len();
+        let label = task.filter(|_| self.step.labels_lines).map(|naming| format!("{:width$}: ", naming.rank));
+        label.or((self.step.tasks.count > 1 && !self.step.is_unbuffered).then(String::new))
+    }
+
+    /// Gives every task all the input.
+    pub async fn broadcast(self, mut tasks: Vec<ChildStdin>) {
+        let (mut input, mut piece) = (tokio::fs::File::from_std(self.input), vec![0; 16 << 10]);
+        while !tasks.is_empty()
+            && let Ok(length @ 1..) = input.read(&mut piece).await
+        {
+            for mut task in std::mem::take(&mut tasks) {
+                if task.write_all(&piece[..length]).await.is_ok() {
+                    tasks.push(task);
+                }
+            }
+        }
+    }
+}
+
+/// Copies whole lines, so that those of different tasks do not mingle.
+pub async fn copy_lines(source: impl AsyncRead + Unpin, mut sink: File, prefix: String) -> io::Result<()> {
+    let (mut source, mut lines, mut is_at_start) = (BufReader::new(source), Vec::new(), true);
+    loop {
+        let before = lines.len();
+        lines.extend(prefix.bytes().filter(|_| is_at_start));
+        if (&mut source).take(LINE_BYTES_MAX).read_until(b'\n', &mut lines).await? == 0 {
+            sink.write_all(&lines[..before])?;
+            // A rack file tells of a failure to save it when it is closed.
+            return Ok(nix::unistd::close(sink)?);
+        }
+        is_at_start = lines.ends_with(b"\n");
+        if !source.buffer().contains(&b'\n') {
+            sink.write_all(&std::mem::take(&mut lines))?;
+        }
+    }
+}
+
+/// Whether the name differs from task to task, or from node to node.
+fn is_for_each(pattern: &Path) -> bool {
+    let letter =
+        |part: &str| part.trim_start_matches(|it: char| it.is_ascii_digit()).starts_with(['t', 'n', 'N']);
+    pattern.to_string_lossy().replace("%%", "").split('%').skip(1).any(letter)
+}
+
+/// Always in append mode, since a node's tasks, or the two streams, may have one file.
+fn create(path: &Path, keeps_contents: bool) -> Result<File> {
+    let file = File::options().create(true).append(true).open(path);
+    let file = file.with_context(|| format!("cannot create the output file {}", path.display()))?;
+    if !keeps_contents && file.metadata()?.is_file() {
+        file.set_len(0)?;
+    }
+    Ok(file)
+}
+
+fn open(path: &Path) -> Result<File> {
+    File::open(path).with_context(|| format!("cannot open the input file {}", path.display()))
+}

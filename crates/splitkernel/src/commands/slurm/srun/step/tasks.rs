@@ -1,0 +1,153 @@
+//! The processes that one `srun` starts and waits for.
+
+use std::io;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{ExitCode, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sk_compute::FileNaming;
+use sk_protocol::job::Program;
+use sk_sys::launch::send_signal;
+use tokio::process::{ChildStdin, Command};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::streams::{Streams, copy_lines};
+use crate::job::signals::Signals;
+use crate::output;
+
+/// How long to wait for output once the tasks have ended. A daemon of theirs may hold their pipes for ever.
+const LAST_OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Children {
+    streams: Streams,
+    signals: Signals,
+    /// Each child leads a process group.
+    groups: Groups,
+    inputs: Vec<ChildStdin>,
+    ends: JoinSet<End>,
+    copies: JoinSet<io::Result<()>>,
+}
+
+struct End {
+    pid: i32,
+    /// `None` for a child job.
+    rank: Option<u32>,
+    status: io::Result<ExitStatus>,
+}
+
+/// Killed when dropped, so that a step which fails to start leaves nothing behind.
+#[derive(Default)]
+struct Groups(Vec<i32>);
+
+impl Groups {
+    fn signal(&self, signal: i32) {
+        self.0.iter().for_each(|group| _ = send_signal(-group, signal));
+    }
+}
+
+impl Drop for Groups {
+    fn drop(&mut self) {
+        self.signal(libc::SIGKILL);
+    }
+}
+
+impl Children {
+    pub fn new(streams: Streams, ignored_signals: u64) -> io::Result<Self> {
+        let (groups, inputs, ends, copies) = Default::default();
+        Ok(Self { streams, signals: Signals::catch(ignored_signals)?, groups, inputs, ends, copies })
+    }
+
+    pub fn start_task(&mut self, program: &Program, naming: &FileNaming) -> Result<()> {
+        self.start(program, Some(naming))
+    }
+
+    pub fn start_child_job(&mut self, program: &Program) -> Result<()> {
+        self.start(program, None)
+    }
+
+    fn start(&mut self, program: &Program, task: Option<&FileNaming>) -> Result<()> {
+        let ([output, error], prefix) = (self.streams.outputs_for(task)?, self.streams.prefix_for(task));
+        let mut command = Command::new(&program.arguments[0]);
+        command.args(&program.arguments[1..]).env_clear().envs(program.environment.iter().cloned());
+        command.process_group(0).stdin(self.streams.input_for(task)?);
+        match prefix {
+            Some(_) => command.stdout(Stdio::piped()).stderr(Stdio::piped()),
+            None => command.stdout(output.try_clone()?).stderr(error.try_clone()?),
+        };
+        let mut child =
+            command.spawn().with_context(|| format!("cannot run {}", program.arguments[0].display()))?;
+        if let Some(((prefix, stdout), stderr)) = prefix.zip(child.stdout.take()).zip(child.stderr.take()) {
+            self.copies.spawn(copy_lines(stdout, output, prefix.clone()));
+            self.copies.spawn(copy_lines(stderr, error, prefix));
+        }
+        let (pid, rank) = (child.id().expect("it was not waited for") as i32, task.map(|naming| naming.rank));
+        self.groups.0.push(pid);
+        self.inputs.extend(child.stdin.take());
+        self.ends.spawn(async move { End { pid, rank, status: child.wait().await } });
+        Ok(())
+    }
+
+    /// Passes signals on until all have ended. Gives the highest exit code, with 128 added to a signal's number.
+    pub async fn wait(
+        mut self,
+        limit: Option<Duration>,
+        kill_wait: Duration,
+        ends_on_failure: bool,
+    ) -> ExitCode {
+        tokio::spawn(self.streams.broadcast(self.inputs));
+        let mut next_blow = limit.map(|limit| (Instant::now() + limit, libc::SIGTERM));
+        let (mut highest, mut is_ending) = (0, false);
+        loop {
+            tokio::select! {
+                end = self.ends.join_next() => {
+                    let Some(Ok(end)) = end else { break };
+                    self.groups.0.retain(|&group| group != end.pid);
+                    // As under Slurm, what a task leaves behind ends with it.
+                    drop(Groups(vec![end.pid]));
+                    let code = end.report();
+                    highest = highest.max(code);
+                    let lost_a_node = end.rank.is_none() && end.status.is_ok_and(|status| status.signal().is_some());
+                    if !is_ending && (lost_a_node || (ends_on_failure && code > 0)) {
+                        (is_ending, next_blow) = (true, Some((Instant::now(), libc::SIGTERM)));
+                    }
+                }
+                signal = self.signals.next() => {
+                    self.groups.signal(signal);
+                    self.signals.follow(signal);
+                }
+                Some(signal) = async { sleep_until(next_blow?.0).await; Some(next_blow?.1) } => {
+                    if !std::mem::replace(&mut is_ending, true) {
+                        output::notice("the step reached its time limit");
+                        highest = highest.max(1);
+                    }
+                    self.groups.signal(signal);
+                    next_blow = (signal == libc::SIGTERM).then(|| (Instant::now() + kill_wait, libc::SIGKILL));
+                }
+            }
+        }
+        while let Ok(Some(copied)) = tokio::time::timeout(LAST_OUTPUT_TIMEOUT, self.copies.join_next()).await
+        {
+            if let Ok(Err(error)) = copied
+                && error.kind() != io::ErrorKind::BrokenPipe
+            {
+                output::notice(format_args!("the step's output could not be written: {error}"));
+                highest = highest.max(1);
+            }
+        }
+        highest.into()
+    }
+}
+
+impl End {
+    /// Tells of a task's failure, and gives its code. A child job has told of its own.
+    fn report(&self) -> u8 {
+        let Ok(status) = self.status else { return 1 };
+        if let Some(rank) = self.rank.filter(|_| !status.success() && status.signal() != Some(libc::SIGPIPE))
+        {
+            output::notice(format_args!("task {rank} failed with {status}"));
+        }
+        status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) as u8
+    }
+}

@@ -1,0 +1,83 @@
+//! What a script finds around it: its streams, and the variables that only its submitter can set.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_protocol::job::Program;
+
+use super::paths::{FILES_VARIABLE, Paths};
+use super::{JobOptions, TaskOptions};
+
+const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+/// What a login would have set.
+const LOGIN_VARIABLES: [&str; 4] = ["HOME", "LOGNAME", "SHELL", "USER"];
+
+#[derive(clap::Args)]
+pub struct StreamOptions {
+    /// Write the output to this file [default: for sbatch slurm-%j.out, for submit the log that `logs` prints]
+    #[arg(short, long, value_name = "FILE")]
+    pub output: Option<PathBuf>,
+    /// Write errors to this file [default: with the output]
+    #[arg(short, long, value_name = "FILE")]
+    pub error: Option<PathBuf>,
+    /// Read the input from this file
+    #[arg(short, long, value_name = "FILE")]
+    pub input: Option<PathBuf>,
+    /// Whether to keep what those files hold
+    #[arg(long, value_name = "MODE", value_parser = ["append", "truncate"])]
+    open_mode: Option<String>,
+    /// The variables to pass on: ALL, NONE, or a list such as ALL,A=1 or A=1,B [default: ALL]
+    #[arg(long, value_name = "LIST")]
+    export: Option<String>,
+}
+
+impl StreamOptions {
+    pub fn appends(&self) -> Option<bool> {
+        self.open_mode.as_ref().map(|mode| mode == "append")
+    }
+
+    pub fn export(&self, program: &mut Program) {
+        let Some(list) = &self.export else { return };
+        let items: Vec<_> = list.split(',').collect();
+        if !items.iter().any(|item| item.eq_ignore_ascii_case("ALL")) {
+            program.environment.retain(|(key, _)| {
+                let key = key.to_string_lossy();
+                let is_ours = key.starts_with("SLURM") || key.starts_with("SPLITKERNEL_");
+                is_ours || items.contains(&&*key) || LOGIN_VARIABLES.contains(&&*key)
+            });
+        }
+        for (key, value) in items.iter().filter_map(|item| item.split_once('=')) {
+            program.set_variable(key, Some(value));
+        }
+    }
+}
+
+/// The compute node sets the variables that describe the job itself.
+pub fn describe_submission(
+    program: &mut Program,
+    paths: &Paths,
+    options: &JobOptions,
+    tasks: &TaskOptions,
+    streams: &StreamOptions,
+) {
+    program.environment.retain(|(key, _)| !key.to_string_lossy().starts_with("SLURM_STEP_"));
+    let variables = [
+        ("SLURM_SUBMIT_HOST", Some(rustix::system::uname().nodename().to_string_lossy().into_owned())),
+        ("SLURM_JOB_USER", Some(crate::users::name_of(rustix::process::getuid().as_raw()))),
+        ("SLURM_NTASKS_PER_NODE", tasks.ntasks_per_node.map(|tasks| tasks.to_string())),
+        ("SLURM_MEM_PER_CPU", options.mem_per_cpu.map(|size| (size.0 >> 20).to_string())),
+        ("SLURM_OPEN_MODE", streams.open_mode.as_ref().map(|mode| mode[..1].into())),
+    ];
+    variables.into_iter().for_each(|(key, value)| program.set_variable(key, value));
+    program.set_variable("SLURM_SUBMIT_DIR", Some(paths.here()));
+    program.set_variable(FILES_VARIABLE, paths.files.clone());
+    program.files_alias = paths.files.clone();
+
+    // So the script's `srun` is ours, also where the image has a real Slurm's.
+    let path = program.variable("PATH").unwrap_or(DEFAULT_PATH.as_ref());
+    let others = std::env::split_paths(path).filter(|folder| folder != Path::new(JOB_COMMANDS_DIR));
+    let path: Option<OsString> =
+        std::env::join_paths([JOB_COMMANDS_DIR.into()].into_iter().chain(others)).ok();
+    program.set_variable("PATH", path);
+}

@@ -1,0 +1,175 @@
+//! The connections to the storage nodes, and what is known of their health.
+
+mod fetch;
+mod leader;
+mod spread;
+mod store;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{NodeId, Role};
+use sk_protocol::storage::{
+    ChunkError, ChunkReply, ChunkRequest, ChunksRpc, Disk, DiskMap, NamesRequest, NamesRpc,
+};
+use sk_transport::{Client, Endpoint, ping};
+
+pub use self::fetch::FetchError;
+use self::leader::Router;
+pub use self::store::StoredChunk;
+
+const PROBE_PERIOD: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A slower answer counts only if the link is not to blame, which would keep us waiting again.
+const PROMPT_ANSWER: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub struct StorageClient(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    endpoint: Endpoint,
+    nodes: RwLock<BTreeMap<Disk, Arc<Node>>>,
+    map: RwLock<Arc<DiskMap>>,
+    pub router: Router,
+    /// How long a read waits for copies that are out of reach.
+    pub grace: Duration,
+    /// Since when every new chunk has met full disks.
+    pub full_since: Mutex<Option<Instant>>,
+}
+
+pub(crate) struct Node {
+    address: String,
+    pub names: Client<NamesRpc>,
+    chunks: Client<ChunksRpc>,
+    health: Mutex<Health>,
+    /// Copies still on their way to this node, though their writers have moved on.
+    pub straggling_bytes: AtomicUsize,
+}
+
+/// A node that failed or kept us waiting is asked last, until it answers a probe.
+#[derive(Clone, Copy)]
+enum Health {
+    Well,
+    Shunned { probe_at: Instant },
+}
+
+impl Node {
+    pub fn shun(&self) {
+        let mut health = self.health.lock();
+        if matches!(*health, Health::Well) {
+            *health = Health::Shunned { probe_at: Instant::now() };
+        }
+    }
+
+    /// Probes go out only while somebody asks, so an idle client sends none.
+    fn is_shunned(self: Arc<Self>) -> bool {
+        let mut health = self.health.lock();
+        let Health::Shunned { probe_at } = &mut *health else { return false };
+        if Instant::now() >= *probe_at {
+            *probe_at = Instant::now() + PROBE_PERIOD;
+            let node = self.clone();
+            tokio::spawn(async move {
+                let asked = Instant::now();
+                if let Ok(Ok(_)) = node.chunks.call(ChunkRequest::Probe, PROBE_TIMEOUT).await
+                    && (asked.elapsed() < PROMPT_ANSWER || ping(&node.address).await)
+                {
+                    *node.health.lock() = Health::Well;
+                }
+            });
+        }
+        true
+    }
+}
+
+impl StorageClient {
+    /// Connects to nothing until it is used.
+    pub fn new(endpoint: Endpoint, config: &RackConfig) -> Self {
+        let first = config.nodes_of(Role::Storage).next().map_or(0, |(name, _)| name.index);
+        let client = Self(Arc::new(Shared {
+            endpoint,
+            nodes: RwLock::default(),
+            map: RwLock::default(),
+            router: Router::new(Disk(first)),
+            full_since: Mutex::default(),
+            grace: Duration::from_secs(config.grace_seconds),
+        }));
+        for (name, node) in config.nodes_of(Role::Storage) {
+            client.learn_address(Disk(name.index), &node.address);
+        }
+        client
+    }
+
+    /// Returns once this incarnation can commit nothing, and its locks and scratch folders are gone.
+    pub async fn fence(&self, node: NodeId) {
+        self.ask(NamesRequest::Fence(node)).await.expect("a fence is never refused to a manager");
+    }
+
+    pub fn map(&self) -> Arc<DiskMap> {
+        self.0.map.read().clone()
+    }
+
+    pub fn learn_map(&self, map: DiskMap) {
+        if map.version <= self.0.map.read().version {
+            return;
+        }
+        for (&disk, info) in &map.disks {
+            self.learn_address(disk, &info.address);
+        }
+        let mut known = self.0.map.write();
+        if map.version > known.version {
+            *known = Arc::new(map);
+        }
+    }
+
+    pub fn learn_address(&self, disk: Disk, address: &str) {
+        if self.node(disk).is_some_and(|node| node.address == address) {
+            return;
+        }
+        let node = Node {
+            address: address.into(),
+            names: self.0.endpoint.client(disk.name(), address),
+            chunks: self.0.endpoint.client(disk.name(), address),
+            health: Mutex::new(Health::Well),
+            straggling_bytes: AtomicUsize::default(),
+        };
+        self.0.nodes.write().insert(disk, Arc::new(node));
+    }
+
+    pub fn address(&self, disk: Disk) -> Option<String> {
+        self.node(disk).map(|node| node.address.clone())
+    }
+
+    /// Asks one node, once. A node that does not answer counts as not ready.
+    pub async fn ask_disk(
+        &self,
+        disk: Disk,
+        request: ChunkRequest,
+        timeout: Duration,
+    ) -> Result<ChunkReply, ChunkError> {
+        let node = self.node(disk).ok_or(ChunkError::NotReady)?;
+        let answer = node.chunks.call(request, timeout).await.unwrap_or_else(|error| {
+            tracing::debug!(node = ?disk, %error, "a storage node did not answer");
+            Err(ChunkError::NotReady)
+        });
+        if matches!(answer, Err(ChunkError::NotReady | ChunkError::DiskFailed)) {
+            node.shun();
+        }
+        answer
+    }
+
+    pub(crate) fn node(&self, disk: Disk) -> Option<Arc<Node>> {
+        self.0.nodes.read().get(&disk).cloned()
+    }
+
+    pub(crate) fn disks(&self) -> Vec<Disk> {
+        self.0.nodes.read().keys().copied().collect()
+    }
+
+    pub(crate) fn is_shunned(&self, disk: Disk) -> bool {
+        self.node(disk).is_none_or(|node| node.is_shunned())
+    }
+}

@@ -1,0 +1,143 @@
+//! Makes a writer's new chunk durable, whichever nodes are slow, full or gone.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sk_protocol::storage::{
+    Blocks, ChunkError, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Disk, FileError, NamesReply,
+    NamesRequest, NewChunk,
+};
+
+use super::StorageClient;
+use super::spread::{Copies, HEDGE_AFTER};
+use crate::ledger::Uncommitted;
+
+/// From this size on, sending three copies costs the writer's CPU more than the extra hop costs in time.
+const RELAYED_BYTES_MIN: usize = 256 << 10;
+const RETRY_AFTER: Duration = Duration::from_millis(40);
+/// Deleted files give their space back within this time, so a full rack is not believed sooner.
+const RECLAIMING_TAKES: Duration = Duration::from_secs(4);
+
+/// A chunk that is ready to be committed: it is durable, or it is inline and its commit will make it so. If it is
+/// dropped before, its space is reclaimed.
+pub struct StoredChunk {
+    pub(crate) uncommitted: Uncommitted,
+    copies: Copies,
+    inline: Mutex<Option<Blocks>>,
+}
+
+impl StoredChunk {
+    pub(crate) fn inline(uncommitted: Uncommitted, data: Bytes) -> Self {
+        let copies = Copies::none(uncommitted.id, data.len());
+        Self { inline: Mutex::new(Some(Blocks::seal(uncommitted.id, data))), uncommitted, copies }
+    }
+
+    pub fn id(&self) -> ChunkId {
+        self.copies.chunk
+    }
+
+    /// It can be read before it is committed.
+    pub fn location(&self) -> ChunkLocation {
+        let holders = self.copies.receipts().iter().map(|receipt| receipt.disk).collect();
+        ChunkLocation { id: self.id(), length: self.copies.length, holders }
+    }
+
+    pub(crate) fn describe(&self) -> NewChunk {
+        NewChunk { inline: self.inline.lock().clone(), ..self.copies.describe() }
+    }
+}
+
+impl StorageClient {
+    pub(crate) async fn store(
+        &self,
+        uncommitted: Uncommitted,
+        blocks: Blocks,
+    ) -> Result<StoredChunk, FileError> {
+        let copies = Copies::none(uncommitted.id, blocks.data.len());
+        if blocks.data.len() >= RELAYED_BYTES_MIN {
+            self.relay(&copies, blocks.clone()).await;
+        }
+        self.make_durable(&copies, ChunkRequest::Put { chunk: copies.chunk, blocks }).await?;
+        Ok(StoredChunk { uncommitted, copies, inline: Mutex::default() })
+    }
+
+    /// Gets receipts after a holder has restarted, or an inline chunk was refused. The nodes copy from each other if they must.
+    pub(crate) async fn store_again(&self, chunk: &StoredChunk) -> Result<(), FileError> {
+        let copy = match chunk.inline.lock().take() {
+            Some(blocks) => ChunkRequest::Put { chunk: chunk.id(), blocks },
+            None => ChunkRequest::Copy(vec![chunk.location()]),
+        };
+        chunk.copies.forget();
+        self.make_durable(&chunk.copies, copy).await
+    }
+
+    /// Sends one copy, to a node that passes it on. Whatever that leaves undone, the writer does itself.
+    async fn relay(&self, copies: &Copies, blocks: Blocks) {
+        if let Some(first) = self.map().ranked(copies.chunk).into_iter().find(|&disk| self.keeps_up(disk)) {
+            self.pass_on(first, copies, blocks).await;
+        }
+    }
+
+    async fn pass_on(&self, through: Disk, copies: &Copies, blocks: Blocks) {
+        let request = ChunkRequest::Spread { chunk: copies.chunk, blocks };
+        if let Ok(ChunkReply::Spread(receipts)) = self.ask_disk(through, request, HEDGE_AFTER).await {
+            receipts.into_iter().for_each(|receipt| copies.add(receipt));
+        }
+    }
+
+    async fn make_durable(&self, copies: &Copies, request: ChunkRequest) -> Result<(), FileError> {
+        let ChunkRequest::Put { blocks, .. } = &request else {
+            return self.keep_offering(copies, &request).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = self.keep_offering(copies, &request) => outcome,
+            () = self.go_round(copies, blocks) => Ok(()),
+        }
+    }
+
+    /// A writer that is cut from all nodes but one has that pass the chunk on. Returns once it is durable.
+    async fn go_round(&self, copies: &Copies, blocks: &Blocks) {
+        loop {
+            tokio::time::sleep(HEDGE_AFTER).await;
+            let Some(holder) = copies.receipts().first().map(|receipt| receipt.disk) else { continue };
+            self.pass_on(holder, copies, blocks.clone()).await;
+            if copies.count() >= self.map().durable_copies() {
+                return;
+            }
+        }
+    }
+
+    async fn keep_offering(&self, copies: &Copies, request: &ChunkRequest) -> Result<(), FileError> {
+        loop {
+            let disks = self.map().disks.len();
+            let refusals = self.offer(copies, request, None).await;
+            if copies.count() >= self.map().durable_copies() {
+                self.expect_room();
+                return Ok(());
+            }
+            // Nodes that are away may have room, but waiting for them could take for ever.
+            if refusals.contains(&ChunkError::Full)
+                && self.0.full_since.lock().get_or_insert_with(Instant::now).elapsed() > RECLAIMING_TAKES
+            {
+                return Err(FileError::NoSpace);
+            }
+            if disks > 0 && refusals.iter().filter(|&&error| error == ChunkError::Missing).count() == disks {
+                return Err(FileError::Unreadable);
+            }
+            let version = self.map().version;
+            if let NamesReply::Map(map) = self.ask(NamesRequest::Map).await? {
+                self.learn_map(map);
+            }
+            if self.map().version == version {
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    /// The next full disk is waited out again.
+    pub(crate) fn expect_room(&self) {
+        self.0.full_since.lock().take();
+    }
+}

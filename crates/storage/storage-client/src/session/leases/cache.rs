@@ -1,0 +1,308 @@
+//! The inodes that a node has leased, and the answers that they give.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use sk_file_tree::{Body, Directory, File, Inode, Tree};
+use sk_protocol::storage::{
+    Attributes, Change, Changed, ChunkLocation, Contents, FileError, FileKind, FileTime, Grant, InodeId,
+    Layout, LeaseMode, Name, NamesReply, NewInode, Place, Query, Step,
+};
+
+type Result<T> = std::result::Result<T, FileError>;
+
+/// The tree also has a stand-in for every other entry of a directory whose contents are known, of which only the
+/// kind is true.
+#[derive(Default)]
+pub struct Cache {
+    tree: Tree,
+    leases: BTreeMap<InodeId, Lease>,
+    /// One name of each leased inode, by directory. It stays true whatever else happens in that directory.
+    names: BTreeMap<InodeId, BTreeMap<Name, InodeId>>,
+    uses: u64,
+}
+
+struct Lease {
+    mode: LeaseMode,
+    has_contents: bool,
+    place: Option<Place>,
+    chunks: Vec<ChunkLocation>,
+    last_use: u64,
+    /// Its data has been read or written here, or fetched ahead.
+    is_visited: bool,
+}
+
+impl Cache {
+    pub fn mode(&self, id: InodeId) -> Option<LeaseMode> {
+        self.leases.get(&id).map(|lease| lease.mode)
+    }
+
+    pub fn is_delegated(&self, id: InodeId) -> bool {
+        self.leases.get(&id).is_some_and(|lease| lease.mode == LeaseMode::Exclusive && lease.has_contents)
+    }
+
+    pub fn chunk_count(&self, id: InodeId) -> usize {
+        self.leases.get(&id).map_or(0, |lease| lease.chunks.len())
+    }
+
+    /// Stand-ins included.
+    pub fn inode_count(&self) -> usize {
+        self.tree.inodes().len()
+    }
+
+    pub fn attributes(&self, id: InodeId) -> Option<Attributes> {
+        self.leases.get(&id).and(Some(self.tree.inode(id).ok()?.attributes))
+    }
+
+    pub fn is_directory(&self, id: InodeId) -> bool {
+        self.tree.inode(id).is_ok_and(Inode::is_directory)
+    }
+
+    /// Gives `None` if it cannot tell, and `Some(None)` if there is no such name.
+    pub fn find(&self, parent: InodeId, name: &[u8]) -> Option<Option<InodeId>> {
+        match self.leases.get(&parent) {
+            Some(lease) if lease.has_contents => self.tree.find(parent, name).ok(),
+            _ => self.names.get(&parent)?.get(name).map(|&child| Some(child)),
+        }
+    }
+
+    pub fn answer(&mut self, query: &Query) -> Option<Result<NamesReply>> {
+        self.uses += 1;
+        let mut known = self.leases.get_mut(&query.subject());
+        known.iter_mut().for_each(|lease| lease.last_use = self.uses);
+        let has_contents = known.is_some_and(|lease| lease.has_contents);
+        match query {
+            Query::Lookup { parent, name } => match self.find(*parent, name)? {
+                Some(child) => self.answer(&Query::Attributes(child)),
+                None => Some(Err(FileError::NotFound)),
+            },
+            Query::Attributes(id) => self.attributes(*id).map(|found| Ok(NamesReply::Attributes(found))),
+            Query::List { .. } | Query::ReadLink(_) if has_contents => Some(self.tree.query(query)),
+            Query::Layout { inode, .. } if has_contents => Some(self.layout(*inode).map(NamesReply::Layout)),
+            _ => None,
+        }
+    }
+
+    fn layout(&self, id: InodeId) -> Result<Layout> {
+        let inode = self.tree.inode(id)?;
+        Ok(Layout {
+            attributes: inode.attributes,
+            extents: inode.file()?.extents.ending_after(0).collect(),
+            chunks: self.leases[&id].chunks.clone(),
+            complete_until: u64::MAX,
+        })
+    }
+
+    pub fn install(&mut self, Grant { attributes, mode, place, contents }: Grant) {
+        let id = attributes.inode;
+        // We may be ahead of what it says.
+        if self.is_delegated(id) {
+            return;
+        }
+        let lease = self.leases.entry(id).or_insert_with(|| Lease::new(mode, self.uses));
+        lease.mode = mode;
+        match contents {
+            Some(contents) => {
+                lease.has_contents = true;
+                let body = self.unpack(id, contents);
+                self.tree.insert(Inode { attributes, body });
+            }
+            None if lease.has_contents => {}
+            None => self.tree.insert(Inode { attributes, ..stand_in(id, attributes.kind) }),
+        }
+        if place.is_some() {
+            self.set_place(id, place);
+        }
+    }
+
+    fn unpack(&mut self, id: InodeId, contents: Contents) -> Body {
+        match contents {
+            Contents::File { extents, chunks } => {
+                self.leases.entry(id).and_modify(|lease| lease.chunks = chunks);
+                let mut file = File::default();
+                extents.into_iter().for_each(|extent| drop(file.extents.overlay(extent)));
+                Body::File(file)
+            }
+            Contents::Directory { parent, entries } => {
+                for &(_, child, kind) in &entries {
+                    if self.tree.inode(child).is_err() {
+                        self.tree.insert(stand_in(child, kind));
+                    }
+                }
+                let entries = entries.into_iter().map(|(name, child, _)| (name, child)).collect();
+                Body::Directory(Directory { parent, entries })
+            }
+            Contents::Symlink(target) => Body::Symlink(target),
+            Contents::Special => Body::Special,
+        }
+    }
+
+    /// All that it touches must be delegated. Also gives the inode that it leaves without a name, if any.
+    pub fn apply(&mut self, step: &Step) -> Result<(Changed, Option<InodeId>)> {
+        let touched = step.change.touched(|parent, name| self.find(parent, name).flatten());
+        let orphans = self.tree.orphans_ever();
+        let id = self.tree.change_with_contents(step.change.clone(), step.number, step.at)?;
+        let changed = self.tree.changed(self.tree.inode(id)?.attributes, step.change.directory());
+        self.uses += 1;
+        for inode in touched {
+            self.leases.entry(inode).and_modify(|lease| lease.last_use = self.uses);
+        }
+        match &step.change {
+            Change::Create { parent, name, .. } => {
+                let lease = Lease::new(LeaseMode::Exclusive, self.uses);
+                self.leases.insert(id, Lease { has_contents: true, is_visited: true, ..lease });
+                self.follow_name(*parent, name);
+            }
+            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name } => {
+                self.follow_name(*parent, name)
+            }
+            Change::Rename { parent, name, new_parent, new_name, .. } => {
+                self.follow_name(*parent, name);
+                self.follow_name(*new_parent, new_name);
+            }
+            Change::Commit(commit) => {
+                let chunks = &mut self.leases.get_mut(&id).expect("it is delegated").chunks;
+                for new in &commit.chunks {
+                    chunks.push(ChunkLocation { id: new.id, length: new.length, holders: Vec::new() });
+                }
+                chunks.sort_by_key(|chunk| chunk.id);
+            }
+            _ => {}
+        }
+        let orphan = self.tree.orphan(orphans);
+        if let Some(kept) = orphan.and_then(|orphan| self.tree.inode(orphan).ok()).cloned() {
+            // Whether it lives on is for the names group to decide.
+            self.tree.remove_orphan(orphans);
+            self.tree.insert(kept);
+        }
+        Ok((changed, orphan))
+    }
+
+    /// After a change to this name of a delegated directory.
+    fn follow_name(&mut self, parent: InodeId, name: &Name) {
+        if let Some(&before) = self.names.get(&parent).and_then(|names| names.get(name)) {
+            self.set_place(before, None);
+        }
+        if let Ok(Some(child)) = self.tree.find(parent, name) {
+            self.set_place(child, Some((parent, name.clone())));
+        }
+    }
+
+    fn set_place(&mut self, id: InodeId, place: Option<Place>) {
+        let Some(lease) = self.leases.get_mut(&id).filter(|lease| lease.place != place) else { return };
+        if let Some((parent, name)) = std::mem::replace(&mut lease.place, place.clone())
+            && let Some(names) = self.names.get_mut(&parent)
+        {
+            names.remove(&name);
+            if names.is_empty() {
+                self.names.remove(&parent);
+            }
+        }
+        if let Some((parent, name)) = place {
+            self.names.entry(parent).or_default().insert(name, id);
+        }
+    }
+
+    /// Leaves a stand-in, until the next sweep.
+    pub fn remove(&mut self, id: InodeId) {
+        self.set_place(id, None);
+        if let Some(attributes) = self.attributes(id) {
+            self.leases.remove(&id);
+            self.tree.insert(stand_in(id, attributes.kind));
+        }
+    }
+
+    /// Drops the stand-ins that no directory needs.
+    pub fn sweep(&mut self) {
+        let directories = self.leases.keys().filter_map(|&id| self.tree.inode(id).ok()?.directory().ok());
+        let named: BTreeSet<_> =
+            directories.flat_map(|directory| directory.entries.values().copied()).collect();
+        let all = self.tree.inodes().map(|inode| inode.attributes.inode);
+        let unused: Vec<_> = all.filter(|id| !named.contains(id) && !self.leases.contains_key(id)).collect();
+        unused.into_iter().for_each(|id| self.tree.remove(id));
+    }
+
+    pub fn exclusive(&self) -> Vec<InodeId> {
+        self.leases
+            .iter()
+            .filter(|(_, lease)| lease.mode == LeaseMode::Exclusive)
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    pub fn downgrade(&mut self, id: InodeId) {
+        self.leases.entry(id).and_modify(|lease| lease.mode = LeaseMode::Shared);
+    }
+
+    /// Counts uses. It orders [`Cache::by_last_use`].
+    pub fn uses(&self) -> u64 {
+        self.uses
+    }
+
+    pub fn by_last_use(&self) -> Vec<(u64, InodeId)> {
+        let mut all: Vec<_> = self.leases.iter().map(|(id, lease)| (lease.last_use, *id)).collect();
+        all.sort_unstable();
+        all
+    }
+
+    /// The leased files in this directory, or beside this file.
+    pub fn files_near(&self, id: InodeId) -> Vec<InodeId> {
+        let directory = self.parent(id).filter(|_| !self.is_directory(id)).unwrap_or(id);
+        let children = self.names.get(&directory).into_iter().flat_map(BTreeMap::values);
+        children.copied().filter(|&child| !self.is_directory(child)).collect()
+    }
+
+    pub fn parent(&self, id: InodeId) -> Option<InodeId> {
+        Some(self.leases.get(&id)?.place.as_ref()?.0)
+    }
+
+    /// The leased inodes that are known to lie below this directory.
+    pub fn descendants(&self, directory: InodeId) -> Vec<InodeId> {
+        let children = |id| self.names.get(&id).into_iter().flat_map(BTreeMap::values).copied();
+        let (mut found, mut next): (Vec<_>, _) = (children(directory).collect(), 0);
+        while let Some(&id) = found.get(next) {
+            found.extend(children(id));
+            next += 1;
+        }
+        found
+    }
+
+    /// Notes that a file is being read. If one of the `window` before or after it has been too, gives the chunks
+    /// of the others that are in one piece of at most `bytes_max`, and were not given before.
+    pub fn next_to_read(&mut self, id: InodeId, window: usize, bytes_max: u32) -> Vec<ChunkLocation> {
+        let Some(lease) = self.leases.get_mut(&id) else { return Vec::new() };
+        let was_foreseen = std::mem::replace(&mut lease.is_visited, true);
+        let Some((parent, name)) = lease.place.clone() else { return Vec::new() };
+        let names = &self.names[&parent];
+        let later = names.range::<Name, _>((Bound::Excluded(&name), Bound::Unbounded)).take(window);
+        let earlier = names.range::<Name, _>(..&name).rev().take(window);
+        let is_visited = |(_, other): (_, &InodeId)| self.leases[other].is_visited;
+        let is_a_series = earlier.clone().chain(later.clone()).any(is_visited);
+        // Half a window at a time, so that the requests share their wake-ups.
+        if !is_a_series || (was_foreseen && later.clone().take(window / 2).all(is_visited)) {
+            return Vec::new();
+        }
+        let mut chunks = Vec::new();
+        // An interpreter reads a package's modules in no order.
+        for (_, other) in later.chain(earlier) {
+            let lease = self.leases.get_mut(other).expect("only leased inodes have names here");
+            if !std::mem::replace(&mut lease.is_visited, true)
+                && let [chunk] = &lease.chunks[..]
+                && chunk.length <= bytes_max
+            {
+                chunks.push(chunk.clone());
+            }
+        }
+        chunks
+    }
+}
+
+impl Lease {
+    fn new(mode: LeaseMode, last_use: u64) -> Self {
+        Self { mode, has_contents: false, place: None, chunks: Vec::new(), last_use, is_visited: false }
+    }
+}
+
+fn stand_in(id: InodeId, kind: FileKind) -> Inode {
+    Inode::new(id, InodeId::ROOT, NewInode::new(kind, 0, 0, 0), FileTime::default())
+}

@@ -1,0 +1,326 @@
+//! A node's side of the lease protocol, with no clock, socket or thread.
+//!
+//! A lease is *released* when the node stops using it, and *given back* by a later update: once whatever else
+//! relied on it is [`Holder::unused`], and the steps taken under it go in the same update or an earlier one. A
+//! delegation that is still used by then becomes a shared lease meanwhile, so that only changes wait for its users.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use sk_protocol::storage::{
+    Attributes, Change, Changed, ChunkId, FileError, Grants, InodeId, LeaseMode, LeaseUpdate, NamesReply,
+    Query, Step, Want,
+};
+
+use super::cache::Cache;
+use super::journal::{Journal, STEPS_PER_UPDATE_MAX};
+
+/// Each may bring thousands of inodes.
+const WANTS_PER_UPDATE_MAX: usize = 4;
+/// A file that is written in more pieces goes back to the names group, which can tidy it.
+const CHUNKS_PER_FILE_MAX: usize = 64;
+
+type Result<T> = std::result::Result<T, FileError>;
+
+/// Call [`Holder::next_update`], send it, and call [`Holder::finish_update`] before asking for the next.
+/// Its answers count only while the session's term lasts.
+#[derive(Default)]
+pub struct Holder {
+    pub(super) cache: Cache,
+    journal: Journal,
+    released: BTreeMap<InodeId, Released>,
+    newly_released: Vec<InodeId>,
+    wants: VecDeque<Want>,
+    wants_served: u64,
+    /// The position up to which somebody waits for the journal.
+    awaited: u64,
+    outdated: Vec<Attributes>,
+    should_downgrade: bool,
+    has_room: bool,
+}
+
+struct Released {
+    /// The journal's end at the time, if it was a delegation.
+    after: u64,
+    is_unused: bool,
+    /// The names group may have it down as a delegation, and refuse questions about it.
+    blocks_queries: bool,
+    /// A delegated inode's last attributes, until it is downgraded.
+    shown: Option<Attributes>,
+}
+
+/// Where the answer to a query comes from.
+pub enum Route {
+    Local(Result<NamesReply>),
+    /// The names group will be right about this inode once it no longer [blocks queries](Holder::blocks_queries).
+    AfterReturnOf(InodeId),
+    /// From the names group, to this query instead if there is one. If that finds its inode gone, start again.
+    Remote(Option<Query>),
+}
+
+pub enum Attempt {
+    Made(Result<Changed>),
+    /// These would have to be delegated.
+    Lacks(Vec<InodeId>),
+    /// Only the names group can make this change.
+    Remote,
+}
+
+/// Steps that programs saw succeed will never be saved.
+pub struct Loss {
+    pub error: FileError,
+    /// What this node has shown of these may never have been true.
+    pub inodes: Vec<InodeId>,
+}
+
+impl Holder {
+    pub fn route(&mut self, query: &Query) -> Route {
+        if let Some(answer) = self.cache.answer(query) {
+            return Route::Local(answer);
+        }
+        let instead = match query {
+            Query::Lookup { parent, name } => self.cache.find(*parent, name).flatten().map(Query::Attributes),
+            _ => None,
+        };
+        let subject = instead.as_ref().unwrap_or(query).subject();
+        match self.released.get(&subject) {
+            Some(released) if released.shown.is_some() => {
+                self.awaited = self.awaited.max(released.after);
+                Route::AfterReturnOf(subject)
+            }
+            _ => Route::Remote(instead),
+        }
+    }
+
+    pub fn attempt(&mut self, step: Step) -> Attempt {
+        if !self.can_delegate(&step.change) {
+            return Attempt::Remote;
+        }
+        let mut lacking = self.touched_by(&step.change);
+        lacking.retain(|&inode| !self.cache.is_delegated(inode));
+        if !lacking.is_empty() {
+            return Attempt::Lacks(lacking);
+        }
+        if !self.has_room {
+            return Attempt::Remote;
+        }
+        Attempt::Made(self.cache.apply(&step).map(|(changed, orphan)| {
+            self.journal.push(step);
+            orphan.into_iter().for_each(|orphan| self.release(orphan));
+            changed
+        }))
+    }
+
+    fn can_delegate(&self, change: &Change) -> bool {
+        let is_directory = |parent, name| {
+            self.cache.find(parent, name).flatten().is_some_and(|id| self.cache.is_directory(id))
+        };
+        match change {
+            // Whether that makes a loop depends on all the ancestors.
+            Change::Rename { parent, name, new_parent, new_name, .. } if parent != new_parent => {
+                !is_directory(*parent, name) && !is_directory(*new_parent, new_name)
+            }
+            Change::Commit(commit) if self.cache.chunk_count(commit.inode) >= CHUNKS_PER_FILE_MAX => false,
+            _ => change.can_be_delegated(),
+        }
+    }
+
+    pub fn touched_by(&self, change: &Change) -> Vec<InodeId> {
+        change.touched(|parent, name| self.cache.find(parent, name).flatten())
+    }
+
+    /// Gives the ticket for [`Holder::has_served`].
+    pub fn want(&mut self, want: Want) -> u64 {
+        self.wants.push_back(want);
+        self.wants_served + self.wants.len() as u64
+    }
+
+    pub fn has_served(&self, ticket: u64) -> bool {
+        self.wants_served >= ticket
+    }
+
+    /// Has the steps so far sent without delay, and gives the position for [`Holder::has_settled`].
+    pub fn hurry(&mut self) -> u64 {
+        self.awaited = self.journal.end();
+        self.awaited
+    }
+
+    pub fn has_settled(&self, position: u64) -> bool {
+        self.journal.settled() >= position
+    }
+
+    pub fn unsaved_bytes(&self) -> usize {
+        self.journal.bytes()
+    }
+
+    pub fn steps_ever(&self) -> u64 {
+        self.journal.end()
+    }
+
+    pub fn note_stored(&mut self, chunk: ChunkId, outcome: Result<()>) {
+        self.journal.note_stored(chunk, outcome);
+    }
+
+    /// Whether the names group has this node down as a holder, as far as we know.
+    pub fn is_ours(&self, inode: InodeId) -> bool {
+        self.cache.mode(inode).is_some() || self.is_returning(inode)
+    }
+
+    pub fn is_returning(&self, inode: InodeId) -> bool {
+        self.released.contains_key(&inode)
+    }
+
+    pub fn blocks_queries(&self, inode: InodeId) -> bool {
+        self.released.get(&inode).is_some_and(|released| released.blocks_queries)
+    }
+
+    /// Also for a lease that we never heard of, or whose grant is on its way.
+    fn release(&mut self, inode: InodeId) {
+        if self.is_returning(inode) {
+            return;
+        }
+        let is_exclusive = self.cache.mode(inode) == Some(LeaseMode::Exclusive);
+        let shown = self.cache.attributes(inode).filter(|_| is_exclusive);
+        let after = if is_exclusive { self.journal.end() } else { 0 };
+        self.released
+            .insert(inode, Released { after, is_unused: false, blocks_queries: is_exclusive, shown });
+        self.newly_released.push(inode);
+        self.cache.remove(inode);
+    }
+
+    /// For a lease that has made the names group refuse a request. Says whether it is this node's.
+    pub fn release_if_ours(&mut self, inode: InodeId) -> bool {
+        let is_ours = self.is_ours(inode);
+        if is_ours {
+            self.release(inode);
+            self.hurry();
+        }
+        is_ours
+    }
+
+    /// The same, for a refused query.
+    pub fn downgrade_if_ours(&mut self, inode: InodeId) -> bool {
+        let is_ours = self.release_if_ours(inode);
+        self.released.entry(inode).and_modify(|released| released.blocks_queries = true);
+        is_ours
+    }
+
+    /// A change at the names group must pass no step, and conflicts with this node's leases as with any. Gives the
+    /// position that must have settled, and the leases that must be back.
+    pub fn clear_way_for(&mut self, change: &Change) -> (u64, Vec<InodeId>) {
+        let mut ours = self.touched_by(change);
+        ours.retain(|&inode| self.release_if_ours(inode));
+        (self.hurry(), ours)
+    }
+
+    /// Whoever wants one file of a directory usually wants the others next. And whoever has just wanted another
+    /// directory goes through a tree, and will want this one's neighbours.
+    pub fn recall(&mut self, inode: InodeId, is_in_a_series: bool) {
+        let top =
+            self.cache.parent(inode).filter(|&parent| parent != InodeId::ROOT && parent != InodeId::FILES);
+        let others = match top.filter(|_| is_in_a_series && self.cache.is_directory(inode)) {
+            Some(top) => [self.cache.descendants(top), vec![top]].concat(),
+            None => self.cache.files_near(inode),
+        };
+        others.into_iter().chain([inode]).for_each(|inode| self.release(inode));
+        self.hurry();
+    }
+
+    pub fn take_released(&mut self) -> Vec<InodeId> {
+        std::mem::take(&mut self.newly_released)
+    }
+
+    /// Nothing on this node relies on this released lease any longer.
+    pub fn unused(&mut self, inode: InodeId) {
+        self.released.entry(inode).and_modify(|released| released.is_unused = true);
+    }
+
+    /// Has all delegations become shared leases, unless more steps are waiting by the next update.
+    pub fn downgrade(&mut self) {
+        self.should_downgrade = true;
+    }
+
+    /// Keeps the cache within `inodes_max`, at the cost of the leases that were used longest ago.
+    pub fn trim(&mut self, inodes_max: usize) {
+        if self.cache.inode_count() <= inodes_max {
+            return;
+        }
+        self.cache.sweep();
+        if self.cache.inode_count() > inodes_max / 4 * 3 {
+            let leases = self.cache.by_last_use();
+            leases[..leases.len().div_ceil(3)].iter().for_each(|&(_, inode)| self.release(inode));
+            self.cache.sweep();
+        }
+    }
+
+    /// Releases the leases that have not been used since an earlier call gave `mark`.
+    pub fn release_idle(&mut self, mark: u64) -> u64 {
+        let idle = self.cache.by_last_use().into_iter().take_while(|&(last_use, _)| last_use < mark);
+        idle.for_each(|(_, inode)| self.release(inode));
+        self.cache.sweep();
+        self.cache.uses() + 1
+    }
+
+    /// Call it between updates. If the oldest step can never be saved, drops it and all after it.
+    pub fn take_loss(&mut self) -> Option<Loss> {
+        self.journal.failure().map(|error| self.lose_steps(error))
+    }
+
+    fn lose_steps(&mut self, error: FileError) -> Loss {
+        self.cache.exclusive().into_iter().for_each(|inode| self.release(inode));
+        self.journal.drop_all();
+        self.outdated = self.released.values().filter_map(|released| released.shown).collect();
+        Loss { error, inodes: self.outdated.iter().map(|shown| shown.inode).collect() }
+    }
+
+    /// Steps that nobody waits for go only with something else, in a full update, or once they are `overdue`.
+    pub fn next_update(&mut self, overdue: bool) -> Option<LeaseUpdate> {
+        let (settled, ready) = (self.journal.settled(), self.journal.ready().count());
+        let due = (self.released.iter())
+            .filter(|(_, it)| (it.is_unused || it.blocks_queries) && it.after <= settled + ready as u64);
+        let is_awaited = self.awaited > settled;
+        let is_urgent = (ready > 0 && (overdue || ready == STEPS_PER_UPDATE_MAX))
+            || (is_awaited && settled + ready as u64 >= self.awaited)
+            || !self.wants.is_empty()
+            || due.clone().any(|(_, released)| released.after <= settled);
+        let mut downgraded = match std::mem::take(&mut self.should_downgrade) && settled == self.journal.end()
+        {
+            true => self.cache.exclusive(),
+            false => Vec::new(),
+        };
+        if !is_urgent && downgraded.is_empty() {
+            return None;
+        }
+        downgraded.iter().for_each(|&inode| self.cache.downgrade(inode));
+        downgraded.extend(due.clone().filter(|(_, it)| !it.is_unused).map(|(inode, _)| *inode));
+        Some(LeaseUpdate {
+            steps: self.journal.ready().cloned().collect(),
+            outdated: std::mem::take(&mut self.outdated),
+            downgraded,
+            given_back: due.filter(|(_, it)| it.is_unused).map(|(inode, _)| *inode).collect(),
+            wants: self.wants.iter().take(WANTS_PER_UPDATE_MAX).cloned().collect(),
+        })
+    }
+
+    /// After `NotDurable`, store the chunks again and repeat the update instead.
+    pub fn finish_update(&mut self, update: &LeaseUpdate, outcome: Result<Grants>) -> Option<Loss> {
+        let Grants { grants, has_room } = match outcome {
+            Ok(grants) => grants,
+            Err(error) => return Some(self.lose_steps(error)),
+        };
+        self.has_room = has_room;
+        self.journal.note_saved(update.steps.len());
+        update.given_back.iter().for_each(|inode| _ = self.released.remove(inode));
+        for &inode in &update.downgraded {
+            self.released.entry(inode).and_modify(|it| (it.blocks_queries, it.shown) = (false, None));
+        }
+        self.wants.drain(..update.wants.len());
+        self.wants_served += update.wants.len() as u64;
+        for grant in grants {
+            match self.released.get_mut(&grant.attributes.inode) {
+                Some(released) => released.blocks_queries |= grant.mode == LeaseMode::Exclusive,
+                None => self.cache.install(grant),
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,315 @@
+//! Answers and changes that need no other node, because this one has leased the inodes.
+//!
+//! [`Holder`] has the rules. This file puts it in the way of a session's calls, and `tasks` sends what it has to say.
+
+mod cache;
+mod demand;
+mod holder;
+mod journal;
+mod tasks;
+mod term;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use sk_protocol::storage::{
+    Attributes, Change, Changed, ChunkId, ChunkLocation, Commit, CommitMode, Extent, FileError, InodeId,
+    LeaseMode, LeaseScope, NamesReply, NamesRequest, NewChunk, Query, Step, Want,
+};
+use tokio::sync::{Notify, watch};
+
+use self::demand::Demand;
+pub use self::holder::{Attempt, Holder, Loss, Route};
+pub use self::term::Term;
+pub(crate) use self::term::boot_time;
+use crate::ledger::Uncommitted;
+use crate::{Session, StoredChunk};
+
+/// A change may learn that it needs a directory, and only from that, which of its entries.
+const ROUNDS_OF_WANTS_MAX: usize = 2;
+
+type Result<T> = std::result::Result<T, FileError>;
+
+/// The part of a node that has caches of its own on top of the session's leases.
+pub trait LeaseUser: Send + Sync {
+    /// The session no longer answers for this inode, and gives its lease back once the future, if any, is done.
+    fn stop_using(&self, inode: InodeId) -> Option<BoxFuture<'static, ()>>;
+
+    /// Steps taken from `since` on are lost. It is told before anybody who waits for them.
+    fn lose(&self, loss: &Loss, since: Instant);
+}
+
+pub(crate) struct Leases {
+    state: Mutex<State>,
+    user: Box<dyn LeaseUser>,
+    unsaved_bytes_max: usize,
+    /// Wakes the task that sends updates.
+    work: Notify,
+    /// Counts the losses, and changes with every update.
+    progress: watch::Sender<(u64, Option<FileError>)>,
+}
+
+#[derive(Default)]
+struct State {
+    holder: Holder,
+    demand: Demand,
+    /// The data of the journal's commits. It is read from here until they are saved.
+    unsaved_chunks: HashMap<ChunkId, UnsavedChunk>,
+    /// Left to the task that sends updates, since waking a thread for each would cost the writer more than its call.
+    unsent_chunks: Vec<(Uncommitted, Bytes)>,
+    /// No unsaved step is older.
+    unsaved_since: Option<Instant>,
+}
+
+struct UnsavedChunk {
+    data: Bytes,
+    stored: Option<StoredChunk>,
+}
+
+impl Leases {
+    fn attempt(&self, state: &mut State, change: Change, number: Option<InodeId>) -> Attempt {
+        let attempt = state.holder.attempt(Step { change, number, at: SystemTime::now().into() });
+        // From then on the task that sends updates comes back by itself, until every step is saved.
+        if matches!(attempt, Attempt::Made(Ok(_))) && state.unsaved_since.is_none() {
+            state.unsaved_since = Some(Instant::now());
+            self.work.notify_one();
+        }
+        attempt
+    }
+
+    pub fn unsaved_chunk(&self, chunk: ChunkId) -> Option<Bytes> {
+        self.state.lock().unsaved_chunks.get(&chunk).map(|unsaved| unsaved.data.clone())
+    }
+
+    pub fn next_to_read(&self, file: InodeId, window: usize, bytes_max: u32) -> Vec<ChunkLocation> {
+        self.state.lock().holder.cache.next_to_read(file, window, bytes_max)
+    }
+}
+
+impl Session {
+    /// From now on the session takes leases and delegations. Only a compute node's should, since a silent holder
+    /// holds others up until its session ends.
+    pub fn start_leasing(&self, user: Box<dyn LeaseUser>, unsaved_bytes_max: usize) {
+        let leases = Leases {
+            state: Mutex::default(),
+            user,
+            unsaved_bytes_max,
+            work: Notify::new(),
+            progress: watch::Sender::default(),
+        };
+        tasks::spawn(self, self.set_leases(Arc::new(leases)));
+    }
+
+    /// Returns once every change so far is durable. Fails if some were lost while it waited.
+    pub async fn flush(&self) -> Result<()> {
+        let Some(leases) = self.leases() else { return Ok(()) };
+        let (losses, _) = *leases.progress.borrow();
+        let position = leases.state.lock().holder.hurry();
+        self.wait_for(leases, |holder| holder.has_settled(position)).await?;
+        let (count, error) = *leases.progress.borrow();
+        error.filter(|_| count > losses).map_or(Ok(()), Err)
+    }
+
+    /// Lets other nodes read what this one has made without recalling it, unless more changes are under way.
+    pub fn downgrade_delegations(&self) {
+        if let Some(leases) = self.leases() {
+            leases.state.lock().holder.downgrade();
+            leases.work.notify_one();
+        }
+    }
+
+    /// The inode's attributes, if it is leased. They are current if the session [is alive](Session::check_not_fenced).
+    pub fn leased(&self, inode: InodeId) -> Option<Attributes> {
+        self.leases()?.state.lock().holder.cache.attributes(inode)
+    }
+
+    /// The attributes of the inode that has this name, if a lease keeps it there.
+    pub fn leased_name(&self, parent: InodeId, name: &[u8]) -> Option<Attributes> {
+        let cache = &self.leases()?.state.lock().holder.cache;
+        cache.attributes(cache.find(parent, name)??)
+    }
+
+    /// Counts a request that a lease on this file would have saved. It must not be a scratch file.
+    pub fn note_demand(&self, inode: InodeId) {
+        let Some(leases) = self.leases() else { return };
+        let mut state = leases.state.lock();
+        if state.demand.earns(inode, LeaseMode::Shared, false, Instant::now()) {
+            state.holder.want(Want { inode, name: None, mode: LeaseMode::Shared, scope: LeaseScope::Inode });
+            leases.work.notify_one();
+        }
+    }
+
+    /// If the file is delegated and there is room, puts the bytes in it at once, and saves them in their turn.
+    pub fn commit_later(
+        &self,
+        inode: InodeId,
+        mode: CommitMode,
+        data: &[u8],
+        extents: impl FnOnce(ChunkId) -> Vec<Extent>,
+    ) -> Option<Attributes> {
+        let leases = self.leases()?;
+        let mut state = leases.state.lock();
+        let holder = &state.holder;
+        if !holder.cache.is_delegated(inode) || holder.unsaved_bytes() + data.len() > leases.unsaved_bytes_max
+        {
+            return None;
+        }
+        let chunk = self.new_chunk(false);
+        let chunks =
+            vec![NewChunk { id: chunk.id, length: data.len() as u32, receipts: Vec::new(), inline: None }];
+        let commit = Commit { inode, mode, extents: extents(chunk.id), chunks };
+        let Attempt::Made(Ok(changed)) = leases.attempt(&mut state, Change::Commit(commit), None) else {
+            return None;
+        };
+        let data = Bytes::copy_from_slice(data);
+        state.unsaved_chunks.insert(chunk.id, UnsavedChunk { data: data.clone(), stored: None });
+        state.unsent_chunks.push((chunk, data));
+        Some(changed.attributes)
+    }
+
+    pub(crate) async fn query_leased(&self, leases: &Leases, query: Query) -> Result<NamesReply> {
+        let mut may_want = matches!(query, Query::Lookup { .. } | Query::List { .. });
+        loop {
+            let route = leases.state.lock().holder.route(&query);
+            let instead = match route {
+                Route::Local(answer) if self.has_term() => return answer,
+                // What is leased by the time of that answer was true at some moment of this call.
+                Route::Local(_) => {
+                    self.confirm_alive().await?;
+                    match leases.state.lock().holder.route(&query) {
+                        Route::Local(answer) => return answer,
+                        _ => continue,
+                    }
+                }
+                Route::AfterReturnOf(inode) => {
+                    self.wait_for(leases, |holder| !holder.blocks_queries(inode)).await?;
+                    continue;
+                }
+                Route::Remote(instead) => instead,
+            };
+            if std::mem::take(&mut may_want)
+                && let Some(ticket) = want_to_read(leases, &query)
+            {
+                self.wait_for(leases, |holder| holder.has_served(ticket)).await?;
+                continue;
+            }
+            match self.ask_query(instead.clone().unwrap_or_else(|| query.clone())).await {
+                Err(FileError::Leased(inode)) => self.make_way_for_query(&query, inode).await?,
+                Err(FileError::InodeGone) if instead.is_some() => {}
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Makes the change here if it can. Otherwise gives `finish` back, once the names group may be asked.
+    pub(crate) async fn change_leased<T, F: FnOnce(Changed) -> T>(
+        &self,
+        leases: &Leases,
+        change: &Change,
+        finish: F,
+    ) -> Result<std::result::Result<T, F>> {
+        // Its chunks are stored already.
+        let mut rounds = if matches!(change, Change::Commit(_)) { ROUNDS_OF_WANTS_MAX + 1 } else { 0 };
+        let number =
+            if matches!(change, Change::Create { .. }) { Some(self.next_number().await?) } else { None };
+        while rounds <= ROUNDS_OF_WANTS_MAX {
+            self.wait_for(leases, |holder| holder.unsaved_bytes() < leases.unsaved_bytes_max / 4 * 3).await?;
+            if leases.state.lock().holder.cache.is_delegated(change.subject()) {
+                self.check_not_fenced().await?;
+            }
+            let ticket = {
+                let mut state = leases.state.lock();
+                match leases.attempt(&mut state, change.clone(), number) {
+                    Attempt::Made(outcome) => {
+                        if rounds > 0 {
+                            state.demand.forgive(change.subject());
+                        }
+                        return outcome.map(|changed| Ok(finish(changed)));
+                    }
+                    Attempt::Lacks(inodes) if rounds < ROUNDS_OF_WANTS_MAX => {
+                        want_to_change(&mut state, change, inodes, rounds > 0)
+                    }
+                    _ => None,
+                }
+            };
+            let Some(ticket) = ticket else { break };
+            self.wait_for(leases, |holder| holder.has_served(ticket)).await?;
+            rounds += 1;
+        }
+        let (position, ours) = leases.state.lock().holder.clear_way_for(change);
+        let is_clear =
+            |holder: &Holder| holder.has_settled(position) && !ours.iter().any(|&id| holder.is_returning(id));
+        self.wait_for(leases, is_clear).await?;
+        Ok(Err(finish))
+    }
+
+    /// Returns once the lease that refused a request is worth trying against again.
+    pub(crate) async fn make_way(&self, inode: InodeId) -> Result<()> {
+        if let Some(leases) = self.leases()
+            && leases.state.lock().holder.release_if_ours(inode)
+        {
+            return self.wait_for(leases, |holder| !holder.is_returning(inode)).await;
+        }
+        self.ask(NamesRequest::Recall(self.id(), inode)).await.map(drop)
+    }
+
+    async fn make_way_for_query(&self, query: &Query, inode: InodeId) -> Result<()> {
+        // A shared lease hides the locks that were taken under it.
+        if let Some(leases) = self.leases().filter(|_| !matches!(query, Query::TestLock { .. }))
+            && leases.state.lock().holder.downgrade_if_ours(inode)
+        {
+            return self.wait_for(leases, |holder| !holder.blocks_queries(inode)).await;
+        }
+        self.make_way(inode).await
+    }
+
+    async fn wait_for(&self, leases: &Leases, condition: impl Fn(&Holder) -> bool) -> Result<()> {
+        let is_met = || condition(&leases.state.lock().holder);
+        if is_met() {
+            return self.check_alive();
+        }
+        let mut progress = leases.progress.subscribe();
+        leases.work.notify_one();
+        self.unless_ended(async {
+            while !is_met() {
+                _ = progress.changed().await;
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+fn want_to_read(leases: &Leases, query: &Query) -> Option<u64> {
+    let (inode, now) = (query.subject(), Instant::now());
+    let state = &mut *leases.state.lock();
+    let name = if let Query::Lookup { name, .. } = query { Some(name.clone()) } else { None };
+    let scope = if state.demand.is_walking(now) { LeaseScope::Tree } else { LeaseScope::Directory };
+    (inode != InodeId::ROOT && state.demand.earns(inode, LeaseMode::Shared, false, now))
+        .then(|| state.holder.want(Want { inode, name, mode: LeaseMode::Shared, scope }))
+}
+
+/// Gives the ticket of the last want, unless the change is better left to the names group.
+fn want_to_change(state: &mut State, change: &Change, lacking: Vec<InodeId>, is_repeat: bool) -> Option<u64> {
+    let State { holder, demand, .. } = state;
+    let touched = holder.touched_by(change);
+    // Only a lease shows that an inode is no scratch file. A directory's place is checked by the names group.
+    let is_directory =
+        change.directory() == Some(change.subject()) || matches!(change, Change::Rename { .. });
+    if (!is_directory && !holder.is_ours(change.subject()))
+        || (is_repeat && lacking.contains(&change.subject()))
+    {
+        return None;
+    }
+    // Giving back what we have would cost as much as asking for the rest.
+    let is_eager = touched.iter().any(|&inode| holder.cache.mode(inode).is_some());
+    if !is_repeat && !demand.earns(change.subject(), LeaseMode::Exclusive, is_eager, Instant::now()) {
+        return None;
+    }
+    let want = |inode| Want { inode, name: None, mode: LeaseMode::Exclusive, scope: LeaseScope::Directory };
+    lacking.into_iter().map(|inode| holder.want(want(inode))).max()
+}

@@ -1,0 +1,420 @@
+//! One client's operations on files.
+
+mod drafts;
+mod leases;
+mod prefetch;
+mod read;
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sk_protocol::storage::{
+    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, Commit, CommitMode, Extent, FileError,
+    INLINE_BYTES_MAX, InodeId, LEASE_TERM, Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode,
+    Query, SessionHolder, SessionId, Space, Step,
+};
+use tokio::sync::watch;
+
+use self::drafts::Drafts;
+pub use self::leases::{Attempt, Holder, LeaseUser, Loss, Route, Term};
+use self::leases::{Leases, boot_time};
+use self::prefetch::Prefetched;
+use crate::ledger::{Ledger, Uncommitted};
+use crate::{Hold, StorageClient, StoredChunk};
+
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// Deleted files keep their space until we answer the news of them, so answer it early.
+const HEARTBEAT_PERIOD_AFTER_NEWS: Duration = Duration::from_millis(200);
+
+/// Unwraps the one kind of reply that a request can have.
+macro_rules! expect_reply {
+    ($reply:expr, $pattern:pat => $value:expr) => {
+        match $reply {
+            $pattern => Ok($value),
+            other => panic!("the names group gave the wrong kind of reply: {other:?}"),
+        }
+    };
+}
+pub(crate) use expect_reply;
+
+/// Each change is made exactly once, however often the leader changes on the way. Dropping it closes it,
+/// unless it takes leases.
+#[derive(Clone)]
+pub struct Session(Arc<Shared>);
+
+struct Shared {
+    id: SessionId,
+    client: StorageClient,
+    ledger: Ledger,
+    drafts: Drafts,
+    leases: OnceLock<Arc<Leases>>,
+    term: Mutex<Term>,
+    is_renewing: AtomicBool,
+    prefetched: Mutex<Prefetched>,
+    /// Reserved for the inodes that are made here first.
+    numbers: tokio::sync::Mutex<Range<u64>>,
+    ended: watch::Sender<bool>,
+}
+
+impl Session {
+    /// Fails only if the holder is fenced, or is not allowed a session.
+    pub async fn open(client: &StorageClient, holder: SessionHolder) -> Result<Self, FileError> {
+        let reply = client.ask(NamesRequest::OpenSession { holder, token: rand::random() }).await?;
+        let (id, map) = expect_reply!(reply, NamesReply::Session(id, map) => (id, map))?;
+        client.learn_map(map);
+        let shared = Shared {
+            id,
+            client: client.clone(),
+            ledger: Ledger::new(id),
+            drafts: Drafts::default(),
+            leases: OnceLock::new(),
+            term: Mutex::default(),
+            is_renewing: AtomicBool::new(false),
+            prefetched: Mutex::default(),
+            numbers: Default::default(),
+            ended: watch::Sender::new(false),
+        };
+        let session = Self(Arc::new(shared));
+        let (client, shared) = (client.clone(), Arc::downgrade(&session.0));
+        tokio::spawn(async move {
+            if Self::keep_alive(shared).await.is_ok() {
+                _ = client.ask(NamesRequest::CloseSession(id)).await;
+            }
+        });
+        Ok(session)
+    }
+
+    pub fn id(&self) -> SessionId {
+        self.0.id
+    }
+
+    /// Makes every call, present and future, fail with `SessionEnded`. Tells nobody.
+    pub fn abort(&self) {
+        self.0.ended.send_replace(true);
+    }
+
+    pub async fn ended(&self) {
+        _ = self.0.ended.subscribe().wait_for(|&ended| ended).await;
+    }
+
+    /// Gives up all locks, scratch folders and unlinked files at once.
+    pub async fn close(&self) {
+        self.abort();
+        _ = self.0.client.ask(NamesRequest::CloseSession(self.0.id)).await;
+    }
+
+    /// Costs no message. It is certain to work if the inode is then found to have a link, or is held already.
+    pub fn hold(&self, inode: InodeId) -> Hold {
+        self.0.ledger.hold(inode)
+    }
+
+    /// No file that loses its last name from now on is destroyed until this is dropped, or its hold is.
+    pub fn keep_new_orphans(&self) -> impl Sized + Send + '_ {
+        self.0.ledger.begin_change()
+    }
+
+    pub async fn change(&self, change: Change) -> Result<Changed, FileError> {
+        self.change_then(change, |changed| changed).await
+    }
+
+    /// Makes a file and opens it.
+    pub async fn create(
+        &self,
+        parent: InodeId,
+        name: Name,
+        inode: NewInode,
+    ) -> Result<(Changed, Hold), FileError> {
+        if self.drafts().enter(parent).await.is_some() {
+            self.check_not_fenced().await?;
+        }
+        let hold = |changed: Changed| (changed, self.hold(changed.attributes.inode));
+        self.change_then(Change::Create { parent, name, inode }, hold).await
+    }
+
+    /// Calls `finish` while the change still counts as under way.
+    async fn change_then<T>(
+        &self,
+        change: Change,
+        finish: impl FnOnce(Changed) -> T,
+    ) -> Result<T, FileError> {
+        if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
+            self.0.client.expect_room();
+        }
+        if let Some(draft) = self.drafts().enter(change.subject()).await {
+            return self.change_draft(draft, change, finish).await;
+        }
+        let Some(leases) = self.leases() else { return self.change_stored(change, finish).await };
+        match self.change_leased(leases, &change, finish).await? {
+            Ok(outcome) => Ok(outcome),
+            Err(finish) => self.change_stored(change, finish).await,
+        }
+    }
+
+    async fn change_stored<T>(
+        &self,
+        change: Change,
+        finish: impl FnOnce(Changed) -> T,
+    ) -> Result<T, FileError> {
+        loop {
+            let under_way = self.0.ledger.begin_change();
+            match self.ask(NamesRequest::Change(under_way.id, change.clone())).await {
+                Err(FileError::Leased(inode)) => {
+                    drop(under_way);
+                    self.make_way(inode).await?
+                }
+                reply => {
+                    return expect_reply!(reply?, NamesReply::Changed(changed) => finish(changed));
+                }
+            }
+        }
+    }
+
+    async fn replay(&self, steps: Vec<Step>) -> Result<(), FileError> {
+        self.ask_once_only(|id| NamesRequest::Replay(id, steps)).await.map(drop)
+    }
+
+    /// For a request that takes effect once, however often it is delivered.
+    async fn ask_once_only(
+        &self,
+        request: impl FnOnce(ChangeId) -> NamesRequest,
+    ) -> Result<NamesReply, FileError> {
+        let (under_way, sent_at) = (self.0.ledger.begin_change(), boot_time());
+        self.ask(request(under_way.id)).await.inspect(|_| self.0.term.lock().renew(sent_at))
+    }
+
+    async fn next_number(&self) -> Result<InodeId, FileError> {
+        let mut numbers = self.0.numbers.lock().await;
+        loop {
+            if let Some(number) = numbers.next() {
+                return Ok(InodeId(number));
+            }
+            *numbers =
+                expect_reply!(self.ask(NamesRequest::ReserveInodes).await?, NamesReply::Inodes(new) => new)?;
+        }
+    }
+
+    fn leases(&self) -> Option<&Arc<Leases>> {
+        self.0.leases.get()
+    }
+
+    fn set_leases(&self, leases: Arc<Leases>) -> Arc<Leases> {
+        self.0.leases.get_or_init(|| leases).clone()
+    }
+
+    fn prefetched(&self) -> &Mutex<Prefetched> {
+        &self.0.prefetched
+    }
+
+    fn client(&self) -> &StorageClient {
+        &self.0.client
+    }
+
+    fn drafts(&self) -> &Drafts {
+        &self.0.drafts
+    }
+
+    fn check_alive(&self) -> Result<(), FileError> {
+        if *self.0.ended.borrow() { Err(FileError::SessionEnded) } else { Ok(()) }
+    }
+
+    /// For an `open` whose answer we know. It fails on a node that is fenced, at the latest once its term is over.
+    pub async fn check_not_fenced(&self) -> Result<(), FileError> {
+        if self.has_term() { Ok(()) } else { self.confirm_alive().await }
+    }
+
+    /// Succeeds only if the session was alive at some time after the call.
+    pub async fn confirm_alive(&self) -> Result<(), FileError> {
+        self.ask_query(Query::Attributes(InodeId::ROOT)).await.map(drop)
+    }
+
+    /// A term that is in use is renewed before it runs out.
+    fn has_term(&self) -> bool {
+        let left = self.0.term.lock().left(boot_time());
+        if left.is_zero() || self.check_alive().is_err() {
+            return false;
+        }
+        if left < LEASE_TERM / 3 * 2 && !self.0.is_renewing.swap(true, Ordering::Relaxed) {
+            let session = self.clone();
+            tokio::spawn(async move {
+                _ = session.confirm_alive().await;
+                session.0.is_renewing.store(false, Ordering::Relaxed);
+            });
+        }
+        true
+    }
+
+    pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes, FileError> {
+        let reply = self.query(Query::Lookup { parent, name: name.into() }).await?;
+        expect_reply!(reply, NamesReply::Attributes(attributes) => attributes)
+    }
+
+    pub async fn attributes(&self, inode: InodeId) -> Result<Attributes, FileError> {
+        expect_reply!(self.query(Query::Attributes(inode)).await?, NamesReply::Attributes(found) => found)
+    }
+
+    pub async fn layout(&self, inode: InodeId, offset: u64, limit: u32) -> Result<Layout, FileError> {
+        expect_reply!(self.query(Query::Layout { inode, offset, limit }).await?, NamesReply::Layout(found) => found)
+    }
+
+    pub async fn list(&self, directory: InodeId, after: Name, limit: u32) -> Result<Listing, FileError> {
+        let reply = self.query(Query::List { directory, after, limit }).await?;
+        expect_reply!(reply, NamesReply::Listing(listing) => listing)
+    }
+
+    pub async fn read_link(&self, inode: InodeId) -> Result<Vec<u8>, FileError> {
+        expect_reply!(self.query(Query::ReadLink(inode)).await?, NamesReply::Target(target) => target)
+    }
+
+    pub async fn space(&self) -> Result<Space, FileError> {
+        expect_reply!(self.query(Query::Space).await?, NamesReply::Space(space) => space)
+    }
+
+    /// Finds a lock that is in the way of this one.
+    pub async fn test_lock(&self, inode: InodeId, lock: Lock) -> Result<Option<Lock>, FileError> {
+        expect_reply!(self.query(Query::TestLock { inode, lock }).await?, NamesReply::Conflict(found) => found)
+    }
+
+    /// Returns when the lock is worth trying again, or after a second. It never takes the lock.
+    pub async fn await_lock(&self, inode: InodeId, lock: Lock) -> Result<(), FileError> {
+        self.ask(NamesRequest::AwaitLock { session: self.0.id, inode, lock }).await.map(drop)
+    }
+
+    /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
+    pub async fn store(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_as(self.new_chunk(false), data).await
+    }
+
+    /// Like [`Session::store`], but leaves a small chunk to its commit, so that the two cost one sync.
+    pub async fn store_or_inline(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        match data.len() {
+            1..=INLINE_BYTES_MAX => Ok(StoredChunk::inline(self.new_chunk(false), data)),
+            _ => self.store(data).await,
+        }
+    }
+
+    /// Like [`Session::store`], for [a scratch file](sk_protocol::storage::ChunkId::is_scratch).
+    pub async fn store_scratch(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_as(self.new_chunk(true), data).await
+    }
+
+    fn new_chunk(&self, is_scratch: bool) -> Uncommitted {
+        self.0.ledger.new_chunk(is_scratch)
+    }
+
+    async fn store_as(&self, uncommitted: Uncommitted, data: Bytes) -> Result<StoredChunk, FileError> {
+        assert!((1..=CHUNK_BYTES_MAX).contains(&data.len()));
+        let blocks = Blocks::seal(uncommitted.id, data);
+        self.unless_ended(self.0.client.store(uncommitted, blocks)).await
+    }
+
+    /// When this returns, the bytes are in the file for good.
+    pub async fn commit(
+        &self,
+        inode: InodeId,
+        mode: CommitMode,
+        extents: Vec<Extent>,
+        chunks: &[StoredChunk],
+    ) -> Result<Attributes, FileError> {
+        self.change_naming(chunks, || {
+            let chunks = chunks.iter().map(StoredChunk::describe).collect();
+            Change::Commit(Commit { inode, mode, extents: extents.clone(), chunks })
+        })
+        .await
+    }
+
+    /// See [`Change::Rewrite`].
+    pub async fn rewrite(&self, inode: InodeId, old: &[Extent], chunk: StoredChunk) -> Result<(), FileError> {
+        let change = || Change::Rewrite { inode, old: old.into(), chunk: chunk.describe() };
+        self.change_naming(std::slice::from_ref(&chunk), change).await.map(drop)
+    }
+
+    async fn change_naming(
+        &self,
+        chunks: &[StoredChunk],
+        change: impl Fn() -> Change,
+    ) -> Result<Attributes, FileError> {
+        loop {
+            match self.change(change()).await {
+                Err(FileError::NotDurable) => self.store_again(chunks).await?,
+                Err(error) => return Err(error),
+                Ok(changed) => {
+                    chunks.iter().for_each(|chunk| chunk.uncommitted.mark_committed());
+                    return Ok(changed.attributes);
+                }
+            }
+        }
+    }
+
+    /// Renews the receipts that lapsed because a node restarted between `store` and `commit`.
+    async fn store_again(&self, chunks: &[StoredChunk]) -> Result<(), FileError> {
+        for chunk in chunks {
+            self.locate(&chunk.location()).await?;
+            let map = self.0.client.map();
+            if chunk.describe().receipts.iter().filter(|&&receipt| map.honours(receipt)).count()
+                < map.durable_copies()
+            {
+                self.unless_ended(self.0.client.store_again(chunk)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
+        match (self.drafts().enter(query.subject()).await, self.leases()) {
+            (Some(draft), _) => self.query_draft(&draft, query).await,
+            (None, Some(leases)) => self.query_leased(leases, query).await,
+            (None, None) => self.query_stored(query).await,
+        }
+    }
+
+    async fn query_stored(&self, query: Query) -> Result<NamesReply, FileError> {
+        loop {
+            match self.ask_query(query.clone()).await {
+                Err(FileError::Leased(inode)) => self.make_way(inode).await?,
+                reply => return reply,
+            }
+        }
+    }
+
+    async fn ask_query(&self, query: Query) -> Result<NamesReply, FileError> {
+        let sent_at = boot_time();
+        self.ask(NamesRequest::Query(self.0.id, query)).await.inspect(|_| self.0.term.lock().renew(sent_at))
+    }
+
+    async fn ask(&self, request: NamesRequest) -> Result<NamesReply, FileError> {
+        let answer = self.unless_ended(self.0.client.ask(request)).await;
+        if matches!(answer, Err(FileError::SessionEnded)) {
+            self.abort();
+        }
+        answer
+    }
+
+    async fn unless_ended<T>(
+        &self,
+        work: impl Future<Output = Result<T, FileError>>,
+    ) -> Result<T, FileError> {
+        tokio::select! {
+            biased;
+            () = self.ended() => Err(FileError::SessionEnded),
+            outcome = work => outcome,
+        }
+    }
+
+    /// Succeeds when the last clone has been dropped.
+    async fn keep_alive(shared: Weak<Shared>) -> Result<(), FileError> {
+        while let Some(session) = shared.upgrade().map(Self) {
+            let heartbeat = session.0.ledger.heartbeat(session.0.client.map().version);
+            let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
+            let (orphans, map) = expect_reply!(reply, NamesReply::Alive { orphans, map } => (orphans, map))?;
+            map.into_iter().for_each(|map| session.0.client.learn_map(map));
+            let news = session.0.ledger.hear_of_orphans(orphans);
+            drop(session);
+            tokio::time::sleep(if news { HEARTBEAT_PERIOD_AFTER_NEWS } else { HEARTBEAT_PERIOD }).await;
+        }
+        Ok(())
+    }
+}

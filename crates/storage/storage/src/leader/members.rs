@@ -1,0 +1,150 @@
+//! Follows the manager's view: counts out nodes that stay away, and keeps the group at full strength.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use sk_protocol::ids::NodeName;
+use sk_protocol::size::ByteSize;
+use sk_protocol::storage::{COPIES, Disk, DiskState, Standing};
+use sk_protocol::view::{MemberState, RackView};
+
+use super::{Leadership, Replica};
+use crate::names::{Catalog, Command, Names};
+
+const TICK: Duration = Duration::from_millis(250);
+/// Long enough for a restart, which would otherwise have the whole disk copied for nothing.
+const COUNT_OUT_AFTER: Duration = Duration::from_secs(4);
+
+/// What the manager's view makes of a disk.
+pub fn seen_as(view: &RackView, disk: Disk) -> DiskState {
+    match view.members.get(&disk.name()).map(|member| member.state) {
+        Some(MemberState::Up) => DiskState::Up,
+        Some(MemberState::Draining) => DiskState::Draining,
+        _ => DiskState::Down,
+    }
+}
+
+pub async fn run(replica: &Replica) {
+    tokio::join!(follow_view(replica), replace_voters(replica));
+}
+
+async fn follow_view(replica: &Replica) {
+    let mut away_since = BTreeMap::new();
+    loop {
+        let map = replica.group.read_local(|names| names.catalog().map().clone());
+        replica.client.learn_map(map.clone());
+        let view = replica.view.borrow().clone();
+        // A node that was counted out comes back by saying so itself.
+        for (&disk, info) in map.disks.iter().filter(|(_, info)| info.state != DiskState::Down) {
+            let state = view.as_ref().map_or(info.state, |view| seen_as(view, disk));
+            if state != DiskState::Down {
+                away_since.remove(&disk);
+            } else if away_since.entry(disk).or_insert_with(Instant::now).elapsed() < COUNT_OUT_AFTER {
+                continue;
+            }
+            if state != info.state {
+                tracing::info!(node = ?disk, ?state, "a storage node's state changes");
+                away_since.remove(&disk);
+                _ = replica.group.propose(&Command::SetDiskState(disk, state)).await;
+            }
+        }
+        tokio::time::sleep(TICK).await;
+    }
+}
+
+async fn replace_voters(replica: &Replica) {
+    loop {
+        tokio::time::sleep(TICK).await;
+        let voters = replica.group.status().voters;
+        let Some(view) = replica.view.borrow().clone() else { continue };
+        let Some(better) = replica.group.read_local(|names| better_voters(names.catalog(), &view, &voters))
+        else {
+            continue;
+        };
+        tracing::info!(from = ?voters, to = ?better.keys(), "changing the members of the names group");
+        let all_present = |view: &RackView| {
+            better
+                .keys()
+                .all(|name| voters.contains(name) || seen_as(view, Disk(name.index)) == DiskState::Up)
+        };
+        let mut views = replica.view.subscribe();
+        tokio::select! {
+            _ = replica.group.set_voters(better.clone()) => {}
+            _ = views.wait_for(|view| !view.as_deref().is_some_and(all_present)) => {}
+        }
+    }
+}
+
+/// One step towards three members that are up. A member leaves only when another takes its seat.
+fn better_voters(
+    catalog: &Catalog,
+    view: &RackView,
+    voters: &BTreeSet<NodeName>,
+) -> Option<BTreeMap<NodeName, String>> {
+    let disks = &catalog.map().disks;
+    let state = |name: &NodeName| disks.get(&Disk(name.index)).map(|info| info.state);
+    let spare = disks.keys().map(|disk| disk.name()).find(|name| {
+        !voters.contains(name)
+            && state(name) == Some(DiskState::Up)
+            && seen_as(view, Disk(name.index)) == DiskState::Up
+    })?;
+    let mut better = voters.clone();
+    if voters.len() >= COPIES {
+        let is_gone = |name: &&NodeName| {
+            state(name) == Some(DiskState::Down) && seen_as(view, Disk(name.index)) == DiskState::Down
+        };
+        let is_leaving = |name: &&NodeName| state(name) == Some(DiskState::Draining);
+        better.remove(voters.iter().find(is_gone).or(voters.iter().find(is_leaving))?);
+    }
+    better.insert(spare);
+    better.into_iter().map(|name| Some((name, disks.get(&Disk(name.index))?.address.clone()))).collect()
+}
+
+pub fn standing(replica: &Replica, names: &Names, disk: Disk) -> Standing {
+    let view = replica.view.borrow().clone().unwrap_or_default();
+    let map = names.catalog().map();
+    Standing {
+        epoch: view.epoch,
+        shortfall: shortfall(replica, names.catalog(), &view, disk),
+        missed: map.is_down(disk) && seen_as(&view, disk) != DiskState::Down,
+        voter: replica.group.status().voters.contains(&disk.name()),
+        map: map.clone(),
+    }
+}
+
+fn shortfall(replica: &Replica, catalog: &Catalog, view: &RackView, asker: Disk) -> Option<String> {
+    let (map, group) = (catalog.map(), replica.group.status());
+    let mut up = 0;
+    for (&disk, info) in map.disks.iter().filter(|(_, info)| info.state != DiskState::Down) {
+        if seen_as(view, disk) == DiskState::Down {
+            return Some(format!("{disk:?} is away"));
+        }
+        if seen_as(view, disk) != info.state || !catalog.record(disk).is_some_and(|record| record.checked) {
+            return Some(format!("{disk:?} is catching up"));
+        }
+        up += usize::from(info.state == DiskState::Up);
+    }
+    if up < map.copies() {
+        return Some(format!(
+            "files need {} storage nodes, and {up} can take copies; start or add one",
+            map.copies()
+        ));
+    }
+    let is_missing = |name: &&NodeName| group.lagging.contains(name) || map.is_down(Disk(name.index));
+    if let Some(name) = group.voters.iter().find(is_missing) {
+        return Some(format!("{name} lacks the latest names"));
+    }
+    if group.voters.len() != map.copies() {
+        return Some("the members of the names group are changing".into());
+    }
+    let Leadership { repaired_losses, backlog, .. } = &replica.leadership;
+    if *repaired_losses.lock() != Some(catalog.losses()) || backlog.lock().is_overdue {
+        return Some(match catalog.short_count() {
+            0 => "checking that every chunk has its copies".into(),
+            count => format!("{count} chunks are short of copies"),
+        });
+    }
+    let held = catalog.record(asker).map_or(0, |record| record.held_bytes);
+    (seen_as(view, asker) == DiskState::Draining && (held > 0 || group.voters.contains(&asker.name())))
+        .then(|| format!("draining: {} left to move", ByteSize(held)))
+}

@@ -1,0 +1,211 @@
+//! Gives every chunk its copies, and moves copies to the nodes that rank best for them.
+//!
+//! The leader only plans. Each target fetches from the holders itself, so repair runs many to many.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use sk_protocol::storage::{
+    COPIES, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Disk, DiskInfo, DiskMap, DiskState,
+    PAGE_ITEMS_MAX,
+};
+
+use super::Replica;
+use super::members::seen_as;
+use crate::names::{Catalog, Command};
+
+const TICK: Duration = Duration::from_millis(250);
+const PAUSE_AFTER_FAILURE_MAX: Duration = Duration::from_secs(4);
+const PAGE_BYTES_PER_NODE: u64 = 64 << 20;
+const COPY_TIMEOUT: Duration = Duration::from_secs(60);
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node that was full or failed is passed over.
+const AVOID: Duration = Duration::from_secs(2);
+
+struct Repair<'a> {
+    replica: &'a Replica,
+    avoided_until: BTreeMap<Disk, Instant>,
+    /// Committed with two receipts. The third copy is usually on its way, so it gets a tick to arrive.
+    fresh: HashSet<ChunkId>,
+    rebalancing: Rebalancing,
+}
+
+/// One pass over all chunks, which starts again whenever the map changes.
+#[derive(Default)]
+struct Rebalancing {
+    map_version: u64,
+    is_under_way: bool,
+    /// The last chunk that it has looked at.
+    after: Option<ChunkId>,
+}
+
+pub async fn run(replica: &Replica) {
+    let mut repair = Repair {
+        replica,
+        avoided_until: BTreeMap::new(),
+        fresh: HashSet::new(),
+        rebalancing: Rebalancing::default(),
+    };
+    let mut pause = TICK;
+    loop {
+        let losses = repair.catalog(Catalog::losses);
+        let routine = *replica.leadership.repaired_losses.lock() == Some(losses);
+        let whole = repair.replace_missing_copies(routine).await;
+        *replica.leadership.repaired_losses.lock() = whole.then_some(losses);
+        if whole != routine {
+            replica.news.notify_one();
+        }
+        if whole && repair.rebalance_a_page().await {
+            continue;
+        }
+        pause = if whole { TICK } else { (pause * 5 / 4).min(PAUSE_AFTER_FAILURE_MAX) };
+        let until = Instant::now() + pause;
+        while Instant::now() < until && repair.catalog(Catalog::losses) == losses {
+            tokio::time::sleep(TICK).await;
+        }
+    }
+}
+
+impl Repair<'_> {
+    fn catalog<T>(&self, read: impl FnOnce(&Catalog) -> T) -> T {
+        self.replica.group.read_local(|names| read(names.catalog()))
+    }
+
+    /// The chunks with the fewest copies go first. Returns whether all that it took on are whole now.
+    async fn replace_missing_copies(&mut self, routine: bool) -> bool {
+        let waited = std::mem::take(&mut self.fresh);
+        let mut whole = true;
+        for copies in 0..COPIES {
+            let mut after = None;
+            loop {
+                let map = self.catalog(|catalog| catalog.map().clone());
+                let (mut page, more) = self.catalog(|catalog| page_of(catalog.short(copies, after), &map));
+                after = page.last().map(|chunk| chunk.id);
+                if map.disks.values().filter(|info| info.state == DiskState::Up).count() <= copies {
+                    whole &= page.is_empty();
+                    break;
+                }
+                page.retain(|chunk| !routine || waited.contains(&chunk.id) || !self.fresh.insert(chunk.id));
+                let targets = |chunk: &ChunkLocation| {
+                    map.ranked(chunk.id)
+                        .into_iter()
+                        .filter(|disk| !chunk.holders.contains(disk))
+                        .filter(|&disk| self.can_take_copies(disk))
+                        .take(map.copies_of(chunk.id).saturating_sub(copies))
+                        .collect()
+                };
+                let failed = self.copy(&page, targets).await;
+                self.avoid(failed);
+                whole &= self.catalog(|catalog| !page.iter().any(|chunk| catalog.is_short(chunk.id)));
+                if !more {
+                    break;
+                }
+            }
+        }
+        whole
+    }
+
+    /// Lets new nodes take their share, empties draining ones, and drops the extra copies that a node
+    /// brings back. Returns whether there is more to do.
+    async fn rebalance_a_page(&mut self) -> bool {
+        let map = self.catalog(|catalog| catalog.map().clone());
+        // A writer with an older map may commit chunks to a draining node after a pass has gone by.
+        let has_leftovers = |(&disk, info): (&Disk, &DiskInfo)| {
+            info.state == DiskState::Draining
+                && self.catalog(|catalog| catalog.record(disk).is_some_and(|record| record.held_bytes > 0))
+        };
+        if self.rebalancing.map_version != map.version
+            || (!self.rebalancing.is_under_way && map.disks.iter().any(has_leftovers))
+        {
+            self.rebalancing = Rebalancing { map_version: map.version, is_under_way: true, after: None };
+        }
+        let Rebalancing { is_under_way: true, after, .. } = self.rebalancing else { return false };
+        let (page, more) = self.catalog(|catalog| page_of(catalog.chunks_after(after), &map));
+        (self.rebalancing.is_under_way, self.rebalancing.after) = (more, page.last().map(|chunk| chunk.id));
+
+        let best = |chunk: &ChunkLocation| {
+            map.ranked(chunk.id).into_iter().take(map.copies_of(chunk.id)).collect::<Vec<_>>()
+        };
+        let targets = |chunk: &ChunkLocation| {
+            best(chunk)
+                .into_iter()
+                .filter(|&disk| !chunk.holders.contains(&disk) && self.can_take_copies(disk))
+                .collect()
+        };
+        let failed = self.copy(&page, targets).await;
+        self.avoid(failed);
+
+        let mut extra = BTreeMap::<Disk, Vec<ChunkId>>::new();
+        for chunk in &page {
+            let best = best(chunk);
+            for &disk in chunk.holders.iter().filter(|&&disk| !best.contains(&disk) && !map.is_down(disk)) {
+                extra.entry(disk).or_default().push(chunk.id);
+            }
+        }
+        for (disk, chunks) in extra {
+            let trim = Command::TrimCopies(chunks.iter().map(|&chunk| (chunk, disk)).collect());
+            if self.replica.group.propose(&trim).await.is_err() {
+                (self.rebalancing.is_under_way, self.rebalancing.after) = (true, after);
+            }
+            _ = self.replica.client.ask_disk(disk, ChunkRequest::Sweep(chunks), SWEEP_TIMEOUT).await;
+        }
+        tokio::task::yield_now().await;
+        more
+    }
+
+    fn avoid(&mut self, disks: Vec<Disk>) {
+        self.avoided_until.extend(disks.into_iter().map(|disk| (disk, Instant::now() + AVOID)));
+    }
+
+    fn can_take_copies(&self, disk: Disk) -> bool {
+        self.avoided_until.get(&disk).is_none_or(|&until| until <= Instant::now())
+            && self.replica.view.borrow().as_ref().is_none_or(|view| seen_as(view, disk) == DiskState::Up)
+            && self.catalog(|catalog| catalog.record(disk).is_some_and(|record| record.checked))
+    }
+
+    /// Returns the targets that failed.
+    async fn copy(
+        &self,
+        chunks: &[ChunkLocation],
+        targets: impl Fn(&ChunkLocation) -> Vec<Disk>,
+    ) -> Vec<Disk> {
+        let mut plan = BTreeMap::<Disk, Vec<ChunkLocation>>::new();
+        for chunk in chunks {
+            targets(chunk).into_iter().for_each(|disk| plan.entry(disk).or_default().push(chunk.clone()));
+        }
+        let copies = plan.into_iter().map(|(disk, chunks)| async move {
+            let mut views = self.replica.view.subscribe();
+            let gone = views
+                .wait_for(|view| view.as_ref().is_some_and(|view| seen_as(view, disk) == DiskState::Down));
+            tokio::select! {
+                copied = self.copy_to(disk, chunks) => (!copied).then_some(disk),
+                _ = gone => Some(disk),
+            }
+        });
+        join_all(copies).await.into_iter().flatten().collect()
+    }
+
+    async fn copy_to(&self, disk: Disk, chunks: Vec<ChunkLocation>) -> bool {
+        let retractions = self.catalog(|catalog| catalog.record(disk).map_or(0, |record| record.retractions));
+        let answer = self.replica.client.ask_disk(disk, ChunkRequest::Copy(chunks), COPY_TIMEOUT).await;
+        let Ok(ChunkReply::Copied(receipt, chunks)) = answer else { return false };
+        if !chunks.is_empty() {
+            _ = self.replica.group.propose(&Command::AddCopies { receipt, retractions, chunks }).await;
+        }
+        true
+    }
+}
+
+/// Also says whether more follow.
+fn page_of(chunks: impl Iterator<Item = ChunkLocation>, map: &DiskMap) -> (Vec<ChunkLocation>, bool) {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for chunk in chunks {
+        if page.len() == PAGE_ITEMS_MAX as usize || bytes > PAGE_BYTES_PER_NODE * map.disks.len() as u64 {
+            return (page, true);
+        }
+        bytes += u64::from(chunk.length);
+        page.push(chunk);
+    }
+    (page, false)
+}

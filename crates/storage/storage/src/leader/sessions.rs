@@ -1,0 +1,51 @@
+//! Ends silent sessions, and destroys the unlinked files that no session holds.
+
+use std::collections::{HashMap, HashSet};
+use std::time::SystemTime;
+
+use sk_protocol::storage::{InodeId, PAGE_ITEMS_MAX, SessionHeartbeat, SessionId};
+
+use super::{Replica, Silences};
+use crate::names::{Command, Names};
+
+#[derive(Default)]
+pub struct LastHeard {
+    orphans_heard: u64,
+    held: Vec<InodeId>,
+}
+
+impl From<SessionHeartbeat> for LastHeard {
+    fn from(heartbeat: SessionHeartbeat) -> Self {
+        Self { orphans_heard: heartbeat.orphans_heard, held: heartbeat.held }
+    }
+}
+
+pub async fn run(replica: &Replica) {
+    loop {
+        tokio::time::sleep(Silences::TICK).await;
+        let (silent, unheld) = replica.group.read_local(|names| {
+            let mut heard = replica.leadership.heard.lock();
+            heard.retain(|&session, _| names.has_session(session));
+            names.sessions().for_each(|(session, _)| _ = heard.entry(session).or_default());
+            let silent = replica.leadership.silences.lock().tick(names, replica.config.grace_seconds);
+            (silent, unheld_orphans(names, &heard))
+        });
+        for session in silent {
+            tracing::warn!(%session, "ending a silent session");
+            _ = replica.group.propose(&Command::EndSession(session, SystemTime::now().into())).await;
+        }
+        for orphans in unheld.chunks(PAGE_ITEMS_MAX as usize) {
+            _ = replica.group.propose(&Command::DestroyOrphans(orphans.into())).await;
+        }
+    }
+}
+
+fn unheld_orphans(names: &Names, heard: &HashMap<SessionId, LastHeard>) -> Vec<u64> {
+    let heard_by_all = heard.values().map(|last| last.orphans_heard).min().unwrap_or(u64::MAX);
+    let mut known = names.tree().orphans().take_while(|&(number, _)| number < heard_by_all).peekable();
+    if known.peek().is_none() {
+        return Vec::new();
+    }
+    let held: HashSet<_> = heard.values().flat_map(|last| &last.held).collect();
+    known.filter(|(_, inode)| !held.contains(inode)).map(|(number, _)| number).collect()
+}

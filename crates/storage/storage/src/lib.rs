@@ -1,0 +1,25 @@
+//! The storage monitor: it keeps copies of chunks, and may be a member of the group that keeps the names.
+//!
+//! - [`store`] is this node's disk, served by [`service::chunks`] and looked after by [`upkeep`].
+//! - [`names`] is the replicated state, served by [`service::names`] and looked after by [`leader`].
+//!
+//! Files stay readable and writable without the manager, which only says who is away or draining.
+
+mod leader;
+mod names;
+mod service;
+mod start;
+mod status;
+mod store;
+mod upkeep;
+
+pub use leader::Lapses;
+pub use leader::Silences;
+pub use names::{Command, Names};
+pub use start::run;
+
+/// Covers chunk files, packs, and the encoding of the names group's state and commands.
+///
+/// 1: the first. 2: the names group keeps leases. 3: and the era of its sessions.
+/// 4: and delegations, and scratch chunks have two copies. 5: and small chunks that came inside their commits.
+pub const DISK_FORMAT: u32 = 5;

@@ -1,0 +1,318 @@
+//! Which chunks are in use, and which storage nodes hold each.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use sk_protocol::storage::{
+    COPIES, ChunkId, ChunkLocation, Disk, DiskInfo, DiskMap, DiskState, FileError, Life, NewChunk, Receipt,
+};
+
+use super::Outcome;
+use super::inline::InlineChunks;
+
+const TRASH_MAX: usize = 1 << 16;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    map: DiskMap,
+    records: BTreeMap<Disk, DiskRecord>,
+    chunks: OrdMap<ChunkId, Chunk>,
+    /// These have no holders yet, and lack no copies: the names group's own disks have them.
+    inline: InlineChunks,
+    /// The chunks that lack copies, by how many they have on nodes that are up.
+    short: [BTreeSet<ChunkId>; COPIES],
+    /// Counts the events that may have left old chunks short.
+    losses: u64,
+    /// The latest chunks to fall out of use, which the leader has deleted. Sweeps find what it misses.
+    #[serde(skip)]
+    trash: VecDeque<(ChunkId, Vec<Disk>)>,
+    trashed_ever: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DiskRecord {
+    start_token: u64,
+    /// It has compared its disk with this catalog since it last started.
+    pub checked: bool,
+    /// Counts the times it took back its word that it has some chunk.
+    pub retractions: u64,
+    pub held_bytes: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Chunk {
+    length: u32,
+    used_bytes: u64,
+    holders: Vec<Disk>,
+}
+
+impl Chunk {
+    fn location(&self, id: ChunkId) -> ChunkLocation {
+        ChunkLocation { id, length: self.length, holders: self.holders.clone() }
+    }
+}
+
+impl Catalog {
+    pub fn map(&self) -> &DiskMap {
+        &self.map
+    }
+
+    pub fn record(&self, disk: Disk) -> Option<&DiskRecord> {
+        self.records.get(&disk)
+    }
+
+    pub fn inline(&self) -> &InlineChunks {
+        &self.inline
+    }
+
+    pub fn losses(&self) -> u64 {
+        self.losses
+    }
+
+    pub fn locate(&self, id: ChunkId) -> Option<ChunkLocation> {
+        self.chunks.get(&id).map(|chunk| chunk.location(id))
+    }
+
+    /// The share of a chunk that its file still uses.
+    pub fn used_share(&self, id: ChunkId) -> f64 {
+        self.chunks.get(&id).map_or(0.0, |chunk| chunk.used_bytes as f64 / f64::from(chunk.length))
+    }
+
+    /// Those in chunk stores.
+    pub fn chunks_after(&self, after: Option<ChunkId>) -> impl Iterator<Item = ChunkLocation> {
+        self.chunks
+            .range(from(after))
+            .filter(|(id, _)| !self.inline.contains(**id))
+            .map(|(&id, chunk)| chunk.location(id))
+    }
+
+    pub fn held_by(&self, disk: Disk, after: Option<ChunkId>) -> impl Iterator<Item = ChunkId> {
+        self.chunks
+            .range(from(after))
+            .filter(move |(_, chunk)| chunk.holders.contains(&disk))
+            .map(|(&id, _)| id)
+    }
+
+    /// The chunks that lack copies and have this many.
+    pub fn short(&self, copies: usize, after: Option<ChunkId>) -> impl Iterator<Item = ChunkLocation> {
+        self.short[copies].range(from(after)).map(|&id| self.chunks[&id].location(id))
+    }
+
+    pub fn is_short(&self, id: ChunkId) -> bool {
+        self.short.iter().any(|chunks| chunks.contains(&id))
+    }
+
+    pub fn short_count(&self) -> usize {
+        self.short.iter().map(BTreeSet::len).sum()
+    }
+
+    pub fn trashed_ever(&self) -> u64 {
+        self.trashed_ever
+    }
+
+    /// What fell out of use after the first `count`, unless some of that has been forgotten.
+    pub fn trash_since(&self, count: u64) -> Option<Vec<(ChunkId, Vec<Disk>)>> {
+        let first = self.trash.len().checked_sub((self.trashed_ever - count) as usize)?;
+        Some(self.trash.range(first..).cloned().collect())
+    }
+
+    /// Whether the chunk has all its copies without this node's, on disks that are known to be current.
+    pub fn can_spare(&self, id: ChunkId, disk: Disk) -> bool {
+        let counts =
+            |other: &&Disk| **other != disk && is_up(&self.map, **other) && self.records[other].checked;
+        self.chunks
+            .get(&id)
+            .is_some_and(|chunk| chunk.holders.iter().filter(counts).count() >= self.map.copies_of(id))
+    }
+
+    pub(super) fn is_durable(&self, chunk: &NewChunk) -> bool {
+        self.vouching(chunk).len() >= self.map.durable_copies()
+    }
+
+    fn vouching(&self, chunk: &NewChunk) -> BTreeSet<Disk> {
+        chunk
+            .receipts
+            .iter()
+            .filter(|&&receipt| self.map.honours(receipt))
+            .map(|receipt| receipt.disk)
+            .collect()
+    }
+
+    pub(super) fn insert(&mut self, new: &NewChunk, used_bytes: u64) {
+        self.chunks.insert(new.id, Chunk { length: new.length, used_bytes, holders: Vec::new() });
+        match &new.inline {
+            Some(blocks) => self.inline.insert(new.id, blocks.clone()),
+            None => self.count_receipts(new),
+        }
+    }
+
+    /// Does nothing if the chunk has fallen out of use, or its receipts have lapsed.
+    pub(super) fn checkpoint(&mut self, stored: &NewChunk) {
+        if self.inline.contains(stored.id) && self.is_durable(stored) {
+            self.inline.remove(stored.id);
+            self.count_receipts(stored);
+        }
+    }
+
+    fn count_receipts(&mut self, chunk: &NewChunk) {
+        let disks = self.vouching(chunk);
+        self.edit_holders(chunk.id, |holders| *holders = disks.into_iter().collect());
+    }
+
+    /// Returns the chunk's length if those were the last of its bytes in use, and otherwise zero.
+    pub(super) fn stop_using(&mut self, id: ChunkId, bytes: u32) -> u64 {
+        let chunk = self.chunks.get_mut(&id).expect("every extent's chunk is in the catalog");
+        chunk.used_bytes -= u64::from(bytes);
+        if chunk.used_bytes > 0 {
+            return 0;
+        }
+        let (length, holders) = (chunk.length, chunk.holders.clone());
+        self.edit_holders(id, Vec::clear);
+        self.short[0].remove(&id);
+        self.chunks.remove(&id);
+        self.inline.remove(id);
+        if self.trash.len() == TRASH_MAX {
+            self.trash.pop_front();
+        }
+        self.trash.push_back((id, holders));
+        self.trashed_ever += 1;
+        length.into()
+    }
+
+    pub(super) fn add_copies(
+        &mut self,
+        receipt: Receipt,
+        retractions: u64,
+        chunks: &[ChunkId],
+    ) -> Outcome<()> {
+        if !self.map.honours(receipt) || self.records[&receipt.disk].retractions != retractions {
+            return Err(FileError::NotDurable);
+        }
+        for &id in chunks {
+            self.edit_holders(id, |holders| {
+                holders.retain(|&disk| disk != receipt.disk);
+                holders.push(receipt.disk);
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn lose_copies(&mut self, disk: Disk, chunks: &[ChunkId]) {
+        for &id in chunks {
+            let Some(chunk) = self.chunks.get(&id) else { continue };
+            self.losses += u64::from(chunk.holders.contains(&disk));
+            self.edit_holders(id, |holders| holders.retain(|&holder| holder != disk));
+            self.retract(disk);
+        }
+    }
+
+    pub(super) fn trim(&mut self, id: ChunkId, disk: Disk) {
+        if self.can_spare(id, disk) {
+            self.edit_holders(id, |holders| holders.retain(|&holder| holder != disk));
+        }
+    }
+
+    /// Returns those that the node may delete. A repair that is under way cannot count on them any more.
+    pub(super) fn release(&mut self, disk: Disk, mut chunks: Vec<ChunkId>) -> Vec<ChunkId> {
+        chunks.retain(|&id| self.can_spare(id, disk) && !self.chunks[&id].holders.contains(&disk));
+        self.retract(disk);
+        chunks
+    }
+
+    fn retract(&mut self, disk: Disk) {
+        self.records.entry(disk).and_modify(|record| record.retractions += 1);
+    }
+
+    pub(super) fn expect_disk(&mut self, disk: Disk, address: String) {
+        if self.record(disk).is_none() {
+            let info = DiskInfo { address, capacity_bytes: 0, life: Life(0), state: DiskState::Down };
+            self.map.disks.insert(disk, info);
+            self.records.insert(disk, DiskRecord::default());
+            self.recount();
+        }
+    }
+
+    pub(super) fn start_disk(
+        &mut self,
+        disk: Disk,
+        address: String,
+        capacity_bytes: u64,
+        token: u64,
+    ) -> Life {
+        self.expect_disk(disk, address.clone());
+        let (info, record) = self.disk_mut(disk).expect("just added");
+        if record.start_token == token {
+            return info.life;
+        }
+        let life = Life(info.life.0 + 1);
+        *info = DiskInfo { address, capacity_bytes, life, state: info.state };
+        (record.start_token, record.checked) = (token, false);
+        self.map.version += 1;
+        life
+    }
+
+    pub(super) fn mark_checked(&mut self, disk: Disk, life: Life) {
+        let Some((info, record)) = self.disk_mut(disk).filter(|(info, _)| info.life == life) else { return };
+        record.checked = true;
+        if info.state == DiskState::Down {
+            info.state = DiskState::Up;
+        }
+        self.recount();
+    }
+
+    pub(super) fn set_state(&mut self, disk: Disk, state: DiskState) {
+        if let Some((info, _)) = self.disk_mut(disk) {
+            info.state = state;
+            self.recount();
+        }
+    }
+
+    fn disk_mut(&mut self, disk: Disk) -> Option<(&mut DiskInfo, &mut DiskRecord)> {
+        self.map.disks.get_mut(&disk).zip(self.records.get_mut(&disk))
+    }
+
+    /// After a change to the map.
+    fn recount(&mut self) {
+        self.map.version += 1;
+        self.losses += 1;
+        self.short = Default::default();
+        for (&id, chunk) in self.chunks.iter().filter(|(id, _)| !self.inline.contains(**id)) {
+            if let Some(copies) = copies_if_short(&self.map, id, &chunk.holders) {
+                self.short[copies].insert(id);
+            }
+        }
+    }
+
+    fn edit_holders(&mut self, id: ChunkId, edit: impl FnOnce(&mut Vec<Disk>)) {
+        let Some(chunk) = self.chunks.get_mut(&id) else { return };
+        let length = u64::from(chunk.length);
+        self.short.iter_mut().for_each(|chunks| _ = chunks.remove(&id));
+        for &disk in &chunk.holders {
+            self.records.entry(disk).and_modify(|record| record.held_bytes -= length);
+        }
+        edit(&mut chunk.holders);
+        for &disk in &chunk.holders {
+            self.records.entry(disk).and_modify(|record| record.held_bytes += length);
+        }
+        if let Some(copies) =
+            copies_if_short(&self.map, id, &chunk.holders).filter(|_| !self.inline.contains(id))
+        {
+            self.short[copies].insert(id);
+        }
+    }
+}
+
+fn is_up(map: &DiskMap, disk: Disk) -> bool {
+    map.disks[&disk].state == DiskState::Up
+}
+
+fn copies_if_short(map: &DiskMap, id: ChunkId, holders: &[Disk]) -> Option<usize> {
+    Some(holders.iter().filter(|&&disk| is_up(map, disk)).count())
+        .filter(|&copies| copies < map.copies_of(id))
+}
+
+fn from(after: Option<ChunkId>) -> (Bound<ChunkId>, Bound<ChunkId>) {
+    (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+}

@@ -1,0 +1,187 @@
+//! Changes to a file's bytes, size and attributes, and the reclaiming of the chunks that they displace.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use sk_file_tree::{Body, Extents, lines_up};
+use sk_protocol::storage::{
+    CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError, FileTime,
+    InodeId, NewChunk, SessionId,
+};
+
+use super::{Names, Outcome};
+
+/// Less waste than this is not worth a rewrite.
+const WASTED_BYTES_ALLOWED: u64 = 64 << 10;
+const EXTENTS_ALLOWED: u64 = 64;
+const BYTES_PER_FURTHER_EXTENT: u64 = 32 << 10;
+
+impl Names {
+    pub(super) fn commit(&mut self, session: SessionId, commit: Commit, now: FileTime) -> Outcome<InodeId> {
+        let Commit { inode: id, mode, mut extents, chunks } = commit;
+        let inode = self.tree.inode(id)?;
+        inode.file()?;
+        if matches!(mode, CommitMode::IfUnchanged(version) if version != inode.attributes.version) {
+            return Err(FileError::ChunkGone);
+        }
+        let mut size = inode.attributes.size;
+        let base = if mode == CommitMode::Append { size } else { 0 };
+        extents.retain(|extent| extent.length > 0);
+        for extent in &mut extents {
+            extent.offset = extent.offset.saturating_add(base);
+            size = size.max(extent.offset.saturating_add(extent.length.into()));
+        }
+        if size > FILE_BYTES_MAX {
+            return Err(FileError::TooLarge);
+        }
+        self.put_extents(session, id, &extents, &chunks)?;
+        let inode = self.tree.inode_mut(id)?;
+        inode.attributes.size = size;
+        inode.mark_modified(now);
+        Ok(id)
+    }
+
+    /// Bytes that were overwritten while the chunk was being made stay as they are now.
+    pub(super) fn rewrite(
+        &mut self,
+        session: SessionId,
+        id: InodeId,
+        old: &[Extent],
+        chunk: NewChunk,
+    ) -> Outcome<InodeId> {
+        let file = self.tree.inode(id)?.file()?;
+        if old.iter().map(|extent| u64::from(extent.length)).sum::<u64>() != u64::from(chunk.length)
+            || old.iter().any(|extent| extent.offset > FILE_BYTES_MAX)
+        {
+            return Err(FileError::Invalid);
+        }
+        let mut extents = Vec::new();
+        let mut position = 0;
+        for old in old {
+            for part in file.extents.within(old.offset..old.end()).filter(|part| lines_up(part, old)) {
+                let chunk_offset = position + (part.offset - old.offset) as u32;
+                extents.push(Extent { chunk: chunk.id, chunk_offset, ..part });
+            }
+            position += old.length;
+        }
+        self.put_extents(session, id, &extents, &[chunk])?;
+        Ok(id)
+    }
+
+    pub(super) fn punch(&mut self, id: InodeId, range: Range<u64>, now: FileTime) -> Outcome<InodeId> {
+        self.tree.inode(id)?.file()?;
+        self.edit_extents(id, |extents| extents.cut(range));
+        self.tree.inode_mut(id)?.mark_modified(now);
+        Ok(id)
+    }
+
+    pub(super) fn extend(&mut self, id: InodeId, size: u64, now: FileTime) -> Outcome<InodeId> {
+        if size > self.tree.inode(id)?.attributes.size {
+            self.resize(id, size, now)?;
+        }
+        Ok(id)
+    }
+
+    pub(super) fn destroy_orphan(&mut self, number: u64) {
+        let Some(id) = self.tree.orphan(number) else { return };
+        self.edit_extents(id, |extents| extents.cut(0..u64::MAX));
+        self.locks.forget_inode(id);
+        self.tree.remove_orphan(number);
+    }
+
+    pub(super) fn resize(&mut self, id: InodeId, size: u64, now: FileTime) -> Outcome<()> {
+        self.tree.inode(id)?.file()?;
+        if size > FILE_BYTES_MAX {
+            return Err(FileError::TooLarge);
+        }
+        self.punch(id, size..u64::MAX, now)?;
+        self.tree.inode_mut(id)?.attributes.size = size;
+        Ok(())
+    }
+
+    /// The only way into a file for a chunk, so this is where durability is enforced.
+    fn put_extents(
+        &mut self,
+        session: SessionId,
+        id: InodeId,
+        extents: &[Extent],
+        chunks: &[NewChunk],
+    ) -> Outcome<()> {
+        // For each chunk: its length, and how many bytes of the file it gives.
+        let mut uses: BTreeMap<_, _> = chunks.iter().map(|chunk| (chunk.id, (chunk.length, 0u64))).collect();
+        if uses.len() < chunks.len() || extents.len() > COMMIT_EXTENTS_MAX {
+            return Err(FileError::Invalid);
+        }
+        for extent in extents {
+            let (length, used) = uses.get_mut(&extent.chunk).ok_or(FileError::Invalid)?;
+            if extent.chunk_offset.saturating_add(extent.length) > *length {
+                return Err(FileError::Invalid);
+            }
+            *used += u64::from(extent.length);
+        }
+        for chunk in chunks {
+            let is_whole =
+                chunk.inline.as_ref().is_none_or(|blocks| blocks.data.len() == chunk.length as usize);
+            if chunk.id.session != session || chunk.length as usize > CHUNK_BYTES_MAX || !is_whole {
+                return Err(FileError::Invalid);
+            }
+            if !self.sessions.may_commit(chunk.id) {
+                return Err(FileError::ChunkGone);
+            }
+        }
+        self.check_durable(chunks.iter())?;
+
+        let mut chunk_bytes = 0;
+        for chunk in chunks {
+            self.sessions.get_mut(session)?.settle_chunk(chunk.id.sequence);
+            if let (length, used @ 1..) = uses[&chunk.id] {
+                self.catalog.insert(chunk, used);
+                chunk_bytes += u64::from(length);
+            }
+        }
+        let inode = self.tree.inode_mut(id)?;
+        inode.attributes.stored_bytes += uses.values().map(|(_, used)| used).sum::<u64>();
+        if let Body::File(file) = &mut inode.body {
+            file.chunk_bytes += chunk_bytes;
+        }
+        self.edit_extents(id, |map| extents.iter().flat_map(|&extent| map.overlay(extent)).collect());
+        Ok(())
+    }
+
+    /// Whether these chunks would all be on two disks once this entry is. On a rack that is nearly full, only
+    /// chunk stores can say whether there is room.
+    pub(super) fn check_durable<'a>(
+        &self,
+        chunks: impl Iterator<Item = &'a NewChunk> + Clone,
+    ) -> Outcome<()> {
+        let inline = chunks.clone().filter_map(|chunk| chunk.inline.as_ref());
+        let is_durable = |chunk: &NewChunk| match chunk.inline {
+            Some(_) => self.has_room(),
+            None => self.catalog.is_durable(chunk),
+        };
+        let holds = self.catalog.inline().can_take(inline) && chunks.into_iter().all(is_durable);
+        if holds { Ok(()) } else { Err(FileError::NotDurable) }
+    }
+
+    /// `edit` returns the extents that it removed.
+    fn edit_extents(&mut self, id: InodeId, edit: impl FnOnce(&mut Extents) -> Vec<Extent>) {
+        let inode = self.tree.inode_mut(id).expect("the caller found the inode");
+        let Body::File(file) = &mut inode.body else { return };
+        let stored = &mut inode.attributes.stored_bytes;
+        for removed in edit(&mut file.extents) {
+            *stored -= u64::from(removed.length);
+            file.chunk_bytes -= self.catalog.stop_using(removed.chunk, removed.length);
+        }
+        let fragmented = file.extents.count() as u64 > EXTENTS_ALLOWED + *stored / BYTES_PER_FURTHER_EXTENT;
+        if fragmented || is_wasteful(file.chunk_bytes, *stored) {
+            self.untidy.insert(id);
+        } else {
+            self.untidy.remove(&id);
+        }
+    }
+}
+
+/// A rewrite then copies at most twice as many bytes as it frees.
+pub fn is_wasteful(chunk_bytes: u64, stored_bytes: u64) -> bool {
+    chunk_bytes.saturating_sub(stored_bytes) > WASTED_BYTES_ALLOWED.max(stored_bytes / 2)
+}

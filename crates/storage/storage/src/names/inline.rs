@@ -1,0 +1,51 @@
+//! The bytes of small chunks that came inside their commits, until chunk stores have them too.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use sk_protocol::storage::{Blocks, ChunkId, INLINE_BYTES_MAX};
+
+/// Every member keeps them in memory, and writes them in each snapshot.
+const TOTAL_BYTES_MAX: usize = 16 << 20;
+/// A small chunk weighs this much, so that their number is bounded too.
+const CHUNK_BYTES_MIN: usize = 2 << 10;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct InlineChunks {
+    chunks: OrdMap<ChunkId, Blocks>,
+    weight: usize,
+}
+
+fn weight(blocks: &Blocks) -> usize {
+    blocks.data.len().max(CHUNK_BYTES_MIN)
+}
+
+impl InlineChunks {
+    pub fn get(&self, id: ChunkId) -> Option<&Blocks> {
+        self.chunks.get(&id)
+    }
+
+    pub fn contains(&self, id: ChunkId) -> bool {
+        self.chunks.contains_key(&id)
+    }
+
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = ChunkId> {
+        self.chunks.keys().copied()
+    }
+
+    pub(super) fn can_take<'a>(&self, mut new: impl Iterator<Item = &'a Blocks>) -> bool {
+        let mut total = self.weight;
+        new.all(|blocks| {
+            total += weight(blocks);
+            blocks.data.len() <= INLINE_BYTES_MAX && total <= TOTAL_BYTES_MAX
+        })
+    }
+
+    pub(super) fn insert(&mut self, id: ChunkId, blocks: Blocks) {
+        self.weight += weight(&blocks);
+        self.chunks.insert(id, blocks);
+    }
+
+    pub(super) fn remove(&mut self, id: ChunkId) {
+        self.weight -= self.chunks.remove(&id).as_ref().map_or(0, weight);
+    }
+}

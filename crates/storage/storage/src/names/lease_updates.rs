@@ -1,0 +1,174 @@
+//! Taking a holder's steps, and choosing and describing the leases that it gets.
+
+use std::collections::VecDeque;
+
+use sk_file_tree::{Body, Inode};
+use sk_protocol::storage::{
+    Attributes, Contents, FileError, FileTime, Grant, Grants, InodeId, LeaseMode, LeaseScope, LeaseUpdate,
+    Name, SessionId, Step, Want,
+};
+
+use super::{INODES_MAX, Names, Outcome};
+
+/// A larger directory, or a file in more pieces, is leased without its contents.
+const ENTRIES_MAX: usize = 16_384;
+const EXTENTS_MAX: usize = 64;
+/// How many inodes one want may bring along: from its own directory, and with those from deeper down.
+const SIBLINGS_MAX: usize = 4096;
+const DESCENDANTS_MAX: usize = 768;
+/// Well above what a few holders can have unsaved.
+const FREE_BYTES_MIN: u64 = 128 << 20;
+const FREE_INODES_MIN: usize = 100_000;
+
+/// An inode that a want covers.
+struct Candidate<'a> {
+    inode: &'a Inode,
+    place: Option<(InodeId, &'a Name)>,
+    mode: LeaseMode,
+    with_contents: bool,
+}
+
+impl Names {
+    /// Fails with `NotDurable` before any step, or with a step's own error after those before it.
+    pub(super) fn update_leases(
+        &mut self,
+        session: SessionId,
+        update: LeaseUpdate,
+        now: FileTime,
+    ) -> Outcome {
+        self.check_durable(update.steps.iter().flat_map(|step| step.change.new_chunks()))?;
+        update.steps.into_iter().try_for_each(|step| self.take_delegated_step(session, step))?;
+        update.outdated.into_iter().for_each(|shown| self.outdate(session, shown, now));
+        update.downgraded.into_iter().for_each(|inode| self.leases.downgrade(inode, session));
+        update.given_back.into_iter().for_each(|inode| self.leases.give_back(inode, session));
+
+        self.leases.forget_old_recalls(now);
+        let chosen: Vec<_> = (update.wants.iter().flat_map(|want| self.candidates(want)))
+            .map(|candidate| (candidate.inode.attributes.inode, candidate.mode))
+            .filter(|&(inode, _)| !self.locks.has_exclusive_record(inode))
+            .collect();
+        chosen.into_iter().for_each(|(inode, mode)| self.leases.grant(inode, session, mode));
+        Ok(self.tree.inode(InodeId::ROOT)?.attributes)
+    }
+
+    fn take_delegated_step(&mut self, session: SessionId, step: Step) -> Outcome<()> {
+        let is_delegated = |inode| self.leases.mode_of(inode, session) == Some(LeaseMode::Exclusive);
+        if !step.change.can_be_delegated() || !self.touched_by(&step.change).into_iter().all(is_delegated) {
+            return Err(FileError::NotPermitted);
+        }
+        let number = step.number;
+        self.change(session, step)?;
+        number.into_iter().for_each(|new| self.leases.grant(new, session, LeaseMode::Exclusive));
+        Ok(())
+    }
+
+    fn outdate(&mut self, session: SessionId, shown: Attributes, now: FileTime) {
+        if self.leases.mode_of(shown.inode, session) == Some(LeaseMode::Exclusive)
+            && let Ok(inode) = self.tree.inode_mut(shown.inode)
+            && inode.attributes != shown
+        {
+            inode.attributes.version.0 = inode.attributes.version.max(shown.version).0.saturating_add(1);
+            inode.mark_changed(now);
+        }
+    }
+
+    /// Those of the wanted inodes that the session holds now. They cannot change until it says so, which makes any
+    /// state from its update on good enough to answer from.
+    pub fn grants(&self, session: SessionId, wants: &[Want]) -> Grants {
+        let grant = |Candidate { inode, place, with_contents, .. }: Candidate| {
+            Some(Grant {
+                attributes: inode.attributes,
+                mode: self.leases.mode_of(inode.attributes.inode, session)?,
+                place: place.map(|(parent, name)| (parent, name.clone())),
+                contents: with_contents.then(|| self.contents(inode)),
+            })
+        };
+        let grants = wants.iter().flat_map(|want| self.candidates(want)).filter_map(grant).collect();
+        Grants { grants, has_room: self.has_room() }
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.space().free_bytes >= FREE_BYTES_MIN && self.inode_count() + FREE_INODES_MIN <= INODES_MAX
+    }
+
+    fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {
+        let Some(top) = self.tree.inode(want.inode).ok().filter(|top| self.may_lease(top)) else {
+            return Vec::new();
+        };
+        let mode = if self.has_room() { want.mode } else { LeaseMode::Shared };
+        let mut found = vec![Candidate::whole(top, self.place_of(top), mode)];
+        let Ok(directory) = top.directory() else { return found };
+        let entry = |parent, (name, child): (&'a Name, &InodeId)| {
+            let inode = self.tree.inode(*child).expect("every name leads to an inode");
+            let place = Some((parent, name));
+            match inode.is_directory() {
+                true => Candidate { inode, place, mode: LeaseMode::Shared, with_contents: false },
+                false => Candidate::whole(inode, place, mode),
+            }
+        };
+        let named = want.name.as_ref().and_then(|name| directory.entries.get_key_value(name));
+        found.extend(named.map(|named| entry(want.inode, named)));
+        if want.scope == LeaseScope::Inode {
+            return found;
+        }
+        // In a large directory, those that follow the name are the likeliest to be wanted next.
+        let from = want.name.clone().filter(|_| directory.entries.len() > SIBLINGS_MAX).unwrap_or_default();
+        let mut deeper: VecDeque<_> =
+            (found.len()..).take(SIBLINGS_MAX.min(directory.entries.len())).collect();
+        found.extend(directory.entries.range(from..).take(SIBLINGS_MAX).map(|pair| entry(want.inode, pair)));
+        while want.scope == LeaseScope::Tree
+            && let Some(index) = deeper.pop_front().filter(|&index| index < found.len())
+        {
+            let inode = found[index].inode;
+            if let Ok(directory) = inode.directory()
+                && found.len() + directory.entries.len() <= DESCENDANTS_MAX
+            {
+                found[index].with_contents = true;
+                deeper.extend((found.len()..).take(directory.entries.len()));
+                found.extend(directory.entries.iter().map(|pair| entry(inode.attributes.inode, pair)));
+            }
+        }
+        found
+    }
+
+    /// Orphans and scratch folders go without a recall, and every node writes logs. A file's directory is not
+    /// known here, so holders ask only for files that they have found among the users'.
+    fn may_lease(&self, inode: &Inode) -> bool {
+        inode.attributes.links > 0
+            && (!inode.is_directory() || self.tree.is_within(inode.attributes.inode, InodeId::FILES))
+    }
+
+    fn place_of(&self, inode: &Inode) -> Option<(InodeId, &Name)> {
+        let parent = inode.directory().ok()?.parent;
+        let entries = &self.tree.inode(parent).ok()?.directory().ok()?.entries;
+        entries.iter().find(|(_, id)| **id == inode.attributes.inode).map(|(name, _)| (parent, name))
+    }
+
+    fn contents(&self, inode: &Inode) -> Contents {
+        match &inode.body {
+            Body::File(_) => {
+                let layout = self.layout(inode.attributes.inode, 0, u32::MAX).expect("it is a file");
+                Contents::File { extents: layout.extents, chunks: layout.chunks }
+            }
+            Body::Directory(directory) => {
+                let kind = |id| self.tree.inode(id).expect("every name leads to an inode").attributes.kind;
+                let entries = directory.entries.iter().map(|(name, &id)| (name.clone(), id, kind(id)));
+                Contents::Directory { parent: directory.parent, entries: entries.collect() }
+            }
+            Body::Symlink(target) => Contents::Symlink(target.clone()),
+            Body::Special => Contents::Special,
+        }
+    }
+}
+
+impl<'a> Candidate<'a> {
+    /// With its contents if they are small. Only then can a holder change it.
+    fn whole(inode: &'a Inode, place: Option<(InodeId, &'a Name)>, mode: LeaseMode) -> Self {
+        let with_contents = match &inode.body {
+            Body::File(file) => file.extents.count() <= EXTENTS_MAX,
+            Body::Directory(directory) => directory.entries.len() <= ENTRIES_MAX,
+            Body::Symlink(_) | Body::Special => true,
+        };
+        Self { inode, place, mode: if with_contents { mode } else { LeaseMode::Shared }, with_contents }
+    }
+}

@@ -1,0 +1,130 @@
+//! Who holds which advisory lock.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::storage::{FileError, InodeId, Lock, LockMode, SessionId};
+
+use super::Outcome;
+
+/// Every change to an inode's locks looks at all of them.
+const LOCKS_PER_INODE_MAX: usize = 1 << 16;
+/// Locks are in every replica's memory. Once the rack has this many, a file gets no more than its first few. Each such file
+/// is open, and so is charged to a job.
+const LOCKS_MAX: usize = 1 << 20;
+const ASSURED_LOCKS_PER_INODE: usize = 64;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Locks(BTreeMap<InodeId, Vec<(SessionId, Lock)>>);
+
+impl Locks {
+    pub fn conflict(&self, inode: InodeId, session: SessionId, wanted: &Lock) -> Option<Lock> {
+        let in_the_way = |(holder, held): &&(SessionId, Lock)| {
+            let excludes = matches!(
+                (held.mode, wanted.mode),
+                (LockMode::Exclusive, LockMode::Shared) | (_, LockMode::Exclusive)
+            );
+            excludes
+                && held.family == wanted.family
+                && (*holder, held.owner) != (session, wanted.owner)
+                && held.first <= wanted.last
+                && wanted.first <= held.last
+        };
+        self.0.get(&inode)?.iter().find(in_the_way).map(|(_, held)| *held)
+    }
+
+    pub fn any_held_by(&self, session: SessionId) -> bool {
+        self.0.values().flatten().any(|(holder, _)| *holder == session)
+    }
+
+    pub fn has_exclusive_record(&self, inode: InodeId) -> bool {
+        self.0.get(&inode).is_some_and(|locks| locks.iter().any(|(_, held)| held.is_exclusive_record()))
+    }
+
+    pub fn set(&mut self, inode: InodeId, session: SessionId, mut new: Lock) -> Outcome<()> {
+        if new.first > new.last {
+            return Err(FileError::Invalid);
+        }
+        if self.conflict(inode, session, &new).is_some() {
+            return Err(FileError::Locked);
+        }
+        let before = self.0.get(&inode).map_or(&[][..], Vec::as_slice);
+        let (first, last) = (new.first, new.last);
+        let mut kept = Vec::new();
+        for &(holder, held) in before {
+            let touches = held.first <= last.saturating_add(1) && first <= held.last.saturating_add(1);
+            if (holder, held.owner, held.family) != (session, new.owner, new.family) || !touches {
+                kept.push((holder, held));
+            } else if held.mode == new.mode {
+                (new.first, new.last) = (new.first.min(held.first), new.last.max(held.last));
+            } else {
+                kept.extend((held.first < first).then(|| (holder, Lock { last: first - 1, ..held })));
+                kept.extend((held.last > last).then(|| (holder, Lock { first: last + 1, ..held })));
+            }
+        }
+        kept.extend((new.mode != LockMode::Unlocked).then_some((session, new)));
+        // An unlock too adds one, if it splits a range.
+        if kept.len() > before.len() && !self.has_room_for(kept.len()) {
+            return Err(FileError::NoSpace);
+        }
+        if kept.is_empty() {
+            self.0.remove(&inode);
+        } else {
+            self.0.insert(inode, kept);
+        }
+        Ok(())
+    }
+
+    fn has_room_for(&self, of_one_inode: usize) -> bool {
+        of_one_inode <= ASSURED_LOCKS_PER_INODE
+            || (of_one_inode <= LOCKS_PER_INODE_MAX
+                && self.0.values().map(Vec::len).sum::<usize>() < LOCKS_MAX)
+    }
+
+    pub fn forget_session(&mut self, session: SessionId) {
+        self.0.retain(|_, locks| {
+            locks.retain(|(holder, _)| *holder != session);
+            !locks.is_empty()
+        });
+    }
+
+    pub fn forget_inode(&mut self, inode: InodeId) {
+        self.0.remove(&inode);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::storage::LockFamily;
+
+    use super::*;
+
+    const SESSION: SessionId = SessionId(1);
+
+    fn lock(mode: LockMode, first: u64, last: u64) -> Lock {
+        Lock { family: LockFamily::Record, owner: 1, pid: 1, mode, first, last }
+    }
+
+    /// Each holds the first three bytes of every four.
+    fn full_files(count: usize) -> Locks {
+        let ranges =
+            (0..LOCKS_PER_INODE_MAX as u64).map(|at| (SESSION, lock(LockMode::Shared, 4 * at, 4 * at + 2)));
+        Locks((0..count as u64).map(|inode| (InodeId(inode), ranges.clone().collect())).collect())
+    }
+
+    #[test]
+    fn unlocking_cannot_split_a_files_locks_past_their_limit() {
+        let mut locks = full_files(1);
+        assert_eq!(locks.set(InodeId(0), SESSION, lock(LockMode::Unlocked, 1, 1)), Err(FileError::NoSpace));
+        assert!(locks.conflict(InodeId(0), SessionId(2), &lock(LockMode::Exclusive, 1, 1)).is_some());
+        locks.set(InodeId(0), SESSION, lock(LockMode::Unlocked, 0, u64::MAX)).unwrap();
+        assert!(!locks.any_held_by(SESSION));
+    }
+
+    #[test]
+    fn a_hoard_of_locks_is_bounded_and_leaves_every_file_its_first_few() {
+        let (mut locks, other) = (full_files(LOCKS_MAX / LOCKS_PER_INODE_MAX), InodeId(1000));
+        let is_granted = |at: &u64| locks.set(other, SESSION, lock(LockMode::Shared, 2 * at, 2 * at)).is_ok();
+        assert_eq!((0..1000).take_while(is_granted).count(), ASSURED_LOCKS_PER_INODE);
+    }
+}

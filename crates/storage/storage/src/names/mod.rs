@@ -1,0 +1,236 @@
+//! The state that the names group replicates. It has no socket, clock or disk: the leader puts the time
+//! into each command.
+
+mod catalog;
+mod contents;
+mod inline;
+mod lease_updates;
+mod leases;
+mod locks;
+mod queries;
+mod sessions;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use sk_consensus::StateMachine;
+use sk_file_tree::Tree;
+use sk_protocol::ids::NodeId;
+use sk_protocol::storage::{
+    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, InodeId, LeaseUpdate, Life,
+    NamesReply, NewChunk, Receipt, SessionHolder, SessionId, Step,
+};
+
+pub use self::catalog::Catalog;
+use self::leases::Leases;
+use self::locks::Locks;
+use self::sessions::Sessions;
+
+/// Every member keeps all inodes in memory, and writes them all in each snapshot.
+const INODES_MAX: usize = 10_000_000;
+const INODES_RESERVED_AT_ONCE: u64 = 1 << 16;
+
+type Outcome<T = Attributes> = Result<T, FileError>;
+
+/// Clones share the large maps, so a snapshot can be written while commands go on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Names {
+    tree: Tree,
+    /// Files that waste space or have too many extents.
+    untidy: BTreeSet<InodeId>,
+    sessions: Sessions,
+    locks: Locks,
+    leases: Leases,
+    catalog: Catalog,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    OpenSession {
+        holder: SessionHolder,
+        token: u64,
+        now: FileTime,
+    },
+    EndSession(SessionId, FileTime),
+    Fence(NodeId, FileTime),
+    Change(ChangeId, Change, FileTime),
+    Recall(SessionId, InodeId, FileTime),
+    UpdateLeases(ChangeId, LeaseUpdate, FileTime),
+    /// The session has ended, and its term has since run out.
+    EndLeases(SessionId),
+    /// These chunks of a session will never be committed.
+    Abandon(SessionId, Vec<u64>),
+    /// No session holds the orphans with these numbers.
+    DestroyOrphans(Vec<u64>),
+    /// `configured` makes the nodes that have not started yet count towards the number of copies.
+    DiskStarted {
+        disk: Disk,
+        address: String,
+        capacity_bytes: u64,
+        token: u64,
+        configured: Vec<(Disk, String)>,
+    },
+    DiskChecked(Disk, Life),
+    SetDiskState(Disk, DiskState),
+    /// Void if the node has lost or released anything since `retractions` was read.
+    AddCopies {
+        receipt: Receipt,
+        retractions: u64,
+        chunks: Vec<ChunkId>,
+    },
+    LoseCopies(Disk, Vec<ChunkId>),
+    /// Forgets copies, wherever enough others remain.
+    TrimCopies(Vec<(ChunkId, Disk)>),
+    ReleaseCopies(Disk, Vec<ChunkId>),
+    ReserveInodes,
+    Replay(ChangeId, Vec<Step>),
+    /// An operator's override may have lost changes.
+    BeginEra(u64, FileTime),
+    /// Chunk stores have these inline chunks now.
+    Checkpoint(Vec<NewChunk>),
+}
+
+impl StateMachine for Names {
+    type Command = Command;
+    type Reply = Outcome<NamesReply>;
+
+    fn apply(&mut self, command: Command) -> Self::Reply {
+        match command {
+            Command::OpenSession { holder, token, now } => return self.open_session(holder, token, now),
+            Command::EndSession(session, now) => self.end_session(session, now),
+            Command::BeginEra(era, now) => self.begin_era(era, now),
+            Command::Fence(node, now) => self.fence(node, now),
+            Command::Change(id, change, now) => {
+                let directory = change.directory();
+                let attributes = self.change_once(id, change, now)?;
+                return Ok(NamesReply::Changed(self.tree.changed(attributes, directory)));
+            }
+            Command::ReserveInodes => {
+                return Ok(NamesReply::Inodes(self.tree.reserve_numbers(INODES_RESERVED_AT_ONCE)));
+            }
+            Command::Replay(id, steps) => drop(self.once(id, |names| names.replay(id.session, steps))?),
+            Command::Recall(session, inode, now) => self.leases.recall(inode, session, now),
+            Command::UpdateLeases(id, update, now) => {
+                self.once(id, |names| names.update_leases(id.session, update, now))?;
+            }
+            Command::EndLeases(session) => self.leases.end_lapse(session),
+            Command::Abandon(session, sequences) => self.abandon(session, sequences)?,
+            Command::DestroyOrphans(numbers) => {
+                numbers.into_iter().for_each(|number| self.destroy_orphan(number))
+            }
+            Command::DiskStarted { disk, address, capacity_bytes, token, configured } => {
+                configured.into_iter().for_each(|(disk, address)| self.catalog.expect_disk(disk, address));
+                return Ok(NamesReply::Life(self.catalog.start_disk(disk, address, capacity_bytes, token)));
+            }
+            Command::DiskChecked(disk, life) => self.catalog.mark_checked(disk, life),
+            Command::SetDiskState(disk, state) => self.catalog.set_state(disk, state),
+            Command::AddCopies { receipt, retractions, chunks } => {
+                self.catalog.add_copies(receipt, retractions, &chunks)?
+            }
+            Command::Checkpoint(chunks) => chunks.iter().for_each(|chunk| self.catalog.checkpoint(chunk)),
+            Command::LoseCopies(disk, chunks) => self.catalog.lose_copies(disk, &chunks),
+            Command::TrimCopies(copies) => {
+                copies.into_iter().for_each(|(chunk, disk)| self.catalog.trim(chunk, disk))
+            }
+            Command::ReleaseCopies(disk, chunks) => {
+                return Ok(NamesReply::Chunks(self.catalog.release(disk, chunks)));
+            }
+        }
+        Ok(NamesReply::Done)
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("the state is plain data")
+    }
+
+    fn begin_snapshot(&self) -> Box<dyn FnOnce() -> Vec<u8>> {
+        let frozen = self.clone();
+        Box::new(move || frozen.snapshot())
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
+        *self = postcard::from_bytes(snapshot)?;
+        Ok(())
+    }
+}
+
+impl Names {
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    fn once(&mut self, id: ChangeId, work: impl FnOnce(&mut Self) -> Outcome) -> Outcome {
+        if let Some(answer) = self.sessions.get_mut(id.session)?.earlier_answer(id) {
+            return answer;
+        }
+        let answer = work(self);
+        self.sessions.get_mut(id.session)?.remember_answer(id, answer);
+        answer
+    }
+
+    fn change_once(&mut self, id: ChangeId, change: Change, now: FileTime) -> Outcome {
+        self.once(id, |names| match change {
+            Change::Create { .. } if names.inode_count() >= INODES_MAX => Err(FileError::NoSpace),
+            change => {
+                names.check_change(id.session, &change)?;
+                names.change(id.session, Step { change, number: None, at: now })
+            }
+        })
+    }
+
+    /// Programs have seen these steps succeed, so none is refused for lack of room.
+    fn replay(&mut self, session: SessionId, steps: Vec<Step>) -> Outcome {
+        for step in steps {
+            match self.change(session, step) {
+                // We may destroy an orphan that nobody has open before the client forgets it.
+                Ok(_) | Err(FileError::InodeGone) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self.tree.inode(InodeId::SCRATCH)?.attributes)
+    }
+
+    /// A change that fails leaves everything as it was.
+    fn change(&mut self, session: SessionId, Step { change, number, at: now }: Step) -> Outcome {
+        let inode = match change {
+            Change::Create { .. }
+            | Change::Link { .. }
+            | Change::Unlink { .. }
+            | Change::RemoveDirectory { .. }
+            | Change::Rename { .. } => self.tree.change(change, number, now)?,
+            Change::SetAttributes { inode, changes } => {
+                changes.size.map_or(Ok(()), |size| self.resize(inode, size, now))?;
+                self.tree.change(change, None, now)?
+            }
+            Change::Commit(commit) => self.commit(session, commit, now)?,
+            Change::Rewrite { inode, old, chunk } => self.rewrite(session, inode, &old, chunk)?,
+            Change::Punch { inode, offset, length } => {
+                self.punch(inode, offset..offset.saturating_add(length), now)?
+            }
+            Change::Extend { inode, size } => self.extend(inode, size, now)?,
+            Change::SetLock { inode, lock } => {
+                self.tree.inode(inode)?;
+                self.locks.set(inode, session, lock)?;
+                inode
+            }
+            Change::MakeScratch { attempt, .. } => {
+                let folder = self.tree.change(change, number, now)?;
+                self.sessions.get_mut(session)?.scratch.insert(attempt);
+                folder
+            }
+            Change::RemoveScratch(attempt) => {
+                if !self.sessions.get_mut(session)?.scratch.remove(&attempt) {
+                    return Err(FileError::NotFound);
+                }
+                self.tree.change(change, None, now)?
+            }
+        };
+        Ok(self.tree.inode(inode)?.attributes)
+    }
+}

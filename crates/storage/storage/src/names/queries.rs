@@ -1,0 +1,136 @@
+//! Questions that change nothing: those of clients, of storage nodes, and of the leader's tasks.
+
+use std::collections::BTreeSet;
+
+use sk_protocol::storage::{
+    Attributes, CHUNK_BYTES_MAX, ChunkId, ChunkLocation, Disk, DiskState, Extent, FileError, InodeId, Layout,
+    NamesReply, PAGE_ITEMS_MAX, Query, SessionHolder, SessionId, Space, Verdicts, WORD_BYTES,
+};
+
+use super::contents::is_wasteful;
+use super::{Names, Outcome};
+
+/// An extent this long, in a chunk that is used this fully, is not worth rewriting.
+const TIDY_EXTENT_BYTES: u32 = 1 << 20;
+const TIDY_SHARE: f64 = 0.75;
+
+impl Names {
+    pub fn query(&self, session: SessionId, query: Query) -> Outcome<NamesReply> {
+        self.sessions.get(session)?;
+        self.check_query(&query)?;
+        Ok(match query {
+            Query::Lookup { .. } | Query::Attributes(_) | Query::List { .. } | Query::ReadLink(_) => {
+                self.tree.query(&query)?
+            }
+            Query::Layout { inode, offset, limit } => NamesReply::Layout(self.layout(inode, offset, limit)?),
+            Query::TestLock { inode, lock } => {
+                NamesReply::Conflict(self.locks.conflict(inode, session, &lock))
+            }
+            Query::Locate(id) => {
+                if let Some(blocks) = self.catalog.inline().get(id) {
+                    return Ok(NamesReply::Inline(blocks.clone()));
+                }
+                let uncommitted = || {
+                    self.sessions.may_commit(id).then_some(ChunkLocation {
+                        id,
+                        length: 0,
+                        holders: Vec::new(),
+                    })
+                };
+                let location = self.catalog.locate(id).or_else(uncommitted).ok_or(FileError::ChunkGone)?;
+                NamesReply::Location(location, self.catalog.map().clone())
+            }
+            Query::Space => NamesReply::Space(self.space()),
+        })
+    }
+
+    pub(super) fn layout(&self, id: InodeId, offset: u64, limit: u32) -> Outcome<Layout> {
+        let inode = self.tree.inode(id)?;
+        let mut rest = inode.file()?.extents.ending_after(offset);
+        let extents: Vec<_> = rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize).collect();
+        let chunks: BTreeSet<_> = extents.iter().map(|extent| extent.chunk).collect();
+        let end_before = |next: Extent| match next.offset / WORD_BYTES * WORD_BYTES {
+            aligned if aligned > offset => aligned,
+            _ => next.offset.max(offset),
+        };
+        Ok(Layout {
+            attributes: inode.attributes,
+            extents,
+            chunks: chunks.into_iter().filter_map(|chunk| self.catalog.locate(chunk)).collect(),
+            complete_until: rest.next().map_or(u64::MAX, end_before),
+        })
+    }
+
+    pub(super) fn space(&self) -> Space {
+        let map = self.catalog.map();
+        let mut space = Space { inodes: self.inode_count() as u64, ..Space::default() };
+        for (&disk, info) in map.disks.iter().filter(|(_, info)| info.state == DiskState::Up) {
+            let held = self.catalog.record(disk).map_or(0, |record| record.held_bytes);
+            space.total_bytes += info.capacity_bytes / map.copies() as u64;
+            space.free_bytes += info.capacity_bytes.saturating_sub(held) / map.copies() as u64;
+        }
+        space
+    }
+
+    /// Tells a node what to do with its copies of these chunks.
+    pub fn judge(&self, disk: Disk, chunks: Vec<ChunkId>) -> Verdicts {
+        let mut verdicts = Verdicts::default();
+        for id in chunks {
+            match self.catalog.locate(id) {
+                None if self.sessions.may_commit(id) => verdicts.undecided.push(id),
+                None => verdicts.garbage.push(id),
+                Some(chunk) if chunk.holders.contains(&disk) => {}
+                Some(_) if self.catalog.can_spare(id, disk) => verdicts.surplus.push(id),
+                Some(_) => verdicts.undecided.push(id),
+            }
+        }
+        verdicts
+    }
+
+    pub fn has_session(&self, id: SessionId) -> bool {
+        self.sessions.get(id).is_ok()
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = (SessionId, &SessionHolder)> {
+        self.sessions.iter().map(|(id, session)| (id, &session.holder))
+    }
+
+    pub fn inode_count(&self) -> usize {
+        self.tree.inodes().len()
+    }
+
+    /// Each with whether it wastes space, rather than only being fragmented.
+    pub fn untidy_files(&self) -> impl Iterator<Item = (Attributes, bool)> {
+        self.untidy.iter().filter_map(|id| {
+            let inode = self.tree.inode(*id).ok()?;
+            Some((
+                inode.attributes,
+                is_wasteful(inode.file().ok()?.chunk_bytes, inode.attributes.stored_bytes),
+            ))
+        })
+    }
+
+    /// The next extents after `offset` that would be better off together in one new chunk.
+    pub fn next_to_rewrite(&self, id: InodeId, offset: u64) -> Option<Vec<(Extent, ChunkLocation)>> {
+        let is_well_used = |extent: &Extent| self.catalog.used_share(extent.chunk) >= TIDY_SHARE;
+        let mut rest = (self.tree.inode(id).ok()?.file().ok()?.extents.ending_after(offset))
+            .filter(|extent| extent.length < TIDY_EXTENT_BYTES || !is_well_used(extent))
+            .peekable();
+        while let Some(&first) = rest.peek() {
+            let (mut group, mut bytes) = (Vec::new(), 0);
+            while group.len() < PAGE_ITEMS_MAX as usize
+                && let Some(extent) = rest.next_if(|extent| bytes + extent.length as usize <= CHUNK_BYTES_MAX)
+            {
+                bytes += extent.length as usize;
+                group.push(extent);
+            }
+            if !is_well_used(&first) || group.iter().any(|extent| extent.chunk != first.chunk) {
+                return group
+                    .into_iter()
+                    .map(|extent| Some((extent, self.catalog.locate(extent.chunk)?)))
+                    .collect();
+            }
+        }
+        None
+    }
+}

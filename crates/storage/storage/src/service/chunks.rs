@@ -1,0 +1,120 @@
+//! Answers requests for this node's chunks.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use futures::future::join_all;
+use sk_protocol::ids::Role;
+use sk_protocol::storage::{
+    Blocks, CHUNK_BYTES_MAX, ChunkError, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Receipt, blocks_of,
+};
+use sk_transport::Peer;
+
+use crate::upkeep::{self, LocalDisk};
+
+/// A small chunk counts as this much, which bounds how many are copied at once.
+const COPY_CHARGE_BYTES_MIN: u32 = 64 << 10;
+
+pub async fn answer(
+    local: Arc<LocalDisk>,
+    peer: Peer,
+    request: ChunkRequest,
+) -> Result<ChunkReply, ChunkError> {
+    let from_leader =
+        matches!(request, ChunkRequest::Delete(_) | ChunkRequest::Sweep(_) | ChunkRequest::SweepAll);
+    match peer {
+        Peer::Node(node) if node.role == Role::Storage => {}
+        Peer::Node(node) if node.role == Role::Compute && !from_leader => {}
+        Peer::Admin if !from_leader => {}
+        _ => return Err(ChunkError::Unauthorised),
+    }
+    let receipt = local.receipt().ok_or(ChunkError::NotReady)?;
+    match request {
+        ChunkRequest::Put { chunk, blocks } => {
+            return put(local, receipt, chunk, blocks).await.map(ChunkReply::Stored);
+        }
+        ChunkRequest::Spread { chunk, blocks } => {
+            let own_copy = Box::pin(put(local.clone(), receipt, chunk, blocks.clone()));
+            return Ok(ChunkReply::Spread(local.client.spread(chunk, blocks, (local.disk, own_copy)).await));
+        }
+        ChunkRequest::Probe => {}
+        ChunkRequest::Get { chunk, blocks } => {
+            let blocks = local.store.get(chunk, blocks).await?;
+            local.counters.read_bytes.inc_by(blocks.data.len() as u64);
+            return Ok(ChunkReply::Blocks(blocks));
+        }
+        ChunkRequest::Copy(chunks) => return copy_all(&local, receipt, chunks).await,
+        ChunkRequest::Check(chunk) => {
+            if local.store.check(chunk).await == Err(ChunkError::Damaged) {
+                upkeep::report_lost(&local, vec![chunk]).await;
+            }
+        }
+        ChunkRequest::Delete(chunks) => {
+            for chunk in chunks {
+                local.store.delete(chunk).await;
+            }
+        }
+        ChunkRequest::Sweep(chunks) => local.sweep_queue.add(chunks),
+        ChunkRequest::SweepAll => local.sweep_queue.add_all(),
+    }
+    Ok(ChunkReply::Done)
+}
+
+async fn put(
+    local: Arc<LocalDisk>,
+    receipt: Receipt,
+    chunk: ChunkId,
+    blocks: Blocks,
+) -> Result<Receipt, ChunkError> {
+    let length = blocks.data.len();
+    let stored = local.store.put(chunk, blocks).await;
+    local.sweep_queue.add([chunk]);
+    stored?;
+    local.counters.written_bytes.inc_by(length as u64);
+    Ok(receipt)
+}
+
+async fn copy_all(
+    local: &LocalDisk,
+    receipt: Receipt,
+    chunks: Vec<ChunkLocation>,
+) -> Result<ChunkReply, ChunkError> {
+    let outcomes = join_all(chunks.iter().map(|chunk| copy(local, chunk))).await;
+    let copied: Vec<_> = outcomes.iter().flatten().copied().collect();
+    match outcomes.into_iter().filter_map(Result::err).find(|&error| error != ChunkError::Missing) {
+        Some(error) if copied.is_empty() => Err(error),
+        _ => Ok(ChunkReply::Copied(receipt, copied)),
+    }
+}
+
+async fn copy(local: &LocalDisk, chunk: &ChunkLocation) -> Result<ChunkId, ChunkError> {
+    if local.store.vouch(chunk.id).await {
+        return Ok(chunk.id);
+    }
+    let charge = chunk.length.clamp(COPY_CHARGE_BYTES_MIN, CHUNK_BYTES_MAX as u32);
+    let _room = local.copying_bytes.acquire_many(charge).await;
+    if !local.store.has_room_for(chunk.length.into()) {
+        return Err(ChunkError::Full);
+    }
+    let blocks = gather(local, chunk).await.ok_or(ChunkError::Missing)?;
+    let stored = local.store.put(chunk.id, blocks).await;
+    local.sweep_queue.add([chunk.id]);
+    stored?;
+    local.counters.repaired_bytes.inc_by(chunk.length.into());
+    Ok(chunk.id)
+}
+
+/// If no copy is whole, every block may still be intact in one of them.
+async fn gather(local: &LocalDisk, chunk: &ChunkLocation) -> Option<Blocks> {
+    let all = blocks_of(0..chunk.length);
+    if let Ok(blocks) = local.client.fetch(chunk, all.clone()).await {
+        return Some(blocks);
+    }
+    let (mut checksums, mut data) = (Vec::new(), BytesMut::new());
+    for number in all {
+        let block = local.client.fetch_from_anyone(chunk, number..number + 1).await.ok()?;
+        checksums.extend(block.checksums);
+        data.extend_from_slice(&block.data);
+    }
+    Some(Blocks { checksums, data: data.freeze().into() })
+}

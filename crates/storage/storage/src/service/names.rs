@@ -1,0 +1,205 @@
+//! Turns requests to the names group into commands and linearizable reads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::SystemTime;
+
+use sk_consensus::GroupError;
+use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::storage::{
+    Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, NamesCall, NamesReply, NamesRequest,
+    NamesResponse, PAGE_ITEMS_MAX, Query, SessionHeartbeat, SessionHolder, SessionId,
+};
+use sk_transport::Peer;
+use tokio::sync::watch;
+
+use crate::leader::{self, Replica};
+use crate::names::{Command, Names};
+
+type Answer = Result<Result<NamesReply, FileError>, GroupError>;
+
+pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> NamesResponse {
+    if !is_allowed(&peer, &call.request) {
+        return NamesResponse::Answer(Err(FileError::NotPermitted));
+    }
+    let mut group = replica.group.watch();
+    let (leads, era, known_leader) = {
+        let status = group.borrow();
+        (status.is_leader, status.era(), status.leader)
+    };
+    if leads {
+        return lead(&replica, era, call.request)
+            .await
+            .map_or(NamesResponse::NotLeader(None), NamesResponse::Answer);
+    }
+    // A spare hears from no leader, but it has asked one lately.
+    let leader = known_leader.map_or_else(|| replica.client.likely_leader(), |name| Disk(name.index));
+    if call.relay {
+        let response = tokio::select! {
+            response = replica.client.ask_once(leader, NamesCall { relay: false, ..call }) => response,
+            _ = group.wait_for(|status| status.leader != known_leader) => return NamesResponse::NotLeader(None),
+        };
+        if let Some(answer @ NamesResponse::Answer(_)) = response {
+            return answer;
+        }
+    }
+    NamesResponse::NotLeader(replica.client.address(leader).map(|address| (leader, address)))
+}
+
+/// Storage nodes may ask anything, because they relay for others.
+fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
+    match (peer, request) {
+        (Peer::Node(NodeName { role: Role::Storage, .. }), _) => true,
+        (_, NamesRequest::Disk(..)) => false,
+        (Peer::Admin, _) | (Peer::Node(_), NamesRequest::ConfirmLeader) => true,
+        (Peer::Node(node), NamesRequest::Fence(_)) => node.role == Role::Manager,
+        (Peer::Node(node), NamesRequest::OpenSession { holder, .. }) => {
+            node.role == Role::Compute && matches!(holder, SessionHolder::Node(id) if id.name == *node)
+        }
+        (Peer::Node(node), _) => node.role == Role::Compute,
+        (Peer::User(_), _) => false,
+    }
+}
+
+async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
+    let now = SystemTime::now().into();
+    request.session().inspect(|&session| replica.leadership.note_request(session));
+    if era > 0 && replica.group.read_local(Names::era) < era {
+        _ = replica.group.propose(&Command::BeginEra(era, now)).await?;
+    }
+    if matches!(request, NamesRequest::Query(..) | NamesRequest::Change(..) | NamesRequest::UpdateLeases(..))
+    {
+        replica.leadership.requests.fetch_add(1, Ordering::Relaxed);
+    }
+    let command = match request {
+        NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
+        NamesRequest::CloseSession(session) => Command::EndSession(session, now),
+        NamesRequest::Change(id, change) => Command::Change(id, change, now),
+        NamesRequest::ReserveInodes => Command::ReserveInodes,
+        NamesRequest::Replay(id, steps) => Command::Replay(id, steps),
+        NamesRequest::Fence(node) => Command::Fence(node, now),
+        NamesRequest::Query(session, query) => {
+            return replica.group.read(|names| names.query(session, query)).await;
+        }
+        NamesRequest::ConfirmLeader => {
+            return replica.group.read(|_| Ok(NamesReply::Leader(replica.disk))).await;
+        }
+        NamesRequest::Map => {
+            return Ok(Ok(NamesReply::Map(replica.group.read_local(|names| names.catalog().map().clone()))));
+        }
+        NamesRequest::Heartbeat(heartbeat) => return hear(replica, heartbeat).await,
+        NamesRequest::AwaitLock { session, inode, lock } => {
+            return await_lock(replica, session, inode, lock).await;
+        }
+        NamesRequest::Recall(session, inode) => return recall(replica, session, inode).await,
+        NamesRequest::AwaitRecalls(session, known) => return await_recalls(replica, session, known).await,
+        NamesRequest::UpdateLeases(id, mut update) => {
+            if !update.wants.is_empty() && replica.holder_is_out_of_service(id.session) {
+                update.wants.clear();
+            }
+            let wants = update.wants.clone();
+            let outcome = replica.group.propose(&Command::UpdateLeases(id, update, now)).await?;
+            let grants = |_| replica.group.read_local(|names| names.grants(id.session, &wants));
+            return Ok(outcome.map(grants).map(NamesReply::Grants));
+        }
+        NamesRequest::Disk(disk, report) => return take_report(replica, disk, report).await,
+    };
+    replica.group.propose(&command).await
+}
+
+async fn hear(replica: &Replica, mut heartbeat: SessionHeartbeat) -> Answer {
+    let (group, session) = (&replica.group, heartbeat.session);
+    if !group.read_local(|names| names.has_session(session))
+        && !group.read(|names| names.has_session(session)).await?
+    {
+        return Ok(Err(FileError::SessionEnded));
+    }
+    let (abandoned, map_version) = (std::mem::take(&mut heartbeat.abandoned), heartbeat.map_version);
+    replica.leadership.hear(heartbeat);
+    if !abandoned.is_empty() {
+        _ = group.propose(&Command::Abandon(session, abandoned)).await?;
+    }
+    Ok(Ok(group.read_local(|names| {
+        let map = Some(names.catalog().map()).filter(|map| map.version > map_version).cloned();
+        NamesReply::Alive { orphans: names.tree().orphans_ever(), map }
+    })))
+}
+
+async fn await_lock(replica: &Replica, session: SessionId, inode: InodeId, lock: Lock) -> Answer {
+    let is_free = |names: &Names| {
+        !matches!(names.query(session, Query::TestLock { inode, lock }), Ok(NamesReply::Conflict(Some(_))))
+    };
+    long_poll(replica, replica.group.applied(), is_free).await;
+    Ok(Ok(NamesReply::Done))
+}
+
+/// A sick node is asked for all its leases, before anybody has to wait for it.
+async fn await_recalls(replica: &Replica, session: SessionId, known: Vec<InodeId>) -> Answer {
+    let held = |names: &Names| names.leases().held_by(session).take(PAGE_ITEMS_MAX as usize).collect();
+    let mut recalled: BTreeSet<_> = if replica.holder_is_out_of_service(session) {
+        replica.group.read_local(held)
+    } else {
+        BTreeSet::new()
+    };
+    let known = BTreeSet::from_iter(known);
+    if recalled.is_subset(&known) {
+        let has_news =
+            |names: &Names| names.leases().recalled_from(session).any(|inode| !known.contains(&inode));
+        long_poll(replica, replica.leadership.recalls.subscribe(), has_news).await;
+    }
+    replica.group.read_local(|names| recalled.extend(names.leases().recalled_from(session)));
+    Ok(Ok(NamesReply::Recalled(recalled.into_iter().collect())))
+}
+
+async fn recall(replica: &Replica, session: SessionId, inode: InodeId) -> Answer {
+    let was_delegated = replica.group.read_local(|names| names.leases().is_delegated(inode));
+    _ = replica.group.propose(&Command::Recall(session, inode, SystemTime::now().into())).await?;
+    replica.leadership.recalls.send_replace(());
+    // A downgrade is all that a reader waits for.
+    let has_yielded = |names: &Names| match was_delegated {
+        true => !names.leases().is_delegated(inode),
+        false => !names.leases().is_leased(inode),
+    };
+    long_poll(replica, replica.group.applied(), has_yielded).await;
+    Ok(Ok(NamesReply::Done))
+}
+
+/// Waits until `condition` is true, or its time is up, or another leads. That is only a hint, so it need not be
+/// linearizable.
+async fn long_poll<T>(replica: &Replica, mut news: watch::Receiver<T>, condition: impl Fn(&Names) -> bool) {
+    let met = async { while !replica.group.read_local(&condition) && news.changed().await.is_ok() {} };
+    let mut group = replica.group.watch();
+    tokio::select! {
+        _ = tokio::time::timeout(LONG_POLL, met) => {}
+        _ = group.wait_for(|status| !status.is_leader) => {}
+    }
+}
+
+async fn take_report(replica: &Replica, disk: Disk, report: DiskReport) -> Answer {
+    let group = &replica.group;
+    let command = match report {
+        DiskReport::Started { address, capacity_bytes, token } => {
+            let nodes = replica.config.nodes_of(Role::Storage);
+            let configured = nodes.map(|(name, node)| (Disk(name.index), node.address.clone())).collect();
+            Command::DiskStarted { disk, address, capacity_bytes, token, configured }
+        }
+        DiskReport::Lost(chunks) => Command::LoseCopies(disk, chunks),
+        DiskReport::Checked(life) => Command::DiskChecked(disk, life),
+        DiskReport::Release(chunks) => Command::ReleaseCopies(disk, chunks),
+        DiskReport::ListHeld { after } => {
+            let held = group
+                .read(|names| names.catalog().held_by(disk, after).take(PAGE_ITEMS_MAX as usize).collect());
+            return Ok(Ok(NamesReply::Chunks(held.await?)));
+        }
+        DiskReport::Judge(chunks) => {
+            return group.read(|names| Ok(NamesReply::Verdicts(names.judge(disk, chunks)))).await;
+        }
+        DiskReport::Standing => {
+            return group
+                .read(|names| Ok(NamesReply::Standing(leader::standing(replica, names, disk))))
+                .await;
+        }
+    };
+    group.propose(&command).await
+}

@@ -1,0 +1,29 @@
+//! Starts the monitor's parts.
+
+use std::sync::Arc;
+
+use sk_protocol::storage::{ChunksRpc, NamesRpc};
+use sk_storage_client::StorageClient;
+use sk_transport::NodeContext;
+use tokio::sync::Notify;
+
+use crate::leader::{self, Replica};
+use crate::upkeep::{self, LocalDisk};
+use crate::{service, status};
+
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    let (client, news) =
+        (StorageClient::new(context.endpoint.clone(), &context.config), Arc::new(Notify::new()));
+    let local = Arc::new(LocalDisk::open(&context, client.clone(), news.clone())?);
+    let replica = Arc::new(Replica::start(&context, client, news).await?);
+
+    let (listener, served) = (&context.listener, local.clone());
+    listener
+        .serve::<ChunksRpc, _>(move |peer, request| service::chunks::answer(served.clone(), peer, request));
+    let served = replica.clone();
+    listener.serve::<NamesRpc, _>(move |peer, call| service::names::answer(served.clone(), peer, call));
+
+    tokio::spawn(leader::run(replica.clone()));
+    tokio::spawn(upkeep::run(local.clone()));
+    status::report_to_manager(&context, &local, &replica).await
+}

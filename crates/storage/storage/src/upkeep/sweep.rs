@@ -1,0 +1,77 @@
+//! Deletes the copies that nobody needs and that the leader cannot know of, such as a dead writer's.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sk_protocol::storage::{ChunkId, DiskReport, NamesReply, PAGE_ITEMS_MAX};
+
+use super::LocalDisk;
+
+const PERIOD: Duration = Duration::from_secs(2);
+const QUEUED_MAX: usize = 1 << 20;
+
+/// The chunks that this node does not know to be needed. Asking only about them keeps sweeps cheap.
+#[derive(Default)]
+pub struct SweepQueue(Mutex<Queued>);
+
+#[derive(Default)]
+struct Queued {
+    chunks: Vec<ChunkId>,
+    all: bool,
+}
+
+impl SweepQueue {
+    pub fn add(&self, chunks: impl IntoIterator<Item = ChunkId>) {
+        let mut queued = self.0.lock();
+        queued.chunks.extend(chunks);
+        if queued.chunks.len() > QUEUED_MAX {
+            *queued = Queued { chunks: Vec::new(), all: true };
+        }
+    }
+
+    pub fn add_all(&self) {
+        self.0.lock().all = true;
+    }
+}
+
+pub async fn run(local: &LocalDisk) {
+    loop {
+        let Queued { mut chunks, all } = std::mem::take(&mut *local.sweep_queue.0.lock());
+        if all {
+            let mut after = None;
+            while let page = local.store.chunks_after(after, PAGE_ITEMS_MAX as usize)
+                && !page.is_empty()
+            {
+                after = page.last().copied();
+                sweep(local, page).await;
+            }
+        } else {
+            chunks.sort_unstable();
+            chunks.dedup();
+            for page in chunks.chunks(PAGE_ITEMS_MAX as usize) {
+                sweep(local, page.into()).await;
+            }
+        }
+        local.store.compact_packs().await;
+        tokio::time::sleep(PERIOD).await;
+    }
+}
+
+async fn sweep(local: &LocalDisk, chunks: Vec<ChunkId>) {
+    let NamesReply::Verdicts(verdicts) = local.report(DiskReport::Judge(chunks)).await else { return };
+    local.sweep_queue.add(verdicts.undecided);
+    for chunk in verdicts.garbage {
+        local.store.delete(chunk).await;
+    }
+    if verdicts.surplus.is_empty() {
+        return;
+    }
+    // Garbage stays garbage, but repair may want a surplus copy back. If it asked us before this point,
+    // the release voids our answer. If it asks after, the copy is no longer condemned.
+    verdicts.surplus.iter().for_each(|&chunk| local.store.condemn(chunk));
+    if let NamesReply::Chunks(released) = local.report(DiskReport::Release(verdicts.surplus)).await {
+        for chunk in released {
+            local.store.delete_condemned(chunk).await;
+        }
+    }
+}
