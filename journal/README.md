@@ -91,3 +91,15 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [a-days-work](a-days-work.md): why a day of short jobs ran at half speed, and what `/tmp` does without consensus
 - [the-tail-of-a-start](the-tail-of-a-start.md): 64 compute nodes that all chose the idlest CPU
 - [ten-times-the-size](ten-times-the-size.md): what would break first
+
+## Bugs
+
+One file for each: how it showed, its cause, its fix, its test, and what the fix cost.
+
+### Lost data
+
+### Wrong answers
+
+### Security holes
+
+### Crashes and hangs

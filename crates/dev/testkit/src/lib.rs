@@ -5,6 +5,7 @@
 mod account;
 mod arbitrary;
 mod job;
+mod known_issue;
 mod link;
 pub mod network;
 pub mod procfs;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 pub use account::Account;
 pub use arbitrary::Fuzzer;
 pub use job::{Finished, Running, finish, start};
+pub use known_issue::expected_to_fail;
 pub use link::CuttableLink;
 pub use rack::{Node, Rack, binary};
 
