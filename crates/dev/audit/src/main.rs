@@ -9,6 +9,7 @@ mod record;
 mod worker;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -44,8 +45,14 @@ enum Command {
     FileWorker(worker::files::Worker),
 }
 
-fn main() -> Result<()> {
-    match Command::parse() {
+/// The reason for a failure comes last, and with no backtrace: the end of the output is often all that is kept.
+fn main() -> ExitCode {
+    let outcome = run(Command::parse()).inspect_err(|error| eprintln!("FAILED: {error:#}"));
+    if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
         Command::Run(options) => host::run(&options),
         Command::Load { record, rack, seconds } => {
             let load = Load::prepare(&Rack(std::path::absolute(rack)?), &record, rand::random())?;

@@ -7,7 +7,11 @@ fn audit(options: &[&str], faults: &[&str]) {
     let folder = tempfile::TempDir::with_prefix("sk-audit-").unwrap();
     let mut audit = Command::new(env!("CARGO_BIN_EXE_sk-audit"));
     audit.arg("run").arg(folder.path()).args(options).args(["--busy-host", "--faults", &faults.join(",")]);
-    assert!(audit.status().unwrap().success(), "the record is in {}", folder.keep().display());
+    if !audit.status().unwrap().success() {
+        eprintln!("The record is in {}", folder.keep().display());
+        // A panic's backtrace would come after the audit's reason, and push that out of sight.
+        std::panic::resume_unwind(Box::new("the audit failed"));
+    }
 }
 
 #[test]

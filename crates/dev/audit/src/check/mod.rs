@@ -66,12 +66,18 @@ impl Findings {
 
 pub fn run(folders: &[PathBuf], options: &Options) -> Result<()> {
     let records = folders.iter().map(|folder| Record::read(folder)).collect::<Result<Vec<_>>>()?;
-    let mut counts = BTreeMap::<Promise, usize>::new();
+    // How often each promise was broken, and how it was first.
+    let mut broken = BTreeMap::<Promise, (usize, String)>::new();
     for (record, folder) in records.iter().zip(folders) {
         let found = violations(record, options.busy_host);
         let timeline = Timeline::of(record);
         for Violation { promise, at, evidence } in &found {
-            let count = counts.entry(*promise).or_default();
+            let (count, _) = broken.entry(*promise).or_insert_with(|| {
+                let status = record.samples.iter().rfind(|sample| sample.began <= *at);
+                let status = status.map(|sample| (sample.fully_replicated, &sample.absent, &sample.problems));
+                let status = format!("{status:?}");
+                (0, format!("{}: {evidence:.450}\n  status then: {status:.300}", timeline.describe(*at)))
+            });
             *count += 1;
             if *count > VIOLATIONS_SHOWN {
                 continue;
@@ -84,7 +90,9 @@ pub fn run(folders: &[PathBuf], options: &Options) -> Result<()> {
         }
     }
     summary::print(&records);
-    ensure!(counts.is_empty(), "violations: {counts:?}");
+    let lines =
+        broken.iter().map(|(promise, (count, first))| format!("\n{promise:?} ({count}), first {first}"));
+    ensure!(broken.is_empty(), "promises were broken:{}", lines.collect::<String>());
     println!("no violations");
     Ok(())
 }

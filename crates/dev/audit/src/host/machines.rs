@@ -17,6 +17,7 @@ use crate::record::role;
 /// With two CPUs, the load needs four compute nodes. A fourth memory or storage node gives repair a place to go.
 const ROLES: [(&str, usize); 4] = [("manager", 3), ("compute", 4), ("memory", 4), ("storage", 4)];
 const FOLDER: &str = "/run/rack";
+const COMPLAINTS_SHOWN: usize = 12;
 
 pub struct Machines {
     pub rack: Rack,
@@ -98,6 +99,22 @@ impl Machines {
             ensure!(status.is_none(), "{node} has ended by itself, with {}", status.unwrap_or_default());
         }
         Ok(())
+    }
+
+    /// The latest warnings of all nodes, and after those any panic.
+    pub fn last_complaints(&self) -> String {
+        let mut lines = Vec::new();
+        for node in Self::names() {
+            let log = fs::read_to_string(self.logs.join(format!("{node}.log"))).unwrap_or_default();
+            let complaints = log
+                .lines()
+                .filter(|line| ["WARN", "ERROR", "panicked"].iter().any(|word| line.contains(word)));
+            lines.extend(complaints.map(|line| (line.to_owned(), node.clone())));
+        }
+        // A log's line begins with its time.
+        lines.sort();
+        let latest = &lines[lines.len().saturating_sub(COMPLAINTS_SHOWN)..];
+        latest.iter().map(|(line, node)| format!("  {node}: {line:.200}\n")).collect()
     }
 
     pub fn back_up_disks(&self) -> Result<()> {

@@ -15,7 +15,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -24,8 +24,8 @@ use self::machines::Machines;
 use self::nemesis::Nemesis;
 use self::scenario::{EVERY_KIND, Scenario};
 use crate::check;
+use crate::load::Load;
 use crate::load::status::Status;
-use crate::load::{Load, poll};
 use crate::record::{FAULTS, Recorder};
 
 /// Set once we are in namespaces of our own.
@@ -66,16 +66,22 @@ pub fn run(options: &Options) -> Result<()> {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut machines =
         Machines::boot(&options.folder.join("logs"), options.trusted_network, options.short_of_dram)?;
-    let mut failed_rounds = 0;
+    let mut verdict = Ok(());
     for round in 0..options.rounds {
         let record = options.folder.join(format!("round-{round}"));
         let outcome = play(&mut machines, &record, options, SmallRng::from_rng(&mut random));
-        let verdict = check::run(&[record], &options.check);
-        outcome?;
-        failed_rounds += verdict.inspect_err(|error| println!("{error}")).map_or(1, |()| 0);
+        let checked = check::run(&[record], &options.check);
+        if outcome.is_err() || checked.is_err() {
+            eprintln!("The nodes' last complaints:\n{}", machines.last_complaints());
+        }
+        let label = format!("round {round} of seed {seed}");
+        match (outcome, checked) {
+            (Err(stuck), Err(broken)) => return Err(anyhow!("{label}: {broken:#}\n{stuck:#}")),
+            (Err(stuck), Ok(())) => return Err(stuck.context(label)),
+            (Ok(()), checked) => verdict = verdict.and(checked.context(label)),
+        }
     }
-    ensure!(failed_rounds == 0, "{failed_rounds} rounds failed, with seed {seed}");
-    Ok(())
+    verdict
 }
 
 /// This command again. However it ends, the kernel then removes its processes, mounts and links.
@@ -94,13 +100,14 @@ fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: S
     let mut scenarios = options.faults.clone();
     scenarios.shuffle(&mut random);
     let load = &Load::prepare(&machines.rack, record, random.random())?;
-    let nemesis = RefCell::new(Nemesis { machines, load, faults: Recorder::create(record, FAULTS)?, random });
+    let faults = Recorder::create(record, FAULTS)?;
+    let nemesis = RefCell::new(Nemesis { machines, load, faults, random, history: Vec::new() });
     let meanwhile = || {
         let mut nemesis = nemesis.borrow_mut();
         load.wait_until_all_are_served()?;
         if options.short_of_dram {
-            poll(|| Status::of(&nemesis.machines.rack).has_every_form().then_some(()))
-                .context("the load does not make memory nodes compress, spill and recall pages")?;
+            let what = "memory nodes have compressed, spilled and recalled pages";
+            Status::wait_until(&nemesis.machines.rack, what, Status::has_every_form)?;
         }
         nemesis.machines.back_up_disks()?;
         for burst in scenarios.chunks(options.burst.get()) {
@@ -111,9 +118,11 @@ fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: S
         load.wait_until_all_are_served()
     };
     // The last word is the disks'.
-    load.run(meanwhile, || {
+    let outcome = load.run(meanwhile, || {
         let mut nemesis = nemesis.borrow_mut();
         nemesis.inflict(&"power-loss:all".parse().expect("it is well formed"))?;
         nemesis.wait_until_whole()
-    })
+    });
+    let history = &nemesis.borrow().history;
+    outcome.with_context(|| format!("after {:?}", &history[history.len().saturating_sub(3)..]))
 }

@@ -29,12 +29,16 @@ pub struct Nemesis<'a> {
     pub load: &'a Load,
     pub faults: Recorder,
     pub random: SmallRng,
+    /// The faults so far, in words.
+    pub history: Vec<String>,
 }
 
 impl Nemesis<'_> {
     pub fn inflict(&mut self, scenario: &Scenario) -> Result<()> {
         let nodes = self.choose(&scenario.targets, Vec::new())?;
-        println!("{:.1} {:?} {nodes:?} {:?}", now(), scenario.kind, scenario.length);
+        let name = format!("{:?} of {} ({:?})", scenario.kind, nodes.join("+"), scenario.length);
+        println!("{:.1} {name}", now());
+        self.history.push(name);
         let mut faults = vec![self.strike(scenario, nodes)?];
         let mut outcome = self.wait_out(&mut faults[0], scenario.length);
         if scenario.length == Length::ThenAnother && outcome.is_ok() {
@@ -51,17 +55,15 @@ impl Nemesis<'_> {
 
     pub fn wait_until_whole(&mut self) -> Result<()> {
         sleep(Duration::from_secs_f64(NEWS_SECONDS));
-        let whole = poll(|| Status::of(&self.machines.rack).is_whole().then_some(()));
-        self.machines.ensure_all_run()?;
-        whole.context("the rack did not become whole again")
+        let whole = Status::wait_until(&self.machines.rack, "the rack is whole again", Status::is_whole);
+        self.machines.ensure_all_run().and(whole)
     }
 
     fn choose(&mut self, targets: &[Target], mut taken: Vec<String>) -> Result<Vec<String>> {
-        let leaders = poll(|| {
-            let status = Status::of(&self.machines.rack);
-            Some((status.leader.clone()?, status.names_leader()?.name.clone()))
-        });
-        let (leader, names_leader) = leaders.context("a group has no leader")?;
+        let (leader, names_leader) =
+            Status::wait_for(&self.machines.rack, "both groups have a leader", |status| {
+                Some((status.leader.clone()?, status.names_leader()?.name.clone()))
+            })?;
         let first_compute = "compute-0".to_owned();
         let spared = taken.len();
         for target in targets {
@@ -196,8 +198,7 @@ impl Nemesis<'_> {
                     let mut victims = status.nodes.iter().filter(|node| fault.nodes.contains(&node.name));
                     status.fully_replicated && victims.all(|node| node.state == "down")
                 };
-                poll(|| Some(Status::of(&self.machines.rack)).filter(replaced))
-                    .context("the node was not replaced")?;
+                Status::wait_until(&self.machines.rack, "the rack has all copies without it", replaced)?;
             }
         }
         Ok(())

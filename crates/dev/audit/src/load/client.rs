@@ -1,6 +1,7 @@
 //! Keeps one worker busy, replaces it when it dies, and writes down all that passes between them.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -45,12 +46,13 @@ pub struct Client {
     seat: Seat,
     lives: AtomicUsize,
     answered: AtomicUsize,
-    waiting_since: Mutex<Option<Time>>,
+    /// Since when it waits for an answer, and to what.
+    waiting: Mutex<Option<(Time, String)>>,
 }
 
 impl Client {
     pub fn new(name: String, work: Work, seat: Seat) -> Self {
-        Self { name, work, seat, lives: 0.into(), answered: 0.into(), waiting_since: None.into() }
+        Self { name, work, seat, lives: 0.into(), answered: 0.into(), waiting: None.into() }
     }
 
     /// Rises by one for ten file operations, or for one round.
@@ -59,7 +61,7 @@ impl Client {
     }
 
     pub fn seconds_waited(&self) -> f64 {
-        self.waiting_since.lock().map_or(0.0, |since| now() - since)
+        self.waiting.lock().as_ref().map_or(0.0, |(since, _)| now() - since)
     }
 
     pub fn work(&self, shared: &Shared, mut random: SmallRng) {
@@ -160,11 +162,22 @@ impl Client {
     }
 
     fn ask(&self, worker: &mut Conversation, line: &str) -> Option<String> {
-        *self.waiting_since.lock() = Some(now());
+        *self.waiting.lock() = Some((now(), line.into()));
         let answer = worker.ask(line);
-        *self.waiting_since.lock() = None;
+        *self.waiting.lock() = None;
         self.answered.fetch_add(answer.iter().len(), Ordering::Relaxed);
         answer
+    }
+}
+
+impl fmt::Display for Client {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let place = if let Seat::Job(nodes) = &self.seat { nodes.join("/") } else { "a mount".into() };
+        write!(out, "{} on {place} ", self.name)?;
+        match &*self.waiting.lock() {
+            Some((since, request)) => write!(out, "({:.0} s in {request:.50})", now() - since),
+            None => write!(out, "(starting or ending worker {})", self.lives.load(Ordering::Relaxed)),
+        }
     }
 }
 

@@ -64,9 +64,9 @@ pub struct Load {
 impl Load {
     /// The rack must be whole, and run nothing else.
     pub fn prepare(rack: &Rack, record: &Path, seed: u64) -> Result<Self> {
-        let status =
-            poll(|| Some(Status::of(rack)).filter(|status| status.is_whole() && status.inodes().is_some()));
-        let status = status.context("the rack is not whole")?;
+        let status = Status::wait_for(rack, "the rack is whole", |status| {
+            (status.is_whole() && status.inodes().is_some()).then(|| status.clone())
+        })?;
         let name = format!("audit-{seed}");
         let mounts = [Mount::new(rack)?, Mount::new(rack)?];
         install_workers(&mounts[0].path().join(&name))?;
@@ -119,9 +119,15 @@ impl Load {
 
     pub fn wait_until_all_are_served(&self) -> Result<()> {
         let before: Vec<_> = self.clients.iter().map(Client::progress).collect();
-        let served =
-            || self.clients.iter().zip(&before).all(|(client, before)| client.progress() > before + 1);
-        poll(|| served().then_some(())).context("some client is no longer served")
+        let unserved = || {
+            let behind =
+                self.clients.iter().zip(&before).filter(|(client, had)| client.progress() <= *had + 1);
+            behind.map(|(client, _)| client.to_string()).collect::<Vec<_>>()
+        };
+        poll(|| unserved().is_empty().then_some(())).with_context(|| {
+            let (clients, status) = (unserved().join(", "), Status::of(&self.shared.rack));
+            format!("gave up waiting until these clients are served: {clients}\nlast status: {status}")
+        })
     }
 
     /// Of the requests that running workers have not yet answered.
@@ -154,9 +160,11 @@ impl Load {
         let reader = Client::new("last".into(), Work::Files(0), Seat::Mount(folder.clone()));
         let reads = Register::all().map(Operation::Read).chain((0..CLIENTS).map(Operation::Survey));
         reader.perform(&self.shared, reads.chain([Operation::Count]));
-        let log = files::read_log(&folder)?;
-        let starts = fs::read_to_string(folder.join(batch::STARTS))?.lines().map(String::from).collect();
-        fs::remove_dir_all(folder)?;
+        let log = files::read_log(&folder).context("cannot read the clients' log")?;
+        let starts =
+            fs::read_to_string(folder.join(batch::STARTS)).context("cannot read the jobs' starts")?;
+        let starts = starts.lines().map(String::from).collect();
+        fs::remove_dir_all(folder).context("cannot remove the load's folder")?;
         let listings: Vec<Listing> = rack.json("jobs")?;
         // Each attempt of a batch job keeps its log, and there is a folder for each thousand that the ids reach into.
         let last_id = listings.iter().map(|listing| listing.id).max().unwrap_or(0);

@@ -1,14 +1,17 @@
 //! What the rack says about itself.
 
 use std::collections::HashMap;
+use std::fmt;
 
+use anyhow::{Context, Result};
 use serde::Deserialize;
 
+use super::poll;
 use crate::command::Rack;
 use crate::record::{Sample, now};
 
 /// `status --json`.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct Status {
     pub leader: Option<String>,
     pub fully_replicated: bool,
@@ -17,10 +20,11 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
     pub state: String,
+    pub note: Option<String>,
     pub used_bytes: u64,
     pub cpus: usize,
     pub details: HashMap<String, u64>,
@@ -31,6 +35,20 @@ impl Status {
     pub fn of(rack: &Rack) -> Self {
         rack.json("status")
             .unwrap_or_else(|error| Self { problems: vec![error.to_string()], ..Self::default() })
+    }
+
+    /// Asks until `probe` finds something. An error says what was waited for, and what the rack said last.
+    pub fn wait_for<T>(rack: &Rack, what: &str, mut probe: impl FnMut(&Self) -> Option<T>) -> Result<T> {
+        let mut last = Self::default();
+        let found = poll(|| {
+            last = Self::of(rack);
+            probe(&last)
+        });
+        found.with_context(|| format!("gave up waiting until {what}\nlast status: {last}"))
+    }
+
+    pub fn wait_until(rack: &Rack, what: &str, holds: impl Fn(&Self) -> bool) -> Result<()> {
+        Self::wait_for(rack, what, |status| holds(status).then_some(()))
     }
 
     pub fn is_whole(&self) -> bool {
@@ -64,6 +82,28 @@ impl Status {
 
     pub fn inodes(&self) -> Option<u64> {
         self.names_leader()?.details.get("inodes").copied()
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let with = |detail: &str| {
+            let nodes = self.nodes.iter().filter(|node| node.details.get(detail) == Some(&1));
+            nodes.map(|node| node.name.as_str()).collect::<Vec<_>>().join("+")
+        };
+        write!(
+            out,
+            "leader {:?}; names leader {:?} of {:?}; all copies: {}; problems: {:?}",
+            self.leader.as_deref().unwrap_or_default(),
+            with("names_leader"),
+            with("names_member"),
+            self.fully_replicated,
+            self.problems
+        )?;
+        let mut unwell = self.nodes.iter().filter(|node| node.state != "up");
+        unwell.try_for_each(|node| {
+            write!(out, "; {} is {} ({})", node.name, node.state, node.note.as_deref().unwrap_or_default())
+        })
     }
 }
 
