@@ -103,3 +103,5 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Security holes
 
 ### Crashes and hangs
+
+- [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Raft, RaftMetrics, ServerState};
+use openraft::{ChangeMembers, Raft, RaftMetrics, ServerState};
 
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
@@ -59,6 +59,19 @@ impl<S: StateMachine> Replica<S> {
             let due = std::mem::replace(applied_lately.last_mut().expect("not empty"), metrics.last_applied);
             self.publish(self.describe(&metrics, newest_log, due));
             tokio::time::sleep(TICK).await;
+        }
+    }
+
+    /// A change of members takes two entries, and whoever asked for it may be gone after the first. Never returns.
+    pub async fn finish_changes_of_members(&self, raft: &Raft<Types, Driver<S>>) -> anyhow::Result<()> {
+        loop {
+            tokio::time::sleep(TICK).await;
+            let is_joint = self.machine.applied.read().membership.membership().get_joint_config().len() > 1;
+            if is_joint && self.status.borrow().is_leader {
+                // Adding nobody to the newer set of voters makes it the only one.
+                let finish = raft.change_membership(ChangeMembers::AddVoterIds(BTreeSet::new()), false);
+                _ = tokio::time::timeout(SILENCE, finish).await;
+            }
         }
     }
 

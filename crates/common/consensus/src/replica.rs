@@ -119,6 +119,7 @@ impl<S: StateMachine> Replica<S> {
         let raft = self.raft.get_or_init(|| raft);
         tokio::try_join!(
             self.follow(raft, newest_log),
+            self.finish_changes_of_members(raft),
             self.yield_to_fitter(raft, connector),
             self.look_after_links(raft, connector)
         )

@@ -1,11 +1,13 @@
 //! Groups whose members lose power, their links and their disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
+use futures::FutureExt;
+use openraft::{BasicNode, ChangeMembers};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -181,6 +183,28 @@ fn a_spare_replaces_a_lost_member_and_the_group_restarts_without_it() {
     [one, other, 3].into_iter().for_each(|member| cluster.start(member));
     cluster.wait_until_it_has(3, 8);
     assert_eq!(cluster.ledger(3)[0], 7);
+}
+
+#[test]
+fn a_change_of_members_is_finished_though_its_caller_and_its_leader_are_gone() {
+    let mut cluster = Cluster::new(4);
+    let voters_at = |cluster: &Cluster, member| cluster.group(member).status().voters;
+    let (leader, staying, leaving) = cluster.roles();
+    let wanted = BTreeSet::from([leader, staying, 3]);
+    wait_for("the first step", || {
+        let group = cluster.group(cluster.roles().0);
+        let nodes = ChangeMembers::AddNodes([(3, BasicNode::default())].into());
+        let change = ChangeMembers::Batch(vec![nodes, ChangeMembers::ReplaceAllVoters(wanted.clone())]);
+        // One poll sends the first step, and nobody is left to send the second.
+        cluster
+            .clients
+            .block_on(async { group.0.raft.get()?.change_membership(change, false).now_or_never() });
+        sleep(Duration::from_millis(100));
+        voters_at(&cluster, staying).contains(&name(3)).then_some(())
+    });
+    cluster.switch_off(&[leader]);
+    cluster.start(leader);
+    wait_for("the second step", || (!voters_at(&cluster, staying).contains(&name(leaving))).then_some(()));
 }
 
 /// `SEED` picks other faults, and `FAULTS` more of them.

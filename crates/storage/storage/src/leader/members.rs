@@ -75,7 +75,7 @@ async fn replace_voters(replica: &Replica) {
     }
 }
 
-/// One step towards three members that are up. A member leaves only when another takes its seat.
+/// One step towards three members that are up. A member leaves only if three remain.
 fn better_voters(
     catalog: &Catalog,
     view: &RackView,
@@ -83,20 +83,21 @@ fn better_voters(
 ) -> Option<BTreeMap<NodeName, String>> {
     let disks = &catalog.map().disks;
     let state = |name: &NodeName| disks.get(&Disk(name.index)).map(|info| info.state);
-    let spare = disks.keys().map(|disk| disk.name()).find(|name| {
-        !voters.contains(name)
-            && state(name) == Some(DiskState::Up)
-            && seen_as(view, Disk(name.index)) == DiskState::Up
-    })?;
+    let seen = |name: &NodeName| seen_as(view, Disk(name.index));
+    let is_gone = |name: &&NodeName| state(name) == Some(DiskState::Down) && seen(name) == DiskState::Down;
+    let is_leaving = |name: &&NodeName| state(name) == Some(DiskState::Draining);
+    let is_up = |name: &NodeName| state(name) == Some(DiskState::Up) && seen(name) == DiskState::Up;
+    let unwanted = voters.iter().find(is_gone).or(voters.iter().find(is_leaving));
     let mut better = voters.clone();
-    if voters.len() >= COPIES {
-        let is_gone = |name: &&NodeName| {
-            state(name) == Some(DiskState::Down) && seen_as(view, Disk(name.index)) == DiskState::Down
-        };
-        let is_leaving = |name: &&NodeName| state(name) == Some(DiskState::Draining);
-        better.remove(voters.iter().find(is_gone).or(voters.iter().find(is_leaving))?);
+    if voters.len() > COPIES {
+        better.remove(unwanted.or(voters.iter().find(|name| !is_up(name))).or(voters.last())?);
+    } else {
+        better
+            .insert(disks.keys().map(|disk| disk.name()).find(|name| !voters.contains(name) && is_up(name))?);
+        if voters.len() == COPIES {
+            better.remove(unwanted?);
+        }
     }
-    better.insert(spare);
     better.into_iter().map(|name| Some((name, disks.get(&Disk(name.index))?.address.clone()))).collect()
 }
 
