@@ -105,3 +105,4 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Crashes and hangs
 
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed
+- [view-overtakes-admission](bugs/view-overtakes-admission.md): a job failed if the rack changed as it started, and nothing was logged.

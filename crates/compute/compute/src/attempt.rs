@@ -129,7 +129,6 @@ impl Attempt {
             Ok(spare) => spare,
             Err(error) => return self.outcome(Err(error), false),
         };
-        let shim = Shim::new(socket, self.listener());
         monitor.memory.delegate(node.attempt);
         let mut views = monitor.membership.watch();
         let admission = Admission {
@@ -140,6 +139,7 @@ impl Attempt {
             view: views.borrow_and_update().clone(),
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
+        let (shim, admitted) = Shim::admit(socket, admission, self.listener());
         let machine_files = monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone());
         let (streams, terminal, batch) = match wiring {
             Wiring::Attached(streams, terminal) => (streams.into(), terminal, None),
@@ -150,7 +150,7 @@ impl Attempt {
             limited.transpose().context("cannot limit its cgroup")?;
             // If the node is fenced, `publish_files` below keeps the outcome from anybody.
             let (shared_memory, _) =
-                tokio::join!(shim.admit(admission), monitor.files.create_scratch(node.attempt, &node.user));
+                tokio::join!(admitted, monitor.files.create_scratch(node.attempt, &node.user));
             let launch = Launch {
                 user: node.user.clone(),
                 program,
@@ -226,13 +226,17 @@ impl Attempt {
         shim: &Shim,
         bounds: Bounds,
     ) -> Outcome {
-        let (exit, used_groups) = match exit {
+        let (exit, used_groups, has_died) = match exit {
             Ok(exit) => {
                 let finished = tokio::time::timeout(FINISH_TIMEOUT, shim.finish()).await;
-                (Ok(exit), finished.ok().and_then(Result::ok))
+                let has_died = matches!(finished, Ok(Err(_)));
+                (Ok(exit), finished.ok().and_then(Result::ok), has_died)
             }
             // A dead shim is the better reason.
-            Err(error) => (shim.refresh().await.and(Err(error)), None),
+            Err(error) => match shim.refresh().await {
+                Ok(()) => (Err(error), None, false),
+                Err(death) => (Err(death), None, true),
+            },
         };
         let has_exited = exit.is_ok();
         let mut outcome = match process.group.as_ref().is_some_and(JobGroup::ran_out_of_memory) {
@@ -243,10 +247,9 @@ impl Attempt {
 
         let (memory, attempt) = (self.monitor.memory.clone(), self.job.node.attempt);
         let ending = tokio::spawn(async move {
-            if has_exited {
-                process.reap().await
-            } else {
-                process.kill_and_reap().await
+            let status = if has_exited { process.reap().await } else { process.kill_and_reap().await };
+            if has_died {
+                tracing::error!(job = %attempt.job, ?status, "a job's shim died");
             }
             memory.close_delegated(attempt, used_groups.as_deref());
         });

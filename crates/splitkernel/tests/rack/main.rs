@@ -17,6 +17,7 @@ mod garbage;
 mod home;
 mod inspect;
 mod isolation;
+mod job_starts;
 mod lifecycle;
 mod load_control;
 mod manager_loss;

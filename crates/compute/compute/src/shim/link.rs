@@ -39,19 +39,26 @@ pub struct Shim {
 }
 
 impl Shim {
+    /// Gives the shim its job, which it must have before any other message. The future gives the folder that is to be
+    /// the job's `/dev/shm`.
+    ///
     /// `hear` gets each notice before anybody gets a later answer.
-    pub fn new(socket: UnixStream, hear: impl Fn(Notice) + Send + Sync + 'static) -> Self {
-        let (outbox, to_send) = mpsc::channel(OUTBOX_MESSAGES);
+    pub fn admit(
+        socket: UnixStream,
+        admission: Admission,
+        hear: impl Fn(Notice) + Send + Sync + 'static,
+    ) -> (Self, impl Future<Output = anyhow::Result<PathBuf>>) {
+        let ((outbox, to_send), (reply, answer)) = (mpsc::channel(OUTBOX_MESSAGES), oneshot::channel());
+        assert!(outbox.try_send(Outgoing::Ask(Question::Admit(admission.into()), reply)).is_ok());
         tokio::spawn(converse(socket, to_send, hear));
-        Self { outbox, last_status: Arc::default() }
-    }
-
-    /// Returns the folder that is to be the job's `/dev/shm`.
-    pub async fn admit(&self, admission: Admission) -> anyhow::Result<PathBuf> {
-        match self.ask(Question::Admit(admission.into())).await? {
-            Answer::Admitted { shared_memory } => Ok(shared_memory),
-            _ => bail!(DIED),
-        }
+        let admitted = async {
+            match answer.await {
+                Ok(Ok(Answer::Admitted { shared_memory })) => Ok(shared_memory),
+                Ok(Err(reason)) => bail!(reason),
+                _ => bail!(DIED),
+            }
+        };
+        (Self { outbox, last_status: Arc::default() }, admitted)
     }
 
     /// Returns the job's pid namespace.

@@ -13,6 +13,7 @@ use rustix::process::{
     Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
 };
 use sk_fuse::Connections;
+use sk_protocol::job::Exit;
 use sk_transport::{Counter, Credential};
 use tokio::io::AsyncWriteExt;
 use tokio::io::unix::AsyncFd;
@@ -77,7 +78,10 @@ impl Spares {
         for _ in 0..STARTS_MAX {
             let next = std::mem::replace(&mut *self.next.lock(), tokio::spawn(self.spawner.clone().start()));
             match next.await? {
-                Ok(spare) if spare.process.has_exited() => spare.process.kill_and_reap().await,
+                Ok(spare) if spare.process.has_exited() => {
+                    let status = spare.process.kill_and_reap().await;
+                    tracing::error!(?status, "a spare shim died");
+                }
                 Ok(spare) => return Ok(spare),
                 Err(error) => failure = error,
             }
@@ -124,7 +128,8 @@ impl Spawner {
                 Ok(Spare { process, socket, init_socket })
             }
             Err(error) => {
-                process.kill_and_reap().await;
+                let status = process.kill_and_reap().await;
+                tracing::error!(?status, "a shim could not start: {error:#}");
                 Err(error)
             }
         }
@@ -159,13 +164,13 @@ pub struct ShimProcess {
 
 impl ShimProcess {
     /// For a shim that has been told to finish.
-    pub async fn reap(self) {
+    pub async fn reap(self) -> Option<Exit> {
         _ = timeout(EXIT_TIMEOUT, self.exit()).await;
-        self.kill_and_reap().await;
+        self.kill_and_reap().await
     }
 
     /// Returns when the shim is gone, which is after every process of its job.
-    pub async fn kill_and_reap(self) {
+    pub async fn kill_and_reap(self) -> Option<Exit> {
         _ = pidfd_send_signal(&self.pidfd, Signal::KILL);
         while timeout(SWEEP_INTERVAL, self.exit()).await.is_err() {
             let proc = self.proc.clone();
@@ -175,10 +180,12 @@ impl ShimProcess {
         }
         let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(self.pid.as_raw_pid()));
         let used = clock.and_then(|clock| clock.now()).map_or(Duration::ZERO, Duration::from);
-        _ = waitid(WaitId::PidFd(self.pidfd.as_fd()), WaitIdOptions::EXITED | WaitIdOptions::NOHANG);
+        let status = waitid(WaitId::PidFd(self.pidfd.as_fd()), WaitIdOptions::EXITED | WaitIdOptions::NOHANG);
         self.cpu_nanoseconds.inc_by(used.as_nanos() as u64);
         // Letting go of the last mount of a namespace, or of a cgroup, waits for the kernel.
         tokio::task::spawn_blocking(move || drop((self.proc, self.group)));
+        let status = status.ok()??;
+        status.exit_status().map(Exit::Code).or(status.terminating_signal().map(Exit::Signal))
     }
 
     fn has_exited(&self) -> bool {

@@ -37,7 +37,10 @@ pub fn become_shim(Inherited { monitor, inits_socket, cgroup, config }: Inherite
     let readiness: Readiness =
         prepared.as_ref().map(|it| it.shared_memory.connection()).map_err(|error| format!("{error:#}"));
     let outcome = control::send(&monitor, &readiness).map_err(anyhow::Error::from);
-    std::process::exit(outcome.and_then(|()| serve::run(prepared?, monitor)).is_err().into())
+    let outcome = outcome.and_then(|()| serve::run(prepared?, monitor));
+    std::process::exit(
+        outcome.inspect_err(|error| tracing::warn!("a shim gives up: {error:#}")).is_err().into(),
+    )
 }
 
 /// Gives `None` in the job's pid 1. Nothing secret is in our memory yet.
