@@ -98,9 +98,16 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [bare-mount-point](bugs/bare-mount-point.md): files were saved on the disk below a login mount while it came back, and its binds stayed dead
+- [overwritten-output](bugs/overwritten-output.md): tasks that shared an output file wrote over each other, and some output went where it vanished
+- [cut-short-input](bugs/cut-short-input.md): a job took a failed read of its input, or the death of `run`, for the end of the input
+- [unsaved-output-of-a-command](bugs/unsaved-output-of-a-command.md): `run -- seq > FILE` exited 0 on a full rack, with FILE empty
+
 ### Wrong answers
 
 ### Security holes
+
+- [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root
 
 ### Crashes and hangs
 

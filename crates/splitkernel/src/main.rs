@@ -8,6 +8,7 @@ mod job;
 mod logging;
 mod output;
 mod rack;
+mod trust;
 mod users;
 
 use std::ffi::OsString;

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,6 +24,11 @@ pub fn print(text: impl Display) -> Result<()> {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// A network file system, ours among them, may tell of a failed write only when a descriptor is closed.
+pub fn flush(stream: impl AsFd) -> io::Result<()> {
+    Ok(nix::unistd::close(stream.as_fd().try_clone_to_owned()?)?)
 }
 
 pub fn print_json(value: &impl serde::Serialize) -> Result<()> {

@@ -1,6 +1,6 @@
 //! A rack's folder, and how a command reaches the rack that it describes.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,9 +12,13 @@ use sk_protocol::ids::Role;
 use sk_protocol::job::User;
 use sk_transport::{Credential, Endpoint, Peer};
 
+use crate::trust;
+
 const INSTALLED_RACK: &str = "/etc/splitkernel";
 const HOST_RACK: &str = "/var/lib/splitkernel/rack";
 const CONFIG_FILE: &str = "rack.toml";
+const TRUSTED_PARTS: [&str; 6] =
+    [CONFIG_FILE, "credentials", "credentials/authority.key", "run", "logs", "disks"];
 /// Any replica answers at once, so a longer silence means that none is there.
 const OBSERVER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -32,11 +36,21 @@ impl Rack {
         }
         let installed = Path::new(INSTALLED_RACK).join(CONFIG_FILE).exists();
         let dir = chosen.unwrap_or_else(|| if installed { INSTALLED_RACK } else { HOST_RACK }.into());
+        // A stranger's link would leave no trace below.
+        if is_root() {
+            trust::check_if_present(&dir)?;
+        }
         Ok(Self { dir: dir.canonicalize().or_else(|_| std::path::absolute(&dir))? })
     }
 
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    /// For root, and for whoever runs a node or makes credentials. A user may well use another account's rack.
+    pub fn check_trust(&self) -> io::Result<()> {
+        trust::check(&self.dir)?;
+        TRUSTED_PARTS.iter().try_for_each(|part| trust::check_if_present(&self.dir.join(part)))
     }
 
     pub fn is_seen_from_a_job(&self) -> bool {
@@ -63,7 +77,8 @@ impl Rack {
 
     pub fn config_as_written(&self) -> Result<RackConfig> {
         let path = self.config_path();
-        let text = match std::fs::read_to_string(&path) {
+        let checked = if is_root() && !self.is_seen_from_a_job() { self.check_trust() } else { Ok(()) };
+        let text = match checked.and_then(|()| std::fs::read_to_string(&path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => bail!(
                 "there is no rack in {}; start one with `splitkernel up`, or name its folder with --rack",
                 self.dir.display()
@@ -97,6 +112,10 @@ impl Rack {
                 format!("you have no credential in {dir}; ask its operator to run `splitkernel credentials --user {uid}`")
             })
     }
+}
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
 }
 
 /// A client for commands that only look, and would rather fail than wait.

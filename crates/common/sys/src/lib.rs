@@ -18,6 +18,7 @@ pub mod lifeline;
 pub mod mapped_file;
 pub mod maps;
 pub mod measuring;
+pub mod mounts;
 pub mod pagemap;
 mod perf;
 pub mod power_cut;

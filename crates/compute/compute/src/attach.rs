@@ -124,7 +124,7 @@ pub async fn serve(
     job: Arc<Job>,
     links: Links,
     Pipes { input, output, error }: Pipes,
-    outcome: oneshot::Receiver<Outcome>,
+    mut outcome: oneshot::Receiver<Outcome>,
 ) {
     let (streams, outbox) = Streams::new();
     let conversation = Conversation::default();
@@ -139,9 +139,15 @@ pub async fn serve(
     tokio::select! {
         _ = use_links(&conversation, links) => {}
         _ = listen_to_run(&conversation, &streams, &job) => {}
-        never = talk_to_run(&conversation, outbox, outcome) => match never {},
+        never = talk_to_run(&conversation, outbox, &mut outcome) => match never {},
     }
     job.stop(JobState::Cancelled, "its `run` command went away".into());
+    // Closing its input now would let the job take a part of that for the whole.
+    let [_input, outputs @ ..] = threads;
+    drop(outputs);
+    if !outcome.is_terminated() {
+        _ = outcome.await;
+    }
 }
 
 /// Does the work until it is done or the result is dropped.
@@ -191,14 +197,14 @@ async fn listen_to_run(conversation: &Conversation, streams: &Streams, job: &Job
 async fn talk_to_run(
     conversation: &Conversation,
     mut outbox: mpsc::Receiver<(Stream, Flow)>,
-    mut outcome: oneshot::Receiver<Outcome>,
+    outcome: &mut oneshot::Receiver<Outcome>,
 ) -> Infallible {
     let mut alive = tokio::time::interval(ALIVE_INTERVAL);
     alive.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         let message = tokio::select! {
             Some((stream, flow)) = outbox.recv() => FromJob::Stream(stream, flow),
-            Ok(outcome) = &mut outcome, if !outcome.is_terminated() => FromJob::Ended(outcome),
+            Ok(outcome) = &mut *outcome, if !outcome.is_terminated() => FromJob::Ended(outcome),
             _ = alive.tick() => FromJob::Alive,
         };
         conversation.send(message).await;

@@ -7,12 +7,13 @@ mod mount;
 mod page_cache;
 mod probe;
 mod read_ahead;
+mod replace;
 mod table;
 mod watchdog;
 
 pub use attributes::fresh_attributes;
 pub use ledger::Owner;
-pub use mount::{Mount, MountSettings, detach_dead_mounts};
+pub use mount::{Mount, MountSettings, detach_dead_mounts, device_of};
 pub use page_cache::{PageCache, PageCacheLimits};
 pub use probe::{Probe, ProbeState, time_if_runnable};
 pub use read_ahead::{ReadAheadThread, ReadPattern};

@@ -4,9 +4,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use fuser::{BackgroundSession, Config, Filesystem, MountOption, Notifier, Session, SessionACL};
-use rustix::fs::{AtFlags, CWD, StatxFlags};
-use rustix::mount::UnmountFlags;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::mount::{MountAttrFlags, UnmountFlags};
 
+use crate::replace;
+use crate::table::Place;
 use crate::watchdog::Watchdog;
 
 #[derive(Clone, Debug)]
@@ -25,6 +27,8 @@ pub struct MountSettings {
 pub struct Mount {
     directory: PathBuf,
     connection: u32,
+    /// Where the mount that this one replaced was.
+    dead_binds: Vec<Place>,
     // Fields drop in order: the watchdog ends the connection, so the session has nobody to wait for.
     _watchdog: Option<Watchdog>,
     session: BackgroundSession,
@@ -46,10 +50,6 @@ impl Mount {
         directory: &Path,
         settings: &MountSettings,
     ) -> io::Result<Self> {
-        detach_dead_mounts(directory);
-        std::fs::create_dir_all(directory)?;
-        let directory = directory.canonicalize()?;
-
         let mut config = Config::default();
         config.acl = SessionACL::All;
         config.n_threads = Some(settings.threads);
@@ -60,8 +60,25 @@ impl Mount {
             MountOption::NoDev,
             MountOption::NoAtime,
         ];
-        let session = Session::new(filesystem, &directory, &config)?.spawn()?;
+        let mount_at = |directory: &Path| Session::new(filesystem, directory, &config)?.spawn();
+        let mut dead_binds = Vec::new();
+        let session = if replace::is_dead(directory) {
+            dead_binds = replace::places_of(device_of(directory)?.1)?;
+            let stage = tempfile::tempdir()?.keep();
+            let session = mount_at(&stage).and_then(|session| {
+                let root = rustix::fs::open(&stage, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+                let replaced = replace::replace(root, directory, MountAttrFlags::empty());
+                rustix::mount::unmount(&stage, UnmountFlags::DETACH)?;
+                replaced.map(|()| session)
+            });
+            _ = std::fs::remove_dir(stage);
+            session?
+        } else {
+            std::fs::create_dir_all(directory)?;
+            mount_at(directory)?
+        };
 
+        let directory = directory.canonicalize()?;
         let (_, connection) = device_of(&directory)?;
         tune(connection, "read_ahead_kb", settings.read_ahead_bytes / 1024);
         match settings.dirty_bytes {
@@ -71,7 +88,20 @@ impl Mount {
                 tune(connection, "strict_limit", 0);
             }
         }
-        Ok(Self { directory, connection, _watchdog: None, session })
+        Ok(Self { directory, connection, dead_binds, _watchdog: None, session })
+    }
+
+    /// Takes the place of the dead mount's binds too. This sends the file system requests.
+    pub fn restore_binds(&mut self) {
+        for Place { directory, part, restrictions } in std::mem::take(&mut self.dead_binds) {
+            let restore =
+                || replace::replace(replace::locate(&self.directory, &part)?, &directory, restrictions);
+            if replace::is_dead(&directory)
+                && let Err(error) = restore()
+            {
+                tracing::warn!(%error, "cannot bind {} to {} again", part.display(), directory.display());
+            }
+        }
     }
 
     pub fn connection(&self) -> u32 {
@@ -93,15 +123,13 @@ impl Mount {
 }
 
 /// With no fields wanted and no sync, this sends the file system no request.
-fn device_of(path: &Path) -> io::Result<(u32, u32)> {
+pub fn device_of(path: &Path) -> io::Result<(u32, u32)> {
     let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
     Ok((found.stx_dev_major, found.stx_dev_minor))
 }
 
 pub fn detach_dead_mounts(directory: &Path) {
-    while rustix::fs::statfs(directory).err() == Some(rustix::io::Errno::NOTCONN)
-        && rustix::mount::unmount(directory, UnmountFlags::DETACH).is_ok()
-    {}
+    while replace::is_dead(directory) && rustix::mount::unmount(directory, UnmountFlags::DETACH).is_ok() {}
 }
 
 /// Sets a property of this one mount's backing device. FUSE's own handshake can only lower them.

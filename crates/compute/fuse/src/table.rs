@@ -1,10 +1,41 @@
-//! Reads the kernel's table of mounts, in the format of fstab(5).
+//! Reads the kernel's tables of mounts.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
-/// The source and the directory of each FUSE mount, oldest first.
+use rustix::mount::MountAttrFlags;
+
+/// One of the places where a file system shows.
+pub struct Place {
+    pub directory: PathBuf,
+    /// The part that shows there.
+    pub part: PathBuf,
+    pub restrictions: MountAttrFlags,
+}
+
+/// From a table in the format of proc_pid_mountinfo(5).
+pub fn places_in(table: &[u8], connection: u32) -> impl Iterator<Item = Place> {
+    let wanted = format!("0:{connection}");
+    table.split(|&byte| byte == b'\n').filter_map(move |line| {
+        let mut fields = line.split(|&byte| byte == b' ').skip(2);
+        let (device, part, directory, options) =
+            (fields.next()?, fields.next()?, fields.next()?, fields.next()?);
+        let restrictions = options.split(|&byte| byte == b',').filter_map(|option| match option {
+            b"ro" => Some(MountAttrFlags::MOUNT_ATTR_RDONLY),
+            b"noexec" => Some(MountAttrFlags::MOUNT_ATTR_NOEXEC),
+            b"nosymfollow" => Some(MountAttrFlags::MOUNT_ATTR_NOSYMFOLLOW),
+            _ => None,
+        });
+        (device == wanted.as_bytes()).then(|| Place {
+            directory: unescape(directory),
+            part: unescape(part),
+            restrictions: restrictions.collect(),
+        })
+    })
+}
+
+/// The source and the directory of each FUSE mount, oldest first, from a table in the format of fstab(5).
 pub fn mounts_in(table: &[u8]) -> impl Iterator<Item = (&[u8], PathBuf)> {
     table.split(|&byte| byte == b'\n').filter_map(|line| {
         let mut fields = line.split(|&byte| byte == b' ');

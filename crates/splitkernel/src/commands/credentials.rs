@@ -21,7 +21,9 @@ pub struct Arguments {
 }
 
 pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let mut written = issue_missing(rack, &rack.config()?)?;
+    let config = rack.config()?;
+    rack.check_trust()?;
+    let mut written = issue_missing(rack, &config)?;
     for user in &arguments.user {
         written.push(issue_to_user(rack, look_up(user)?)?);
     }

@@ -27,7 +27,7 @@ mod wait;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::rack::Rack;
 
@@ -125,6 +125,7 @@ impl Command {
             Self::Completions { shell } => completions::execute(shell)?,
             Self::Manual { folder } => manual::execute(&folder)?,
         }
+        crate::output::flush(std::io::stdout()).context("the output could not be written")?;
         Ok(ExitCode::SUCCESS)
     }
 }

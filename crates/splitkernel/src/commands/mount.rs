@@ -42,9 +42,10 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
             client = FileClient::start(endpoint.clone(), &config, holder.clone()) => client?,
             _ = interruptions.next() => return Ok(()),
         };
-        let mount = client.mount_files(directory).with_context(|| {
+        let mut mount = client.mount_files(directory).with_context(|| {
             format!("cannot mount on {}; it takes root and /dev/fuse", directory.display())
         })?;
+        mount.restore_binds();
         tracing::info!(directory = %directory.display(), "mounted");
         sd_notify::notify(&[NotifyState::Ready]).context("cannot tell systemd that the files are mounted")?;
         let unmounted = async {

@@ -40,6 +40,7 @@ pub struct Arguments {
 
 pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let mut config = rack.config()?;
+    rack.check_trust()?;
     let name = choose_node(&config, &arguments.node)?;
     let node = describe_node(&config, name, &arguments)?;
     config.nodes.insert(name, node.clone());
@@ -53,6 +54,7 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     setrlimit(Resource::Nofile, open_files)?;
 
     let path = arguments.credential.unwrap_or_else(|| Credential::path(rack.dir(), &Peer::Node(name)));
+    crate::trust::check_if_present(&path)?;
     let credential = Credential::load(&path)?;
     let endpoint = Endpoint::new(&credential, config.trusted_network)?;
     let holder = endpoint.identity();

@@ -64,8 +64,10 @@ pub async fn attach(
         true => attached::outcome_of(job),
         false => attached::follow(&queue, job, program, has_terminal, &mut signals).await?,
     };
-    if let Some(Err(error)) = report.map(|file| file.write(outcome.report.as_ref())) {
-        output::notice(format_args!("{error:#}"));
+    match report.map(|file| file.write(outcome.report.as_ref())) {
+        Some(Err(error)) if outcome.exit == Exit::Code(0) => return Err(error),
+        Some(Err(error)) => output::notice(format_args!("{error:#}")),
+        _ => {}
     }
     if let Some(reason) = outcome.reason.map(|reason| kill_message(id, outcome.exit, &reason)) {
         // Standard error may be a full pipe whose reader waits for our end.

@@ -1,12 +1,13 @@
 //! A node's disk folder: whose it is, and which format it has.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use sk_protocol::ids::{NodeName, Role};
+
+use crate::trust;
 
 /// The version of a compute or memory node's folder.
 const FORMAT: u32 = 1;
@@ -23,7 +24,7 @@ pub struct Disk {
 impl Disk {
     pub fn claim(dir: &Path, node: NodeName) -> Result<Self> {
         let claim = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+            trust::make_private_folder(dir)?;
             let folder = File::open(dir)?;
             let deadline = Instant::now() + LOCK_WAIT;
             while folder.try_lock().is_err() {

@@ -16,6 +16,7 @@ mod ports;
 mod process;
 mod shape;
 
+use std::cell::Cell;
 use std::fs::{self, DirBuilder, File};
 use std::net::TcpListener;
 use std::os::unix::fs::DirBuilderExt;
@@ -48,6 +49,8 @@ const DYING_WAIT: Duration = Duration::from_secs(10);
 pub struct Host<'a> {
     rack: &'a Rack,
     _lock: File,
+    /// The device of a mount that is about to be replaced.
+    dead_mount: Cell<Option<(u32, u32)>>,
 }
 
 /// A process that this command started.
@@ -68,7 +71,10 @@ impl<'a> Host<'a> {
     }
 
     pub fn lock(rack: &'a Rack) -> Result<Self> {
+        crate::trust::restrict_umask();
         let lock = || {
+            fs::create_dir_all(rack.dir())?;
+            rack.check_trust()?;
             fs::create_dir_all(rack.dir().join("run"))?;
             DirBuilder::new().recursive(true).mode(0o700).create(rack.dir().join("logs"))?;
             // Unlike `run`, this folder is one that other users cannot open, and so cannot lock.
@@ -78,7 +84,7 @@ impl<'a> Host<'a> {
         let lock = lock().with_context(|| {
             format!("cannot write to {}; try as root, or choose another --rack", rack.dir().display())
         })?;
-        Ok(Self { rack, _lock: lock })
+        Ok(Self { rack, _lock: lock, dead_mount: Cell::new(None) })
     }
 
     pub fn is_running(&self, name: &str) -> bool {
@@ -98,8 +104,9 @@ impl<'a> Host<'a> {
         if self.is_running(MOUNT) && self.is_mounted()? {
             return Ok(None);
         }
-        self.stop_mount()?;
-        fs::create_dir_all(self.rack.files_dir())?;
+        // A dead mount stays until the new one replaces it, so that nothing is written to the disk below.
+        self.end_mount_process()?;
+        self.dead_mount.set(self.mount_device()?);
         // The mount is no part of a compute node, and stays off its CPUs as the other nodes do.
         if let Some(cpus) = config.nodes_of(Role::Manager).find_map(|(_, node)| node.cpus.as_ref()) {
             let ours = Cpus::allowed()?;
@@ -111,7 +118,12 @@ impl<'a> Host<'a> {
     }
 
     pub fn is_mounted(&self) -> Result<bool> {
-        Ok(!mounts::fuse_mounts_under(&self.rack.dir().canonicalize()?.join("files"))?.is_empty())
+        Ok(self.mount_device()?.is_some_and(|device| Some(device) != self.dead_mount.get()))
+    }
+
+    fn mount_device(&self) -> Result<Option<(u32, u32)>> {
+        let files = self.rack.dir().canonicalize()?.join("files");
+        Ok(mounts::fuse_mounts_under(&files)?.first().and_then(|_| sk_fuse::device_of(&files).ok()))
     }
 
     fn command(&self) -> Command {
@@ -152,13 +164,18 @@ impl<'a> Host<'a> {
     }
 
     fn stop_mount(&self) -> Result<()> {
+        self.end_mount_process()?;
+        mounts::unmount_under(&self.rack.dir().canonicalize()?.join("files"))
+    }
+
+    fn end_mount_process(&self) -> Result<()> {
         if let Some(mount) = Self::process_of(self.rack, MOUNT) {
             mount.signal(Signal::TERM)?;
             mount.signal(Signal::CONT)?;
             mount.ends_by(Instant::now() + UNMOUNT_WAIT);
             kill_all(vec![mount])?;
         }
-        mounts::unmount_under(&self.rack.dir().canonicalize()?.join("files"))
+        Ok(())
     }
 }
 

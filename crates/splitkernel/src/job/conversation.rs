@@ -6,7 +6,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::stdio::{stderr, stdout};
+use bytes::Bytes;
+use rustix::stdio::{stderr, stdin, stdout};
 use sk_compute::streams::Streams;
 use sk_protocol::compute::{Flow, FromJob, Stream, ToJob};
 use sk_protocol::job::{Exit, Outcome};
@@ -27,6 +28,7 @@ struct Conversation {
     has_terminal: bool,
     outcome: RefCell<Option<Outcome>>,
     last_signal: Cell<Option<i32>>,
+    input_error: Cell<Option<io::Error>>,
     /// Counted in ticks and not by the clock, so that a `run` which was itself stopped draws no conclusions.
     ticks_without_output: Cell<u64>,
 }
@@ -44,10 +46,14 @@ pub async fn converse(
         has_terminal,
         outcome: None.into(),
         last_signal: None.into(),
+        input_error: None.into(),
         ticks_without_output: 0.into(),
     };
     let send = async {
-        tokio::join!(this.streams.send(Stream::Input, stdio::read_input), this.talk(link, outbox, signals))
+        tokio::join!(
+            this.streams.send(Stream::Input, || this.read_input(link)),
+            this.talk(link, outbox, signals)
+        )
     };
     let receive = async {
         tokio::try_join!(this.listen(link, silence_ticks), async { Ok(this.deliver_output().await) })
@@ -58,6 +64,9 @@ pub async fn converse(
         ((), never) = send => match never {},
     };
     let outcome = this.outcome.take()?;
+    if let Some(error) = this.input_error.take().filter(|_| outcome.exit == Exit::KILLED) {
+        return Some(Outcome { reason: Some(format!("its input could not be read: {error}")), ..outcome });
+    }
     Some(match delivered {
         Err(error) if [Exit::Code(0), Exit::Signal(libc::SIGPIPE)].contains(&outcome.exit) => {
             let reason = Some(format!("its output could not be written: {error}"));
@@ -68,6 +77,17 @@ pub async fn converse(
 }
 
 impl Conversation {
+    /// A pipe cannot pass an error on, and the job must not take a part of its input for the whole.
+    async fn read_input(&self, link: &ToItsJob) -> Bytes {
+        match stdio::read_piece(stdin()).await {
+            Ok(piece) => return piece,
+            Err(error) => self.input_error.set(Some(error)),
+        }
+        self.last_signal.set(Some(libc::SIGKILL));
+        link.send(ToJob::Signal(libc::SIGKILL)).await;
+        std::future::pending().await
+    }
+
     async fn talk(
         &self,
         link: &ToItsJob,
@@ -125,7 +145,7 @@ impl Conversation {
                 self.ticks_without_output.set(0);
                 stdio::write_all(to, data)
             };
-            let delivered = self.streams.receive(stream, write).await;
+            let delivered = self.streams.receive(stream, write).await.and(stdio::flush(to).await);
             if stream == Stream::Output {
                 stdio::close_output();
             }

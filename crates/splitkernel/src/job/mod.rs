@@ -9,7 +9,7 @@ mod options;
 pub mod paths;
 pub mod script;
 pub mod signals;
-mod stdio;
+pub mod stdio;
 pub mod summary;
 pub mod syntax;
 pub mod terminal;

@@ -1,8 +1,9 @@
 //! How the caller's paths look to a job.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use sk_protocol::compute::PRIVATE_FOLDERS;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::unseen_directory_warning;
 
@@ -11,8 +12,6 @@ use crate::rack::Rack;
 
 /// Tells commands inside a job where its submitter has the rack's files.
 pub const FILES_VARIABLE: &str = "SPLITKERNEL_FILES";
-/// A job has its own of these.
-const PRIVATE_FOLDERS: [&str; 3] = ["/tmp", "/dev/shm", "/run"];
 
 pub struct Paths {
     here: PathBuf,
@@ -86,8 +85,16 @@ impl Paths {
     }
 }
 
+/// By its spelling. Only the compute node can tell where a link leads.
 fn is_private(path: &Path) -> bool {
-    PRIVATE_FOLDERS.iter().any(|folder| path.starts_with(folder))
+    let mut direct = PathBuf::new();
+    for component in path.components() {
+        match component {
+            Component::ParentDir => _ = direct.pop(),
+            _ => direct.push(component),
+        }
+    }
+    PRIVATE_FOLDERS.iter().any(|folder| direct.starts_with(folder))
 }
 
 /// Fills in `%u`. The other letters are for the compute node.

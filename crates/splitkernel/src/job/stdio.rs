@@ -4,15 +4,18 @@
 //! calls, on threads that may wait.
 
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use rustix::event::{PollFd, PollFlags};
+use rustix::fs::FileType;
 use rustix::io::Errno;
-use rustix::stdio::{stderr, stdin, stdout};
+use rustix::stdio::{stderr, stdout};
 use sk_protocol::compute::STREAM_PIECE_BYTES;
 use tokio::task::spawn_blocking;
+
+use crate::output;
 
 const FOREGROUND_POLL: Duration = Duration::from_millis(200);
 
@@ -23,21 +26,29 @@ pub fn outputs_are_one() -> bool {
 }
 
 /// Empty at the end of the input.
-pub async fn read_input() -> Bytes {
-    let read = || loop {
-        wait_until(stdin(), PollFlags::IN);
+pub async fn read_piece(input: impl AsFd + Send + 'static) -> io::Result<Bytes> {
+    let read = move || loop {
+        wait_until(input.as_fd(), PollFlags::IN);
         // Reading a terminal from the background would stop us, though the job may never want input.
-        if rustix::termios::tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp()) {
+        if rustix::termios::tcgetpgrp(&input).is_ok_and(|group| group != rustix::process::getpgrp()) {
             std::thread::sleep(FOREGROUND_POLL);
             continue;
         }
         let mut piece = Vec::with_capacity(STREAM_PIECE_BYTES);
-        match rustix::io::read(stdin(), rustix::buffer::spare_capacity(&mut piece)) {
+        match rustix::io::read(&input, rustix::buffer::spare_capacity(&mut piece)) {
+            Ok(_) => return Ok(Bytes::from(piece)),
             Err(Errno::AGAIN | Errno::INTR) => {}
-            _ => return Bytes::from(piece),
+            // There never was any input, as under `nohup`, or the terminal has hung up.
+            Err(Errno::BADF) => return Ok(Bytes::new()),
+            Err(Errno::IO) if is_device(input.as_fd()) => return Ok(Bytes::new()),
+            Err(error) => return Err(error.into()),
         }
     };
-    spawn_blocking(read).await.unwrap_or_default()
+    spawn_blocking(read).await?
+}
+
+fn is_device(stream: BorrowedFd<'_>) -> bool {
+    rustix::fs::fstat(stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_char_device())
 }
 
 pub async fn write_all(stream: BorrowedFd<'static>, mut data: Bytes) -> io::Result<()> {
@@ -51,6 +62,11 @@ pub async fn write_all(stream: BorrowedFd<'static>, mut data: Bytes) -> io::Resu
         Ok(())
     };
     spawn_blocking(write).await?
+}
+
+/// See [`output::flush`].
+pub async fn flush(stream: BorrowedFd<'static>) -> io::Result<()> {
+    spawn_blocking(move || output::flush(stream)).await?
 }
 
 /// Lets a pipeline see the end of the output when the job closes it, and not only when the job exits.

@@ -93,7 +93,10 @@ impl ReportFile {
     /// Writes zeros if the job's node took the figures with it.
     pub fn write(mut self, report: Option<&JobReport>) -> Result<()> {
         let json = serde_json::to_string_pretty(report.unwrap_or(&JobReport::default()))? + "\n";
-        self.0.write_all(json.as_bytes()).context("cannot write the report")
+        self.0
+            .write_all(json.as_bytes())
+            .and_then(|()| crate::output::flush(&self.0))
+            .context("cannot write the report")
     }
 }
 

@@ -1,7 +1,9 @@
 //! `run` stands in for its job: streams, signals and the manner of its death pass through.
 
 use std::collections::HashSet;
-use std::io::Read;
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
@@ -167,4 +169,51 @@ fn streams_go_on_unharmed_over_a_new_link_when_the_old_one_goes_silent() {
         }
     }
     assert_eq!(job.finish().succeeded(), "");
+}
+
+#[test]
+fn a_command_fails_if_its_output_file_could_not_be_saved() {
+    let rack = Rack::up("--node-disk 64M");
+    let in_rack = |script| host_script(&rack, &format!("cd $SPLITKERNEL_RACK/files; {script}"));
+    in_rack("touch native ours report; head -c 300M /dev/urandom > large");
+    wait_until("the rack is full", || {
+        !in_rack("head -c 1M /dev/urandom >> large; seq 20000 >> native").status.success()
+    });
+    // Room may come free at any time, as garbage is swept.
+    for script in ["run -- seq 20000 > ours", "run -- sh -c 'seq 20000 >&2' 2> ours"] {
+        let claims_success = in_rack(script).status.success();
+        assert!(!claims_success || in_rack("wc -l < ours").succeeded() == "20000\n", "{script}");
+    }
+}
+
+#[test]
+fn a_job_never_takes_a_part_of_its_input_for_the_whole() {
+    const SCRIPT: &str = "read line; echo $line; cat; touch /rack/finished";
+    let rack = Rack::up("");
+    let begin = |script: &str| {
+        let (mut ours, mut theirs) = UnixStream::pair().unwrap();
+        // Closing our end with this unread resets theirs.
+        theirs.write_all(b"unread").unwrap();
+        let mut command = rack.command("run -- sh -c");
+        command.arg(script).stdin(OwnedFd::from(theirs)).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut run = command.spawn().unwrap();
+        ours.write_all(b"first\n").unwrap();
+        run.stdout.as_mut().unwrap().read_exact(&mut [0; 6]).unwrap();
+        (run, ours)
+    };
+    let (run, input) = begin(SCRIPT);
+    drop(input);
+    let failed = run.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&failed.stderr).contains("its input could not be read"), "{failed:?}");
+    assert!(!failed.status.success());
+
+    rack.reconfigure(|config| config.kill_wait_seconds = 2);
+    let (mut run, _input) = begin(&format!("trap '' TERM; {SCRIPT}"));
+    run.kill().and_then(|()| run.wait()).unwrap();
+    wait_until("no process is left", || procfs::for_jobs(rack.pid("compute-0")).is_empty());
+    assert!(!rack.files().join("finished").exists());
+
+    assert!(host_script(&rack, "run -- wc -l < /etc").stderr.contains("Is a directory"));
+    assert!(!rack.cli("srun -n 2 -i /etc wc -l").status.success());
+    assert_eq!(host_script(&rack, "run -- echo as under nohup 0> /dev/null").succeeded(), "as under nohup\n");
 }

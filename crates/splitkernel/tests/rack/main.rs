@@ -35,5 +35,6 @@ mod small_cache;
 mod storage;
 mod storage_sessions;
 mod terminal;
+mod trust;
 mod virtual_node;
 mod workloads;

@@ -6,10 +6,12 @@
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind, PipeReader, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use sk_protocol::compute::PRIVATE_FOLDERS;
 use sk_protocol::job::User;
 
 use crate::control::BatchOutput;
@@ -39,14 +41,25 @@ fn open(options: &OpenOptions, path: &Path) -> io::Result<File> {
     if is_in_proc { Err(ErrorKind::PermissionDenied.into()) } else { Ok(file) }
 }
 
+/// Always in append mode, as under Slurm, since other tasks and the job itself may write to the same file.
+fn create(path: &Path, keeps_contents: bool) -> io::Result<File> {
+    let truncate = if keeps_contents { 0 } else { libc::O_TRUNC };
+    let file = open(OpenOptions::new().append(true).create(true).custom_flags(truncate), path)?;
+    let found = file.metadata()?;
+    let holds_it = |folder: &&str| std::fs::metadata(folder).is_ok_and(|folder| folder.dev() == found.dev());
+    match PRIVATE_FOLDERS.iter().find(|folder| found.is_file() && holds_it(folder)) {
+        Some(folder) => Err(io::Error::other(format!("it is in {folder}, which ends with the job"))),
+        None => Ok(file),
+    }
+}
+
 impl Outputs {
     /// Also returns the job's three standard streams. As with Slurm, errors go with the output unless they
     /// have a file of their own.
     pub fn open(batch: &BatchOutput, user: &User) -> anyhow::Result<([OwnedFd; 3], Self)> {
         let create = |path: &Path| {
-            let mut options = OpenOptions::new();
-            options.write(true).create(true).append(batch.append).truncate(!batch.append);
-            open(&options, path).with_context(|| format!("cannot create the output file {}", path.display()))
+            create(path, batch.append)
+                .with_context(|| format!("cannot create the output file {}", path.display()))
         };
         let mut outputs = Self::default();
         let output = outputs.add(batch.output.as_deref().map(create).transpose()?, user)?;

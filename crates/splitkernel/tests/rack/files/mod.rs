@@ -6,6 +6,7 @@ mod faults;
 mod kernel_cache;
 mod leases;
 mod locks;
+mod remount;
 mod scratch;
 mod sharing;
 mod streams;

@@ -2,6 +2,7 @@
 
 mod clients;
 mod commands;
+mod output_files;
 mod scripts;
 mod signals;
 mod steps;

@@ -2,27 +2,34 @@
 //!
 //! A file that tasks share is written by the first `srun` alone, since two nodes cannot append to one file safely.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, IsTerminal, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use sk_compute::FileNaming;
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::process::ChildStdin;
+use tokio::sync::watch;
 
 use super::Step;
+use crate::job::stdio;
+use crate::output;
 
 /// A longer line is passed on in pieces.
-const LINE_BYTES_MAX: u64 = 64 << 10;
+const LINE_BYTES_MAX: usize = 64 << 10;
 
 pub struct Streams {
     step: Step,
     /// For the tasks that have no files of their own.
     shared: [File; 2],
     input: File,
+    /// Those of tasks that have started, which a later task's start must not empty.
+    created: HashSet<PathBuf>,
 }
 
 impl Streams {
@@ -42,7 +49,7 @@ impl Streams {
             Some(pattern) => open(&naming.expand(&pattern))?,
             None => own(&io::stdin())?,
         };
-        Ok(Self { step: step.clone(), shared: [output, error], input })
+        Ok(Self { step: step.clone(), shared: [output, error], input, created: HashSet::new() })
     }
 
     /// What is shared passes through the child job's own streams.
@@ -64,12 +71,15 @@ impl Streams {
     }
 
     /// The output and the errors of a task, or with `None` of a child job.
-    pub fn outputs_for(&self, task: Option<&FileNaming>) -> Result<[File; 2]> {
+    pub fn outputs_for(&mut self, task: Option<&FileNaming>) -> Result<[File; 2]> {
         let patterns =
             [self.step.output.as_deref(), self.step.error.as_deref().or(self.step.output.as_deref())];
         let [output, error] =
             [0, 1].map(|stream| match patterns[stream].filter(|it| is_for_each(it)).zip(task) {
-                Some((pattern, naming)) => create(&naming.expand(pattern), self.step.appends),
+                Some((pattern, naming)) => {
+                    let path = naming.expand(pattern);
+                    create(&path, !self.created.insert(path.clone()) || self.step.appends)
+                }
                 None => Ok(self.shared[stream].try_clone()?),
             });
         Ok([output?, error?])
@@ -82,36 +92,53 @@ impl Streams {
         label.or((self.step.tasks.count > 1 && !self.step.is_unbuffered).then(String::new))
     }
 
-    /// Gives every task all the input.
-    pub async fn broadcast(self, mut tasks: Vec<ChildStdin>) {
-        let (mut input, mut piece) = (tokio::fs::File::from_std(self.input), vec![0; 16 << 10]);
-        while !tasks.is_empty()
-            && let Ok(length @ 1..) = input.read(&mut piece).await
-        {
-            for mut task in std::mem::take(&mut tasks) {
-                if task.write_all(&piece[..length]).await.is_ok() {
+    /// Gives every task all the input, and then its end. After an error, their pipes stay open.
+    pub async fn broadcast(self, tasks: &mut Vec<ChildStdin>) -> io::Result<()> {
+        let input = Arc::new(self.input);
+        while !tasks.is_empty() {
+            let piece = stdio::read_piece(input.clone()).await?;
+            for mut task in std::mem::take(tasks) {
+                if !piece.is_empty() && task.write_all(&piece).await.is_ok() {
                     tasks.push(task);
                 }
             }
         }
+        Ok(())
     }
 }
 
-/// Copies whole lines, so that those of different tasks do not mingle.
-pub async fn copy_lines(source: impl AsyncRead + Unpin, mut sink: File, prefix: String) -> io::Result<()> {
-    let (mut source, mut lines, mut is_at_start) = (BufReader::new(source), Vec::new(), true);
+/// Copies whole lines, so that those of different tasks do not mingle. After `cut_off`, it copies only what the pipe
+/// holds by then.
+pub async fn copy_lines(
+    source: impl AsyncRead + AsFd + Unpin,
+    mut sink: File,
+    prefix: String,
+    mut cut_off: watch::Receiver<bool>,
+) -> io::Result<()> {
+    let (mut source, mut piece) = (source.take(u64::MAX), vec![0; 8 << 10]);
+    let (mut lines, mut is_at_start, mut is_cut_off) = (Vec::new(), true, false);
     loop {
-        let before = lines.len();
-        lines.extend(prefix.bytes().filter(|_| is_at_start));
-        if (&mut source).take(LINE_BYTES_MAX).read_until(b'\n', &mut lines).await? == 0 {
-            sink.write_all(&lines[..before])?;
-            // A rack file tells of a failure to save it when it is closed.
-            return Ok(nix::unistd::close(sink)?);
+        let length = tokio::select! {
+            length = source.read(&mut piece) => length?,
+            _ = cut_off.wait_for(|&is_time| is_time), if !is_cut_off => {
+                is_cut_off = true;
+                source.set_limit(rustix::io::ioctl_fionread(source.get_ref())?);
+                continue;
+            }
+        };
+        if length == 0 {
+            return sink.write_all(&lines).and_then(|()| output::flush(sink));
         }
-        is_at_start = lines.ends_with(b"\n");
-        if !source.buffer().contains(&b'\n') {
-            sink.write_all(&std::mem::take(&mut lines))?;
+        let mut whole = 0;
+        for line in piece[..length].split_inclusive(|&byte| byte == b'\n') {
+            lines.extend(prefix.bytes().filter(|_| is_at_start));
+            lines.extend(line);
+            is_at_start = line.ends_with(b"\n");
+            if is_at_start || lines.len() - whole >= LINE_BYTES_MAX {
+                whole = lines.len();
+            }
         }
+        sink.write_all(lines.drain(..whole).as_slice())?;
     }
 }
 

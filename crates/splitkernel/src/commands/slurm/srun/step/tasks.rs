@@ -6,10 +6,12 @@ use std::process::{ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use sk_compute::FileNaming;
 use sk_protocol::job::Program;
 use sk_sys::launch::send_signal;
 use tokio::process::{ChildStdin, Command};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -17,7 +19,7 @@ use super::streams::{Streams, copy_lines};
 use crate::job::signals::Signals;
 use crate::output;
 
-/// How long to wait for output once the tasks have ended. A daemon of theirs may hold their pipes for ever.
+/// How long to wait for further output once the tasks have ended. A daemon of theirs may hold their pipes for ever.
 const LAST_OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Children {
@@ -28,6 +30,7 @@ pub struct Children {
     inputs: Vec<ChildStdin>,
     ends: JoinSet<End>,
     copies: JoinSet<io::Result<()>>,
+    cut_off: watch::Sender<bool>,
 }
 
 struct End {
@@ -55,8 +58,8 @@ impl Drop for Groups {
 
 impl Children {
     pub fn new(streams: Streams, ignored_signals: u64) -> io::Result<Self> {
-        let (groups, inputs, ends, copies) = Default::default();
-        Ok(Self { streams, signals: Signals::catch(ignored_signals)?, groups, inputs, ends, copies })
+        let (groups, inputs, ends, copies, cut_off) = Default::default();
+        Ok(Self { streams, signals: Signals::catch(ignored_signals)?, groups, inputs, ends, copies, cut_off })
     }
 
     pub fn start_task(&mut self, program: &Program, naming: &FileNaming) -> Result<()> {
@@ -79,8 +82,8 @@ impl Children {
         let mut child =
             command.spawn().with_context(|| format!("cannot run {}", program.arguments[0].display()))?;
         if let Some(((prefix, stdout), stderr)) = prefix.zip(child.stdout.take()).zip(child.stderr.take()) {
-            self.copies.spawn(copy_lines(stdout, output, prefix.clone()));
-            self.copies.spawn(copy_lines(stderr, error, prefix));
+            self.copies.spawn(copy_lines(stdout, output, prefix.clone(), self.cut_off.subscribe()));
+            self.copies.spawn(copy_lines(stderr, error, prefix, self.cut_off.subscribe()));
         }
         let (pid, rank) = (child.id().expect("it was not waited for") as i32, task.map(|naming| naming.rank));
         self.groups.0.push(pid);
@@ -96,7 +99,7 @@ impl Children {
         kill_wait: Duration,
         ends_on_failure: bool,
     ) -> ExitCode {
-        tokio::spawn(self.streams.broadcast(self.inputs));
+        let mut broadcast = std::pin::pin!(self.streams.broadcast(&mut self.inputs).fuse());
         let mut next_blow = limit.map(|limit| (Instant::now() + limit, libc::SIGTERM));
         let (mut highest, mut is_ending) = (0, false);
         loop {
@@ -113,6 +116,11 @@ impl Children {
                         (is_ending, next_blow) = (true, Some((Instant::now(), libc::SIGTERM)));
                     }
                 }
+                Err(error) = &mut broadcast => {
+                    output::notice(format_args!("the step's input could not be read: {error}"));
+                    highest = highest.max(1);
+                    (is_ending, next_blow) = (true, Some((Instant::now(), libc::SIGKILL)));
+                }
                 signal = self.signals.next() => {
                     self.groups.signal(signal);
                     self.signals.follow(signal);
@@ -127,8 +135,11 @@ impl Children {
                 }
             }
         }
-        while let Ok(Some(copied)) = tokio::time::timeout(LAST_OUTPUT_TIMEOUT, self.copies.join_next()).await
-        {
+        tokio::spawn(async move {
+            tokio::time::sleep(LAST_OUTPUT_TIMEOUT).await;
+            self.cut_off.send_replace(true)
+        });
+        while let Some(copied) = self.copies.join_next().await {
             if let Ok(Err(error)) = copied
                 && error.kind() != io::ErrorKind::BrokenPipe
             {
