@@ -102,6 +102,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [overwritten-output](bugs/overwritten-output.md): tasks that shared an output file wrote over each other, and some output went where it vanished
 - [cut-short-input](bugs/cut-short-input.md): a job took a failed read of its input, or the death of `run`, for the end of the input
 - [unsaved-output-of-a-command](bugs/unsaved-output-of-a-command.md): `run -- seq > FILE` exited 0 on a full rack, with FILE empty
+- [lost-steps-took-other-jobs-with-them](bugs/lost-steps-took-other-jobs-with-them.md): one job's write to a full rack killed its neighbours, and a rename behind it destroyed a good file
+- [lost-writes-that-nobody-heard-of](bugs/lost-writes-that-nobody-heard-of.md): a job exited 0 on a full rack with its output gone
 
 ### Wrong answers
 

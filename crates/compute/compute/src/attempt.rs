@@ -189,13 +189,17 @@ impl Attempt {
         monitor.cpus.lock().give_back(&cpus);
         monitor.cache.lock().remove(node.attempt);
         tokio::task::spawn_blocking(move || drop(machine_files));
+        let saved = match self.job.running.get() {
+            Some(running) => running.files.check_saved().await,
+            None => Ok(()),
+        };
         // This also proves that the job did not end because its node was fenced.
         monitor.publish_files().await;
-        match self.job.running.get().and_then(|running| running.files.loss()) {
-            Some(error) => {
+        match saved {
+            Err(error) => {
                 Outcome { report: outcome.report, ..Outcome::killed(JobState::Failed, lost_files(error)) }
             }
-            None => outcome,
+            Ok(()) => outcome,
         }
     }
 
@@ -293,5 +297,5 @@ impl Attempt {
 }
 
 fn lost_files(error: FileError) -> String {
-    format!("its last changes to /rack could not be saved: {error}")
+    format!("its last changes to files could not be saved: {error}")
 }

@@ -2,15 +2,16 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use fuser::OpenAccMode;
 use parking_lot::{Mutex, RwLock};
-use sk_fuse::{Owner, ReadPattern};
+use sk_fuse::ReadPattern;
 use sk_storage_client::Hold;
 
 use crate::inode::{Inode, Sharing};
+use crate::jobs::JobRecord;
 
 /// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
 /// `open` that races a rename over the file still gets the old one, as it would on Linux.
@@ -23,7 +24,7 @@ pub struct OpenFile {
     /// Losses after this many are this handle's to report.
     pub losses_at_open: u64,
     pub read_pattern: Mutex<ReadPattern>,
-    pub opener: OnceLock<Owner>,
+    job: OnceLock<Weak<JobRecord>>,
     _hold: Hold,
 }
 
@@ -33,8 +34,22 @@ impl OpenFile {
             Sharing::Shared => inode.state.lock().losses.count,
             Sharing::Scratch(_) => 0,
         };
-        let (read_pattern, opener) = Default::default();
-        Self { id, inode, access, losses_at_open, read_pattern, opener, _hold: hold }
+        let (read_pattern, job) = Default::default();
+        Self { id, inode, access, losses_at_open, read_pattern, job, _hold: hold }
+    }
+
+    /// The first job to use it. A job's output is opened before the job is known.
+    pub fn job(&self) -> Option<Arc<JobRecord>> {
+        self.job.get()?.upgrade()
+    }
+
+    pub fn note_user(&self, job: Option<&Arc<JobRecord>>) {
+        let Some(job) = job.filter(|_| self.job.get().is_none()) else { return };
+        let mut state = self.inode.state.lock();
+        if self.job.set(Arc::downgrade(job)).is_ok() {
+            state.owner = job.owner;
+            *state.losses.mappable_handles_of(job) += usize::from(self.is_mappable());
+        }
     }
 
     pub fn is_mappable(&self) -> bool {

@@ -32,6 +32,7 @@ pub async fn run(client: Weak<Client>) {
         client.writer.trim();
         client.cached_names.trim();
         client.jobs.forget_threads();
+        client.jobs.fail_those_with_old_losses();
         client.kernel_cache.prune(client.inodes.surplus(INODES_MAX));
         let began = Instant::now();
         if began >= count_due {

@@ -29,9 +29,12 @@ impl JobFiles {
         Self { client, record }
     }
 
-    /// Why changes of its own were lost, if any were.
-    pub fn loss(&self) -> Option<FileError> {
-        self.record.loss()
+    /// Call it once the job's processes are gone. Fails if changes were lost that it took for saved.
+    pub async fn check_saved(&self) -> Result<(), FileError> {
+        self.client.files.commit_writes_of(&self.record).await;
+        // A loss is for the jobs that it hits.
+        _ = self.client.session.flush().await;
+        self.record.check_losses()
     }
 
     /// The time during which at least one of its requests was unanswered.

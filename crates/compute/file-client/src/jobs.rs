@@ -10,6 +10,9 @@ use parking_lot::Mutex;
 use sk_fuse::Owner;
 use sk_protocol::storage::FileError;
 
+/// A job that computes for hours after a loss, or writes to a full `/tmp` for ever, is not left to it.
+const UNHEARD_LOSS_AGE_MAX: Duration = Duration::from_secs(30);
+
 /// One job's dealings with files.
 pub struct JobRecord {
     pub owner: Owner,
@@ -27,11 +30,49 @@ struct Activity {
     changes_under_way: u32,
     changed_at: Option<Instant>,
     loss: Option<FileError>,
+    unheard: Option<UnheardLosses>,
+}
+
+/// Lost writes that no call has reported to the job, though one still may.
+#[derive(Clone, Copy)]
+struct UnheardLosses {
+    files: u64,
+    error: FileError,
+    since: Instant,
 }
 
 impl JobRecord {
-    pub fn loss(&self) -> Option<FileError> {
-        self.activity.lock().loss
+    pub fn add_unheard_loss(&self, error: FileError) {
+        self.activity
+            .lock()
+            .unheard
+            .get_or_insert(UnheardLosses { files: 0, error, since: Instant::now() })
+            .files += 1;
+    }
+
+    pub fn remove_unheard_loss(&self) {
+        self.activity.lock().unheard.take_if(|unheard| {
+            unheard.files -= 1;
+            unheard.files == 0
+        });
+    }
+
+    /// For whatever may build on the job's earlier changes, its exit included. If it takes some for saved that are
+    /// not, this fails, and so does the job.
+    pub fn check_losses(&self) -> Result<(), FileError> {
+        let activity = self.activity.lock();
+        let Some(error) = activity.loss.or(activity.unheard.map(|unheard| unheard.error)) else {
+            return Ok(());
+        };
+        drop(activity);
+        self.fail(error);
+        Err(error)
+    }
+
+    fn fail(&self, error: FileError) {
+        if self.activity.lock().loss.replace(error).is_none() {
+            (self.on_loss)(error);
+        }
     }
 
     pub fn waited(&self) -> Duration {
@@ -96,44 +137,75 @@ impl Jobs {
     }
 
     pub fn fail_those_that_changed_files(&self, since: Instant, error: FileError) {
+        self.fail_where(|activity| {
+            (activity.changes_under_way > 0 || activity.changed_at >= Some(since)).then_some(error)
+        });
+    }
+
+    /// Call it now and then.
+    pub fn fail_those_with_old_losses(&self) {
+        self.fail_where(|activity| {
+            activity.unheard.filter(|it| it.since.elapsed() > UNHEARD_LOSS_AGE_MAX).map(|it| it.error)
+        });
+    }
+
+    fn fail_where(&self, reason: impl Fn(&Activity) -> Option<FileError>) {
         let jobs: Vec<_> = self.admitted.lock().iter().filter_map(Weak::upgrade).collect();
         for job in jobs {
-            let mut activity = job.activity.lock();
-            if activity.changes_under_way > 0 || activity.changed_at >= Some(since) {
-                activity.loss = Some(error);
-                drop(activity);
-                (job.on_loss)(error);
-            }
+            let reason = reason(&job.activity.lock());
+            reason.inspect(|&error| job.fail(error));
         }
     }
+}
+
+/// What a request has to do with its job's earlier changes to shared files.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Question,
+    /// A write, `fsync` or `close`, which can tell the program of a loss.
+    Saving,
+    /// Any other change. It may build on the earlier ones.
+    Change,
 }
 
 /// Who has sent a request. It counts as waiting until this is dropped.
 pub struct Caller {
     pub thread: u32,
     job: Option<Arc<JobRecord>>,
-    is_change: bool,
+    purpose: Purpose,
 }
 
 impl Caller {
-    pub fn begin(thread: u32, job: Option<Arc<JobRecord>>, is_change: bool) -> Self {
+    pub fn begin(thread: u32, job: Option<Arc<JobRecord>>, purpose: Purpose) -> Self {
         if let Some(job) = &job {
             let mut activity = job.activity.lock();
             activity.requests_under_way += 1;
-            activity.changes_under_way += u32::from(is_change);
+            activity.changes_under_way += u32::from(purpose != Purpose::Question);
             activity.waiting_since.get_or_insert_with(Instant::now);
         }
-        Self { thread, job, is_change }
+        Self { thread, job, purpose }
     }
 
     pub fn owner(&self) -> Option<Owner> {
         self.job.as_ref().map(|job| job.owner)
     }
 
+    pub fn job(&self) -> Option<&Arc<JobRecord>> {
+        self.job.as_ref()
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.purpose != Purpose::Question
+    }
+
     /// A job that has lost changes is about to be killed. Until then nothing of its own succeeds, which might
     /// build on them.
     pub fn check(&self) -> Result<(), FileError> {
-        self.job.as_ref().filter(|_| self.is_change).and_then(|job| job.loss()).map_or(Ok(()), Err)
+        match (&self.job, self.purpose) {
+            (Some(job), Purpose::Change) => job.check_losses(),
+            (Some(job), Purpose::Saving) => job.activity.lock().loss.map_or(Ok(()), Err),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -142,7 +214,7 @@ impl Drop for Caller {
         let Some(job) = &self.job else { return };
         let (mut activity, now) = (job.activity.lock(), Instant::now());
         activity.requests_under_way -= 1;
-        if self.is_change {
+        if self.is_changing() {
             activity.changes_under_way -= 1;
             activity.changed_at = Some(now);
         }

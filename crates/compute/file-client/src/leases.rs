@@ -45,7 +45,9 @@ impl LeaseUser for Dependents {
             let mut state = inode.state.lock();
             state.distrust_cache();
             state.layouts.clear();
-            state.losses.add(loss.error);
+        }
+        for inode in loss.written.iter().filter_map(|&id| client.inodes.get(id).ok()) {
+            inode.state.lock().losses.add(loss.error);
         }
     }
 }

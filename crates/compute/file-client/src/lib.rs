@@ -3,7 +3,7 @@
 //! Every step of a path asks the storage monitors, unless a lease keeps the answer true. Data is cached only by
 //! the kernel, is checked against the file's version at each open and lock, and is kept within a bound. Writes
 //! gather in buffers, and go out as chunks in the background. `fsync` waits until they are committed, and so does
-//! `close` unless the file is delegated to this node.
+//! `close`, though the commit of a delegated file is saved later.
 //! `docs/internals/file-client.md` has the whole picture.
 
 mod batch;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fuser::{OpenAccMode, OpenFlags};
+use futures::future::join_all;
 use sk_protocol::storage::{
     AttributeChanges, Attributes, FileError, FileKind, InodeId, Layout, Name, NewInode,
 };
@@ -15,6 +16,7 @@ use crate::cached_names::CachedNames;
 use crate::commit::Committer;
 use crate::handles::{Handles, ORPHAN_LIFETIME_MIN, OpenFile};
 use crate::inode::{Inode, Inodes, Layouts};
+use crate::jobs::JobRecord;
 use crate::kernel_cache::KernelCache;
 use crate::locks::Locks;
 use crate::namespace::Namespace;
@@ -192,12 +194,25 @@ impl OpenFiles {
         state.open_handles -= 1;
         state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
         state.mappable_handles -= usize::from(file.is_mappable());
+        if let Some(job) = file.job() {
+            *state.losses.mappable_handles_of(&job) -= usize::from(file.is_mappable());
+        }
         if state.mappable_handles == 0 && !state.twins.are_worth_keeping() {
             state.drop_twins();
         }
         if state.open_handles == 0 {
             state.layouts.clear();
         }
+    }
+
+    /// Returns when what the job has written to shared files is committed or lost.
+    pub async fn commit_writes_of(&self, job: &Arc<JobRecord>) {
+        let mut inodes = self.inodes.unsettled();
+        inodes.retain(|inode| {
+            let state = inode.state.lock();
+            inode.is_shared() && state.losses.has_written_after(job, state.pending.settled_count())
+        });
+        join_all(inodes.iter().map(|inode| self.committer.commit_all(inode))).await;
     }
 
     pub async fn publish(&self) -> Result<()> {

@@ -12,7 +12,7 @@ use crate::Result;
 use crate::budget::Budget;
 use crate::commit::Committer;
 use crate::handles::OpenFile;
-use crate::inode::{Inode, PageRequest};
+use crate::inode::PageRequest;
 use crate::kernel_cache::KernelCache;
 use crate::range_reader::RangeReader;
 
@@ -91,7 +91,8 @@ impl Reader {
 
     /// `SEEK_DATA` and `SEEK_HOLE`. Programs expect holes of whole blocks, so a page with any data counts as data.
     /// Gives `None` if there is nothing to find.
-    pub async fn seek(&self, inode: &Arc<Inode>, start: u64, for_data: bool) -> Result<Option<u64>> {
+    pub async fn seek(&self, file: &OpenFile, start: u64, for_data: bool) -> Result<Option<u64>> {
+        let inode = &file.inode;
         let may_have_dirty_pages = {
             let state = inode.state.lock();
             state.mappable_handles > 0 || (!inode.is_shared() && state.writing_handles > 0)
@@ -100,7 +101,8 @@ impl Reader {
             // FUSE has no other way to ask the kernel for them.
             self.kernel_cache.drop_all_pages(inode).await;
         }
-        self.committer.commit_all(inode).await;
+        // What was lost must not pass for a hole.
+        self.committer.sync(file).await.or(Err(FileError::Unreadable))?;
         let reader = RangeReader::committed(&self.session, inode);
         let mut data_until = start / PAGE_BYTES * PAGE_BYTES;
         let mut searched_until = data_until;

@@ -12,7 +12,7 @@ const HANDLE_BYTES: u64 = 1024;
 pub fn count_records(client: &Client) {
     let (mut bytes, mut counted) = (BTreeMap::<Owner, u64>::new(), HashSet::new());
     for file in client.files.all() {
-        let Some(&opener) = file.opener.get() else { continue };
+        let Some(opener) = file.job().map(|job| job.owner) else { continue };
         let is_first = counted.insert((opener.0, file.inode.id));
         let layouts = if is_first { file.inode.state.lock().layouts.bytes() } else { 0 };
         *bytes.entry(opener).or_default() += HANDLE_BYTES + layouts;

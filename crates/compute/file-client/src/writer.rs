@@ -151,9 +151,13 @@ impl Writer {
         if through_cache {
             self.kernel_cache.record(&state, write.offset..write.offset + data.len() as u64, with_twins);
         }
-        state.losses.report_since(file.losses_at_open)?;
+        let job = file.job();
         if write.source == Source::WriteBack {
+            // It is taken even after a loss, since we would never learn whether the kernel passed a refusal on.
             state.exposure.note_write_back(write.sequence);
+        } else {
+            state.losses.report_since(file.losses_at_open, job.as_ref())?;
+            job.as_ref().filter(|_| inode.is_shared()).map_or(Ok(()), |job| job.check_losses())?;
         }
 
         let (kind, offset) = match write.source {
@@ -171,6 +175,11 @@ impl Writer {
         let segment = Segment { offset, after: data, before: before.as_deref() };
         if let Err(needs) = self.push(inode, &mut state, kind, segment, spare) {
             return Ok(Err(needs));
+        }
+        let batch = state.pending.newest_batch();
+        job.inspect(|job| state.losses.note_write(job, batch));
+        if write.source == Source::WriteBack {
+            state.losses.note_write_back(batch);
         }
         let range = write.offset..write.offset + data.len() as u64;
         let (mut whole, readers) = match write.source {

@@ -87,6 +87,8 @@ pub enum NamesReply {
     Alive {
         orphans: u64,
         map: Option<DiskMap>,
+        /// See [`Grants::has_room`].
+        has_room: bool,
     },
     Attributes(Attributes),
     Changed(Changed),

@@ -5,7 +5,7 @@ mod patch;
 use std::sync::Arc;
 use std::time::Instant;
 
-use sk_protocol::storage::{Attributes, CommitMode, Extent, FileError};
+use sk_protocol::storage::{CommitMode, Extent, FileError};
 use sk_storage_client::{Session, StoredChunk};
 use tokio::runtime::Handle;
 
@@ -19,7 +19,7 @@ use crate::kernel_cache::KernelCache;
 
 /// Keeps a commit's extents well within what the storage monitors accept.
 const BATCHES_PER_COMMIT_MAX: usize = 16;
-/// A larger batch takes longer to store than its commit does, and would hold up the steps behind it.
+/// A file that is written in larger or more scattered batches gains little from being delegated.
 const DEFERRED_BYTES_MAX: usize = 1 << 20;
 const DEFERRED_PIECES_MAX: usize = 64;
 
@@ -40,18 +40,14 @@ impl Committer {
     pub fn seal(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
         let Some((batch, _)) = state.pending.open.take() else { return };
         let (batch, room) = batch.freeze();
-        if state.pending.sealed.is_empty()
-            && let Some(attributes) = self.commit_later(inode, &batch)
-        {
-            return state.learn_own_commit(attributes, Instant::now());
-        }
         let upload = (batch.kind != BatchKind::Patch).then(|| {
             let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
+            let will_be_a_step = can_be_a_step(&batch) && session.is_delegated(inode.id);
             self.runtime.spawn(async move {
-                if is_shared {
-                    session.store_or_inline(data).await
-                } else {
-                    session.store_scratch(data).await
+                match (is_shared, will_be_a_step) {
+                    (false, _) => session.store_scratch(data).await,
+                    (true, true) => session.store(data).await,
+                    (true, false) => session.store_or_inline(data).await,
                 }
             })
         });
@@ -60,12 +56,6 @@ impl Committer {
         }
         state.pending.sealed.push_back(Sealed { batch, upload, _room: room });
         state.pending.sealed_count += 1;
-    }
-
-    fn commit_later(&self, inode: &Inode, batch: &Batch) -> Option<Attributes> {
-        let is_small = batch.len() <= DEFERRED_BYTES_MAX && batch.piece_count() <= DEFERRED_PIECES_MAX;
-        let mode = batch.kind.commit_mode().filter(|_| is_small)?;
-        self.session.commit_later(inode.id, mode, &batch.data, |chunk| batch.extents(chunk, 0))
     }
 
     /// Returns when every write so far is committed or lost. Under a delegation, that is not yet durable.
@@ -88,6 +78,12 @@ impl Committer {
         file.inode.state.lock().losses.since(file.losses_at_open)
     }
 
+    /// Like [`Committer::sync`], for a `write` that returns the outcome.
+    pub async fn finish_write(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        self.commit_all(&file.inode).await;
+        file.inode.state.lock().losses.report_since(file.losses_at_open, file.job().as_ref())
+    }
+
     /// As on Linux, it also reports a loss from before the handle was opened that nobody has been told of.
     pub async fn fsync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
         self.commit_all(&file.inode).await;
@@ -96,7 +92,7 @@ impl Committer {
             self.session.flush().await?;
         }
         let losses = &mut file.inode.state.lock().losses;
-        losses.report_since(file.losses_at_open.min(losses.reported))
+        losses.report_since(file.losses_at_open.min(losses.reported), file.job().as_ref())
     }
 
     async fn commit_sealed(self: Arc<Self>, inode: Arc<Inode>) {
@@ -107,9 +103,7 @@ impl Committer {
                 Ok(count) => drop(state.pending.sealed.drain(..count)),
                 Err(error) => lose_pending(&inode, &mut state, error),
             }
-            inode
-                .settled_batches
-                .send_replace(state.pending.sealed_count - state.pending.sealed.len() as u64);
+            inode.settled_batches.send_replace(state.pending.settled_count());
             if state.pending.sealed.is_empty() {
                 return;
             }
@@ -129,9 +123,23 @@ impl Committer {
             bytes += batch.len() as u64;
             chunks.push(chunk);
         }
+        if chunks.len() == 1 && can_be_a_step(&oldest) {
+            let asked_at = Instant::now();
+            match self.session.commit_later(inode.id, mode, &extents, chunks.remove(0)) {
+                Ok(attributes) => {
+                    inode.state.lock().learn_own_commit(attributes, asked_at);
+                    return Ok(1);
+                }
+                Err(chunk) => chunks.push(*chunk),
+            }
+        }
         commit(&self.session, inode, mode, extents, &chunks).await?;
         Ok(chunks.len())
     }
+}
+
+fn can_be_a_step(batch: &Batch) -> bool {
+    batch.len() <= DEFERRED_BYTES_MAX && batch.piece_count() <= DEFERRED_PIECES_MAX
 }
 
 async fn commit(
@@ -160,6 +168,7 @@ fn take_upload(inode: &Inode, index: usize, kind: BatchKind) -> Option<(Batch, U
 
 /// Later writes go too, so that the file never has a hole where its writer put data.
 fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
+    let settled = state.pending.settled_count();
     state.pending.sealed.drain(..).filter_map(|sealed| sealed.upload).for_each(|upload| upload.abort());
     state.pending.discard_open();
     state.distrust_cache();
@@ -167,7 +176,7 @@ fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
         return;
     }
     if error != FileError::SessionEnded {
-        tracing::warn!(inode = %inode.id, %error, "writes were lost; the program gets the error");
+        tracing::warn!(inode = %inode.id, %error, "writes were lost; their job gets the error, or fails");
     }
-    state.losses.add(error);
+    state.losses.add_batches(settled, error);
 }

@@ -4,6 +4,7 @@ mod exposure;
 mod layouts;
 mod locks;
 mod lookups;
+mod losses;
 mod pending;
 mod slabs;
 mod table;
@@ -16,7 +17,7 @@ use std::time::{Instant, SystemTime};
 use parking_lot::Mutex;
 use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, FileTime, InodeId};
+use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId};
 use sk_storage_client::Hold;
 use tokio::sync::watch;
 
@@ -24,6 +25,7 @@ use self::exposure::Exposure;
 pub use self::layouts::Layouts;
 pub use self::locks::{LockOwner, NotedLocks, is_full_unlock};
 use self::lookups::Lookups;
+use self::losses::Losses;
 pub use self::pending::{Pending, Sealed};
 pub use self::table::Inodes;
 use self::twins::Twins;
@@ -100,29 +102,6 @@ pub struct CachedListing {
 impl CachedListing {
     pub fn is_in_use(&self) -> bool {
         self.handles > 0
-    }
-}
-
-/// The times that writes were accepted and then could not be saved.
-#[derive(Clone, Copy, Default)]
-pub struct Losses {
-    pub count: u64,
-    pub last: Option<FileError>,
-    /// Those that a `write` or `fsync` has reported. Programs often ignore what `close` says.
-    pub reported: u64,
-}
-
-impl Losses {
-    pub fn add(&mut self, error: FileError) {
-        (self.count, self.last) = (self.count + 1, Some(error));
-    }
-
-    pub fn since(&self, count: u64) -> Result<(), FileError> {
-        self.last.filter(|_| self.count > count).map_or(Ok(()), Err)
-    }
-
-    pub fn report_since(&mut self, count: u64) -> Result<(), FileError> {
-        self.since(count).inspect_err(|_| self.reported = self.count)
     }
 }
 
@@ -268,7 +247,7 @@ impl State {
     pub fn abandon(&mut self) {
         self.pending.discard_open();
         self.unsaved_times = None;
-        self.losses.last = None;
+        self.losses.abandon();
     }
 }
 

@@ -33,6 +33,16 @@ impl Pending {
         self.sealed.is_empty() && self.open.is_none()
     }
 
+    /// How many batches have been committed or lost.
+    pub fn settled_count(&self) -> u64 {
+        self.sealed_count - self.sealed.len() as u64
+    }
+
+    /// The number of the batch that took the last write, counting from one.
+    pub fn newest_batch(&self) -> u64 {
+        self.sealed_count + u64::from(self.open.is_some())
+    }
+
     pub fn open_since(&self) -> Option<Instant> {
         self.open.as_ref().map(|(_, since)| *since)
     }

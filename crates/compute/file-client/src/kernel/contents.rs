@@ -102,11 +102,16 @@ impl Volume {
         reply: ReplyWrite,
     ) {
         let IncomingWrite { write, sync, clears_set_id } = incoming;
+        file.note_user(caller.job());
+        // Many programs look at no later call's error, so a write that may well be lost waits to find out.
+        let waits = caller.is_changing()
+            && write.source != Source::WriteBack
+            && self.client.session.is_short_of_room();
         let old_mode = file.inode.state.lock().attributes.mode;
         let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
 
         let length = data.len() as u32;
-        if !sync && mode.is_none() {
+        if !sync && !waits && mode.is_none() {
             match self.client.writer.try_write(&file, write, data) {
                 Ok(Some(stale)) if !stale.is_empty() => {
                     let work = async move |client: Arc<Client>| {
@@ -134,7 +139,11 @@ impl Volume {
                 client.kernel_cache.drop_attributes(&file.inode);
             }
             client.writer.write(&file, write, &data).await?;
-            if sync { client.committer.fsync(&file).await } else { Ok(()) }
+            match (sync, waits) {
+                (true, _) => client.committer.fsync(&file).await,
+                (false, true) => client.committer.finish_write(&file).await,
+                (false, false) => Ok(()),
+            }
         };
         self.serve(caller, reply, work, move |reply, ()| reply.written(length));
     }

@@ -22,13 +22,13 @@ use fuser::{
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
 use sk_fuse::{Mount, MountSettings, ReadAheadThread};
-use sk_protocol::storage::{Attributes, InodeId, Lock};
+use sk_protocol::storage::{Attributes, InodeId, Lock, LockMode};
 use tokio::sync::Notify;
 
 use crate::client::Client;
 use crate::handles::OpenFile;
 use crate::inode::{Sharing, directory};
-use crate::jobs::Caller;
+use crate::jobs::{Caller, Purpose};
 use crate::locks::LockOutcome;
 use crate::namespace::{ATTRIBUTE_LIFETIME, SCRATCH_LIFETIME};
 
@@ -162,24 +162,36 @@ impl Volume {
     }
 
     fn asking(&self, request: &Request) -> Caller {
-        Caller::begin(request.pid(), self.client.jobs.of_thread(request.pid()), false)
+        self.caller(request, Purpose::Question)
     }
 
     /// For a request that may leave steps unsaved, or vouches for earlier ones.
     fn changing(&self, request: &Request) -> Caller {
-        Caller::begin(request.pid(), self.client.jobs.of_thread(request.pid()), !self.root.is_scratch())
+        self.caller(request, Purpose::Change)
+    }
+
+    fn saving(&self, request: &Request) -> Caller {
+        self.caller(request, Purpose::Saving)
+    }
+
+    fn caller(&self, request: &Request, purpose: Purpose) -> Caller {
+        let purpose = if self.root.is_scratch() { Purpose::Question } else { purpose };
+        Caller::begin(request.pid(), self.client.jobs.of_thread(request.pid()), purpose)
     }
 
     fn serve_lock(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {
         // The wait for another program's lock is not the rack's doing.
-        let caller = if wait { Caller::begin(request.pid(), None, false) } else { self.asking(request) };
+        let caller =
+            if wait { Caller::begin(request.pid(), None, Purpose::Question) } else { self.asking(request) };
         let request = request.request_id();
         let waiters = self.lock_waiters.clone();
         let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
             let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await;
             waiters.lock().remove(&request);
-            outcome
+            // Giving up a lock has committed the file's writes, and the next holder will build on them.
+            let unlocker = file.job().filter(|_| lock.mode == LockMode::Unlocked);
+            unlocker.map_or(Ok(()), |job| job.check_losses()).and(outcome)
         };
         self.serve(caller, reply, work, |reply, outcome| match outcome {
             LockOutcome::Done => reply.ok(),

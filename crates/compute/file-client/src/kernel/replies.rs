@@ -59,12 +59,18 @@ impl Volume {
         work: impl FnOnce(Arc<Client>) -> Work,
         answer: impl FnOnce(Reply, T) + Send + 'static,
     ) {
-        if let Err(error) = caller.check() {
-            return fail(reply, error);
-        }
-        let (thread, work) = (caller.thread, work(self.client.clone()));
+        let (thread, client, work) = (caller.thread, self.client.clone(), work(self.client.clone()));
         let mut serving = Box::pin(async move {
-            let outcome = work.await;
+            if let Some(job) =
+                caller.job().filter(|_| caller.is_changing() && client.session.is_short_of_room())
+            {
+                // Stores to a mapping may be about to be lost.
+                client.files.commit_writes_of(job).await;
+            }
+            let outcome = match caller.check() {
+                Ok(()) => work.await,
+                Err(error) => Err(error),
+            };
             drop(caller);
             match outcome {
                 Ok(value) => answer(reply, value),

@@ -14,6 +14,7 @@ use super::replies::answer_statfs;
 use super::{Volume, convert};
 use crate::client::Client;
 use crate::handles::OpenFile;
+use crate::jobs::JobRecord;
 
 type Contexts<'a> = [SecurityContext<'a>];
 
@@ -156,7 +157,13 @@ impl Filesystem for Volume {
         let Some(mode) = convert::rename_mode(flags) else { return reply.error(Errno::EINVAL) };
         let from = (self.root.inode(parent), convert::name(name));
         let to = (self.root.inode(new_parent), convert::name(new_name));
+        let job = self.client.jobs.of_thread(request.pid()).filter(|_| !self.root.is_scratch());
         self.serve_removal(request, vec![from.clone(), to.clone()], reply, async move |client| {
+            // A file that is still open must not replace a good one and then lose its writes.
+            if let Some(job) = job {
+                client.files.commit_writes_of(&job).await;
+                job.check_losses()?;
+            }
             client.namespace.rename(from, to, mode).await
         });
     }
@@ -169,10 +176,8 @@ impl Filesystem for Volume {
             false => client.files.open(inode, flags.acc_mode()).await,
         };
         let caller = self.asking(request);
-        let owner = caller.owner();
-        self.serve(caller, reply, work, move |reply, file| {
-            reply.opened(handle_for(&file, owner), open_flags)
-        });
+        let job = caller.job().cloned();
+        self.serve(caller, reply, work, move |reply, file| reply.opened(handle_for(&file, job), open_flags));
     }
 
     fn create(
@@ -194,9 +199,9 @@ impl Filesystem for Volume {
             client.files.create(root.inode(parent), name, inode, flags).await
         };
         let caller = self.changing(request);
-        let owner = caller.owner();
+        let job = caller.job().cloned();
         self.serve(caller, reply, work, move |reply, (attributes, file)| {
-            let (attr, handle) = (root.attr(&attributes), handle_for(&file, owner));
+            let (attr, handle) = (root.attr(&attributes), handle_for(&file, job));
             reply.created_with_ttls(
                 &root.attribute_lifetime(),
                 &root.name_lifetime(),
@@ -243,7 +248,7 @@ impl Filesystem for Volume {
         reply: ReplyWrite,
     ) {
         let incoming = IncomingWrite::new(request.request_id(), offset, write_flags, flags, owner);
-        self.serve_write(self.changing(request), self.file(handle), incoming, data, reply);
+        self.serve_write(self.saving(request), self.file(handle), incoming, data, reply);
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
@@ -255,7 +260,7 @@ impl Filesystem for Volume {
         if file.access == OpenAccMode::O_RDONLY && file.inode.state.lock().lock_owners.is_empty() {
             return reply.ok();
         }
-        self.serve_empty(self.changing(request), reply, async move |client| {
+        self.serve_empty(self.saving(request), reply, async move |client| {
             client.files.close(&file, owner.0).await
         });
     }
@@ -276,7 +281,7 @@ impl Filesystem for Volume {
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let file = self.file(handle);
-        self.serve_empty(self.changing(request), reply, async move |client| {
+        self.serve_empty(self.saving(request), reply, async move |client| {
             client.committer.fsync(&file).await
         });
     }
@@ -328,9 +333,8 @@ impl Filesystem for Volume {
         reply: ReplyLseek,
     ) {
         let file = self.file(handle);
-        let work = async move |client: Arc<Client>| {
-            client.reader.seek(&file.inode, offset, whence == Whence::Data).await
-        };
+        let work =
+            async move |client: Arc<Client>| client.reader.seek(&file, offset, whence == Whence::Data).await;
         self.serve(self.asking(request), reply, work, |reply, found| match found {
             Some(offset) => reply.offset(offset),
             None => reply.error(Errno::ENXIO),
@@ -424,10 +428,7 @@ impl Filesystem for Volume {
     }
 }
 
-fn handle_for(file: &OpenFile, opener: Option<sk_fuse::Owner>) -> FileHandle {
-    if let Some(job) = opener {
-        file.inode.state.lock().owner = job;
-        _ = file.opener.set(job);
-    }
+fn handle_for(file: &OpenFile, opener: Option<Arc<JobRecord>>) -> FileHandle {
+    file.note_user(opener.as_ref());
     FileHandle(file.id)
 }

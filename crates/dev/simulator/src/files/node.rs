@@ -32,7 +32,6 @@ pub struct Node {
     /// By sequence number, with who waits for each and when it was first sent.
     requests: BTreeMap<u64, (NamesRequest, Caller, Duration)>,
     counter: u64,
-    uploading: Vec<ChunkId>,
     still_used: Vec<InodeId>,
     idle_mark: u64,
 }
@@ -70,7 +69,6 @@ impl Node {
             programs: Default::default(),
             requests: BTreeMap::new(),
             counter: 0,
-            uploading: Vec::new(),
             still_used: Vec::new(),
             idle_mark: 0,
         }
@@ -104,11 +102,6 @@ impl Node {
             70..80 if !self.is_asking(Caller::Recalls) => {
                 self.send(shared, Caller::Recalls, |id| NamesRequest::AwaitRecalls(id.session, Vec::new()))
             }
-            80..87 if !self.uploading.is_empty() => {
-                let chunk = self.uploading.swap_remove(shared.random.random_range(0..self.uploading.len()));
-                let fails = shared.has_faults && shared.random.random_bool(0.03);
-                self.holder.note_stored(chunk, if fails { Err(FileError::NoSpace) } else { Ok(()) });
-            }
             87..95 => {
                 self.still_used.extend(self.holder.take_released());
                 let done = self.still_used.extract_if(.., |_| shared.random.random_bool(0.8));
@@ -129,13 +122,16 @@ impl Node {
     }
 
     fn send_update(&mut self, shared: &mut Shared, group: &Group) -> Check {
-        if self.holder.take_loss().is_some() {
+        let Some(update) = self.holder.next_update(shared.random.random_bool(0.1)) else { return Ok(()) };
+        // A disk has lost its copy of a chunk, and there is no room for another.
+        let mut chunks = update.steps.iter().flat_map(|step| step.change.new_chunks());
+        if shared.has_faults && chunks.any(|_| shared.random.random_bool(0.03)) {
+            self.holder.finish_update(&update, Err(FileError::NoSpace));
             shared.count("late errors");
             if group.names.has_session(self.session) {
                 shared.truth.lose(self.session)?;
             }
-        }
-        if let Some(update) = self.holder.next_update(shared.random.random_bool(0.1)) {
+        } else {
             self.send_with_receipts(shared, group, update);
         }
         Ok(())
@@ -245,9 +241,6 @@ impl Node {
         match self.holder.attempt(step.clone()) {
             Attempt::Made(outcome) => {
                 shared.count("changes under a delegation");
-                if let (Change::Commit(commit), Ok(_)) = (change, outcome) {
-                    self.uploading.push(commit.chunks[0].id);
-                }
                 if !(shared.lapsed.contains(&self.session) && matches!(change, Change::Commit(_))) {
                     shared.truth.change(
                         &step,

@@ -1,10 +1,9 @@
 //! A node that works alone in a folder does not wait for each change, and nobody can tell but by its death.
 
-use sk_protocol::storage::{CHUNK_BYTES_MAX, FileError};
 use sk_testkit::{Rack, wait_until};
 
+use super::full_rack::fill;
 use super::{Puppet, names_requests};
-use crate::storage_sessions::visitor;
 
 /// Enough changes for the working directory to be delegated.
 const WARM_UP: &str = "[mkdir(f'warm-{n}') for n in range(4)]";
@@ -82,16 +81,9 @@ async fn a_job_whose_closed_files_cannot_be_saved_fails_and_replaces_no_good_fil
     let rack = Rack::up("--node-disk 140M");
     rack.shell("", "mkdir /rack/top; echo good > /rack/top/result");
     let mut bystander = Puppet::on(&rack, "compute-0");
-    let (session, mut ballast) = (visitor(&rack).await, Vec::new());
-    for bytes in [CHUNK_BYTES_MAX, 256 << 10] {
-        loop {
-            match session.store(vec![7; bytes].into()).await {
-                Ok(chunk) => ballast.push(chunk),
-                Err(error) => break assert_eq!(error, FileError::NoSpace),
-            }
-        }
-    }
-    let script = "cd /rack/top; mkdir a b c d; head -c 900000 /dev/urandom > next && mv next result";
+    let ballast = fill(&rack).await;
+    // Python never looks at what closing its output says.
+    let script = "cd /rack/top; mkdir a b c d; python3 -c 'print(900000 * chr(7))' > next && mv next result";
     let ended = rack.run("", &["sh", "-c", script]);
     assert!(ended.refusal().contains("could not be saved"), "{}", ended.stderr);
     assert_eq!(bystander.ask("Path('top/result').read_text()"), r"'good\n'");

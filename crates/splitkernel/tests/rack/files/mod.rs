@@ -3,6 +3,7 @@
 mod cache;
 mod delegations;
 mod faults;
+mod full_rack;
 mod kernel_cache;
 mod leases;
 mod locks;

@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub grace: Duration,
     /// Since when every new chunk has met full disks.
     pub full_since: Mutex<Option<Instant>>,
+    /// When a chunk was last given up for that.
+    pub refused_at: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Node {
@@ -95,6 +97,7 @@ impl StorageClient {
             map: RwLock::default(),
             router: Router::new(Disk(first)),
             full_since: Mutex::default(),
+            refused_at: Mutex::default(),
             grace: Duration::from_secs(config.grace_seconds),
         }));
         for (name, node) in config.nodes_of(Role::Storage) {

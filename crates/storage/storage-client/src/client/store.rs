@@ -18,6 +18,7 @@ const RELAYED_BYTES_MIN: usize = 256 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(40);
 /// Deleted files give their space back within this time, so a full rack is not believed sooner.
 const RECLAIMING_TAKES: Duration = Duration::from_secs(4);
+const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 
 /// A chunk that is ready to be committed: it is durable, or it is inline and its commit will make it so. If it is
 /// dropped before, its space is reclaimed.
@@ -121,6 +122,7 @@ impl StorageClient {
             if refusals.contains(&ChunkError::Full)
                 && self.0.full_since.lock().get_or_insert_with(Instant::now).elapsed() > RECLAIMING_TAKES
             {
+                *self.0.refused_at.lock() = Some(Instant::now());
                 return Err(FileError::NoSpace);
             }
             if disks > 0 && refusals.iter().filter(|&&error| error == ChunkError::Missing).count() == disks {
@@ -134,6 +136,11 @@ impl StorageClient {
                 tokio::time::sleep(RETRY_AFTER).await;
             }
         }
+    }
+
+    /// Disks can be full of what the names group does not count.
+    pub(crate) fn was_refused_room_lately(&self) -> bool {
+        self.0.refused_at.lock().is_some_and(|at| at.elapsed() < REFUSAL_MEMORY)
     }
 
     /// The next full disk is waited out again.

@@ -54,6 +54,8 @@ struct Shared {
     leases: OnceLock<Arc<Leases>>,
     term: Mutex<Term>,
     is_renewing: AtomicBool,
+    /// As the names group last said.
+    has_room: AtomicBool,
     prefetched: Mutex<Prefetched>,
     /// Reserved for the inodes that are made here first.
     numbers: tokio::sync::Mutex<Range<u64>>,
@@ -74,6 +76,7 @@ impl Session {
             leases: OnceLock::new(),
             term: Mutex::default(),
             is_renewing: AtomicBool::new(false),
+            has_room: AtomicBool::new(false),
             prefetched: Mutex::default(),
             numbers: Default::default(),
             ended: watch::Sender::new(false),
@@ -105,6 +108,11 @@ impl Session {
     pub async fn close(&self) {
         self.abort();
         _ = self.0.client.ask(NamesRequest::CloseSession(self.0.id)).await;
+    }
+
+    /// Whether a chunk may well meet full disks.
+    pub fn is_short_of_room(&self) -> bool {
+        !self.0.has_room.load(Ordering::Relaxed) || self.0.client.was_refused_room_lately()
     }
 
     /// Costs no message. It is certain to work if the inode is then found to have a link, or is held already.
@@ -409,7 +417,8 @@ impl Session {
         while let Some(session) = shared.upgrade().map(Self) {
             let heartbeat = session.0.ledger.heartbeat(session.0.client.map().version);
             let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
-            let (orphans, map) = expect_reply!(reply, NamesReply::Alive { orphans, map } => (orphans, map))?;
+            let (orphans, map, has_room) = expect_reply!(reply, NamesReply::Alive { orphans, map, has_room } => (orphans, map, has_room))?;
+            session.0.has_room.store(has_room, Ordering::Relaxed);
             map.into_iter().for_each(|map| session.0.client.learn_map(map));
             let news = session.0.ledger.hear_of_orphans(orphans);
             drop(session);

@@ -87,8 +87,8 @@ impl Names {
         Grants { grants, has_room: self.has_room() }
     }
 
-    pub(super) fn has_room(&self) -> bool {
-        self.space().free_bytes >= FREE_BYTES_MIN && self.inode_count() + FREE_INODES_MIN <= INODES_MAX
+    pub fn has_room(&self) -> bool {
+        self.storable_bytes() >= FREE_BYTES_MIN && self.inode_count() + FREE_INODES_MIN <= INODES_MAX
     }
 
     fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {

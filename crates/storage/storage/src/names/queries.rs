@@ -72,6 +72,18 @@ impl Names {
         space
     }
 
+    /// The free space, as far as a chunk would find it on enough disks to be committed.
+    pub(super) fn storable_bytes(&self) -> u64 {
+        let map = self.catalog.map();
+        let held = |disk| self.catalog.record(disk).map_or(0, |record| record.held_bytes);
+        let up = map.disks.iter().filter(|(_, info)| info.state == DiskState::Up);
+        let mut free: Vec<_> =
+            up.map(|(&disk, info)| info.capacity_bytes.saturating_sub(held(disk))).collect();
+        free.sort_unstable();
+        let beside_the_emptiest = free.iter().rev().skip(map.durable_copies() - 1).sum();
+        self.space().free_bytes.min(beside_the_emptiest)
+    }
+
     /// Tells a node what to do with its copies of these chunks.
     pub fn judge(&self, disk: Disk, chunks: Vec<ChunkId>) -> Verdicts {
         let mut verdicts = Verdicts::default();

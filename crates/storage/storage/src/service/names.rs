@@ -122,7 +122,7 @@ async fn hear(replica: &Replica, mut heartbeat: SessionHeartbeat) -> Answer {
     }
     Ok(Ok(group.read_local(|names| {
         let map = Some(names.catalog().map()).filter(|map| map.version > map_version).cloned();
-        NamesReply::Alive { orphans: names.tree().orphans_ever(), map }
+        NamesReply::Alive { orphans: names.tree().orphans_ever(), map, has_room: names.has_room() }
     })))
 }
 

@@ -163,7 +163,8 @@ impl Cache {
             Change::Commit(commit) => {
                 let chunks = &mut self.leases.get_mut(&id).expect("it is delegated").chunks;
                 for new in &commit.chunks {
-                    chunks.push(ChunkLocation { id: new.id, length: new.length, holders: Vec::new() });
+                    let holders = new.receipts.iter().map(|receipt| receipt.disk).collect();
+                    chunks.push(ChunkLocation { id: new.id, length: new.length, holders });
                 }
                 chunks.sort_by_key(|chunk| chunk.id);
             }

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sk_protocol::storage::{
-    Attributes, Change, Changed, ChunkId, FileError, Grants, InodeId, LeaseMode, LeaseUpdate, NamesReply,
-    Query, Step, Want,
+    Attributes, Change, Changed, FileError, Grants, InodeId, LeaseMode, LeaseUpdate, NamesReply, Query, Step,
+    Want,
 };
 
 use super::cache::Cache;
@@ -36,6 +36,7 @@ pub struct Holder {
     outdated: Vec<Attributes>,
     should_downgrade: bool,
     has_room: bool,
+    losses: u64,
 }
 
 struct Released {
@@ -70,6 +71,8 @@ pub struct Loss {
     pub error: FileError,
     /// What this node has shown of these may never have been true.
     pub inodes: Vec<InodeId>,
+    /// The files that have lost writes.
+    pub written: Vec<InodeId>,
 }
 
 impl Holder {
@@ -152,12 +155,13 @@ impl Holder {
         self.journal.bytes()
     }
 
-    pub fn steps_ever(&self) -> u64 {
-        self.journal.end()
+    /// How often steps were lost. They count as settled, so whatever has waited for them must look here.
+    pub fn losses(&self) -> u64 {
+        self.losses
     }
 
-    pub fn note_stored(&mut self, chunk: ChunkId, outcome: Result<()>) {
-        self.journal.note_stored(chunk, outcome);
+    pub fn steps_ever(&self) -> u64 {
+        self.journal.end()
     }
 
     /// Whether the names group has this node down as a holder, as far as we know.
@@ -260,16 +264,18 @@ impl Holder {
         self.cache.uses() + 1
     }
 
-    /// Call it between updates. If the oldest step can never be saved, drops it and all after it.
-    pub fn take_loss(&mut self) -> Option<Loss> {
-        self.journal.failure().map(|error| self.lose_steps(error))
-    }
-
     fn lose_steps(&mut self, error: FileError) -> Loss {
         self.cache.exclusive().into_iter().for_each(|inode| self.release(inode));
-        self.journal.drop_all();
+        let lost = self.journal.drop_all().into_iter().map(|step| step.change);
+        let written =
+            lost.filter(|change| matches!(change, Change::Commit(_))).map(|commit| commit.subject());
+        self.losses += 1;
         self.outdated = self.released.values().filter_map(|released| released.shown).collect();
-        Loss { error, inodes: self.outdated.iter().map(|shown| shown.inode).collect() }
+        Loss {
+            error,
+            inodes: self.outdated.iter().map(|shown| shown.inode).collect(),
+            written: written.collect(),
+        }
     }
 
     /// Steps that nobody waits for go only with something else, in a full update, or once they are `overdue`.

@@ -13,12 +13,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Change, Changed, ChunkId, ChunkLocation, Commit, CommitMode, Extent, FileError, InodeId,
-    LeaseMode, LeaseScope, NamesReply, NamesRequest, NewChunk, Query, Step, Want,
+    LeaseMode, LeaseScope, NamesReply, NamesRequest, Query, Step, Want,
 };
 use tokio::sync::{Notify, watch};
 
@@ -26,7 +25,6 @@ use self::demand::Demand;
 pub use self::holder::{Attempt, Holder, Loss, Route};
 pub use self::term::Term;
 pub(crate) use self::term::boot_time;
-use crate::ledger::Uncommitted;
 use crate::{Session, StoredChunk};
 
 /// A change may learn that it needs a directory, and only from that, which of its entries.
@@ -57,17 +55,10 @@ pub(crate) struct Leases {
 struct State {
     holder: Holder,
     demand: Demand,
-    /// The data of the journal's commits. It is read from here until they are saved.
-    unsaved_chunks: HashMap<ChunkId, UnsavedChunk>,
-    /// Left to the task that sends updates, since waking a thread for each would cost the writer more than its call.
-    unsent_chunks: Vec<(Uncommitted, Bytes)>,
+    /// The chunks of the journal's commits, whose space would be reclaimed if they were dropped.
+    unsaved_chunks: HashMap<ChunkId, StoredChunk>,
     /// No unsaved step is older.
     unsaved_since: Option<Instant>,
-}
-
-struct UnsavedChunk {
-    data: Bytes,
-    stored: Option<StoredChunk>,
 }
 
 impl Leases {
@@ -81,8 +72,12 @@ impl Leases {
         attempt
     }
 
-    pub fn unsaved_chunk(&self, chunk: ChunkId) -> Option<Bytes> {
-        self.state.lock().unsaved_chunks.get(&chunk).map(|unsaved| unsaved.data.clone())
+    /// Fails if steps have been lost since there were this many losses.
+    fn check_no_loss(&self, losses: u64) -> Result<()> {
+        if self.state.lock().holder.losses() == losses {
+            return Ok(());
+        }
+        Err(self.progress.borrow().1.expect("a loss is reported as it is found"))
     }
 
     pub fn next_to_read(&self, file: InodeId, window: usize, bytes_max: u32) -> Vec<ChunkLocation> {
@@ -110,8 +105,7 @@ impl Session {
         let (losses, _) = *leases.progress.borrow();
         let position = leases.state.lock().holder.hurry();
         self.wait_for(leases, |holder| holder.has_settled(position)).await?;
-        let (count, error) = *leases.progress.borrow();
-        error.filter(|_| count > losses).map_or(Ok(()), Err)
+        leases.check_no_loss(losses)
     }
 
     /// Lets other nodes read what this one has made without recalling it, unless more changes are under way.
@@ -143,32 +137,31 @@ impl Session {
         }
     }
 
-    /// If the file is delegated and there is room, puts the bytes in it at once, and saves them in their turn.
+    pub fn is_delegated(&self, inode: InodeId) -> bool {
+        self.leases().is_some_and(|leases| leases.state.lock().holder.cache.is_delegated(inode))
+    }
+
+    /// If the file is delegated, puts the chunk in it at once, and saves that step in its turn. Otherwise gives the chunk
+    /// back. It must be on disk already: a step that could still meet a full disk would take all later ones with it.
     pub fn commit_later(
         &self,
         inode: InodeId,
         mode: CommitMode,
-        data: &[u8],
-        extents: impl FnOnce(ChunkId) -> Vec<Extent>,
-    ) -> Option<Attributes> {
-        let leases = self.leases()?;
-        let mut state = leases.state.lock();
-        let holder = &state.holder;
-        if !holder.cache.is_delegated(inode) || holder.unsaved_bytes() + data.len() > leases.unsaved_bytes_max
-        {
-            return None;
+        extents: &[Extent],
+        chunk: StoredChunk,
+    ) -> std::result::Result<Attributes, Box<StoredChunk>> {
+        let described = chunk.describe();
+        if let Some(leases) = self.leases().filter(|_| described.inline.is_none()) {
+            let mut state = leases.state.lock();
+            let commit = Commit { inode, mode, extents: extents.into(), chunks: vec![described] };
+            if state.holder.unsaved_bytes() < leases.unsaved_bytes_max
+                && let Attempt::Made(Ok(changed)) = leases.attempt(&mut state, Change::Commit(commit), None)
+            {
+                state.unsaved_chunks.insert(chunk.id(), chunk);
+                return Ok(changed.attributes);
+            }
         }
-        let chunk = self.new_chunk(false);
-        let chunks =
-            vec![NewChunk { id: chunk.id, length: data.len() as u32, receipts: Vec::new(), inline: None }];
-        let commit = Commit { inode, mode, extents: extents(chunk.id), chunks };
-        let Attempt::Made(Ok(changed)) = leases.attempt(&mut state, Change::Commit(commit), None) else {
-            return None;
-        };
-        let data = Bytes::copy_from_slice(data);
-        state.unsaved_chunks.insert(chunk.id, UnsavedChunk { data: data.clone(), stored: None });
-        state.unsent_chunks.push((chunk, data));
-        Some(changed.attributes)
+        Err(chunk.into())
     }
 
     pub(crate) async fn query_leased(&self, leases: &Leases, query: Query) -> Result<NamesReply> {
@@ -212,7 +205,8 @@ impl Session {
         change: &Change,
         finish: F,
     ) -> Result<std::result::Result<T, F>> {
-        // Its chunks are stored already.
+        let (losses, _) = *leases.progress.borrow();
+        // Only `commit_later` makes a step of a commit.
         let mut rounds = if matches!(change, Change::Commit(_)) { ROUNDS_OF_WANTS_MAX + 1 } else { 0 };
         let number =
             if matches!(change, Change::Create { .. }) { Some(self.next_number().await?) } else { None };
@@ -223,6 +217,9 @@ impl Session {
             }
             let ticket = {
                 let mut state = leases.state.lock();
+                if state.holder.losses() > losses {
+                    break;
+                }
                 match leases.attempt(&mut state, change.clone(), number) {
                     Attempt::Made(outcome) => {
                         if rounds > 0 {
@@ -244,6 +241,7 @@ impl Session {
         let is_clear =
             |holder: &Holder| holder.has_settled(position) && !ours.iter().any(|&id| holder.is_returning(id));
         self.wait_for(leases, is_clear).await?;
+        leases.check_no_loss(losses)?;
         Ok(Err(finish))
     }
 

@@ -3,17 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use sk_protocol::storage::{Change, FileError, Grants, InodeId, LeaseUpdate, NamesReply, NamesRequest};
 
-use super::journal::chunks_of;
 use super::{Leases, Loss, Result};
-use crate::ledger::Uncommitted;
 use crate::session::expect_reply;
 use crate::{Session, StoredChunk};
 
-/// How long steps that nobody waits for wait for company.
-const BATCHING_DELAY: Duration = Duration::from_millis(10);
+/// How long steps that nobody waits for wait for company. Each file that is closed meanwhile waits for a disk.
+const BATCHING_DELAY: Duration = Duration::from_millis(100);
 /// A delegation holds up even readers if its node fails, so it ends after one or two of these without a step.
 const TICK: Duration = Duration::from_millis(500);
 /// A lease is given back after one or two such periods without use.
@@ -32,15 +29,6 @@ pub(super) fn spawn(session: &Session, leases: Arc<Leases>) {
         };
         _ = session.unless_ended(tasks).await;
     });
-}
-
-async fn upload(session: Session, leases: Arc<Leases>, chunk: Uncommitted, data: Bytes) {
-    let id = chunk.id;
-    let stored = session.store_as(chunk, data).await;
-    let mut state = leases.state.lock();
-    state.holder.note_stored(id, stored.as_ref().map(drop).map_err(|error| *error));
-    state.unsaved_chunks.entry(id).and_modify(|unsaved| unsaved.stored = stored.ok());
-    leases.work.notify_one();
 }
 
 async fn follow_recalls(session: &Session, leases: &Leases) -> Result<()> {
@@ -80,7 +68,6 @@ async fn age(leases: &Leases) -> Result<()> {
 
 async fn send_updates(session: &Session, leases: &Arc<Leases>) -> Result<()> {
     loop {
-        report_loss(leases, |leases| leases.state.lock().holder.take_loss());
         let released = {
             let holder = &mut leases.state.lock().holder;
             holder.trim(INODES_MAX);
@@ -91,9 +78,6 @@ async fn send_updates(session: &Session, leases: &Arc<Leases>) -> Result<()> {
         let chosen_at = Instant::now();
         let (update, due_at, steps_ever) = {
             let mut state = leases.state.lock();
-            for (chunk, data) in state.unsent_chunks.drain(..) {
-                tokio::spawn(upload(session.clone(), leases.clone(), chunk, data));
-            }
             let due = state.unsaved_since.map(|since| since + BATCHING_DELAY);
             let due_at = due.filter(|due| *due > chosen_at);
             (state.holder.next_update(due.is_some() && due_at.is_none()), due_at, state.holder.steps_ever())
@@ -110,9 +94,6 @@ async fn send_updates(session: &Session, leases: &Arc<Leases>) -> Result<()> {
         report_loss(leases, |leases| {
             let mut state = leases.state.lock();
             let loss = state.holder.finish_update(&update, outcome);
-            for chunk in update.steps.iter().flat_map(chunks_of) {
-                state.unsaved_chunks.remove(&chunk.id);
-            }
             if loss.is_none() && state.holder.has_settled(steps_ever) {
                 state.unsaved_since = (state.holder.steps_ever() > steps_ever).then_some(chosen_at);
             }
@@ -138,7 +119,6 @@ impl super::State {
     fn forget_lost_steps(&mut self) -> Instant {
         // No step can have been taken since, as nothing is delegated until the next update.
         self.unsaved_chunks.clear();
-        self.unsent_chunks.clear();
         self.unsaved_since.take().unwrap_or_else(Instant::now)
     }
 }
@@ -161,9 +141,8 @@ fn stop_using(leases: &Arc<Leases>, released: Vec<InodeId>) {
 async fn send(session: &Session, leases: &Leases, update: &mut LeaseUpdate) -> Result<Grants> {
     let chunks: Vec<StoredChunk> = {
         let unsaved = &mut leases.state.lock().unsaved_chunks;
-        let ids = update.steps.iter().flat_map(chunks_of).map(|chunk| chunk.id);
-        ids.map(|id| unsaved.get_mut(&id).and_then(|it| it.stored.take()).expect("its step is ready"))
-            .collect()
+        let ids = update.steps.iter().flat_map(|step| step.change.new_chunks()).map(|chunk| chunk.id);
+        ids.map(|id| unsaved.remove(&id).expect("a step is sent once")).collect()
     };
     loop {
         let commits = update.steps.iter_mut().filter_map(|step| match &mut step.change {

@@ -1,0 +1,83 @@
+//! A write that fails reaches its caller or fails its job, and no other. Nothing that depends on it is done.
+
+use sk_protocol::storage::{CHUNK_BYTES_MAX, FileError};
+use sk_storage_client::{Session, StoredChunk};
+use sk_testkit::Rack;
+
+use super::Puppet;
+use crate::storage_sessions::visitor;
+
+/// Fills the disks with chunks that no file names, so the names group knows nothing of it.
+pub async fn fill(rack: &Rack) -> (Session, Vec<StoredChunk>) {
+    let (session, mut ballast) = (visitor(rack).await, Vec::new());
+    for bytes in [CHUNK_BYTES_MAX, 256 << 10] {
+        loop {
+            match session.store(vec![7; bytes].into()).await {
+                Ok(chunk) => ballast.push(chunk),
+                Err(error) => break assert_eq!(error, FileError::NoSpace),
+            }
+        }
+    }
+    (session, ballast)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_rack_that_is_known_to_be_full_the_write_itself_fails_and_its_job_goes_on() {
+    let rack = Rack::up("--node-disk 32M");
+    let _ballast = fill(&rack).await;
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f = open('file', O_CREAT | O_WRONLY)");
+    assert_eq!(job.ask("write(f, bytes(600000))"), "ENOSPC");
+    job.ask("close(f)");
+    job.run("mkdir('folder'); f = open('/tmp/file', O_CREAT | O_WRONLY); write(f, bytes(600000))");
+    assert_eq!(job.ask("fsync(f)"), "ENOSPC");
+    job.0.finish().succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_job_that_never_hears_of_a_lost_write_fails_and_does_nothing_that_builds_on_it() {
+    const STORE: &str = r#"python3 -c 'import mmap; f = open("mapped", "w+b"); f.truncate(600000)
+m = mmap.mmap(f.fileno(), 0); f.close(); m[:] = b"x" * 600000'"#;
+    let rack = Rack::up("--node-disk 32M");
+    rack.shell("", "echo good > /rack/input");
+    let _ballast = fill(&rack).await;
+    // The seek has the bytes sent.
+    let in_tmp = r#"head -c 900000 /dev/urandom > /tmp/result
+python3 -c 'import os; os.lseek(os.open("/tmp/result", 0), 0, os.SEEK_DATA)' || rm input"#;
+    for script in [STORE, &format!("{STORE}; rm input"), &format!("{STORE}; mv mapped input"), in_tmp] {
+        let ended = rack.run("-D /rack", &["sh", "-ec", script]);
+        assert!(ended.stderr.contains("could not be saved"), "{script}: {}", ended.stderr);
+        assert_eq!(std::fs::read_to_string(rack.files().join("input")).unwrap(), "good\n");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_bytes_of_a_file_in_tmp_do_not_pass_for_a_hole() {
+    let rack = Rack::up("--node-disk 32M");
+    let _ballast = fill(&rack).await;
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f = open('/tmp/file', O_CREAT | O_RDWR); write(f, b'x' * 600000)");
+    assert_eq!(job.ask("lseek(f, 0, SEEK_DATA)"), "EIO");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rack_that_fills_up_unnoticed_costs_only_the_writer_and_no_good_file() {
+    let rack = Rack::up("--node-disk 140M");
+    rack.shell("", "cd /rack; mkdir work public theirs; echo good > work/input; echo good > public/result");
+    let _ballast = fill(&rack).await;
+    let [mut writer, mut bystander] = [(); 2].map(|()| Puppet::on(&rack, "compute-0"));
+    bystander.run("f = open('work/input', O_RDONLY)");
+    bystander.begin(
+        "[(mkdir('theirs/a'), rmdir('theirs/a')) for _ in iter(lambda: path.exists('end'), True)]; None",
+    );
+    // The file is still open, and its bytes still here, when it is renamed.
+    writer.run("[mkdir(f'work/{n}') for n in range(4)]; f = open('work/next', O_CREAT | O_WRONLY)");
+    writer.begin("write(f, bytes(900000)); rename('work/next', 'public/result')");
+    let ended = writer.0.finish();
+    assert!(ended.stderr.contains("could not be saved"), "{}", ended.stderr);
+    assert_eq!(std::fs::read_to_string(rack.files().join("public/result")).unwrap(), "good\n");
+
+    std::fs::create_dir(rack.files().join("end")).unwrap();
+    assert_eq!([bystander.outcome(), bystander.ask("read(f, 4)")], ["None", "b'good'"]);
+    bystander.0.finish().succeeded();
+}
