@@ -110,6 +110,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Security holes
 
 - [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root
+- [permissions-checked-only-by-an-old-view](bugs/permissions-checked-only-by-an-old-view.md): a rename replaced another user's file in a sticky folder, and a former owner took a folder back
 
 ### Crashes and hangs
 

@@ -15,6 +15,7 @@ mod commit;
 mod directories;
 mod handles;
 mod housekeeping;
+mod identity;
 mod inode;
 mod job_files;
 mod jobs;

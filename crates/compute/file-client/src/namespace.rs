@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, InodeId, Name, NewInode,
-    RenameMode, SetTime,
+    AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, Identity, InodeId, Name,
+    NewInode, RenameMode, SetTime,
 };
 use sk_storage_client::Session;
 
@@ -107,7 +107,12 @@ impl Namespace {
         Ok(self.inodes.get(id).map_or(attributes, |inode| inode.learn(attributes, asked_at)))
     }
 
-    pub async fn set_attributes(&self, id: InodeId, changes: AttributeChanges) -> Result<Attributes> {
+    pub async fn set_attributes(
+        &self,
+        id: InodeId,
+        changes: AttributeChanges,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
         if id == InodeId::SCRATCH {
             return Err(FileError::NotPermitted);
         }
@@ -119,7 +124,8 @@ impl Namespace {
             self.committer.commit_all(&inode).await;
         }
         let asked_at = Instant::now();
-        let attributes = self.session.change(Change::SetAttributes { inode: id, changes }).await?.attributes;
+        let attributes =
+            self.session.change_for(Change::SetAttributes { inode: id, changes }, user).await?.attributes;
         if let Some(size) = changes.size {
             let mut state = inode.state.lock();
             state.twins.zero(size..u64::MAX);
@@ -153,34 +159,58 @@ impl Namespace {
         (others == AttributeChanges::default()).then(|| state.visible_attributes())
     }
 
-    pub async fn make(&self, parent: InodeId, name: Name, inode: NewInode) -> Result<Attributes> {
+    pub async fn make(
+        &self,
+        parent: InodeId,
+        name: Name,
+        inode: NewInode,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
         let sharing = self.inodes.get(parent)?.sharing;
-        self.add_name(Change::Create { parent, name, inode }, sharing).await
+        self.add_name(Change::Create { parent, name, inode }, sharing, user).await
     }
 
-    pub async fn link(&self, inode: InodeId, parent: InodeId, name: Name) -> Result<Attributes> {
+    pub async fn link(
+        &self,
+        inode: InodeId,
+        parent: InodeId,
+        name: Name,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
         let sharing = self.inodes.get(parent)?.sharing;
-        self.add_name(Change::Link { inode, parent, name }, sharing).await
+        self.add_name(Change::Link { inode, parent, name }, sharing, user).await
     }
 
-    async fn add_name(&self, change: Change, sharing: Sharing) -> Result<Attributes> {
+    async fn add_name(
+        &self,
+        change: Change,
+        sharing: Sharing,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
         let asked_at = Instant::now();
-        let attributes = self.learn_change(self.session.change(change).await?, asked_at);
+        let attributes = self.learn_change(self.session.change_for(change, user).await?, asked_at);
         Ok(self.inodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
     }
 
-    pub async fn unlink(&self, parent: InodeId, name: Name) -> Result<()> {
-        self.change(Change::Unlink { parent, name }).await
+    pub async fn unlink(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
+        self.change_for(Change::Unlink { parent, name }, user).await
     }
 
-    pub async fn remove_directory(&self, parent: InodeId, name: Name) -> Result<()> {
-        self.change(Change::RemoveDirectory { parent, name }).await
+    pub async fn remove_directory(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
+        self.change_for(Change::RemoveDirectory { parent, name }, user).await
     }
 
-    pub async fn rename(&self, from: (InodeId, Name), to: (InodeId, Name), mode: RenameMode) -> Result<()> {
+    pub async fn rename(
+        &self,
+        from: (InodeId, Name),
+        to: (InodeId, Name),
+        mode: RenameMode,
+        user: Option<&Identity>,
+    ) -> Result<()> {
         let ((parent, name), (new_parent, new_name)) = (from, to);
         let asked_at = Instant::now();
-        let outcome = self.session.change(Change::Rename { parent, name, new_parent, new_name, mode }).await;
+        let outcome =
+            self.session.change_for(Change::Rename { parent, name, new_parent, new_name, mode }, user).await;
         self.inodes.note_rename();
         let moved = self.inodes.get(self.learn_change(outcome?, asked_at).inode);
         // Many programs that save by `fsync` and `rename` never sync the directory.
@@ -189,8 +219,12 @@ impl Namespace {
     }
 
     pub async fn change(&self, change: Change) -> Result<()> {
+        self.change_for(change, None).await
+    }
+
+    async fn change_for(&self, change: Change, user: Option<&Identity>) -> Result<()> {
         let asked_at = Instant::now();
-        self.learn_change(self.session.change(change).await?, asked_at);
+        self.learn_change(self.session.change_for(change, user).await?, asked_at);
         Ok(())
     }
 

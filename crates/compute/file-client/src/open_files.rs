@@ -6,7 +6,7 @@ use std::time::Instant;
 use fuser::{OpenAccMode, OpenFlags};
 use futures::future::join_all;
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, FileError, FileKind, InodeId, Layout, Name, NewInode,
+    AttributeChanges, Attributes, FileError, FileKind, Identity, InodeId, Layout, Name, NewInode,
 };
 use sk_storage_client::{Hold, Session};
 use tokio::runtime::Handle;
@@ -115,11 +115,12 @@ impl OpenFiles {
         name: Name,
         new: NewInode,
         flags: OpenFlags,
+        user: Option<&Identity>,
     ) -> Result<Opened> {
         let sharing = self.inodes.get(parent)?.sharing;
         loop {
             let asked_at = Instant::now();
-            match self.session.create(parent, name.clone(), new.clone()).await {
+            match self.session.create(parent, name.clone(), new.clone(), user).await {
                 Ok((changed, hold)) => {
                     let attributes = self.namespace.learn_change(changed, asked_at);
                     let inode = self.inodes.remember(attributes, sharing, asked_at);
@@ -132,7 +133,7 @@ impl OpenFiles {
             // Another node was quicker. Leaving it to the kernel would do, but that tries only once more.
             match self.namespace.lookup(parent, &name).await {
                 Ok(found) => {
-                    let opened = self.open_existing(found, &new, flags).await;
+                    let opened = self.open_existing(found, &new, flags, user).await;
                     return opened.inspect_err(|_| self.cached_names.forget(found.inode, 1));
                 }
                 Err(FileError::NotFound) => {}
@@ -142,14 +143,20 @@ impl OpenFiles {
     }
 
     /// The kernel takes the file for a new one, so it neither checks permissions nor truncates.
-    async fn open_existing(&self, found: Attributes, caller: &NewInode, flags: OpenFlags) -> Result<Opened> {
+    async fn open_existing(
+        &self,
+        found: Attributes,
+        caller: &NewInode,
+        flags: OpenFlags,
+        user: Option<&Identity>,
+    ) -> Result<Opened> {
         if found.kind != FileKind::Regular || !surely_permitted(&found, caller, flags) {
             // This has the kernel start again, with all its checks.
             return Err(FileError::InodeGone);
         }
         if flags.0 & libc::O_TRUNC != 0 {
             self.namespace
-                .set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() })
+                .set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() }, user)
                 .await?;
         }
         let file = self.open(found.inode, flags.acc_mode()).await?;

@@ -34,7 +34,7 @@ pub async fn visitor(rack: &Rack) -> Session {
 
 async fn create(session: &Session, parent: InodeId) -> InodeId {
     session
-        .create(parent, "file".into(), NewInode::new(FileKind::Regular, 0o644, 0, 0))
+        .create(parent, "file".into(), NewInode::new(FileKind::Regular, 0o644, 0, 0), None)
         .await
         .unwrap()
         .0
@@ -157,7 +157,8 @@ async fn a_fenced_node_that_has_not_heard_opens_no_new_file_in_tmp_after_its_ter
     session.check_not_fenced().await.unwrap();
     manager.fence(COMPUTE).await;
     std::thread::sleep(LEASE_TERM);
-    let opened = session.create(scratch, "file".into(), NewInode::new(FileKind::Regular, 0o644, 0, 0)).await;
+    let opened =
+        session.create(scratch, "file".into(), NewInode::new(FileKind::Regular, 0o644, 0, 0), None).await;
     assert_eq!(opened.err(), Some(FileError::SessionEnded));
 }
 

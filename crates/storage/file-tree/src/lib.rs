@@ -7,6 +7,7 @@ mod contents;
 mod directories;
 mod extents;
 mod inode;
+mod permissions;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};

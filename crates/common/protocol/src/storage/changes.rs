@@ -1,5 +1,7 @@
 //! The changes that a client can ask of the names group.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -14,6 +16,16 @@ pub struct ChangeId {
     pub sequence: u64,
     /// The client waits for no change before this one, so their answers may be forgotten.
     pub finished_below: u64,
+}
+
+/// Whose rights a change needs. The kernel has checked them too, but against attributes and names that may be old.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub uid: u32,
+    /// With the primary one.
+    pub groups: Vec<u32>,
+    /// The users whose files its capabilities reach, as in a user namespace.
+    pub privileged_over: Vec<Range<u32>>,
 }
 
 /// Each is answered with [`Changed`].

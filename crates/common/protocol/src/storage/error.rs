@@ -27,6 +27,8 @@ pub enum FileError {
     Invalid,
     #[error("the operation is not permitted")]
     NotPermitted,
+    #[error("permission denied")]
+    AccessDenied,
     #[error("someone else holds the lock")]
     Locked,
     #[error("the storage nodes are full; delete files or add a storage node")]
@@ -51,6 +53,7 @@ impl FileError {
     pub fn errno(self) -> i32 {
         match self {
             Self::NotPermitted => libc::EPERM,
+            Self::AccessDenied => libc::EACCES,
             Self::NotFound => libc::ENOENT,
             Self::SessionEnded | Self::ChunkGone | Self::NotDurable | Self::Unreadable => libc::EIO,
             Self::Locked | Self::Leased(_) => libc::EAGAIN,

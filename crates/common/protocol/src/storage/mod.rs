@@ -8,7 +8,7 @@
 //! commit replaces exactly the bytes that it names, so writers never undo each other, and an old disk can
 //! only lack data, never contradict it.
 //!
-//! Only nodes and the rack's administrator are served. They check their own users' permissions.
+//! Only nodes and the rack's administrator are served. They say which of their users makes a change.
 
 mod changes;
 mod chunks;

@@ -23,7 +23,8 @@ pub enum NamesRequest {
     },
     CloseSession(SessionId),
     Heartbeat(SessionHeartbeat),
-    Change(ChangeId, Change),
+    /// Without an identity it is root's, or needs no more than a descriptor that is open for writing.
+    Change(ChangeId, Change, Option<Identity>),
     Query(SessionId, Query),
     /// Answered when the lock may be worth trying again, or after a second.
     AwaitLock {
@@ -67,7 +68,7 @@ impl NamesRequest {
             | Self::AwaitLock { session, .. }
             | Self::Recall(session, _)
             | Self::AwaitRecalls(session, _) => Some(session),
-            Self::Change(id, _) | Self::UpdateLeases(id, _) | Self::Replay(id, _) => Some(id.session),
+            Self::Change(id, ..) | Self::UpdateLeases(id, _) | Self::Replay(id, _) => Some(id.session),
             Self::OpenSession { .. }
             | Self::CloseSession(_)
             | Self::Map

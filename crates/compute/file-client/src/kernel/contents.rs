@@ -134,7 +134,7 @@ impl Volume {
             if mode.is_some() {
                 client
                     .namespace
-                    .set_attributes(file.inode.id, AttributeChanges { mode, ..Default::default() })
+                    .set_attributes(file.inode.id, AttributeChanges { mode, ..Default::default() }, None)
                     .await?;
                 client.kernel_cache.drop_attributes(&file.inode);
             }

@@ -82,14 +82,17 @@ impl Volume {
 
     pub(super) fn serve_make(
         &self,
-        caller: Caller,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         inode: NewInode,
         reply: ReplyEntry,
     ) {
         let (parent, name) = (self.root.inode(parent), convert::name(name));
-        self.serve_entry(caller, reply, async move |client| client.namespace.make(parent, name, inode).await);
+        let user = self.user(request);
+        self.serve_entry(self.changing(request), reply, async move |client| {
+            client.namespace.make(parent, name, inode, user.as_ref()).await
+        });
     }
 
     pub(super) fn serve_opendir(&self, caller: Caller, directory: InodeId, reply: ReplyOpen) {

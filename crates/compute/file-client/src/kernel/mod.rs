@@ -22,11 +22,12 @@ use fuser::{
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
 use sk_fuse::{Mount, MountSettings, ReadAheadThread};
-use sk_protocol::storage::{Attributes, InodeId, Lock, LockMode};
+use sk_protocol::storage::{Attributes, Identity, InodeId, Lock, LockMode};
 use tokio::sync::Notify;
 
 use crate::client::Client;
 use crate::handles::OpenFile;
+use crate::identity;
 use crate::inode::{Sharing, directory};
 use crate::jobs::{Caller, Purpose};
 use crate::locks::LockOutcome;
@@ -177,6 +178,12 @@ impl Volume {
     fn caller(&self, request: &Request, purpose: Purpose) -> Caller {
         let purpose = if self.root.is_scratch() { Purpose::Question } else { purpose };
         Caller::begin(request.pid(), self.client.jobs.of_thread(request.pid()), purpose)
+    }
+
+    /// Nobody else can change a scratch file, so the kernel's own check is final.
+    fn user(&self, request: &Request) -> Option<Identity> {
+        let (uid, gid) = request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch())?;
+        identity::of_thread(request.pid(), uid, gid)
     }
 
     fn serve_lock(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {

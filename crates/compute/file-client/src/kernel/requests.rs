@@ -45,13 +45,17 @@ impl Filesystem for Volume {
         request: &Request,
         ino: INodeNo,
         changes: SetAttr,
-        _: Option<FileHandle>,
+        handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
         let (inode, changes) = (self.root.inode(ino), convert::attribute_changes(changes));
+        // `ftruncate` needs only its descriptor, whatever has become of the file's mode.
+        let is_open_for_writing = |handle| self.file(handle).access != OpenAccMode::O_RDONLY;
+        let is_allowed = changes.size.is_some() && handle.is_some_and(is_open_for_writing);
+        let user = if is_allowed { None } else { self.user(request) };
         self.serve_attr(self.changing(request), reply, async move |client| {
-            client.namespace.set_attributes(inode, changes).await
+            client.namespace.set_attributes(inode, changes, user.as_ref()).await
         });
     }
 
@@ -75,7 +79,7 @@ impl Filesystem for Volume {
         reply: ReplyEntry,
     ) {
         let inode = NewInode { device, ..convert::new_inode(convert::file_kind(kind), mode, owner) };
-        self.serve_make(self.changing(request), parent, name, inode, reply);
+        self.serve_make(request, parent, name, inode, reply);
     }
 
     fn mkdir(
@@ -89,13 +93,7 @@ impl Filesystem for Volume {
         _: &Contexts,
         reply: ReplyEntry,
     ) {
-        self.serve_make(
-            self.changing(request),
-            parent,
-            name,
-            convert::new_inode(FileKind::Directory, mode, owner),
-            reply,
-        );
+        self.serve_make(request, parent, name, convert::new_inode(FileKind::Directory, mode, owner), reply);
     }
 
     fn symlink(
@@ -110,7 +108,7 @@ impl Filesystem for Volume {
     ) {
         let inode = NewInode::new(FileKind::Symlink, 0o777, owner.uid, owner.gid);
         self.serve_make(
-            self.changing(request),
+            request,
             parent,
             name,
             NewInode { target: convert::name(target.as_os_str()), ..inode },
@@ -120,26 +118,30 @@ impl Filesystem for Volume {
 
     fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
-        let places = vec![(parent, name.clone())];
+        let (places, user) = (vec![(parent, name.clone())], self.user(request));
         self.serve_entry(self.changing(request), reply, async move |client| {
             client
                 .cached_names
-                .while_changing(places, Some(inode), client.namespace.link(inode, parent, name))
+                .while_changing(
+                    places,
+                    Some(inode),
+                    client.namespace.link(inode, parent, name, user.as_ref()),
+                )
                 .await
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (parent, name) = (self.root.inode(parent), convert::name(name));
+        let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
         self.serve_removal(request, vec![(parent, name.clone())], reply, async move |client| {
-            client.namespace.unlink(parent, name).await
+            client.namespace.unlink(parent, name, user.as_ref()).await
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (parent, name) = (self.root.inode(parent), convert::name(name));
+        let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
         self.serve_removal(request, vec![(parent, name.clone())], reply, async move |client| {
-            client.namespace.remove_directory(parent, name).await
+            client.namespace.remove_directory(parent, name, user.as_ref()).await
         });
     }
 
@@ -157,6 +159,7 @@ impl Filesystem for Volume {
         let Some(mode) = convert::rename_mode(flags) else { return reply.error(Errno::EINVAL) };
         let from = (self.root.inode(parent), convert::name(name));
         let to = (self.root.inode(new_parent), convert::name(new_name));
+        let user = self.user(request);
         let job = self.client.jobs.of_thread(request.pid()).filter(|_| !self.root.is_scratch());
         self.serve_removal(request, vec![from.clone(), to.clone()], reply, async move |client| {
             // A file that is still open must not replace a good one and then lose its writes.
@@ -164,7 +167,7 @@ impl Filesystem for Volume {
                 client.files.commit_writes_of(&job).await;
                 job.check_losses()?;
             }
-            client.namespace.rename(from, to, mode).await
+            client.namespace.rename(from, to, mode, user.as_ref()).await
         });
     }
 
@@ -194,9 +197,9 @@ impl Filesystem for Volume {
         reply: ReplyCreate,
     ) {
         let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags.acc_mode()));
-        let inode = convert::new_inode(FileKind::Regular, mode, owner);
+        let (inode, user) = (convert::new_inode(FileKind::Regular, mode, owner), self.user(request));
         let work = async move |client: Arc<Client>| {
-            client.files.create(root.inode(parent), name, inode, flags).await
+            client.files.create(root.inode(parent), name, inode, flags, user.as_ref()).await
         };
         let caller = self.changing(request);
         let job = caller.job().cloned();

@@ -83,7 +83,7 @@ impl Group {
                 }
                 reply
             }
-            NamesRequest::Change(id, change) => self.change(shared, id, change, now)?,
+            NamesRequest::Change(id, change, _) => self.change(shared, id, change, now)?,
             NamesRequest::UpdateLeases(id, update) => self.update(shared, id, update, now)?,
             NamesRequest::Recall(session, inode) => self.names.apply(Command::Recall(session, inode, now)),
             NamesRequest::AwaitRecalls(session, _) => {
@@ -105,7 +105,7 @@ impl Group {
         change: Change,
         at: FileTime,
     ) -> Result<Reply, String> {
-        let reply = self.names.apply(Command::Change(id, change.clone(), at));
+        let reply = self.names.apply(Command::Change(id, change.clone(), None, at));
         if self.is_first(id) && is_an_answer(&reply) {
             let got = match &reply {
                 Ok(NamesReply::Changed(changed)) => Ok(changed.attributes),

@@ -188,7 +188,7 @@ impl Node {
         }
         let Call::Change(mut change) = call.clone() else { return Ok(None) };
         add_receipts(&mut change, group);
-        self.send(shared, Caller::Program(index), |id| NamesRequest::Change(id, change));
+        self.send(shared, Caller::Program(index), |id| NamesRequest::Change(id, change, None));
         Ok(Some(Wait::Reply))
     }
 
@@ -238,7 +238,7 @@ impl Node {
         let number =
             matches!(change, Change::Create { .. }).then(|| self.numbers.next().map(InodeId)).flatten();
         let step = Step { change: change.clone(), number, at: shared.file_time() };
-        match self.holder.attempt(step.clone()) {
+        match self.holder.attempt(step.clone(), None) {
             Attempt::Made(outcome) => {
                 shared.count("changes under a delegation");
                 if !(shared.lapsed.contains(&self.session) && matches!(change, Change::Commit(_))) {

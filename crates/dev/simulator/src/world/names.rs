@@ -109,7 +109,7 @@ impl World {
             last: u64::MAX,
         };
         let id = ChangeId { session, sequence: 0, finished_below: 0 };
-        let change = Command::Change(id, Change::SetLock { inode: InodeId::FILES, lock }, now);
+        let change = Command::Change(id, Change::SetLock { inode: InodeId::FILES, lock }, None, now);
         self.names.state.apply(change).expect("shared locks never conflict");
         Some(session)
     }

@@ -7,6 +7,7 @@ mod full_rack;
 mod kernel_cache;
 mod leases;
 mod locks;
+mod permissions;
 mod remount;
 mod scratch;
 mod sharing;

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, Commit, CommitMode, Extent, FileError,
-    INLINE_BYTES_MAX, InodeId, LEASE_TERM, Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode,
-    Query, SessionHolder, SessionId, Space, Step,
+    INLINE_BYTES_MAX, Identity, InodeId, LEASE_TERM, Layout, Listing, Lock, Name, NamesReply, NamesRequest,
+    NewInode, Query, SessionHolder, SessionId, Space, Step,
 };
 use tokio::sync::watch;
 
@@ -126,7 +126,12 @@ impl Session {
     }
 
     pub async fn change(&self, change: Change) -> Result<Changed, FileError> {
-        self.change_then(change, |changed| changed).await
+        self.change_for(change, None).await
+    }
+
+    /// Makes the change only if the user may, as things are at that moment. In a scratch folder the kernel knows best.
+    pub async fn change_for(&self, change: Change, user: Option<&Identity>) -> Result<Changed, FileError> {
+        self.change_then(change, user, |changed| changed).await
     }
 
     /// Makes a file and opens it.
@@ -135,18 +140,20 @@ impl Session {
         parent: InodeId,
         name: Name,
         inode: NewInode,
+        user: Option<&Identity>,
     ) -> Result<(Changed, Hold), FileError> {
         if self.drafts().enter(parent).await.is_some() {
             self.check_not_fenced().await?;
         }
         let hold = |changed: Changed| (changed, self.hold(changed.attributes.inode));
-        self.change_then(Change::Create { parent, name, inode }, hold).await
+        self.change_then(Change::Create { parent, name, inode }, user, hold).await
     }
 
     /// Calls `finish` while the change still counts as under way.
     async fn change_then<T>(
         &self,
         change: Change,
+        user: Option<&Identity>,
         finish: impl FnOnce(Changed) -> T,
     ) -> Result<T, FileError> {
         if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
@@ -155,21 +162,22 @@ impl Session {
         if let Some(draft) = self.drafts().enter(change.subject()).await {
             return self.change_draft(draft, change, finish).await;
         }
-        let Some(leases) = self.leases() else { return self.change_stored(change, finish).await };
-        match self.change_leased(leases, &change, finish).await? {
+        let Some(leases) = self.leases() else { return self.change_stored(change, user, finish).await };
+        match self.change_leased(leases, &change, user, finish).await? {
             Ok(outcome) => Ok(outcome),
-            Err(finish) => self.change_stored(change, finish).await,
+            Err(finish) => self.change_stored(change, user, finish).await,
         }
     }
 
     async fn change_stored<T>(
         &self,
         change: Change,
+        user: Option<&Identity>,
         finish: impl FnOnce(Changed) -> T,
     ) -> Result<T, FileError> {
         loop {
             let under_way = self.0.ledger.begin_change();
-            match self.ask(NamesRequest::Change(under_way.id, change.clone())).await {
+            match self.ask(NamesRequest::Change(under_way.id, change.clone(), user.cloned())).await {
                 Err(FileError::Leased(inode)) => {
                     drop(under_way);
                     self.make_way(inode).await?

@@ -19,8 +19,8 @@ use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
 use sk_protocol::ids::NodeId;
 use sk_protocol::storage::{
-    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, InodeId, LeaseUpdate, Life,
-    NamesReply, NewChunk, Receipt, SessionHolder, SessionId, Step,
+    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, Identity, InodeId,
+    LeaseUpdate, Life, NamesReply, NewChunk, Receipt, SessionHolder, SessionId, Step,
 };
 
 pub use self::catalog::Catalog;
@@ -55,7 +55,7 @@ pub enum Command {
     },
     EndSession(SessionId, FileTime),
     Fence(NodeId, FileTime),
-    Change(ChangeId, Change, FileTime),
+    Change(ChangeId, Change, Option<Identity>, FileTime),
     Recall(SessionId, InodeId, FileTime),
     UpdateLeases(ChangeId, LeaseUpdate, FileTime),
     /// The session has ended, and its term has since run out.
@@ -102,9 +102,9 @@ impl StateMachine for Names {
             Command::EndSession(session, now) => self.end_session(session, now),
             Command::BeginEra(era, now) => self.begin_era(era, now),
             Command::Fence(node, now) => self.fence(node, now),
-            Command::Change(id, change, now) => {
+            Command::Change(id, change, user, now) => {
                 let directory = change.directory();
-                let attributes = self.change_once(id, change, now)?;
+                let attributes = self.change_once(id, change, user, now)?;
                 return Ok(NamesReply::Changed(self.tree.changed(attributes, directory)));
             }
             Command::ReserveInodes => {
@@ -174,11 +174,18 @@ impl Names {
         answer
     }
 
-    fn change_once(&mut self, id: ChangeId, change: Change, now: FileTime) -> Outcome {
+    fn change_once(
+        &mut self,
+        id: ChangeId,
+        change: Change,
+        user: Option<Identity>,
+        now: FileTime,
+    ) -> Outcome {
         self.once(id, |names| match change {
             Change::Create { .. } if names.inode_count() >= INODES_MAX => Err(FileError::NoSpace),
             change => {
                 names.check_change(id.session, &change)?;
+                user.map_or(Ok(()), |user| names.tree.check_permission(&change, &user))?;
                 names.change(id.session, Step { change, number: None, at: now })
             }
         })

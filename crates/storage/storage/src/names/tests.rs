@@ -63,7 +63,7 @@ impl Rack {
 
     fn change(&mut self, session: SessionId, change: Change) -> Outcome {
         let sequence = self.next();
-        self.names.change_once(ChangeId { session, sequence, finished_below: sequence }, change, NOW)
+        self.names.change_once(ChangeId { session, sequence, finished_below: sequence }, change, None, NOW)
     }
 
     /// Gives the lease that the session then has.
@@ -162,7 +162,7 @@ fn writers_of_different_bytes_never_undo_each_other() {
 fn an_append_that_is_sent_again_is_made_once_even_across_a_snapshot() {
     let (mut rack, session, file) = Rack::with_file(3);
     let append = commit(file, CommitMode::Append, 0, &rack.store(session, 10, &[0, 1]));
-    let command = Command::Change(ChangeId { session, sequence: 100, finished_below: 0 }, append, NOW);
+    let command = Command::Change(ChangeId { session, sequence: 100, finished_below: 0 }, append, None, NOW);
     let answer = rack.apply(command.clone());
     let snapshot = rack.names.snapshot();
     rack.names.restore(&snapshot).unwrap();

@@ -75,7 +75,7 @@ async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
     let command = match request {
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
         NamesRequest::CloseSession(session) => Command::EndSession(session, now),
-        NamesRequest::Change(id, change) => Command::Change(id, change, now),
+        NamesRequest::Change(id, change, user) => Command::Change(id, change, user, now),
         NamesRequest::ReserveInodes => Command::ReserveInodes,
         NamesRequest::Replay(id, steps) => Command::Replay(id, steps),
         NamesRequest::Fence(node) => Command::Fence(node, now),

@@ -194,7 +194,7 @@ impl Session {
 
     async fn change_contents(&self, folder: &Arc<Folder>, change: Change) -> Result<Changed> {
         self.send_steps(folder).await?;
-        let changed = self.change_stored(change, |changed| changed).await?;
+        let changed = self.change_stored(change, None, |changed| changed).await?;
         Ok(Changed { attributes: folder.draft.lock().merge(changed.attributes), ..changed })
     }
 

@@ -5,8 +5,8 @@ use std::ops::Bound;
 
 use sk_file_tree::{Body, Directory, File, Inode, Tree};
 use sk_protocol::storage::{
-    Attributes, Change, Changed, ChunkLocation, Contents, FileError, FileKind, FileTime, Grant, InodeId,
-    Layout, LeaseMode, Name, NamesReply, NewInode, Place, Query, Step,
+    Attributes, Change, Changed, ChunkLocation, Contents, FileError, FileKind, FileTime, Grant, Identity,
+    InodeId, Layout, LeaseMode, Name, NamesReply, NewInode, Place, Query, Step,
 };
 
 type Result<T> = std::result::Result<T, FileError>;
@@ -135,6 +135,11 @@ impl Cache {
             Contents::Symlink(target) => Body::Symlink(target),
             Contents::Special => Body::Special,
         }
+    }
+
+    /// All that it touches must be delegated.
+    pub fn check_permission(&self, change: &Change, user: Option<&Identity>) -> Result<()> {
+        user.map_or(Ok(()), |user| self.tree.check_permission(change, user))
     }
 
     /// All that it touches must be delegated. Also gives the inode that it leaves without a name, if any.

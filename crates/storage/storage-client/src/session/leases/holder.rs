@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sk_protocol::storage::{
-    Attributes, Change, Changed, FileError, Grants, InodeId, LeaseMode, LeaseUpdate, NamesReply, Query, Step,
-    Want,
+    Attributes, Change, Changed, FileError, Grants, Identity, InodeId, LeaseMode, LeaseUpdate, NamesReply,
+    Query, Step, Want,
 };
 
 use super::cache::Cache;
@@ -94,7 +94,7 @@ impl Holder {
         }
     }
 
-    pub fn attempt(&mut self, step: Step) -> Attempt {
+    pub fn attempt(&mut self, step: Step, user: Option<&Identity>) -> Attempt {
         if !self.can_delegate(&step.change) {
             return Attempt::Remote;
         }
@@ -106,7 +106,8 @@ impl Holder {
         if !self.has_room {
             return Attempt::Remote;
         }
-        Attempt::Made(self.cache.apply(&step).map(|(changed, orphan)| {
+        let permitted = self.cache.check_permission(&step.change, user);
+        Attempt::Made(permitted.and_then(|()| self.cache.apply(&step)).map(|(changed, orphan)| {
             self.journal.push(step);
             orphan.into_iter().for_each(|orphan| self.release(orphan));
             changed

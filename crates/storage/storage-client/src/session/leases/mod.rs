@@ -16,8 +16,8 @@ use std::time::{Instant, SystemTime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
-    Attributes, Change, Changed, ChunkId, ChunkLocation, Commit, CommitMode, Extent, FileError, InodeId,
-    LeaseMode, LeaseScope, NamesReply, NamesRequest, Query, Step, Want,
+    Attributes, Change, Changed, ChunkId, ChunkLocation, Commit, CommitMode, Extent, FileError, Identity,
+    InodeId, LeaseMode, LeaseScope, NamesReply, NamesRequest, Query, Step, Want,
 };
 use tokio::sync::{Notify, watch};
 
@@ -62,8 +62,14 @@ struct State {
 }
 
 impl Leases {
-    fn attempt(&self, state: &mut State, change: Change, number: Option<InodeId>) -> Attempt {
-        let attempt = state.holder.attempt(Step { change, number, at: SystemTime::now().into() });
+    fn attempt(
+        &self,
+        state: &mut State,
+        change: Change,
+        number: Option<InodeId>,
+        user: Option<&Identity>,
+    ) -> Attempt {
+        let attempt = state.holder.attempt(Step { change, number, at: SystemTime::now().into() }, user);
         // From then on the task that sends updates comes back by itself, until every step is saved.
         if matches!(attempt, Attempt::Made(Ok(_))) && state.unsaved_since.is_none() {
             state.unsaved_since = Some(Instant::now());
@@ -155,7 +161,8 @@ impl Session {
             let mut state = leases.state.lock();
             let commit = Commit { inode, mode, extents: extents.into(), chunks: vec![described] };
             if state.holder.unsaved_bytes() < leases.unsaved_bytes_max
-                && let Attempt::Made(Ok(changed)) = leases.attempt(&mut state, Change::Commit(commit), None)
+                && let Attempt::Made(Ok(changed)) =
+                    leases.attempt(&mut state, Change::Commit(commit), None, None)
             {
                 state.unsaved_chunks.insert(chunk.id(), chunk);
                 return Ok(changed.attributes);
@@ -203,6 +210,7 @@ impl Session {
         &self,
         leases: &Leases,
         change: &Change,
+        user: Option<&Identity>,
         finish: F,
     ) -> Result<std::result::Result<T, F>> {
         let (losses, _) = *leases.progress.borrow();
@@ -220,7 +228,7 @@ impl Session {
                 if state.holder.losses() > losses {
                     break;
                 }
-                match leases.attempt(&mut state, change.clone(), number) {
+                match leases.attempt(&mut state, change.clone(), number, user) {
                     Attempt::Made(outcome) => {
                         if rounds > 0 {
                             state.demand.forgive(change.subject());

@@ -1,0 +1,103 @@
+//! Who may make a change, by the rules of `path_resolution(7)`, `inode(7)` and each call's own manual page.
+
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, Change, FileError, FileKind, Identity, InodeId, RenameMode, SetTime,
+};
+
+use crate::{Outcome, Tree};
+
+const STICKY: u16 = 0o1000;
+const SET_ID: u16 = 0o6000;
+const WRITE: u16 = 0o2;
+const SEARCH: u16 = 0o1;
+
+impl Tree {
+    /// It looks only at the inodes that the change [touches](Change::touched). It passes one that must fail for a name
+    /// that is taken or absent, since Linux gives that error first.
+    pub fn check_permission(&self, change: &Change, user: &Identity) -> Outcome<()> {
+        match change {
+            Change::Create { parent, name, .. } | Change::Link { parent, name, .. } => {
+                match self.find(*parent, name)? {
+                    Some(_) => Ok(()),
+                    None => self.check_entry(user, *parent, None),
+                }
+            }
+            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name } => {
+                self.find(*parent, name)?.map_or(Ok(()), |child| self.check_entry(user, *parent, Some(child)))
+            }
+            Change::Rename { parent, name, new_parent, new_name, mode } => {
+                let Some(moving) = self.find(*parent, name)? else { return Ok(()) };
+                let displaced = self.find(*new_parent, new_name)?;
+                if displaced == Some(moving) || (*mode == RenameMode::NoReplace && displaced.is_some()) {
+                    return Ok(());
+                }
+                self.check_entry(user, *parent, Some(moving))?;
+                self.check_entry(user, *new_parent, displaced)?;
+                let exchanged = displaced.filter(|_| *mode == RenameMode::Exchange);
+                for id in [moving].into_iter().chain(exchanged).filter(|_| parent != new_parent) {
+                    let moved = &self.inode(id)?.attributes;
+                    // Its `..` changes.
+                    if moved.kind == FileKind::Directory {
+                        check_access(user, moved, WRITE)?;
+                    }
+                }
+                Ok(())
+            }
+            Change::SetAttributes { inode, changes } => {
+                check_attributes(user, &self.inode(*inode)?.attributes, changes)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// For adding a name to a directory, or taking away that of `child`.
+    fn check_entry(&self, user: &Identity, directory: InodeId, child: Option<InodeId>) -> Outcome<()> {
+        let directory = &self.inode(directory)?.attributes;
+        check_access(user, directory, WRITE | SEARCH)?;
+        match child.filter(|_| directory.mode & STICKY != 0 && directory.uid != user.uid) {
+            Some(child) => permit_if(acts_as_owner(user, &self.inode(child)?.attributes)),
+            None => Ok(()),
+        }
+    }
+}
+
+fn check_attributes(user: &Identity, old: &Attributes, changes: &AttributeChanges) -> Outcome<()> {
+    if is_privileged(user, old) {
+        return Ok(());
+    }
+    let is_owner = user.uid == old.uid;
+    permit_if(changes.uid.is_none_or(|uid| is_owner && uid == old.uid))?;
+    permit_if(changes.gid.is_none_or(|gid| is_owner && (gid == old.gid || user.groups.contains(&gid))))?;
+    // The kernel clears set-id bits in the name of whoever writes to a file.
+    let only_clears_set_id =
+        |mode: u16| mode & !old.mode == 0 && mode != old.mode && mode | SET_ID == old.mode | SET_ID;
+    permit_if(changes.mode.is_none_or(|mode| is_owner || only_clears_set_id(mode)))?;
+    let times = [changes.accessed, changes.modified];
+    permit_if(is_owner || !times.iter().any(|time| matches!(time, Some(SetTime::To(_)))))?;
+    if changes.size.is_some() || (!is_owner && times != [None; 2]) {
+        check_access(user, old, WRITE)?;
+    }
+    Ok(())
+}
+
+fn check_access(user: &Identity, inode: &Attributes, wanted: u16) -> Outcome<()> {
+    let allowed = match () {
+        () if is_privileged(user, inode) => wanted,
+        () if user.uid == inode.uid => inode.mode >> 6,
+        () if user.groups.contains(&inode.gid) => inode.mode >> 3,
+        () => inode.mode,
+    };
+    if allowed & wanted == wanted { Ok(()) } else { Err(FileError::AccessDenied) }
+}
+
+fn acts_as_owner(user: &Identity, inode: &Attributes) -> bool {
+    user.uid == inode.uid || is_privileged(user, inode)
+}
+
+fn is_privileged(user: &Identity, inode: &Attributes) -> bool {
+    user.privileged_over.iter().any(|uids| uids.contains(&inode.uid))
+}
+
+fn permit_if(is_permitted: bool) -> Outcome<()> {
+    if is_permitted { Ok(()) } else { Err(FileError::NotPermitted) }
+}
