@@ -107,6 +107,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [store-revived-by-a-hole](bugs/store-revived-by-a-hole.md): punching a hole in shared memory brought an earlier store back
+- [shared-write-and-store-unordered](bugs/shared-write-and-store-unordered.md): a `write` to shared memory undid a later store, or vanished with its killed thread
+
 ### Security holes
 
 - [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root

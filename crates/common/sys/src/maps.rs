@@ -81,8 +81,13 @@ impl Maps {
         self.list(range, IS_SHARED)
     }
 
+    /// The addresses of the first that ends above `address`.
+    pub fn first_from(&self, address: u64) -> Option<Range<u64>> {
+        self.next(address, 0, &mut []).ok().map(|mapping| mapping.range)
+    }
+
     pub fn count(&self) -> usize {
-        let next = |address| self.next(address, 0, &mut []).ok().map(|mapping| mapping.range.end);
+        let next = |address| self.first_from(address).map(|range| range.end);
         std::iter::successors(next(0), |&end| next(end)).count()
     }
 

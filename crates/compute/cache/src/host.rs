@@ -53,13 +53,12 @@ pub trait Host: Send + Sync {
     fn is_killed(&self) -> bool;
 }
 
-/// Why the kernel is to drop shared pages. Each has a queue and a thread of its own, since an eviction may be waiting for
-/// the very write that needs a repair.
+/// Why the kernel is to drop shared pages. Each has a queue and a thread of its own, so that no call waits behind evictions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Eviction,
-    /// They may be stale, and a write waits until they are gone.
-    Repair,
+    /// A hole has been punched in them, and the call waits until they are gone.
+    Hole,
 }
 
 /// Why a job's memory can no longer be guaranteed.

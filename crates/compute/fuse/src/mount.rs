@@ -81,13 +81,7 @@ impl Mount {
         let directory = directory.canonicalize()?;
         let (_, connection) = device_of(&directory)?;
         tune(connection, "read_ahead_kb", settings.read_ahead_bytes / 1024);
-        match settings.dirty_bytes {
-            Some(bytes) => tune(connection, "max_bytes", bytes),
-            None => {
-                tune(connection, "max_ratio", 100);
-                tune(connection, "strict_limit", 0);
-            }
-        }
+        limit_dirty_bytes(connection, settings.dirty_bytes);
         Ok(Self { directory, connection, dead_binds, _watchdog: None, session })
     }
 
@@ -130,6 +124,15 @@ pub fn device_of(path: &Path) -> io::Result<(u32, u32)> {
 
 pub fn detach_dead_mounts(directory: &Path) {
     while replace::is_dead(directory) && rustix::mount::unmount(directory, UnmountFlags::DETACH).is_ok() {}
+}
+
+/// Changes [`MountSettings::dirty_bytes`].
+pub fn limit_dirty_bytes(connection: u32, bytes: Option<u64>) {
+    match bytes {
+        Some(bytes) => tune(connection, "max_bytes", bytes),
+        None => tune(connection, "max_ratio", 100),
+    }
+    tune(connection, "strict_limit", bytes.is_some().into());
 }
 
 /// Sets a property of this one mount's backing device. FUSE's own handshake can only lower them.

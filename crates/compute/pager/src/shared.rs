@@ -35,10 +35,9 @@ pub struct Shared {
     started: Once,
 }
 
-/// While this lives, no shared page leaves the kernel's cache, as long as it [has held](Self::has_held).
+/// While this lives, no shared page leaves the kernel's cache.
 pub struct SharedPin {
     job: Arc<Job>,
-    breaches: u64,
 }
 
 struct Server {
@@ -68,11 +67,11 @@ impl Shared {
     }
 
     /// Has `ask` make a request for a thread. It takes a moment at most, whether or not that is answered by then.
-    pub fn ask(&self, thread: u32, sequence: u64, reply: Reply, ask: impl FnOnce(&SharedObjects, Asker)) {
+    pub fn ask(&self, thread: u32, reply: Reply, ask: impl FnOnce(&SharedObjects, Asker)) {
         let (objects, bell, since) = (self.objects(), &self.loops.job.signals.requests, Instant::now());
         bell.while_at_work(|| {
             // We read these objects ourselves to fill their private mappings, and a fork or an eviction may wait for that.
-            ask(objects, Asker { thread, sequence, since, is_urgent: is_own_thread(thread), reply });
+            ask(objects, Asker { thread, since, is_urgent: is_own_thread(thread), reply });
             if objects.needs_driver() {
                 self.start_once();
             }
@@ -90,14 +89,13 @@ impl Shared {
     /// For a call that writes to pages behind the page tables. Waits for eviction to catch up first.
     pub fn pin(&self) -> SharedPin {
         let job = &self.loops.job;
-        let breaches = job.shared.breaches();
         job.shared.pin();
         // Even the first few pages may have been evicted, with nobody yet to have them dropped.
         if !job.shared.is_pinned() {
             self.start_once();
         }
         job.signals.wait_until(Duration::MAX, || job.shared.is_pinned() || job.signals.is_closed());
-        SharedPin { job: job.clone(), breaches }
+        SharedPin { job: job.clone() }
     }
 
     fn start_once(&self) {
@@ -114,7 +112,7 @@ impl Shared {
     fn start(&self) -> io::Result<()> {
         let server = self.server.clone();
         self.loops.job.spawn("shm-fetch", move || server.run())?;
-        for (name, purpose) in [("shm-evict", Purpose::Eviction), ("shm-repair", Purpose::Repair)] {
+        for (name, purpose) in [("shm-evict", Purpose::Eviction), ("shm-punch", Purpose::Hole)] {
             let (job, page_cache) = (self.loops.job.clone(), self.page_cache.clone());
             self.loops.job.spawn(name, move || invalidate(&job, purpose, &*page_cache))?;
         }
@@ -203,13 +201,6 @@ fn invalidate(job: &Job, purpose: Purpose, page_cache: &dyn PageCache) {
         } else {
             std::thread::park();
         }
-    }
-}
-
-impl SharedPin {
-    /// Otherwise what was written behind the page tables may be lost, and must be written again.
-    pub fn has_held(&self) -> bool {
-        self.job.shared.breaches() == self.breaches
     }
 }
 

@@ -6,11 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::INodeNo;
-use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use crate::Pinned;
 use crate::numbering::volume_of;
-use crate::seals::{SEALS_ATTRIBUTE, Seals};
+use crate::seals::Seals;
 use crate::tree::Inode;
 use crate::volume::Volume;
 
@@ -29,17 +29,6 @@ impl SharedFiles {
         self.with_inode(path, |inode| inode.seals)
     }
 
-    /// Has the kernel drop the file's pages, and waits for that. Nothing may be [pinned](Self::pin).
-    pub fn drop_pages(&self, path: &Path) {
-        let Some(object) =
-            self.with_inode(path, |inode| inode.attributes.ino).and_then(|ino| self.0.object_of(ino))
-        else {
-            return;
-        };
-        self.0.shared.objects().invalidate_all(object);
-        drop(self.pin());
-    }
-
     /// No other file system is asked anything.
     fn with_inode<T>(&self, path: &Path, work: impl FnOnce(&mut Inode) -> T) -> Option<T> {
         let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
@@ -51,14 +40,9 @@ impl SharedFiles {
         self.0.with_tree(|tree| Some(work(tree.inode(ino).ok()?)))
     }
 
-    /// Writes can still get past them until [`enforce_seals`](Self::enforce_seals) has returned.
+    /// A write that has begun goes on. An `fsync` of the file waits for that.
     pub fn set_seals(&self, path: &Path, seals: Seals) {
         self.with_inode(path, |inode| inode.seals = seals);
-    }
-
-    /// `path` must lead to one of these files. This waits for a write in progress, however long its page faults take.
-    pub fn enforce_seals(&self, path: &Path) -> io::Result<()> {
-        Ok(rustix::fs::setxattr(path, SEALS_ATTRIBUTE, &[], XattrFlags::empty())?)
     }
 
     /// For a call that writes to pages behind the page tables. Waits for eviction to catch up first.

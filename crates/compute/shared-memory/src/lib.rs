@@ -5,13 +5,17 @@
 //! The bytes are objects in the job's cache ([`sk_cache::shared`]), which pages them together with its private memory.
 //! Each job has a mount of its own, and its files are in a folder of that, its *volume*.
 
+mod background;
+mod caller;
 mod files;
 mod kernel;
 mod numbering;
 mod page_cache;
 mod seals;
+mod throttle;
 mod tree;
 mod volume;
+mod writes;
 
 use std::collections::HashMap;
 use std::io;
@@ -29,6 +33,7 @@ use crate::kernel::Kernel;
 use crate::numbering::VOLUME_NUMBERS;
 use crate::page_cache::PageCache;
 pub use crate::seals::{AGAINST_WRITES, Seals};
+pub use crate::volume::PUNCHED;
 use crate::volume::Volume;
 
 /// Reading further ahead made no scan faster, and random access several times slower.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::{OsStr, OsString};
+use std::ops::Range;
 use std::time::SystemTime;
 
 use fuser::{Errno, FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
@@ -15,9 +16,11 @@ const NAME_BYTES_MAX: usize = 255;
 pub const NAMES_MAX: u64 = 1 << 18;
 
 pub struct Inode {
+    /// While a file is open, the kernel has its own size and times, which may be newer.
     pub attributes: FileAttr,
     pub link_target: OsString,
     pub seals: Seals,
+    pub writes: Writes,
     /// Where a file's bytes are.
     pub object: Option<Object>,
     /// A folder's entries, each with its place in `listing`.
@@ -26,6 +29,17 @@ pub struct Inode {
     listing: BTreeMap<u64, OsString>,
     /// How often the kernel has been told of this inode, and has not forgotten it.
     lookups: u64,
+}
+
+/// What a file knows of its writes.
+#[derive(Default)]
+pub struct Writes {
+    /// Why the present one is refused.
+    pub refusal: Option<Errno>,
+    /// The indexes of the pages that the last one was to fill.
+    pub expected: Range<u64>,
+    /// There has been one since the last write-back.
+    pub are_unseen: bool,
 }
 
 pub struct Tree {
@@ -43,16 +57,12 @@ impl Inode {
             attributes,
             link_target: OsString::new(),
             seals: Seals::SEAL,
+            writes: Writes::default(),
             object: None,
             entries: HashMap::new(),
             listing: BTreeMap::new(),
             lookups: 0,
         }
-    }
-
-    /// As after a write or a change of owner; see chmod(2).
-    pub fn clear_set_id_bits(&mut self) {
-        self.attributes.perm &= if self.attributes.perm & 0o010 == 0 { !0o4000 } else { !0o6000 };
     }
 
     /// The size aside, which may have to wait for pages.
@@ -64,7 +74,7 @@ impl Inode {
         attributes.gid = changes.gid.unwrap_or(attributes.gid);
         attributes.atime = changes.atime.map_or(attributes.atime, time);
         attributes.mtime = changes.mtime.map_or(attributes.mtime, time);
-        attributes.ctime = SystemTime::now();
+        attributes.ctime = changes.ctime.unwrap_or_else(SystemTime::now);
     }
 
     pub fn modified(&mut self, size: u64) {

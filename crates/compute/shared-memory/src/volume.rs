@@ -1,5 +1,6 @@
 //! One job's shared files: their names and sizes here, and their bytes as objects in the job's cache.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,14 +9,21 @@ use fuser::{Errno, FileAttr, INodeNo, ReplyAttr, ReplyData, ReplyEmpty, ReplyWri
 use parking_lot::Mutex;
 use sk_cache::shared::{Asker, Object, Reply, SharedObjects};
 use sk_cache::table::PAGE;
-use sk_pager::{Account, JobMemory, Shared, Usage};
+use sk_pager::{Account, JobMemory, KillReason, Shared, Usage};
 
+use crate::background::in_background;
 use crate::numbering::{inode_of, root_of};
 use crate::page_cache::{ObjectFiles, PageCache};
-use crate::seals::{self, Seals};
+use crate::seals::{self, AGAINST_RESIZING, AGAINST_WRITES};
+use crate::throttle::Throttle;
 use crate::tree::{Inode, Tree};
 
 pub const FOREVER: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// The answer to a punch that has succeeded, which the supervisor turns into 0.
+///
+/// After a success the kernel would truncate its cache, and so take away stores that have followed the hole.
+pub const PUNCHED: i32 = libc::EALREADY;
 
 /// What an inode or a name is charged, roughly what it takes here and in the kernel.
 const NAME_BYTES: u64 = 1024;
@@ -26,7 +34,9 @@ pub struct Volume {
     pub size_bytes: u64,
     pub page_cache: Arc<PageCache>,
     pub shared: Shared,
-    files: Arc<ObjectFiles>,
+    pub memory: JobMemory,
+    pub throttle: Arc<Throttle>,
+    pub files: Arc<ObjectFiles>,
     tree: Mutex<Tree>,
     names: Account,
     inodes: AtomicU64,
@@ -36,8 +46,6 @@ pub struct Volume {
 #[derive(Clone, Copy)]
 pub struct Asked {
     pub thread: u32,
-    /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
-    pub sequence: u64,
     pub ino: INodeNo,
 }
 
@@ -46,7 +54,9 @@ impl Volume {
         let files = Arc::new(ObjectFiles::new(page_cache.clone()));
         let (shared, names) = (memory.share(files.clone()), memory.account());
         let tree = Mutex::new(Tree::new(root_of(number)));
-        Self { number, size_bytes, page_cache, shared, files, tree, names, inodes: AtomicU64::new(0) }
+        let throttle = Arc::new(Throttle::new(page_cache.clone(), memory.account()));
+        let (memory, inodes) = (memory.clone(), AtomicU64::new(0));
+        Self { number, size_bytes, page_cache, shared, memory, throttle, files, tree, names, inodes }
     }
 
     pub fn root(&self) -> INodeNo {
@@ -70,7 +80,7 @@ impl Volume {
         drop(tree);
         for object in dead.into_iter().filter_map(|(_, object)| object) {
             self.files.remove(object);
-            self.shared.ask(0, 0, Box::new(|_| {}), |objects, asker| objects.remove(object, asker));
+            self.shared.ask(0, Box::new(|_| {}), |objects, asker| objects.remove(object, asker));
         }
         result
     }
@@ -78,60 +88,55 @@ impl Volume {
     pub fn attributes(&self, inode: &Inode) -> FileAttr {
         let pages =
             inode.object.map_or(0, |object| self.shared.objects().written_pages(object, Object::MOST_PAGES));
-        FileAttr { blocks: pages * PAGE / 512, ..inode.attributes }
+        // Archivers take a file with no blocks to be all zeros.
+        FileAttr { blocks: pages.max(inode.writes.are_unseen.into()) * PAGE / 512, ..inode.attributes }
     }
 
+    /// The kernel's size may be beyond ours, and past the end all is zeros.
     pub fn read(&self, asked: Asked, offset: u64, length: u64, reply: ReplyData) {
-        let (object, size) = match self.with_file(asked, |inode| Ok(inode.attributes.size)) {
-            Ok(found) => found,
+        let object = match self.with_file(asked, |_| Ok(())) {
+            Ok((object, ())) => object,
             Err(error) => return reply.error(error),
         };
-        let (bytes, reply) =
-            (offset.min(size)..(offset + length).min(size), Box::new(|data: &_| reply.data(data)));
+        let (bytes, reply) = (within_limit(offset, length), Box::new(|data: &_| reply.data(data)));
         self.ask(asked, reply, |objects, asker| objects.read(object, bytes, asker));
     }
 
-    /// Dirty pages from the kernel's cache. They change neither the size nor the times.
+    /// Dirty pages from the kernel's cache, cut off at its size.
     pub fn write_back(&self, asked: Asked, offset: u64, data: &[u8], reply: ReplyWrite) {
-        let (object, size) = match self.with_file(asked, |inode| Ok(inode.attributes.size)) {
-            Ok(found) => found,
-            Err(error) => return reply.error(error),
-        };
-        let (length, data) = (data.len() as u32, before_end(size, offset, data));
-        let reply = Box::new(move |_: &_| reply.written(length));
-        self.ask(asked, reply, |objects, asker| objects.write_back(object, offset, data, asker));
-    }
-
-    pub fn write(&self, asked: Asked, offset: u64, data: &[u8], reply: ReplyWrite) {
-        let end = offset + data.len() as u64;
+        let (length, end) = (data.len() as u32, offset + data.len() as u64);
         let grown = self.with_file(asked, |inode| {
-            if end > Object::MOST_BYTES && !inode.seals.contains(Seals::GROW) {
+            if end > Object::MOST_BYTES {
+                // Only a write of unknown extent gets so far, and it has been told that it succeeded.
+                self.memory.kill(KillReason::Supervision("it wrote to shared memory beyond 256 TiB".into()));
                 return Err(Errno::EFBIG);
             }
-            if end <= inode.attributes.size || !inode.seals.contains(Seals::GROW) {
-                inode.modified(inode.attributes.size.max(end));
-            }
-            Ok(inode.attributes.size)
+            (inode.attributes.size, inode.writes.are_unseen) = (inode.attributes.size.max(end), false);
+            Ok(())
         });
-        let (object, size) = match grown {
-            Ok((_, size)) if offset >= size && end > Object::MOST_BYTES => return reply.error(Errno::EPERM),
-            Ok(found) => found,
-            Err(error) => return reply.error(error),
-        };
-        let written = before_end(size, offset, data);
-        let length = written.len() as u32;
-        let reply = Box::new(
-            move |_: &_| if length == 0 { reply.error(Errno::EPERM) } else { reply.written(length) },
-        );
-        if written.len() == data.len() {
-            return self.ask(asked, reply, |it, asker| it.write(object, offset, data, None, asker));
+        match grown {
+            Ok((object, ())) => {
+                self.ask(asked, Box::new(move |_| reply.written(length)), |objects, asker| {
+                    objects.write_back(object, offset, data, asker)
+                })
+            }
+            Err(error) => reply.error(error),
         }
-        // The file may not grow. The kernel has pages for the rest all the same, so zeros stand in for that. It takes the
-        // page where the write falls short to be invalid, and would read it again over any stores through a mapping.
-        let mut padded = written.to_vec();
-        padded.resize((end.min(Object::MOST_BYTES) - offset) as usize, 0);
-        let spoilt = (size % PAGE != 0 && offset < size.next_multiple_of(PAGE)).then_some(size / PAGE);
-        self.ask(asked, reply, |it, asker| it.write(object, offset, &padded, spoilt, asker));
+    }
+
+    /// For a request that has the file's lock. If seals make it matter, our size is the kernel's when `work` runs.
+    pub fn with_true_size(self: &Arc<Self>, ino: INodeNo, work: impl FnOnce(&Self) + Send + 'static) {
+        if !self.with_tree(|tree| tree.inode(ino).is_ok_and(|inode| inode.seals.intersects(AGAINST_RESIZING)))
+        {
+            return work(self);
+        }
+        let volume = self.clone();
+        in_background("shm-size", move || {
+            // Without it, `work` is dropped, which answers with an error.
+            let Some(size) = volume.page_cache.size(ino) else { return };
+            _ = volume.with_tree(|tree| tree.inode(ino).map(|inode| inode.attributes.size = size));
+            work(&volume);
+        });
     }
 
     pub fn resize(&self, asked: Asked, size: u64, reply: ReplyAttr) {
@@ -144,13 +149,15 @@ impl Volume {
                 return Err(Errno::EFBIG);
             }
             inode.modified(size);
-            Ok((old, inode.attributes))
+            inode.writes.are_unseen &= size > 0;
+            Ok((old, inode.attributes, inode.writes.are_unseen))
         });
-        let (object, (old, attributes)) = match resized {
+        let (object, (old, attributes, is_written)) = match resized {
             Ok(found) => found,
             Err(error) => return reply.error(error),
         };
-        let blocks = self.shared.objects().written_pages(object, size.div_ceil(PAGE)) * PAGE / 512;
+        let pages = self.shared.objects().written_pages(object, size.div_ceil(PAGE));
+        let blocks = pages.max(is_written.into()) * PAGE / 512;
         let reply = move || reply.attr(&FOREVER, &FileAttr { blocks, ..attributes });
         if size >= old {
             return reply();
@@ -158,30 +165,40 @@ impl Volume {
         self.ask(asked, Box::new(|_| reply()), |objects, asker| objects.truncate(object, size, asker));
     }
 
-    pub fn punch_hole(&self, asked: Asked, offset: u64, length: u64, reply: ReplyEmpty) {
-        let bytes = offset.min(Object::MOST_BYTES)..(offset + length).min(Object::MOST_BYTES);
-        let touch = |inode: &mut Inode| {
-            inode.touch();
-            Ok(())
-        };
-        match self.with_file(asked, touch) {
-            Ok((object, ())) => {
-                self.ask(asked, Box::new(|_| reply.ok()), |it, asker| it.punch(object, bytes, asker))
+    pub fn allocate(&self, asked: Asked, end: u64, keeps_size: bool) -> Result<(), Errno> {
+        // The job's reservation already guarantees the room.
+        self.with_tree(|tree| {
+            let Inode { attributes, seals, .. } = tree.inode(asked.ino)?;
+            match attributes.size.max(end) {
+                size if seals::forbid_size(*seals, attributes.size, size) => return Err(Errno::EPERM),
+                _ if keeps_size => {}
+                size if size > Object::MOST_BYTES => return Err(Errno::EFBIG),
+                size => attributes.size = size,
             }
-            Err(error) => reply.error(error),
-        }
+            Ok(())
+        })
     }
 
-    pub fn object_of(&self, ino: INodeNo) -> Option<Object> {
-        self.with_file(Asked { thread: 0, sequence: 0, ino }, |_| Ok(())).ok().map(|(object, ())| object)
+    pub fn punch_hole(&self, asked: Asked, offset: u64, length: u64, reply: ReplyEmpty) {
+        let object = match self.with_file(asked, |inode| Ok(inode.seals)) {
+            Ok((_, seals)) if seals.intersects(AGAINST_WRITES) => return reply.error(Errno::EPERM),
+            Ok((object, _)) => object,
+            Err(error) => return reply.error(error),
+        };
+        let page_cache = self.page_cache.clone();
+        let reply = Box::new(move |_: &_| {
+            page_cache.forget_attributes(asked.ino);
+            reply.error(Errno::from_i32(PUNCHED));
+        });
+        self.ask(asked, reply, |objects, asker| objects.punch(object, within_limit(offset, length), asker));
     }
 
-    fn ask(&self, asked: Asked, reply: Reply, ask: impl FnOnce(&SharedObjects, Asker)) {
-        self.shared.ask(asked.thread, asked.sequence, reply, ask);
+    pub fn ask(&self, asked: Asked, reply: Reply, ask: impl FnOnce(&SharedObjects, Asker)) {
+        self.shared.ask(asked.thread, reply, ask);
     }
 
     /// A file gets its object when its bytes are first asked about.
-    fn with_file<T>(
+    pub fn with_file<T>(
         &self,
         asked: Asked,
         work: impl FnOnce(&mut Inode) -> Result<T, Errno>,
@@ -194,7 +211,6 @@ impl Volume {
     }
 }
 
-/// The part of `data`, which is for `offset`, that lies within a file of `size`.
-fn before_end(size: u64, offset: u64, data: &[u8]) -> &[u8] {
-    &data[..size.saturating_sub(offset).min(data.len() as u64) as usize]
+fn within_limit(offset: u64, length: u64) -> Range<u64> {
+    offset.min(Object::MOST_BYTES)..(offset + length).min(Object::MOST_BYTES)
 }

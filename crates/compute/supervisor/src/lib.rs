@@ -22,6 +22,7 @@ mod job;
 mod opens;
 mod paged;
 mod procfs;
+mod punch;
 mod registers;
 mod remote_write;
 mod restart;

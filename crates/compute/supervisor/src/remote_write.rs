@@ -93,12 +93,6 @@ impl RemoteWrite {
         tracee.set_blocked_signals(self.blocked_signals).map(|()| None)
     }
 
-    /// In place of [`end_piece`](Self::end_piece), for one that may have been lost.
-    pub fn repeat_piece(mut self, tracee: Tracee) -> io::Result<Option<Self>> {
-        self.piece.drain(..).rev().for_each(|part| self.left.push_front(part));
-        self.go_on(tracee)
-    }
-
     fn go_on(self, tracee: Tracee) -> io::Result<Option<Self>> {
         let (rip, rax) = (call_site(&self.entry), self.entry.orig_rax);
         tracee.set_registers(&Registers { rip, rax, ..self.entry }).map(|()| Some(self))

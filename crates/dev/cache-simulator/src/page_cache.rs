@@ -1,16 +1,15 @@
-//! A model of the kernel's cache of FUSE files: its page locks, read-around, write-through and write-back.
+//! A model of the kernel's cache of FUSE files: its page locks, read-around, writes and write-back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use sk_cache::shared::{Asker, Object, Run, SharedObjects};
 use sk_cache::table::{PAGE, runs};
 use sk_protocol::page::PAGE_BYTES;
 
 use crate::clock::clock;
-use crate::contents::{TAG, TAG_OFFSET, Value, decode, encode};
+use crate::contents::{Value, decode, encode};
 use crate::host::Host;
 use crate::tasks::{self, Shared, may_be_preempted, note, one_in, wait_for};
 
@@ -21,14 +20,12 @@ pub type Place = (Object, u64);
 
 #[derive(Clone, Default)]
 pub struct Cached {
-    /// None while it is being read, or has only a part of a write.
+    /// None while it is being read.
     pub value: Option<Value>,
     pub is_dirty: bool,
     pub is_locked: bool,
     pub is_being_written_back: bool,
-    /// Somebody has a reference, so only an invalidation or a truncation can drop it.
-    pub is_held: bool,
-    /// It has come with a write that the cache has yet to answer.
+    /// A write has filled it, perhaps after the room for it was taken back. The next write sees to that.
     pub is_new: bool,
 }
 
@@ -36,12 +33,8 @@ pub struct PageCache {
     pub objects: SharedObjects,
     pub host: Arc<Host>,
     pub pages: Shared<BTreeMap<Place, Cached>>,
-    /// The page that something writes to behind the page tables, and how many breaches there had been before.
-    pub pinned: Shared<Option<(Place, u64)>>,
-    /// The page that was last made stale. Whoever drops it is often starved first.
-    pub stale: Shared<Option<Place>>,
-    /// The threads that have their answers, and have not run since.
-    pub woken: Arc<Shared<Vec<u32>>>,
+    /// The page that something writes to behind the page tables.
+    pub pinned: Shared<Option<Place>>,
 }
 
 /// The job has been killed, and its requests may never be answered.
@@ -69,17 +62,12 @@ impl PageCache {
         ask: impl FnOnce(&SharedObjects, Asker),
     ) -> Result<Vec<u8>, Killed> {
         let answer: Arc<Shared<Option<Vec<u8>>>> = Arc::default();
-        let (slot, thread, woken) = (answer.clone(), tasks::within(0..3) as u32, self.woken.clone());
-        let reply = Box::new(move |data: &[u8]| {
-            *slot.get() = Some(data.to_vec());
-            woken.get().push(thread);
-        });
+        let (slot, thread) = (answer.clone(), tasks::within(0..3) as u32);
+        let reply = Box::new(move |data: &[u8]| *slot.get() = Some(data.to_vec()));
         may_be_preempted();
-        ask(&self.objects, Asker { thread, sequence: 0, since: clock(), is_urgent: false, reply });
+        ask(&self.objects, Asker { thread, since: clock(), is_urgent: false, reply });
         self.wait(what, || answer.get().is_some())?;
         may_be_starved(2048);
-        let place = self.woken.get().iter().position(|&other| other == thread);
-        self.woken.get().swap_remove(place.expect("it was woken"));
         Ok(answer.get().take().expect("it has come"))
     }
 
@@ -121,46 +109,23 @@ impl PageCache {
         }
     }
 
-    /// `write` of whole pages, and then of one page's tag. Only a page that is not valid stays locked until the answer.
-    pub fn write(&self, (object, first): Place, values: &[Value], tag: Option<Value>) -> Result<(), Killed> {
-        let (mut data, mut locked) = (vec![0; values.len() * PAGE_BYTES], None);
-        values.iter().zip(data.chunks_mut(PAGE_BYTES)).for_each(|(&value, page)| encode(value, page));
-        data.extend(tag.map(|tag| (tag >> TAG.trailing_zeros()) as u8));
-        let places: Vec<Place> =
-            (first..).take(values.len() + usize::from(tag.is_some())).map(|it| (object, it)).collect();
-        for (at, &place) in places.iter().enumerate() {
-            self.wait_until_free(place)?;
-            let mut pages = self.pages.get();
-            let page = pages.entry(place).or_insert(Cached { is_new: true, ..Cached::default() });
-            page.value = values.get(at).copied().or_else(|| Some(page.value? & !TAG | tag?));
-            (page.is_held, page.is_locked) = (true, page.value.is_none());
-            locked = page.is_locked.then_some(place);
-            drop(pages);
-            may_be_preempted();
-        }
-        // As when the source of the next page has to be faulted in.
-        tasks::sleep(if one_in(4) { tasks::up_to_about(4096) } else { 0 });
-        if tag.is_some() && locked.is_none() && one_in(16) {
-            self.make_stale(places[values.len()])?;
-        }
-        note("shared writes", format_args!("{object:?} {first} {} {tag:?}", values.len()));
-        let offset = first * PAGE + if values.is_empty() { TAG_OFFSET as u64 } else { 0 };
-        self.ask("a write", |objects, asker| objects.write(object, offset, &data, None, asker))?;
-        for place in places {
-            if let Some(page) = self.pages.get().get_mut(&place) {
-                (page.is_held, page.is_new) = (false, false);
-                page.is_locked &= locked != Some(place);
-            }
+    /// What a `write` of whole pages has the file system do first.
+    pub fn expect(&self, object: Object, indexes: Range<u64>) -> Result<(), Killed> {
+        note("shared writes", format_args!("{object:?} {indexes:?}"));
+        let filled = self.present(object, &indexes);
+        self.ask("room for a write", |objects, asker| objects.expect(object, vec![indexes], asker))?;
+        for place in filled {
+            self.pages.get().entry(place).and_modify(|page| page.is_new = false);
         }
         Ok(())
     }
 
-    /// Has a page dropped and read again behind the back of a write, which chance seldom does.
-    fn make_stale(&self, place @ (object, index): Place) -> Result<(), Killed> {
-        self.objects.invalidate_all(object);
-        self.wait("a drop", || self.pages.get().get(&place).is_none_or(|page| !page.is_held))?;
-        self.fault_in(place, index..index + 1)?;
-        *self.stale.get() = Some(place);
+    /// Fills a page without reading it, and returns with no preemption since.
+    pub fn overwrite(&self, place: Place, value: Value) -> Result<(), Killed> {
+        self.wait_until_free(place)?;
+        let mut pages = self.pages.get();
+        let page = pages.entry(place).or_insert(Cached { is_new: true, ..Cached::default() });
+        (page.value, page.is_dirty) = (Some(value), true);
         Ok(())
     }
 
@@ -206,8 +171,8 @@ impl PageCache {
     /// As when the host is short of memory. The cache is not told.
     pub fn reclaim(&self, object: Object, indexes: Range<u64>) {
         let is_idle = |place: &Place, page: &mut Cached| {
-            !(page.is_dirty || page.is_locked || page.is_being_written_back || page.is_held)
-                && self.pinned.get().is_none_or(|(pinned, _)| pinned != *place)
+            !(page.is_dirty || page.is_locked || page.is_being_written_back)
+                && *self.pinned.get() != Some(*place)
         };
         self.pages.get().extract_if((object, indexes.start)..(object, indexes.end), is_idle).for_each(drop);
     }
@@ -237,10 +202,7 @@ impl PageCache {
             return Ok(());
         };
         self.write_back(object, index..index + 1, Some(index))?;
-        let pinned = *self.pinned.get();
-        if let Some((_, breaches)) = pinned.filter(|(pinned, _)| *pinned == place) {
-            assert!(self.objects.breaches() > breaches, "a pinned page is dropped, and nobody is told");
-        }
+        assert_ne!(*self.pinned.get(), Some(place), "a pinned page is dropped");
         self.pages.get().remove(&place);
         Ok(())
     }
@@ -254,8 +216,7 @@ impl sk_cache::shared::PageCache for PageCache {
     }
 
     fn invalidate(&self, run: &Run) {
-        let is_stale = self.stale.get().take_if(|place| *place == (run.object, run.indexes.start)).is_some();
-        may_be_starved(if is_stale { 2 } else { 2048 });
+        may_be_starved(2048);
         note("invalidations", format_args!("{run:?}"));
         let next = |first| {
             Some(*self.pages.get().range((run.object, first)..(run.object, run.indexes.end)).next()?.0)
@@ -267,21 +228,5 @@ impl sk_cache::shared::PageCache for PageCache {
             first = index + 1;
         }
         tasks::note_progress();
-    }
-
-    fn probe(&self, run: &Run, readers_have_let_go: &mut dyn FnMut() -> bool) -> bool {
-        let place = (run.object, run.indexes.start);
-        let is_blocked = || self.pages.get().get(&place).is_some_and(|it| it.is_locked && it.value.is_none());
-        may_be_preempted();
-        _ = self.wait("a valid page", || !is_blocked() || readers_have_let_go());
-        note(
-            if is_blocked() { "probes that their write blocked" } else { "other probes" },
-            format_args!("{place:?}"),
-        );
-        !is_blocked()
-    }
-
-    fn time_if_runnable(&self, thread: u32) -> Option<Duration> {
-        self.woken.get().contains(&thread).then_some(Duration::ZERO)
     }
 }

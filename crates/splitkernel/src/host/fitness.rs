@@ -102,7 +102,7 @@ fn userfaultfd() -> Outcome {
     })?;
     demand(
         support.write_protect && support.fork_events,
-        "this kernel's userfaultfd cannot write-protect or follow forks; use Linux 6.11 or later",
+        "this kernel's userfaultfd cannot write-protect or follow forks; use Linux 6.16 or later",
     )
 }
 
@@ -150,7 +150,14 @@ fn fuse() -> Outcome {
     use std::os::unix::fs::FileTypeExt;
     let device = File::options().read(true).write(true).open("/dev/fuse").and_then(|file| file.metadata());
     let is_usable = device.is_ok_and(|device| device.file_type().is_char_device());
-    demand(is_usable, "cannot use /dev/fuse; run `modprobe fuse`, or pass the device into the container")
+    demand(is_usable, "cannot use /dev/fuse; run `modprobe fuse`, or pass the device into the container")?;
+    // Before then `close` takes a file's lock, which could hang a job, and a write-back can outlive its page and undo a hole.
+    let release = setting("/proc/sys/kernel/osrelease");
+    let version: Vec<u32> = release.split(['.', '-']).map_while(|part| part.parse().ok()).collect();
+    demand(
+        version[..] >= [6, 16][..],
+        "this kernel's FUSE cannot keep shared memory right; use Linux 6.16 or later",
+    )
 }
 
 fn namespaces() -> Outcome {
@@ -169,7 +176,7 @@ fn supervision() -> Outcome {
     demand(has_filters, "jobs need seccomp filters; use a kernel with CONFIG_SECCOMP_FILTER")?;
     let own = std::process::id() as i32;
     let translates = sk_sys::ptrace::Tracee(own).can_see(own);
-    demand(translates, "this kernel cannot translate pids between namespaces; use Linux 6.11 or later")?;
+    demand(translates, "this kernel cannot translate pids between namespaces; use Linux 6.16 or later")?;
     let forbidden = setting("/proc/sys/kernel/yama/ptrace_scope") == "3";
     demand(!forbidden, "ptrace is switched off; boot with kernel.yama.ptrace_scope below 3")
 }

@@ -137,7 +137,7 @@ impl<'a> Host<'a> {
         let output = File::options().create(true).append(true).open(&log)?;
         let child = command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).spawn();
         let pid = child.with_context(|| format!("cannot start {name}"))?.id();
-        let process = Process::open(pid).context("this kernel has no pidfd; use Linux 6.11 or later")?;
+        let process = Process::open(pid).context("this kernel has no pidfd; use Linux 6.16 or later")?;
         process.record(&self.rack.dir().join(format!("run/{name}.pid")))?;
         Ok(Started { name: name.into(), process, log })
     }

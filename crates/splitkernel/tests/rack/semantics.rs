@@ -89,6 +89,14 @@ promises! {
         a_word_holds_still_once_a_write_and_a_store_to_it_have_ended,
         sealing_ends_though_a_write_waits_for_memory_that_is_being_changed,
     ],
+    writers: [
+        a_store_over_a_write_that_has_yet_to_return_is_kept,
+        a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread,
+        no_earlier_store_comes_back_after_a_hole,
+        removing_goes_through_every_mapping_and_gap_until_one_refuses,
+        writes_of_any_length_stay_near_the_cache,
+        seals_and_limits_go_by_the_size_that_the_last_write_left,
+    ],
     segments: [
         large_bss_and_data_are_paged,
     ],
@@ -195,6 +203,15 @@ promises! {
         a_segment_may_exceed_the_nodes_ram,
         reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted,
     ],
+}
+
+#[test]
+fn mixed_writers_of_shared_memory_lose_no_byte() {
+    let rack = Rack::up("");
+    let program = rack.install(build("writers").1);
+    for seed in ["1", "2", "3"] {
+        rack.run(OPTIONS, &[&program, "mixed_writers_of_shared_memory_lose_no_byte", seed]).succeeded();
+    }
 }
 
 #[test]

@@ -22,9 +22,8 @@ pub(super) fn copy_of(page: &[u8]) -> Contents {
 }
 
 /// New bytes for a part of one page.
-#[derive(Clone)]
 pub(super) struct Patch {
-    pub part: Range<usize>,
+    part: Range<usize>,
     /// Zeros outside that part.
     contents: Contents,
 }
@@ -38,6 +37,11 @@ impl Patch {
         let mut contents = copy_of(&ZEROS);
         Arc::make_mut(&mut contents)[part.clone()].copy_from_slice(bytes);
         Self { part, contents }
+    }
+
+    /// The same bytes, with zeros for the rest of the page.
+    pub fn padded(self) -> Self {
+        Self { part: 0..PAGE_BYTES, ..self }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -55,14 +59,8 @@ impl Patch {
         Arc::make_mut(&mut self.contents)[place(bytes.start)..place(bytes.end)].fill(0);
     }
 
-    /// Takes the bytes of a `newer` patch, where it has that part.
-    pub fn update(&mut self, newer: &Patch) {
-        let merged = newer.over(Some(self.contents.clone()));
-        *self = Self::new(self.part.start, &merged[self.part.clone()]);
-    }
-
     /// `None` stands for zeros.
-    pub fn over(&self, base: Option<Contents>) -> Contents {
+    fn over(&self, base: Option<Contents>) -> Contents {
         let Some(mut base) = base.filter(|_| !self.is_whole()) else { return self.contents.clone() };
         Arc::make_mut(&mut base)[self.part.clone()].copy_from_slice(&self.contents[self.part.clone()]);
         base

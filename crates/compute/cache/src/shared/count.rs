@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use super::copies::Copies;
-use super::object::Object;
 use crate::cache::Cache;
 use crate::table::{Entry, Page, Region, SHARED_SPACE, overlap, region_pages, regions_of};
 
@@ -28,25 +27,4 @@ pub(super) fn cached(cache: &Cache) -> u64 {
         pages += locked.shard.part(SHARED_SPACE).0.table.regions.values().map(Region::cached).sum::<u64>();
     });
     pages
-}
-
-/// In order.
-pub(super) fn cached_indexes(cache: &Cache, object: Object) -> Vec<u64> {
-    let mut pages = Vec::new();
-    cache.shards.for_each(|locked| {
-        let table = &locked.shard.part(SHARED_SPACE).0.table;
-        for run in object.runs(&(0..Object::MOST_PAGES)) {
-            for (&index, _) in table.regions.range(regions_of(&run)) {
-                pages.extend(
-                    table.select(&overlap(&region_pages(index), &run), |entry| entry.has(Entry::CACHED)),
-                );
-            }
-        }
-    });
-    pages.sort_unstable();
-    pages
-        .into_iter()
-        .flat_map(|page| Object::within(page..page + 1))
-        .map(|(_, indexes)| indexes.start)
-        .collect()
 }

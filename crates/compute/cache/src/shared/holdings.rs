@@ -3,30 +3,43 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::copies::{Copies, Patch};
-use super::exposure::Exposure;
+use super::copies::Copies;
 use super::invalidations::Invalidations;
 use super::object::Object;
-use super::probe::Probe;
-use crate::table::Page;
-
-pub(super) struct Unapplied {
-    pub patch: Patch,
-    /// The kernel's page may lack the bytes. Otherwise a write-back brings them, or what has been stored over them since.
-    pub may_be_stale: bool,
-}
 
 #[derive(Default)]
 pub(super) struct Holdings {
     pub copies: Copies,
-    /// The bytes of writes that wait. The kernel's pages have them already, so any that it reads must get them too.
-    pub unapplied: BTreeMap<Page, Unapplied>,
-    /// Pages that are being fetched for a part to be written back. The table has forgotten that the kernel has them.
-    pub refetching: BTreeSet<Page>,
-    /// The bytes of holes that are being punched. Write-backs may still bring their old contents.
-    pub punching: BTreeMap<Object, Range<u64>>,
+    pub punching: BTreeMap<Object, Hole>,
     pub invalidations: Invalidations,
-    pub exposure: Exposure,
-    /// For the repairs that must be probed first, by their numbers.
-    pub probes: BTreeMap<u64, Probe>,
+}
+
+/// A hole that is being punched. We zero our version of each page first, and then have the kernel drop its own.
+#[derive(Default)]
+pub(super) struct Hole {
+    pub bytes: Range<u64>,
+    /// The indexes of the pages that we have zeroed so far, and of those among them that the kernel has read since.
+    zeroed: Vec<Range<u64>>,
+    read_since: BTreeSet<u64>,
+}
+
+impl Hole {
+    pub fn new(bytes: Range<u64>) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+
+    pub fn note_zeroed(&mut self, indexes: Range<u64>) {
+        self.zeroed.push(indexes);
+    }
+
+    pub fn note_read(&mut self, index: u64) {
+        if self.is_stale(index) {
+            self.read_since.insert(index);
+        }
+    }
+
+    /// Whether a write-back of the page would undo the hole. Otherwise its stores came after that, and must be kept.
+    pub fn is_stale(&self, index: u64) -> bool {
+        self.zeroed.iter().any(|run| run.contains(&index)) && !self.read_since.contains(&index)
+    }
 }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use super::object::Object;
 use crate::budget::Budget;
 use crate::host::Purpose;
+use crate::table::{overlap, overlaps};
 
 /// Write-back is started for so many pages before the first is waited for. The kernel would take no more at a time.
 const PAGES_AT_ONCE: u64 = 512;
@@ -33,8 +34,6 @@ struct Queue {
 pub(super) struct Invalidations {
     queues: [Queue; 2],
     pins: u32,
-    /// How often repairs have been let go on in spite of pins.
-    pub breaches: u64,
     /// The pages in the queue of evictions, and those of holes.
     pub evicted: u64,
     /// As leaving, and as beyond the limit.
@@ -42,10 +41,6 @@ pub(super) struct Invalidations {
 }
 
 impl Run {
-    pub(super) fn has(&self, object: Object, index: u64) -> bool {
-        self.object == object && self.indexes.contains(&index)
-    }
-
     fn len(&self) -> u64 {
         self.indexes.end - self.indexes.start
     }
@@ -71,17 +66,19 @@ impl Invalidations {
         queue.queued()
     }
 
-    /// Queues it with the evictions, though the table goes on calling its pages cached.
-    pub fn push_unseen(&mut self, run: Run) {
-        self.queues[Purpose::Eviction as usize].runs.push_back((run, 0));
-    }
-
     pub fn ended(&self, purpose: Purpose) -> u64 {
         self.queues[purpose as usize].ended
     }
 
-    pub fn queued(&self, purpose: Purpose) -> impl Iterator<Item = &Run> {
+    fn queued(&self, purpose: Purpose) -> impl Iterator<Item = &Run> {
         self.queues[purpose as usize].runs.iter().map(|(run, _)| run)
+    }
+
+    /// The parts of `indexes` that are queued for any purpose.
+    pub fn leaving(&self, object: Object, indexes: &Range<u64>) -> Vec<Range<u64>> {
+        let runs = self.queues.iter().flat_map(|queue| &queue.runs).map(|(run, _)| run);
+        let runs = runs.filter(|run| run.object == object && overlaps(&run.indexes, indexes));
+        runs.map(|run| overlap(&run.indexes, indexes)).collect()
     }
 
     /// The run that is under way, or may begin.
@@ -117,17 +114,6 @@ impl Invalidations {
         if self.pins == 0 {
             self.queues.iter_mut().for_each(|queue| queue.allowed = None);
         }
-    }
-
-    /// Lets repairs go on until so many have ended, if pins are in their way.
-    pub fn breach(&mut self, repairs: u64) -> bool {
-        let queue = &mut self.queues[Purpose::Repair as usize];
-        let is_in_the_way = queue.is_paused() && queue.ended < repairs;
-        if is_in_the_way {
-            queue.allowed = Some(repairs);
-            self.breaches += 1;
-        }
-        is_in_the_way
     }
 
     pub fn is_paused(&self) -> bool {

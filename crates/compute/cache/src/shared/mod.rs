@@ -5,21 +5,20 @@
 //! hands us dirty ones whenever it likes. So the table's rule gains a clause: **a page that the kernel does not have is
 //! its dirty copy here, or else what its record says.** Whether the table calls it cached decides only what is charged.
 //!
+//! Stores and `write`s both change the kernel's page and nothing else, so write-backs are the only way in for bytes.
+//!
 //! | Module | Owns |
 //! |---|---|
 //! | `object` | Where an object's pages lie in the space |
-//! | `copies`, `invalidations`, `exposure`, `holdings` | Contents in our memory; what the kernel has yet to drop; what it may have stale; all three |
-//! | `probe` | Whether a write has its own stale page locked |
+//! | `copies`, `invalidations`, `holdings` | Contents in our memory; what the kernel has yet to drop; both, and holes that are being punched |
 //! | `request`, `state` | Reads and writes; all of those under one lock, as the space's `Process` |
 //! | `save`, `review`, `count` | From dirty copies to records; waits that last too long; what the records add up to |
 
 mod copies;
 mod count;
-mod exposure;
 mod holdings;
 mod invalidations;
 mod object;
-mod probe;
 mod request;
 mod review;
 mod save;
@@ -29,9 +28,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use self::copies::ZEROS;
+use self::holdings::Hole;
 pub use self::invalidations::Run;
 pub use self::object::Object;
 pub use self::request::{Asker, Reply};
@@ -52,7 +52,6 @@ const ASKERS: u32 = 1 << 31;
 const FEW_PAGES: u64 = 64;
 const REQUESTS_AT_ONCE: usize = 8;
 const MOST_PREFETCHES: usize = 64;
-const PAGES_A_RUN: usize = 16;
 
 /// The kernel's cache of the objects.
 pub trait PageCache: Send + Sync {
@@ -61,13 +60,6 @@ pub trait PageCache: Send + Sync {
 
     /// Has it unmap the pages, send us the dirty ones, and drop them all. This waits for our own answers.
     fn invalidate(&self, run: &Run);
-
-    /// Reads from the run's first page as a program would, and says whether the file has that page. But it gives up, and
-    /// says no, if the read is waiting for the page's lock after `readers_have_let_go`.
-    fn probe(&self, run: &Run, readers_have_let_go: &mut dyn FnMut() -> bool) -> bool;
-
-    /// How long a thread has run, unless it is asleep or gone.
-    fn time_if_runnable(&self, thread: u32) -> Option<Duration>;
 }
 
 /// Requests are answered at once if they can be, and never wait in their caller's thread.
@@ -110,17 +102,19 @@ impl SharedObjects {
         );
     }
 
-    /// A program's write. An object has one at a time. The kernel is made to drop the page with index `spoilt` first.
-    pub fn write(&self, object: Object, offset: u64, data: &[u8], spoilt: Option<u64>, asker: Asker) {
-        let (patches, stale) = (patches(offset, data).collect(), Vec::from_iter(spoilt));
-        let write = Write { patches, is_programs: true, stale, ..Write::default() };
-        self.submit(write.patches.len() as u64, object, asker, Work::Write(write));
+    /// Makes room for the pages with these indexes, which a `write` is about to fill without reading them.
+    pub fn expect(&self, object: Object, runs: Vec<Range<u64>>, asker: Asker) {
+        self.submit(runs.iter().map(|run| run.end - run.start).sum(), object, asker, Work::Expect(runs));
     }
 
-    /// Dirty pages from the kernel's cache. This is how room is made, so it waits for none.
+    /// Dirty pages from the kernel's cache. They are whole, but for one in which the file ends.
+    ///
+    /// This is how room is made, so it waits for none, unless the pages were neither read nor [expected](Self::expect).
     pub fn write_back(&self, object: Object, offset: u64, data: &[u8], asker: Asker) {
-        let write = Write { patches: patches(offset, data).collect(), ..Write::default() };
-        self.submit(0, object, Asker { is_urgent: true, ..asker }, Work::Write(write));
+        assert!(offset.is_multiple_of(PAGE));
+        let patches = patches(offset, data).map(|(index, patch)| (index, patch.padded())).collect();
+        let write = Write { patches, is_write_back: true, ..Write::default() };
+        self.submit(write.patches.len() as u64, object, asker, Work::Write(write));
     }
 
     /// The kernel holds write-backs back meanwhile, and drops the pages by itself afterwards.
@@ -129,10 +123,12 @@ impl SharedObjects {
     }
 
     /// Here it does not hold them back, so a thread that stores to an old page could have all of it written again. Until
-    /// the kernel has dropped those pages, write-backs are taken to have zeros in the hole.
+    /// we have had the kernel drop those pages, their write-backs are taken to have zeros in the hole.
+    ///
+    /// The kernel must not go on to truncate its cache, which would take away stores that came after the hole.
     pub fn punch(&self, object: Object, bytes: Range<u64>, asker: Asker) {
         if !bytes.is_empty() {
-            self.state.with(|state| state.held.punching.insert(object, bytes.clone()));
+            self.state.with(|state| state.held.punching.insert(object, Hole::new(bytes.clone())));
         }
         self.zero(object, bytes.clone(), if bytes.is_empty() { 0..0 } else { pages_of(&bytes) }, asker);
     }
@@ -154,17 +150,6 @@ impl SharedObjects {
     pub fn remove(&self, object: Object, asker: Asker) {
         let write = Write { hole: 0..Object::MOST_PAGES, removes_object: true, ..Write::default() };
         self.submit(0, object, asker, Work::Write(write));
-    }
-
-    /// Has the kernel drop all of its pages, before the next [`pin`](Self::pin) holds. It is no repair, since it may
-    /// have to wait for a write that needs one.
-    pub fn invalidate_all(&self, object: Object) {
-        // Requests wait for no room where a run is under way, so each has few cached pages.
-        let cuts = count::cached_indexes(&self.cache, object).into_iter().step_by(PAGES_A_RUN).skip(1);
-        let cuts: Vec<u64> = [0].into_iter().chain(cuts).chain([Object::MOST_PAGES]).collect();
-        let runs = cuts.windows(2).map(|ends| Run { object, indexes: ends[0]..ends[1] });
-        self.state.with(|state| runs.for_each(|run| state.held.invalidations.push_unseen(run)));
-        self.cache.host.has_invalidations(Purpose::Eviction);
     }
 
     /// Whether the driver must be at work by now.
@@ -196,7 +181,7 @@ impl SharedObjects {
             self.collect(lane);
             match self.can_advance().then(|| self.state.with(next)).flatten() {
                 Some(Ok(fault)) => _ = lane.fault(fault),
-                Some(Err(request)) => self.attempt(request, false).into_iter().for_each(Request::answer),
+                Some(Err(request)) => self.attempt(request).into_iter().for_each(Request::answer),
                 None => break,
             }
             has_worked = true;
@@ -237,12 +222,10 @@ impl SharedObjects {
         kernel.start_write_back(&runs);
         for run in (0..runs.len()).map_while(|_| self.state.with(|state| state.begin_invalidation(purpose))) {
             self.call_for_requests();
-            if purpose == Purpose::Eviction || self.may_be_stale(&run, kernel) {
-                kernel.invalidate(&run);
-            }
+            kernel.invalidate(&run);
             self.state.with(|state| {
                 state.held.invalidations.end_current(purpose);
-                state.release(|obstacle| purpose == Purpose::Repair && *obstacle == Obstacle::Repairs);
+                state.release(|obstacle| purpose == Purpose::Hole && *obstacle == Obstacle::Drops);
             });
             self.cache.release_if_there_is_room();
             self.call_for_requests();
@@ -254,16 +237,7 @@ impl SharedObjects {
         !runs.is_empty()
     }
 
-    /// For the repair that is under way.
-    fn may_be_stale(&self, run: &Run, kernel: &dyn PageCache) -> bool {
-        let probe = self
-            .state
-            .with(|State { held, .. }| held.probes.remove(&(held.invalidations.ended(Purpose::Repair) + 1)));
-        probe.is_none_or(|probe| probe.may_be_stale(run, kernel))
-    }
-
-    /// Keeps every page in the kernel's cache, from when it [`is_pinned`](Self::is_pinned), unless there are
-    /// more [`breaches`](Self::breaches).
+    /// Keeps every page in the kernel's cache, from when it [`is_pinned`](Self::is_pinned).
     pub fn pin(&self) {
         self.state.with(|state| state.held.invalidations.pin());
         self.cache.settle();
@@ -273,14 +247,9 @@ impl SharedObjects {
         self.state.with(|state| state.held.invalidations.is_paused())
     }
 
-    /// How often pages have been dropped in spite of a pin, to end what may have been a deadlock.
-    pub fn breaches(&self) -> u64 {
-        self.state.with(|state| state.held.invalidations.breaches)
-    }
-
     pub fn unpin(&self) {
         self.state.with(|state| state.held.invalidations.unpin());
-        [Purpose::Eviction, Purpose::Repair].into_iter().for_each(|it| self.cache.host.has_invalidations(it));
+        [Purpose::Eviction, Purpose::Hole].into_iter().for_each(|it| self.cache.host.has_invalidations(it));
     }
 
     /// Whether the heap has lately been given back many pages.
@@ -330,7 +299,7 @@ impl SharedObjects {
         if !self.needs_driver() {
             self.asked_pages.fetch_add(pages, Relaxed);
         }
-        match self.attempt(Request { object, asker, work }, true) {
+        match self.attempt(Request { object, asker, work }) {
             Some(done) => done.answer(),
             None => {
                 self.asked_pages.fetch_max(FEW_PAGES + 1, Relaxed);
@@ -349,16 +318,8 @@ impl SharedObjects {
 
     /// A request that meets an obstacle is put with the waiting in the same step, so that no wake-up can miss it.
     /// One that is done is returned.
-    fn attempt(&self, mut request: Request, is_new: bool) -> Option<Request> {
+    fn attempt(&self, mut request: Request) -> Option<Request> {
         let outcome = self.state.with(|state| {
-            let (object, sequence) = (request.object, request.asker.sequence);
-            match &mut request.work {
-                Work::Write(write) if is_new && write.is_programs => {
-                    write.find_stale(&self.cache, &mut state.held, object, sequence)
-                }
-                Work::Write(_) if is_new => state.held.exposure.written_back(object, sequence),
-                _ => {}
-            }
             let Err(obstacle) = request.advance(&self.cache, &mut state.held) else { return Ok(request) };
             let Asker { thread, since, is_urgent, .. } = request.asker;
             let (space, thread) = (self.space.clone(), thread | ASKERS);
@@ -380,8 +341,8 @@ impl SharedObjects {
                 self.cache.wait_for_room(waiter);
                 None
             }
-            Err((Obstacle::Repairs, _)) => {
-                self.cache.host.has_invalidations(Purpose::Repair);
+            Err((Obstacle::Drops, _)) => {
+                self.cache.host.has_invalidations(Purpose::Hole);
                 None
             }
             Err(_) => None,
@@ -394,11 +355,11 @@ impl SharedObjects {
     fn finish_punch(&self, mut request: Request) -> Option<Request> {
         let object = request.object;
         match &mut request.work {
-            Work::Write(write) if !write.punched.is_empty() && write.repairs == 0 => {
+            Work::Write(write) if !write.punched.is_empty() && write.drops == 0 => {
                 let run = Run { object, indexes: write.punched.clone() };
                 write.hole = 0..0;
-                write.repairs = self.state.with(|state| state.held.invalidations.push(Purpose::Repair, run));
-                return self.attempt(request, false);
+                write.drops = self.state.with(|state| state.held.invalidations.push(Purpose::Hole, run));
+                return self.attempt(request);
             }
             Work::Write(write) if !write.punched.is_empty() => {
                 self.state.with(|State { held, .. }| {
@@ -430,7 +391,8 @@ impl SharedObjects {
             return None;
         }
         self.state.with(|state| {
-            if !write.punched.is_empty() {
+            if let Some(hole) = state.held.punching.get_mut(&object) {
+                hole.note_zeroed(write.hole.clone());
                 write.leaving =
                     runs.iter().map(|run| count::within(cache, &state.held.copies, run, Entry::CACHED)).sum();
                 state.held.invalidations.evicted += write.leaving;
@@ -446,7 +408,6 @@ impl SharedObjects {
             state.is_discarding = false;
             state.release(|obstacle| matches!(obstacle, Obstacle::Operations | Obstacle::DirtyPages));
             if write.removes_object {
-                state.held.exposure.forget(object);
                 state.removed.push(object);
             }
         });

@@ -2,22 +2,20 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Instant;
 
 use sk_protocol::page::PAGE_BYTES;
 
 use super::copies::{Contents, Copies, FREE_DIRTY_PAGES, Patch, ZEROS};
-use super::holdings::{Holdings, Unapplied};
+use super::holdings::Holdings;
 use super::invalidations::Run;
 use super::object::Object;
-use super::probe::Probe;
 use crate::cache::Cache;
 use crate::host::Purpose;
 use crate::policy::Reason;
 use crate::shards::Locked;
 use crate::table::{
-    Entry, PAGE, Page, REGION, SHARED_SPACE, Tick, aligned_around, overlap, overlaps, pages_of, runs,
+    Entry, PAGE, Page, REGION, SHARED_SPACE, Tick, aligned_around, overlap, overlaps, pages_of,
 };
 
 /// The kernel locks two huge pages at once for a mapping with `MADV_HUGEPAGE`, and asks for them in long reads.
@@ -30,8 +28,6 @@ pub type Reply = Box<dyn FnOnce(&[u8]) + Send>;
 /// Whose request it is, and whom to tell when it is done.
 pub struct Asker {
     pub thread: u32,
-    /// Its place in the order in which the kernel sent its requests.
-    pub sequence: u64,
     pub since: Instant,
     /// It may be needed to make room, and so does not wait for that.
     pub is_urgent: bool,
@@ -47,6 +43,8 @@ pub(super) struct Request {
 pub(super) enum Work {
     Read(Read),
     Write(Write),
+    /// The indexes of pages that the kernel is about to fill without asking for them, as far as they are yet to get room.
+    Expect(Vec<Range<u64>>),
 }
 
 #[derive(Default)]
@@ -54,25 +52,22 @@ pub(super) struct Read {
     pub bytes: Range<u64>,
     /// Those that it has so far. `None` stands for zeros.
     pub pages: Vec<Option<Contents>>,
-    /// See `Readers::token`.
-    pub token: Option<Arc<()>>,
 }
 
 #[derive(Default)]
 pub(super) struct Write {
     /// Those that are left, by their pages' indexes.
     pub patches: VecDeque<(u64, Patch)>,
-    /// A program's `write` leaves its pages in the kernel's cache. A write-back does not add to that.
-    pub is_programs: bool,
-    /// What is to be dropped by the kernel first, and then how many repairs must have ended.
-    pub stale: Vec<u64>,
-    pub repairs: u64,
+    /// Otherwise the patches are the edges of a hole.
+    pub is_write_back: bool,
     /// What is to be discarded afterwards, and whether that has begun.
     pub hole: Range<u64>,
     pub is_discarding: bool,
     pub removes_object: bool,
     /// For a punch: the pages that the kernel is to drop after that.
     pub punched: Range<u64>,
+    /// Once that is queued, how many such runs must have ended.
+    pub drops: u64,
     /// How many of those it may have. They keep their room until then.
     pub leaving: u64,
 }
@@ -88,7 +83,7 @@ pub(super) enum Obstacle {
     },
     Room(Page, u64),
     DirtyPages,
-    Repairs,
+    Drops,
     /// Another discard, or fills and evictions where it wants to discard.
     Operations,
 }
@@ -103,7 +98,7 @@ impl Obstacle {
 impl Request {
     pub fn answer(self) {
         let Request { asker, work, .. } = self;
-        let Work::Read(Read { bytes, pages, token: _token }) = work else { return (asker.reply)(&[]) };
+        let Work::Read(Read { bytes, pages }) = work else { return (asker.reply)(&[]) };
         let (start, length) = ((bytes.start % PAGE) as usize, (bytes.end - bytes.start) as usize);
         let pages: Vec<&[u8]> = pages.iter().map(|page| &page.as_deref().unwrap_or(&ZEROS)[..]).collect();
         match &pages[..] {
@@ -131,29 +126,42 @@ impl Request {
                 let Range { start, end } = pages_of(bytes);
                 start..if end - start < LONG_READ { end } else { end + MOST_PAGES_READ_AHEAD }
             }
-            Work::Write(write) => write.patches.back().map_or(0..0, |(last, _)| *last..last + 1),
+            Work::Write(write) => write.indexes(),
+            Work::Expect(_) => 0..0,
         };
         run.object == self.object && overlaps(&run.indexes, &locked)
     }
 
     /// Goes as far as it can, a hole aside.
     pub fn advance(&mut self, cache: &Cache, held: &mut Holdings) -> Result<(), Obstacle> {
-        self.asker.is_urgent |=
-            held.invalidations.current(Purpose::Eviction).is_some_and(|run| self.may_hold_up(run));
-        self.asker.is_urgent |= held.punching.contains_key(&self.object)
-            && held.invalidations.current(Purpose::Repair).is_some_and(|run| self.may_hold_up(run));
+        let under_way = [Purpose::Eviction, Purpose::Hole].map(|it| held.invalidations.current(it));
+        self.asker.is_urgent |= under_way.into_iter().flatten().any(|run| self.may_hold_up(run));
         let (object, is_urgent) = (self.object, self.asker.is_urgent);
         match &mut self.work {
-            Work::Read(read) => read.advance(cache, held, object, &self.asker),
-            Work::Write(write) => write.advance(cache, held, object, is_urgent).inspect_err(|_| {
-                for (index, patch) in write.patches.iter().filter(|_| write.is_programs) {
-                    let new =
-                        || Unapplied { patch: patch.clone(), may_be_stale: write.stale.contains(index) };
-                    held.unapplied.entry(object.page(*index)).or_insert_with(new);
-                }
-            }),
+            Work::Read(read) => read.advance(cache, held, object, is_urgent),
+            Work::Write(write) => write.advance(cache, held, object, is_urgent),
+            Work::Expect(runs) => runs
+                .iter_mut()
+                .try_for_each(|indexes| expect(cache, &mut held.copies, object, indexes, is_urgent)),
         }
     }
+}
+
+fn expect(
+    cache: &Cache,
+    copies: &mut Copies,
+    object: Object,
+    indexes: &mut Range<u64>,
+    is_urgent: bool,
+) -> Result<(), Obstacle> {
+    while let Some(run) = next_run(cache, object, indexes.clone()) {
+        let need = |_| Need { has_contents: false, is_kept: true };
+        let admitted = admit(cache, copies, run.clone(), need, is_urgent)?.len();
+        // Evicting a page that has a fetched copy would drop only that.
+        run.take(admitted).for_each(|page| _ = copies.drop_fetched(page));
+        indexes.start += admitted as u64;
+    }
+    Ok(())
 }
 
 impl Read {
@@ -162,53 +170,26 @@ impl Read {
         cache: &Cache,
         held: &mut Holdings,
         object: Object,
-        asker: &Asker,
+        is_urgent: bool,
     ) -> Result<(), Obstacle> {
         let indexes = pages_of(&self.bytes);
         loop {
             let first = indexes.start + self.pages.len() as u64;
             let Some(run) = next_run(cache, object, first..indexes.end) else { return Ok(()) };
             let need = |_| Need { has_contents: true, is_kept: true };
-            let admitted = admit(cache, &held.copies, run.clone(), need, asker.is_urgent)?;
-            let token = held.exposure.read(object, &(first..first + admitted.len() as u64), asker.thread);
-            self.token = self.token.take().or(token);
-            self.pages.extend(run.take(admitted.len()).map(|page| {
-                let contents = held.copies.hand_over(page);
-                let Some(unapplied) = held.unapplied.get_mut(&page) else { return contents };
-                unapplied.may_be_stale = false;
-                Some(unapplied.patch.over(contents))
-            }));
+            let admitted = admit(cache, &held.copies, run.clone(), need, is_urgent)?.len();
+            if let Some(hole) = held.punching.get_mut(&object) {
+                (first..).take(admitted).for_each(|index| hole.note_read(index));
+            }
+            self.pages.extend(run.take(admitted).map(|page| held.copies.hand_over(page)));
         }
     }
 }
 
 impl Write {
-    /// Notes which pages of a program's write, which has just come, the kernel may have without its bytes.
-    pub fn find_stale(&mut self, cache: &Cache, held: &mut Holdings, object: Object, sequence: u64) {
-        let Holdings { invalidations, exposure, copies, refetching, probes, .. } = held;
-        let was_overtaken = exposure.was_overtaken(object, sequence);
-        let under_way = [Purpose::Eviction, Purpose::Repair].map(|it| invalidations.current(it));
-        let (exposed, readers) = exposure.take(object, under_way.into_iter().flatten());
-        let is_in_kernel = |index| {
-            let page = object.page(index);
-            (cache.entry(SHARED_SPACE, page).has(Entry::CACHED) && !copies.is_fetched(page))
-                || refetching.contains(&page)
-                || invalidations.queued(Purpose::Eviction).any(|run| run.has(object, index))
-        };
-        let is_stale = |index: &u64| {
-            (was_overtaken || exposed.iter().any(|run| run.contains(index))) && is_in_kernel(*index)
-        };
-        self.stale.extend(self.patches.iter().map(|(index, _)| *index).filter(is_stale));
-        self.stale.sort_unstable();
-        self.stale.dedup();
-        // The last may be locked, so it has a run of its own, which is probed first.
-        let (last, others) = self.stale.split_last().map_or((None, &[][..]), |(last, it)| (Some(*last), it));
-        for indexes in runs(others.iter().copied()).into_iter().chain(runs(last)) {
-            self.repairs = invalidations.push(Purpose::Repair, Run { object, indexes });
-        }
-        if self.patches.back().is_some_and(|(index, patch)| last == Some(*index) && !patch.is_whole()) {
-            probes.insert(self.repairs, readers.map(Probe::after).unwrap_or_default());
-        }
+    /// From the first patch that is left to the last.
+    fn indexes(&self) -> Range<u64> {
+        self.patches.front().zip(self.patches.back()).map_or(0..0, |((first, _), (last, _))| *first..last + 1)
     }
 
     fn advance(
@@ -218,9 +199,10 @@ impl Write {
         object: Object,
         is_urgent: bool,
     ) -> Result<(), Obstacle> {
-        if held.invalidations.ended(Purpose::Repair) < self.repairs {
-            return Err(Obstacle::Repairs);
+        if held.invalidations.ended(Purpose::Hole) < self.drops {
+            return Err(Obstacle::Drops);
         }
+        let leaving = held.invalidations.leaving(object, &self.indexes());
         while let Some(&(first, _)) = self.patches.front() {
             let together = self.patches.iter().zip(first..).take_while(|((index, _), next)| index == next);
             let run = next_run(cache, object, first..first + together.count() as u64).expect("it has a page");
@@ -229,26 +211,19 @@ impl Write {
                 return Err(Obstacle::DirtyPages);
             }
             let need = |page: Page| {
-                let is_whole = self.patches[(page - run.start) as usize].1.is_whole();
-                // Fetching a page has the table forget that the kernel may have it.
-                Need { has_contents: !is_whole, is_kept: self.is_programs || !is_whole }
+                let (index, patch) = &self.patches[(page - run.start) as usize];
+                // A write-back can be the first that we hear of a page which the kernel has.
+                let is_kept = !patch.is_whole() || !leaving.iter().any(|run| run.contains(index));
+                Need { has_contents: !patch.is_whole(), is_kept }
             };
-            let admitted =
-                admit(cache, &held.copies, run.clone(), need, is_urgent).inspect_err(|obstacle| {
-                    if let (false, &Obstacle::Missing { first, last, .. }) = (self.is_programs, obstacle) {
-                        held.refetching.extend(first..=last);
-                    }
-                })?;
+            let admitted = admit(cache, &held.copies, run.clone(), need, is_urgent)?;
             for (page, entry) in run.zip(admitted) {
                 let (index, mut patch) = self.patches.pop_front().expect("it was admitted");
-                if self.is_programs {
-                    patch = held.unapplied.remove(&page).map_or(patch, |unapplied| unapplied.patch);
-                } else {
-                    held.refetching.remove(&page);
-                    let waiting = held.unapplied.get_mut(&page).filter(|it| !it.may_be_stale);
-                    waiting.into_iter().for_each(|waiting| waiting.patch.update(&patch));
+                match held.punching.get_mut(&object) {
+                    Some(hole) if !self.is_write_back => hole.note_zeroed(index..index + 1),
+                    Some(hole) if hole.is_stale(index) => patch.erase(index, &hole.bytes),
+                    _ => {}
                 }
-                held.punching.get(&object).into_iter().for_each(|hole| patch.erase(index, hole));
                 if entry.has(Entry::STORED) || held.copies.has(page) || !patch.is_zeros() {
                     held.copies.patch(page, &patch);
                 }

@@ -12,8 +12,6 @@ use crate::reclaim::Reclaimer;
 const ROOM_TIMEOUT: Duration = Duration::from_millis(20);
 /// And after this long a request goes over the limit in any case, unless the memory nodes are what it waits for.
 const LONGEST_ROOM_TIMEOUT: Duration = Duration::from_secs(1);
-/// Whoever has a pin may be waiting for a lock that a writer holds.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(super) fn review(cache: &Cache, reclaimer: &Reclaimer, guarded: &Guarded, now: Instant) {
     let waited = |request: &Request| now.saturating_duration_since(request.asker.since);
@@ -28,16 +26,14 @@ pub(super) fn review(cache: &Cache, reclaimer: &Reclaimer, guarded: &Guarded, no
     let timeout = if has_no_victims { ROOM_TIMEOUT } else { LONGEST_ROOM_TIMEOUT };
     // Pages that go over can be evicted in their turn, so one request at a time is enough.
     let mut may_go_over = !cache.store.is_writing();
-    let mut has_breached = false;
     guarded.with(|state| {
         for (obstacle, mut request) in std::mem::take(&mut state.waiting) {
             let (waited, may_lack_room) = (waited(&request), may_lack_room(&obstacle, &request));
-            let is_over = match (obstacle, &request.work) {
-                (Obstacle::Operations, _) => true,
-                (Obstacle::Repairs, Work::Write(write)) => {
-                    has_breached |= waited > LOCK_TIMEOUT && state.held.invalidations.breach(write.repairs);
-                    false
-                }
+            // Write-backs that wait take the kernel's slots, which an eviction may need.
+            let is_write_back = matches!(&request.work, Work::Write(write) if write.is_write_back);
+            let timeout = if is_write_back { ROOM_TIMEOUT } else { timeout };
+            let is_over = match obstacle {
+                Obstacle::Operations => true,
                 _ if may_lack_room && waited > timeout && std::mem::take(&mut may_go_over) => {
                     request.asker.is_urgent = true;
                     true
@@ -47,7 +43,4 @@ pub(super) fn review(cache: &Cache, reclaimer: &Reclaimer, guarded: &Guarded, no
             if is_over { state.ready.push_back(request) } else { state.waiting.push((obstacle, request)) }
         }
     });
-    if has_breached {
-        cache.host.has_invalidations(Purpose::Repair);
-    }
 }

@@ -13,7 +13,7 @@ use super::copies::{ZEROS, copy_of};
 use super::holdings::Holdings;
 use super::invalidations::Run;
 use super::object::Object;
-use super::request::{Obstacle, Request, Work};
+use super::request::{Obstacle, Request};
 use crate::budget::Budget;
 use crate::cache::Prefetch;
 use crate::host::{Host, Purpose, SpinLock};
@@ -48,15 +48,6 @@ impl State {
     /// The run that the kernel is to drop next. No request that it may have to wait for waits for room any longer.
     pub fn begin_invalidation(&mut self, purpose: Purpose) -> Option<Run> {
         let run = self.held.invalidations.current(purpose)?.clone();
-        // The call that waits for a repair keeps the object's next write from beginning. If the repair counted, that write
-        // would need one too, and so would every later one.
-        let ended = self.held.invalidations.ended(purpose);
-        let is_awaited = |(_, request): &(_, Request)| {
-            request.object == run.object && matches!(&request.work, Work::Write(it) if it.repairs > ended)
-        };
-        if purpose == Purpose::Eviction || !self.waiting.iter().any(is_awaited) {
-            self.held.exposure.dropping(&run);
-        }
         let is_in_the_way = |(obstacle, request): &mut (Obstacle, Request)| {
             obstacle.page().is_some() && !request.asker.is_urgent && request.may_hold_up(&run)
         };

@@ -6,8 +6,8 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, Mode, Owner, ReplyAttr,
-    ReplyCreate, ReplyEmpty, ReplyEntry, Request,
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, Mode, OpenAccMode, OpenFlags,
+    Owner, ReplyAttr, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
 };
 
 use crate::Volumes;
@@ -15,7 +15,9 @@ use crate::numbering::volume_of;
 use crate::tree::{Inode, Tree};
 use crate::volume::{Asked, FOREVER, Volume};
 
-const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE.union(FopenFlags::FOPEN_NOFLUSH);
+const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE;
+const READING: FileHandle = FileHandle(0);
+const WRITING: FileHandle = FileHandle(1);
 
 pub struct Kernel {
     pub volumes: Volumes,
@@ -51,9 +53,24 @@ impl Kernel {
     }
 
     /// For a file's bytes. A request for a job that has gone is dropped, which answers it with an error.
-    fn submit(&self, request: &Request, ino: INodeNo, submit: impl FnOnce(&Volume, Asked)) {
-        let asked = Asked { thread: request.pid(), sequence: request.request_id().0, ino };
+    fn submit(&self, request: &Request, ino: INodeNo, submit: impl FnOnce(&Arc<Volume>, Asked)) {
+        let asked = Asked { thread: request.pid(), ino };
         _ = self.volume(ino).map(|volume| submit(&volume, asked));
+    }
+
+    fn handle_for(&self, ino: INodeNo, flags: OpenFlags) -> FileHandle {
+        if flags.acc_mode() == OpenAccMode::O_RDONLY {
+            return READING;
+        }
+        _ = self.volume(ino).map(|volume| volume.files.note_opened_for_writing(ino));
+        WRITING
+    }
+
+    fn reply_created(&self, reply: ReplyCreate, flags: OpenFlags, result: Result<FileAttr, Errno>) {
+        match result {
+            Ok(new) => reply.created(&FOREVER, &new, Generation(0), self.handle_for(new.ino, flags), OPENED),
+            Err(error) => reply.error(error),
+        }
     }
 
     /// With no name, it is an `O_TMPFILE`.
@@ -87,13 +104,6 @@ impl NewInode<'_> {
 fn reply_entry(reply: ReplyEntry, result: Result<FileAttr, Errno>) {
     match result {
         Ok(attributes) => reply.entry(&FOREVER, &attributes, Generation(0)),
-        Err(error) => reply.error(error),
-    }
-}
-
-fn reply_created(reply: ReplyCreate, result: Result<FileAttr, Errno>) {
-    match result {
-        Ok(attributes) => reply.created(&FOREVER, &attributes, Generation(0), FileHandle(0), OPENED),
         Err(error) => reply.error(error),
     }
 }

@@ -12,13 +12,13 @@ use fuser::{
     ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, SecurityContext, SetAttr,
     WriteFlags, XattrFlags,
 };
-use sk_cache::shared::Object;
 use sk_cache::table::PAGE;
 
-use super::{FOREVER, Kernel, NewInode, OPENED, reply_attributes, reply_created, reply_empty, reply_entry};
-use crate::seals::{self, AGAINST_WRITES, CAPABILITY_ATTRIBUTE, SEALS_ATTRIBUTE, Seals};
+use super::{FOREVER, Kernel, NewInode, OPENED, WRITING, reply_attributes, reply_empty, reply_entry};
+use crate::seals;
 use crate::tree::{Inode, NAMES_MAX};
 use crate::volume::Volume;
+use crate::writes::{self, CAPABILITY_ATTRIBUTE};
 
 const WRITE_BYTES_MAX: u32 = 256 << 10;
 /// Bounds the write-backs that wait in our memory for room.
@@ -30,8 +30,9 @@ impl Filesystem for Kernel {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // Background reads that wait for room would take the slots of the write-backs that make it.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_READ | InitFlags::FUSE_ASYNC_DIO);
-        // Or the kernel would ask about capabilities before every write.
-        _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+        // Otherwise a `write` and the write-back of a store are two ways to us, with no order between them.
+        // `FUSE_HANDLE_KILLPRIV_V2` must stay off: see `writes`.
+        config.add_capabilities(InitFlags::FUSE_WRITEBACK_CACHE).map_err(|_| io::ErrorKind::Unsupported)?;
         _ = config.set_max_write(WRITE_BYTES_MAX);
         _ = config.set_max_background(WRITE_BACKS_MAX);
         // A congested mount starts no write-back unless somebody waits, and eviction would then clean page by page.
@@ -59,7 +60,7 @@ impl Filesystem for Kernel {
         reply_attributes(reply, self.attributes(ino, |_| Ok(ino)));
     }
 
-    fn setattr(&self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, clears_set_id: bool,
+    fn setattr(&self, request: &Request, ino: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool,
         reply: ReplyAttr) {
         let changed = self.attributes(ino, |tree| {
             let inode = tree.inode(ino)?;
@@ -67,29 +68,31 @@ impl Filesystem for Kernel {
                 return Err(Errno::EPERM);
             }
             inode.apply(&changes);
-            if clears_set_id {
-                inode.clear_set_id_bits();
-            }
             Ok(ino)
         });
         match changes.size.filter(|_| changed.is_ok()) {
-            Some(size) => self.submit(request, ino, |volume, asked| volume.resize(asked, size, reply)),
+            Some(size) => self.submit(request, ino, |volume, asked| {
+                volume.with_true_size(ino, move |volume| volume.resize(asked, size, reply))
+            }),
             None => reply_attributes(reply, changed),
         }
     }
 
-    /// This and the next two are how seals work. See [`seals`].
-    fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
-        let is_sealed = || self.with(ino, |tree| Ok(tree.inode(ino)?.seals.intersects(AGAINST_WRITES))) == Ok(true);
-        if name == CAPABILITY_ATTRIBUTE && size == 0 && is_sealed() { reply.size(1) } else { reply.error(Errno::ENODATA) }
+    /// This and the next are how we hear of a `write`. See [`writes`].
+    fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
+        if name != CAPABILITY_ATTRIBUTE || size != 0 {
+            return reply.error(Errno::ENODATA);
+        }
+        self.submit(request, ino, |volume, asked| writes::announce(volume, asked, reply));
     }
 
-    fn removexattr(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        reply_empty(reply, if name == CAPABILITY_ATTRIBUTE { Ok(()) } else { Err(Errno::ENODATA) });
+    fn removexattr(&self, _: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let refusal = self.with(ino, |tree| Ok(tree.inode(ino)?.writes.refusal)).ok().flatten();
+        reply.error(refusal.filter(|_| name == CAPABILITY_ATTRIBUTE).unwrap_or(Errno::ENODATA));
     }
 
-    fn setxattr(&self, _: &Request, _: INodeNo, name: &OsStr, _: &[u8], _: XattrFlags, _: u32, _: bool, reply: ReplyEmpty) {
-        reply_empty(reply, if name == SEALS_ATTRIBUTE { Ok(()) } else { Err(Errno::EOPNOTSUPP) });
+    fn setxattr(&self, _: &Request, _: INodeNo, _: &OsStr, _: &[u8], _: XattrFlags, _: u32, _: bool, reply: ReplyEmpty) {
+        reply.error(Errno::EOPNOTSUPP);
     }
 
     fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {
@@ -115,14 +118,14 @@ impl Filesystem for Kernel {
         reply_entry(reply, self.make(folder, Some(name), owner, new));
     }
 
-    fn create(&self, _: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: OpenFlags, _: bool,
+    fn create(&self, _: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
-        reply_created(reply, self.make(folder, Some(name), owner, NewInode::new(FileType::RegularFile, mode)));
+        self.reply_created(reply, flags, self.make(folder, Some(name), owner, NewInode::new(FileType::RegularFile, mode)));
     }
 
-    fn tmpfile(&self, _: &Request, folder: INodeNo, mode: Mode, _: Mode, _: OpenFlags, _: bool,
+    fn tmpfile(&self, _: &Request, folder: INodeNo, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
-        reply_created(reply, self.make(folder, None, owner, NewInode::new(FileType::RegularFile, mode)));
+        self.reply_created(reply, flags, self.make(folder, None, owner, NewInode::new(FileType::RegularFile, mode)));
     }
 
     fn link(&self, _: &Request, ino: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -147,8 +150,21 @@ impl Filesystem for Kernel {
         reply_empty(reply, self.with(folder, |tree| tree.rename((folder, name), (new_folder, new_name), exchange)));
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.opened(FileHandle(0), OPENED);
+    fn open(&self, _: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.opened(self.handle_for(ino, flags), OPENED);
+    }
+
+    /// The kernel then never asks again.
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn release(&self, _: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        reply: ReplyEmpty) {
+        if handle == WRITING {
+            _ = self.volume(ino).map(|volume| volume.files.note_released(ino));
+        }
+        reply.ok();
     }
 
     fn read(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
@@ -158,11 +174,11 @@ impl Filesystem for Kernel {
 
     fn write(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], flags: WriteFlags,
         _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
-        if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
-            _ = self.with(ino, |tree| tree.inode(ino).map(Inode::clear_set_id_bits));
+        // Anything else is direct I/O from outside the job, which would go round the cached page.
+        if !flags.contains(WriteFlags::FUSE_WRITE_CACHE) || !offset.is_multiple_of(PAGE) {
+            return reply.error(Errno::EINVAL);
         }
-        let write = if flags.contains(WriteFlags::FUSE_WRITE_CACHE) { Volume::write_back } else { Volume::write };
-        self.submit(request, ino, |volume, asked| write(volume, asked, offset, data, reply));
+        self.submit(request, ino, |volume, asked| volume.write_back(asked, offset, data, reply));
     }
 
     fn fallocate(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
@@ -170,17 +186,11 @@ impl Filesystem for Kernel {
         if mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
             return self.submit(request, ino, |volume, asked| volume.punch_hole(asked, offset, length, reply));
         }
-        // The job's reservation already guarantees the room.
-        reply_empty(reply, self.with(ino, |tree| {
-            let Inode { attributes, seals, .. } = tree.inode(ino)?;
-            match mode {
-                _ if offset + length > attributes.size && seals.contains(Seals::GROW) => return Err(Errno::EPERM),
-                FallocateFlags::FALLOC_FL_KEEP_SIZE => {}
-                _ if !mode.is_empty() => return Err(Errno::EOPNOTSUPP),
-                _ if offset + length > Object::MOST_BYTES => return Err(Errno::EFBIG),
-                _ => attributes.size = attributes.size.max(offset + length),
-            }
-            Ok(())
+        if !FallocateFlags::FALLOC_FL_KEEP_SIZE.contains(mode) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        self.submit(request, ino, |volume, asked| volume.with_true_size(ino, move |volume| {
+            reply_empty(reply, volume.allocate(asked, offset + length, !mode.is_empty()))
         }));
     }
 

@@ -42,7 +42,7 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
             keeps_source: d as i32 & MREMAP_DONTUNMAP != 0,
         }),
         libc::SYS_brk => LayoutCall::Break(a),
-        libc::SYS_madvise if !COPYING_ADVICE.contains(&(c as i32)) => {
+        libc::SYS_madvise if !COPYING_ADVICE.contains(&(c as i32)) && c as i32 != MADV_REMOVE => {
             LayoutCall::Advise(pages(a, b)?, c as i32)
         }
         libc::SYS_mlock | libc::SYS_mlock2 => LayoutCall::Lock(pages_touched(a, b)?),
@@ -66,6 +66,8 @@ fn other_call(number: i64, [a, b, c, d, e, _]: [u64; 6]) -> Call {
     match number {
         libc::SYS_mlockall => Call::LockAll { flags: a as i32 },
         libc::SYS_madvise if COPYING_ADVICE.contains(&(c as i32)) => Call::Copy { bytes: b },
+        libc::SYS_madvise if c as i32 == MADV_REMOVE => Call::Punch,
+        libc::SYS_fallocate => Call::Punch,
         libc::SYS_shmget => Call::CreateSegment { bytes: b },
         libc::SYS_set_tid_address => Call::SetTidAddress(a),
         libc::SYS_futex => Call::Futex {

@@ -94,6 +94,8 @@ pub enum Call {
     WriteRemotely,
     /// `ftruncate` with its descriptor, or `truncate`.
     Resize(Option<i32>),
+    /// `fallocate` with `FALLOC_FL_PUNCH_HOLE`, or `MADV_REMOVE`.
+    Punch,
     Open {
         flags: i32,
     },

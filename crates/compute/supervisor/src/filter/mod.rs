@@ -58,7 +58,7 @@ fn layout_rules() -> Rules {
     // Allocators and compilers make small ones all the time. The periodic scan finds what those add up to.
     let large = [argument(1).is_at_least(LARGE_FILE_MAPPING as u32), !argument_high(1).is(0)];
     let mprotect: Vec<_> = large.map(|large| (vec![protection.has_any(PROT_WRITE), large], Trap)).into();
-    let trapped_advice = TRACKED_ADVICE.into_iter().chain(COPYING_ADVICE);
+    let trapped_advice = TRACKED_ADVICE.into_iter().chain(COPYING_ADVICE).chain([MADV_REMOVE]);
     let mut madvise = any_of(trapped_advice.map(|advice| argument(2).is(advice)), Trap);
     madvise.push((vec![argument(2).is(MADV_GUARD_INSTALL as i32)], Refuse(EINVAL)));
     // Merging a page loses its write protection, so a store could slip in while it is evicted.
@@ -188,6 +188,7 @@ fn pinning_rules() -> Rules {
         (SYS_process_vm_writev, always(Trap)),
         (SYS_ftruncate, always(Trap)),
         (SYS_truncate, always(Trap)),
+        (SYS_fallocate, vec![(vec![argument(1).has_any(FALLOC_FL_PUNCH_HOLE)], Trap)]),
     ]
 }
 

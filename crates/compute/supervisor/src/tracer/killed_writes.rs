@@ -6,9 +6,8 @@
 use std::os::fd::AsFd;
 
 use rustix::fs::FileType;
-use sk_sys::ptrace::{Registers, Stop, Tracee};
+use sk_sys::ptrace::{Registers, Tracee};
 
-use super::remote_writes::RemoteWrites;
 use crate::job::Job;
 use crate::procfs;
 use crate::registers::arguments;
@@ -25,26 +24,16 @@ const WRITES: [(i64, usize); 8] = [
     (libc::SYS_copy_file_range, 2),
 ];
 
-/// For a thread at its exit. Returns false if it must wait.
-pub fn undo(job: &Job, remote_writes: &mut RemoteWrites, tracee: Tracee, registers: &Registers) -> bool {
-    let mut descriptors = written_descriptors(tracee, registers).into_iter();
-    descriptors.all(|descriptor| drop_pages(job, remote_writes, tracee, descriptor))
-}
-
-fn drop_pages(job: &Job, remote_writes: &mut RemoteWrites, tracee: Tracee, descriptor: i32) -> bool {
-    let path = procfs::descriptor_path(tracee.0, descriptor);
-    if job.shared_files.seals(&path).is_some() {
-        if remote_writes.defer_if_under_way(tracee, Stop::Exiting) {
-            return false;
+/// For a thread at its exit.
+pub fn undo(job: &Job, tracee: Tracee, registers: &Registers) {
+    for descriptor in written_descriptors(tracee, registers) {
+        // Shared memory has the kernel's write-back cache, where a write is never withdrawn.
+        if job.shared_files.seals(&procfs::descriptor_path(tracee.0, descriptor)).is_none()
+            && procfs::open_file(tracee.0, descriptor).is_some_and(|(kind, _)| kind == FileType::RegularFile)
+        {
+            _ = tracee.descriptor(descriptor).and_then(|file| sk_sys::write_back::drop_pages(file.as_fd()));
         }
-        // A request for a lost page keeps it locked for good.
-        if !job.memory.is_killed() {
-            job.shared_files.drop_pages(&path);
-        }
-    } else if procfs::open_file(tracee.0, descriptor).is_some_and(|(kind, _)| kind == FileType::RegularFile) {
-        _ = tracee.descriptor(descriptor).and_then(|file| sk_sys::write_back::drop_pages(file.as_fd()));
     }
-    true
 }
 
 /// Whether the call may be writing to a file.

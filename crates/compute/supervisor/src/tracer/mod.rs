@@ -265,6 +265,9 @@ impl Tracer {
                 task.exit_action = injected.follow(tracee)?.map(ExitAction::InjectedCall)
             }
             ExitAction::EndPiece => self.remote_writes.end_piece(task, tracee, exit.rax as i64)?,
+            ExitAction::EndPunch(punch) => {
+                task.exit_action = punch.follow(tracee, &exit)?.map(ExitAction::EndPunch)
+            }
             ExitAction::EndResize => self.remote_writes.forget(tracee),
             ExitAction::Futex { may_be_shared: true, .. } => task.shared_futex.on_exit(tracee, &exit)?,
             ExitAction::Futex { .. } | ExitAction::EndKill => {}
@@ -314,9 +317,7 @@ impl Tracer {
         self.tracees.task_mut(tracee).exit_action = None;
         // A thread that is killed skips the stops that would have told us how its last call went.
         let registers = tracee.registers()?;
-        if !killed_writes::undo(&self.job, &mut self.remote_writes, tracee, &registers) {
-            return Ok(());
-        }
+        killed_writes::undo(&self.job, tracee, &registers);
         let result = Some(registers.rax as i64).filter(|&result| result != failure(libc::ENOSYS));
         if let Some(child) = lifecycle::unreported_child(&self.tracees, tracee, &registers) {
             self.claim(tracee, child, &registers)?;

@@ -40,7 +40,7 @@ pub struct RemoteWrites {
 struct Piece {
     writer: Tracee,
     target: Option<Target>,
-    shared: Pinned,
+    _shared: Pinned,
 }
 
 struct Target {
@@ -87,9 +87,10 @@ impl RemoteWrites {
         self.piece.is_some()
     }
 
-    pub fn defer_if_under_way(&mut self, tracee: Tracee, stop: Stop) -> bool {
-        self.waiting.extend(self.is_under_way().then_some((tracee, stop)));
-        self.is_under_way()
+    /// For a call that we answer with a store, which pins its page too. Returns false if the thread must wait.
+    pub fn admit_store(&mut self, tracee: Tracee) -> bool {
+        self.waiting.extend(self.resizer.map(|_| (tracee, Stop::Trapped)));
+        self.resizer.is_none()
     }
 
     fn is_taken(&self) -> bool {
@@ -141,15 +142,14 @@ impl RemoteWrites {
         if let Some(target) = &mut target {
             target.pin(pages);
         }
-        self.piece = Some(Piece { writer: tracee, target, shared });
+        self.piece = Some(Piece { writer: tracee, target, _shared: shared });
         Ok(true)
     }
 
     pub fn end_piece(&mut self, task: &mut Task, tracee: Tracee, result: i64) -> io::Result<()> {
-        let has_held = self.piece.take().is_some_and(|piece| piece.shared.has_held());
+        self.piece = None;
         let write = task.remote_write.take().expect("a piece is part of one");
-        let rest = if has_held { write.end_piece(tracee, result) } else { write.repeat_piece(tracee) };
-        task.remote_write = rest?.map(Box::new);
+        task.remote_write = write.end_piece(tracee, result)?.map(Box::new);
         Ok(())
     }
 

@@ -72,9 +72,10 @@ impl Sealing {
         else {
             return Begun::NotOurs;
         };
-        let ((tell, outcome), files) = (mpsc::channel(), job.shared_files.clone());
+        let (tell, outcome) = mpsc::channel();
         let started = seal(job, tracees, &file, old, Seals::from_bits_retain(seals)).and_then(|()| {
-            let enforce = move || tell.send(files.enforce_seals(&procfs::own_path(&file)));
+            // This takes the lock that a write holds.
+            let enforce = move || tell.send(file.sync_all());
             std::thread::Builder::new().name("sealer".into()).spawn(enforce)
         });
         if let Err(error) = started {

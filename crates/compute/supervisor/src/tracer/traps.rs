@@ -18,6 +18,7 @@ use crate::futex_words::FutexWords;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::procfs;
+use crate::punch::Punch;
 use crate::registers::{answered, failure};
 use crate::remote_write::RemoteWrite;
 use crate::stops::Stops;
@@ -57,8 +58,9 @@ impl Trap<'_> {
         self.colocate(&call);
         let may_go_on = match call {
             // We use the caller's memory for the last two, and a fault where a stack has grown waits for any change.
-            Call::Layout(_) | Call::SystemInformation(_) | Call::OpenHow(_) => {
-                self.tracees.space_of_mut(tracee).admit(tracee)
+            Call::Layout(_) | Call::OpenHow(_) => self.tracees.space_of_mut(tracee).admit(tracee),
+            Call::SystemInformation(_) => {
+                self.remote_writes.admit_store(tracee) && self.tracees.space_of_mut(tracee).admit(tracee)
             }
             Call::WriteRemotely => self.begin_remote_write()?,
             Call::Resize(descriptor) => self.remote_writes.begin_resize(self.tracees, tracee, descriptor),
@@ -102,6 +104,9 @@ impl Trap<'_> {
                 job.memory.expect_copies(bytes);
                 None
             }
+            // We have sent it back for another piece.
+            Call::Punch if self.tracees.task(tracee).exit_action.is_some() => None,
+            Call::Punch => self.run_then(ExitAction::EndPunch(Punch::begin(tracee, &self.entry)?)),
             Call::SetTidAddress(address) => {
                 self.tracees.task_mut(tracee).tid_address = address;
                 None

@@ -17,22 +17,14 @@ use crate::tasks::{self, one_in, one_of, sleep, up_to_about, wait_for, within};
 use crate::world::World;
 
 pub fn start(world: &Arc<World>) {
-    let (objects, (pages, pinned, stale, woken)) =
-        (SharedObjects::new(world.cache.clone()), Default::default());
-    world.page_cache.get_or_init(|| PageCache {
-        objects,
-        host: world.host.clone(),
-        pages,
-        pinned,
-        stale,
-        woken,
-    });
+    let (objects, (pages, pinned)) = (SharedObjects::new(world.cache.clone()), Default::default());
+    world.page_cache.get_or_init(|| PageCache { objects, host: world.host.clone(), pages, pinned });
     world.host.may_be_outgrown.fetch_or(world.scenario.reservation < 1 << 30, Relaxed);
     world.progress.get().processes += 1;
     (0..world.scenario.lanes)
         .for_each(|index| spawn(world, format!("requests {index}"), |it| serve(it.world, it.kernel)));
     spawn(world, "reviewer".into(), |it| review(it.world, it.kernel));
-    for purpose in [Purpose::Eviction, Purpose::Repair] {
+    for purpose in [Purpose::Eviction, Purpose::Hole] {
         spawn(world, format!("{purpose:?}"), move |it| invalidate(it.world, it.kernel, purpose));
     }
     let owner = world.clone();
@@ -131,7 +123,11 @@ fn invalidate(world: &World, kernel: &PageCache, purpose: Purpose) {
     while !world.is_over() || is_called.load(Relaxed) {
         wait_for("pages to drop", || is_called.swap(false, Relaxed) || world.is_over());
         while kernel.objects.invalidate(purpose, kernel) {
-            tasks::count(if purpose == Purpose::Repair { "repairs" } else { "evictions of shared pages" });
+            tasks::count(if purpose == Purpose::Hole {
+                "drops of holes"
+            } else {
+                "evictions of shared pages"
+            });
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Threads that load from shared objects, store and write to them, punch holes in them and pin them, all at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use sk_cache::shared::Object;
@@ -18,9 +18,10 @@ pub struct File {
     pub pages: u64,
     /// Pages that are not here are zeros.
     latest: Shared<BTreeMap<u64, Value>>,
-    /// The call that has the inode's lock: its pages, and which of their bits it changes.
-    call: Shared<Option<(Range<u64>, Value)>>,
-    is_punching: Shared<bool>,
+    /// Whether a call has the inode's lock.
+    is_locked: Shared<bool>,
+    /// The pages of the hole that is being punched, until each is seen to be zeros. That happens once.
+    to_be_zeroed: Shared<BTreeSet<u64>>,
     /// Where some thread last was, since races need threads that meet.
     recent: Shared<u64>,
 }
@@ -32,13 +33,8 @@ pub struct Thread<'a> {
 
 impl File {
     pub fn new(kernel: &PageCache, pages: u64) -> Self {
-        let (latest, call, is_punching, recent) = Default::default();
-        Self { object: kernel.objects.create(), pages, latest, call, is_punching, recent }
-    }
-
-    /// The bits of a page that may be old or new just now.
-    fn changing(&self, index: u64) -> Value {
-        self.call.get().as_ref().filter(|(pages, _)| pages.contains(&index)).map_or(0, |(_, bits)| *bits)
+        let (latest, is_locked, to_be_zeroed, recent) = Default::default();
+        Self { object: kernel.objects.create(), pages, latest, is_locked, to_be_zeroed, recent }
     }
 
     fn some_range(&self, most: u64) -> Range<u64> {
@@ -96,51 +92,67 @@ impl Thread<'_> {
         Ok(())
     }
 
-    /// The page is in the kernel's cache. No store races with a call for the same bytes, which even Linux leaves open.
+    /// The page is in the kernel's cache.
     fn touch(&self, file: &File, index: u64, stores: bool) {
-        let (mut pages, mut latest, changing) =
-            (self.kernel.pages.get(), file.latest.get(), file.changing(index));
+        self.change(file, index, |value| stores.then(|| value & TAG | new_value()));
+    }
+
+    fn change(&self, file: &File, index: u64, change: impl FnOnce(Value) -> Option<Value>) {
+        let (mut pages, mut latest) = (self.kernel.pages.get(), file.latest.get());
         let (page, latest) =
             (pages.get_mut(&(file.object, index)).unwrap(), latest.entry(index).or_default());
-        let value = page.value.as_mut().expect("it is valid");
-        assert_eq!(*value & !changing, *latest & !changing, "page {index} of {:?} is wrong", file.object);
-        if stores && changing & !TAG == 0 {
-            let new = new_value();
-            (*value, *latest, page.is_dirty) = (*value & TAG | new, *latest & TAG | new, true);
+        let value = page.value.expect("it is valid");
+        if value == 0 && *latest != 0 && file.to_be_zeroed.get().remove(&index) {
+            *latest = 0;
         }
-        // As a store to other bytes of the page would.
-        page.is_dirty |= stores && *file.is_punching.get();
+        assert_eq!(value, *latest, "page {index} of {:?} is wrong", file.object);
+        // A store to zeros may be before the hole or after it, and nobody could tell.
+        let is_ambiguous = value == 0 && file.to_be_zeroed.get().contains(&index);
+        if let Some(new) = change(value).filter(|_| !is_ambiguous) {
+            (page.value, *latest, page.is_dirty) = (Some(new), new, true);
+        }
     }
 
     pub fn write(&self, file: &File, pages: Range<u64>, is_partial: bool) -> Result<(), Killed> {
-        let (bits, tag) = (if is_partial { TAG } else { Value::MAX }, within(0..3) << TAG.trailing_zeros());
-        let values: Vec<Value> = pages.clone().map(|_| if is_partial { tag } else { new_value() }).collect();
-        self.call(file, &pages, bits, || {
-            let whole = if is_partial { &[] } else { &values[..] };
-            self.kernel.write((file.object, pages.start), whole, is_partial.then_some(tag))?;
-            for (index, value) in pages.clone().zip(&values) {
-                let mut latest = file.latest.get();
-                let latest = latest.entry(index).or_default();
-                *latest = *latest & !bits | value;
+        let tag = within(0..3) << TAG.trailing_zeros();
+        self.call(file, || {
+            if is_partial {
+                self.kernel.fault_in((file.object, pages.start), pages.clone())?;
+                self.change(file, pages.start, |value| Some(value & !TAG | tag));
+                return Ok(());
             }
-            Ok(())
+            // As for a write of unknown extent.
+            let is_unexpected = one_in(8);
+            if !is_unexpected {
+                self.kernel.expect(file.object, pages.clone())?;
+            }
+            for index in pages.clone() {
+                let value = new_value();
+                // As when its source has to be faulted in.
+                tasks::sleep(if one_in(64) { up_to_about(4096) } else { 0 });
+                self.kernel.overwrite((file.object, index), value)?;
+                file.latest.get().insert(index, value);
+            }
+            if is_unexpected {
+                return self.kernel.write_back(file.object, pages, None);
+            }
+            self.kernel.expect(file.object, pages)
         })
     }
 
     fn punch(&self, file: &File, pages: Range<u64>) -> Result<(), Killed> {
-        self.call(file, &pages, Value::MAX, || {
-            *file.is_punching.get() = true;
+        self.call(file, || {
             // The kernel cleans the range first.
             for place @ (object, index) in self.kernel.present(file.object, &pages) {
                 self.kernel.wait_until_free(place)?;
                 self.kernel.write_back(object, index..index + 1, None)?;
             }
             tasks::note("holes", format_args!("{:?} {pages:?}", file.object));
+            file.to_be_zeroed.get().extend(pages.clone());
             let bytes = pages.start * PAGE..pages.end * PAGE;
             self.kernel.ask("a hole", |objects, asker| objects.punch(file.object, bytes, asker))?;
-            self.kernel.truncate(file.object, &pages)?;
-            *file.is_punching.get() = false;
-            file.latest.get().retain(|index, _| !pages.contains(index));
+            let zeroed = std::mem::take(&mut *file.to_be_zeroed.get());
+            file.latest.get().retain(|index, _| !zeroed.contains(index));
             Ok(())
         })
     }
@@ -148,19 +160,15 @@ impl Thread<'_> {
     /// Something stores to a page behind the page tables, as `process_vm_writev` does.
     fn transfer(&self, file: &File, index: u64) -> Result<(), Killed> {
         let (kernel, place): (_, Place) = (self.kernel, (file.object, index));
-        let breaches = kernel.objects.breaches();
         kernel.objects.pin();
         kernel.wait("evictions that ignore pins", || kernel.objects.is_pinned())?;
         kernel.fault_in(place, index..index + 1)?;
         if kernel.pinned.get().is_none() {
-            *kernel.pinned.get() = Some((place, breaches));
+            *kernel.pinned.get() = Some(place);
             tasks::note("shared transfers", format_args!("{place:?}"));
             tasks::sleep(up_to_about(4096));
             kernel.wait_until_free(place)?;
-            // Otherwise a hole has taken it, or the caller knows to write again.
-            if kernel.pages.get().get(&place).is_some_and(|page| page.value.is_some()) {
-                self.touch(file, index, true);
-            }
+            self.touch(file, index, true);
             *kernel.pinned.get() = None;
         }
         kernel.objects.unpin();
@@ -172,15 +180,9 @@ impl Thread<'_> {
         self.kernel.ask("a removal", |objects, asker| objects.remove(file.object, asker)).map(drop)
     }
 
-    fn call(
-        &self,
-        file: &File,
-        pages: &Range<u64>,
-        bits: Value,
-        work: impl FnOnce() -> Result<(), Killed>,
-    ) -> Result<(), Killed> {
-        self.kernel.wait("an inode's lock", || file.call.get().is_none())?;
-        *file.call.get() = Some((pages.clone(), bits));
-        work().map(|()| *file.call.get() = None)
+    fn call(&self, file: &File, work: impl FnOnce() -> Result<(), Killed>) -> Result<(), Killed> {
+        self.kernel.wait("an inode's lock", || !*file.is_locked.get())?;
+        *file.is_locked.get() = true;
+        work().map(|()| *file.is_locked.get() = false)
     }
 }

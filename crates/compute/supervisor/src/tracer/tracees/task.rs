@@ -5,6 +5,7 @@ use sk_sys::ptrace::{Registers, Tracee};
 use super::space::SpaceKey;
 use crate::futex_words::FutexWords;
 use crate::opens::InjectedCall;
+use crate::punch::Punch;
 use crate::remote_write::RemoteWrite;
 use crate::restart::Restart;
 use crate::shared_futex::SharedFutex;
@@ -40,6 +41,8 @@ pub enum ExitAction {
     EndPiece,
     /// Let those pieces go on, after a shared file's size has changed.
     EndResize,
+    /// Tell the program that its hole has been punched.
+    EndPunch(Box<Punch>),
     /// Let the threads go on that it has not killed after all.
     EndKill,
     /// Let a futex word be evicted again, and see whether the call must be repeated.

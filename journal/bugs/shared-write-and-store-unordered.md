@@ -1,0 +1,19 @@
+# A `write` to shared memory and a store had no order
+
+**How it showed.** A thread saw another's `pwrite` through its mapping and stored over it, and later loaded the written value again: 23 stores of 2,048.
+Bytes that a writer had been seen to write vanished if a timer killed it. Earlier builds also lost appends, and direct writes, beside stores to the same page.
+
+**Cause.** Without FUSE's write-back cache, `write` copies into the cached page, leaves it clean, and sends a request of its own. Stores come by write-backs.
+Nothing orders the two, the clean page can be dropped in between, and a kill withdraws the request.
+
+**Fix.** The mount has the write-back cache, so there is one way in. That removed the repairs, probes and repeated remote writes that had [narrowed the race](../attacking-the-fixes.md#a-store-that-races-a-write).
+The kernel now sends nothing that we could refuse or count, but it asks for the file's capabilities before each write. We then read the call from `/proc`, check seals and make room.
+Writes that are too long for that, or of unknown extent, run under a low limit on the mount's dirty pages, and are counted as they are written back.
+
+**Tests.** `a_store_over_a_write_that_has_yet_to_return_is_kept`, `a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread`, `mixed_writers_of_shared_memory_lose_no_byte`.
+For what the fix could have broken: `writes_of_any_length_stay_near_the_cache`, `seals_and_limits_go_by_the_size_that_the_last_write_left`.
+
+**Cost.** On a busy host a write of 100 bytes takes 160 µs, where it took 80, and long ones a quarter longer. Every `close` writes the file's dirty pages back.
+Compute nodes need Linux 6.16: by reading, older kernels take the file's lock in `close`, where the supervisor could hang, and let a write-back outlive its page.
+
+**Rejected.** A limit on dirty pages at all times, which makes hot stores a thousand times slower. Direct I/O, whose reads lose bytes to eviction.
