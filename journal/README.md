@@ -104,11 +104,15 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unsaved-output-of-a-command](bugs/unsaved-output-of-a-command.md): `run -- seq > FILE` exited 0 on a full rack, with FILE empty
 - [lost-steps-took-other-jobs-with-them](bugs/lost-steps-took-other-jobs-with-them.md): one job's write to a full rack killed its neighbours, and a rename behind it destroyed a good file
 - [lost-writes-that-nobody-heard-of](bugs/lost-writes-that-nobody-heard-of.md): a job exited 0 on a full rack with its output gone
+- [unsaved-rename-and-unlock](bugs/unsaved-rename-and-unlock.md): a rename of a file that another node had synced, and the unlock of a shared lock, saved nothing
+- [store-zeroes-an-append](bugs/store-zeroes-an-append.md): a store to a mapped file's last page zeroed what another node had appended
+- [kernel-keeps-old-attributes](bugs/kernel-keeps-old-attributes.md): the kernel went by an old size, mode or count of links, and lost stores or showed zeros
 
 ### Wrong answers
 
 - [store-revived-by-a-hole](bugs/store-revived-by-a-hole.md): punching a hole in shared memory brought an earlier store back
 - [shared-write-and-store-unordered](bugs/shared-write-and-store-unordered.md): a `write` to shared memory undid a later store, or vanished with its killed thread
+- [stale-working-folder](bugs/stale-working-folder.md): `stat` of `.` or `/rack` was up to a second old
 
 ### Security holes
 

@@ -1,5 +1,7 @@
 # Names in the kernel's cache, without a guess at when it heard
 
+**Names and attributes are no longer lent to the kernel:** [why](bugs/kernel-keeps-old-attributes.md). This is how it was done.
+
 ## The problem
 
 [Our first design](leases-and-delegations.md#the-kernels-cache-of-names) let the kernel keep a busy directory's name for 30 ms, and waited

@@ -8,7 +8,6 @@ use sk_storage_client::Session;
 use tokio::runtime::Handle;
 
 use crate::budget::Budget;
-use crate::cached_names::CachedNames;
 use crate::commit::Committer;
 use crate::directories::Directories;
 use crate::inode::Inodes;
@@ -18,6 +17,7 @@ use crate::locks::Locks;
 use crate::namespace::Namespace;
 use crate::open_files::OpenFiles;
 use crate::reader::Reader;
+use crate::revalidator::Revalidator;
 use crate::scratch::ScratchFolders;
 use crate::writer::Writer;
 
@@ -28,8 +28,8 @@ pub struct Client {
     pub jobs: Jobs,
     pub inodes: Arc<Inodes>,
     pub kernel_cache: Arc<KernelCache>,
-    pub cached_names: Arc<CachedNames>,
     pub committer: Arc<Committer>,
+    pub revalidator: Arc<Revalidator>,
     pub scratch: Arc<ScratchFolders>,
     pub namespace: Arc<Namespace>,
     pub locks: Arc<Locks>,
@@ -44,17 +44,22 @@ impl Client {
         let budget = Budget::within(bound);
         let inodes = Arc::new(Inodes::default());
         let kernel_cache = Arc::new(KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?);
-        let cached_names = Arc::new(CachedNames::new(session.clone(), inodes.clone(), kernel_cache.clone()));
-        let committer = Arc::new(Committer::new(session.clone(), kernel_cache.clone(), cached_names.clone()));
+        let committer = Arc::new(Committer::new(session.clone()));
+        let revalidator = Arc::new(Revalidator::new(inodes.clone(), kernel_cache.clone(), committer.clone()));
         let scratch = Arc::new(ScratchFolders::new(session.clone(), inodes.clone(), kernel_cache.clone()));
         let namespace =
             Arc::new(Namespace::new(session.clone(), inodes.clone(), committer.clone(), scratch.clone()));
-        let locks = Arc::new(Locks::new(session.clone(), kernel_cache.clone(), committer.clone()));
+        let locks = Arc::new(Locks::new(
+            session.clone(),
+            kernel_cache.clone(),
+            committer.clone(),
+            revalidator.clone(),
+        ));
         let files = Arc::new(OpenFiles::new(
             session.clone(),
             inodes.clone(),
+            revalidator.clone(),
             kernel_cache.clone(),
-            cached_names.clone(),
             committer.clone(),
             namespace.clone(),
             locks.clone(),
@@ -75,8 +80,8 @@ impl Client {
             jobs: Jobs::default(),
             inodes,
             kernel_cache,
-            cached_names,
             committer,
+            revalidator,
             scratch,
             namespace,
             locks,

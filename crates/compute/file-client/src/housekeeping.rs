@@ -30,7 +30,6 @@ pub async fn run(client: Weak<Client>) {
             client.inodes.unmark_if_settled(&inode);
         }
         client.writer.trim();
-        client.cached_names.trim();
         client.jobs.forget_threads();
         client.jobs.fail_those_with_old_losses();
         client.kernel_cache.prune(client.inodes.surplus(INODES_MAX));

@@ -77,10 +77,9 @@ impl KernelCache {
         }
     }
 
-    /// The kernel has dropped `count` of its references to the inode. Calls `at_last` if it has none left.
-    pub fn forget(&self, id: InodeId, count: u64, at_last: impl FnOnce()) {
+    /// The kernel has dropped `count` of its references to the inode.
+    pub fn forget(&self, id: InodeId, count: u64) {
         self.inodes.forget(id, count, |inode| {
-            at_last();
             self.pages.forget(id.0);
             self.pages.forget(id.0 | TWIN_BIT);
             // A file that a rename has replaced still has a link, as far as its attributes say.
@@ -98,19 +97,6 @@ impl KernelCache {
             sk_colocation::unpin();
             _ = self.runtime.spawn_blocking(move || pages.wait_for_room()).await;
         }
-    }
-
-    /// Drops the kernel's pages and size if they are older than the newest version that we have heard of.
-    pub async fn revalidate(&self, inode: &Arc<Inode>) {
-        let _turn = inode.revalidating.lock().await;
-        {
-            let mut state = inode.state.lock();
-            let version = Some(state.attributes.version);
-            if !inode.is_shared() || std::mem::replace(&mut state.cached_version, version) == version {
-                return;
-            }
-        }
-        self.drop_all_pages(inode).await;
     }
 
     pub async fn drop_all_pages(&self, inode: &Arc<Inode>) {

@@ -1,10 +1,10 @@
-//! What this client keeps on top of the session's leases: names and attributes in the kernel, and noted locks.
+//! What this client keeps on top of the session's leases: listings in the kernel, and noted locks.
 
 use std::sync::Weak;
 use std::time::Instant;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::BoxFuture;
 use sk_protocol::storage::InodeId;
 use sk_storage_client::{LeaseUser, Loss};
 
@@ -15,13 +15,11 @@ pub struct Dependents(pub Weak<Client>);
 impl LeaseUser for Dependents {
     fn stop_using(&self, id: InodeId) -> Option<BoxFuture<'static, ()>> {
         let client = self.0.upgrade()?;
-        let name = client.cached_names.recall(id);
         let inode = client.inodes.get(id).ok()?;
         // A lock is noted under this mutex, so one that found the lease either holds it or has been noted.
         let is_locked = !inode.noted_locks.try_lock().is_ok_and(|noted| noted.is_empty());
         let is_listed = inode.state.lock().listing.is_in_use();
-        if !is_locked && !is_listed && name.is_none() {
-            client.kernel_cache.drop_attributes(&inode);
+        if !is_locked && !is_listed {
             return None;
         }
         let stopping = async move {
@@ -32,8 +30,6 @@ impl LeaseUser for Dependents {
             if is_listed {
                 client.directories.drop_cached_listing(&inode).await;
             }
-            OptionFuture::from(name).await;
-            client.kernel_cache.drop_attributes(&inode);
         };
         Some(stopping.boxed())
     }

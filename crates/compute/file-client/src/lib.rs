@@ -9,7 +9,6 @@
 mod batch;
 mod budget;
 mod buffers;
-mod cached_names;
 mod client;
 mod commit;
 mod directories;
@@ -29,6 +28,7 @@ mod prober;
 mod range_reader;
 mod reader;
 mod records;
+mod revalidator;
 mod scratch;
 mod writer;
 

@@ -12,6 +12,7 @@ use crate::commit::Committer;
 use crate::handles::OpenFile;
 use crate::inode::{Inode, LockOwner, NotedLocks, is_full_unlock};
 use crate::kernel_cache::KernelCache;
+use crate::revalidator::Revalidator;
 
 pub enum LockOutcome {
     Done,
@@ -22,11 +23,17 @@ pub struct Locks {
     session: Session,
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
+    revalidator: Arc<Revalidator>,
 }
 
 impl Locks {
-    pub fn new(session: Session, kernel_cache: Arc<KernelCache>, committer: Arc<Committer>) -> Self {
-        Self { session, kernel_cache, committer }
+    pub fn new(
+        session: Session,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        revalidator: Arc<Revalidator>,
+    ) -> Self {
+        Self { session, kernel_cache, committer, revalidator }
     }
 
     /// With `interrupt`, waits for the lock until that is notified.
@@ -46,7 +53,7 @@ impl Locks {
         {
             return Ok(LockOutcome::Interrupted);
         }
-        self.kernel_cache.revalidate(inode).await;
+        self.revalidator.revalidate(inode).await;
         Ok(LockOutcome::Done)
     }
 
@@ -138,9 +145,12 @@ impl Locks {
             is_stored
         };
         if is_stored {
-            self.session.change(Change::SetLock { inode: inode.id, lock }).await?;
+            self.session.change(Change::SetLock { inode: inode.id, lock }).await.map(drop)
+        } else {
+            // That change would have waited for all before it.
+            drop(noted);
+            self.session.flush().await
         }
-        Ok(())
     }
 
     async fn publish_for(&self, inode: &Arc<Inode>, lock: &Lock) {

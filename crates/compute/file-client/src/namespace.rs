@@ -11,15 +11,14 @@ use sk_protocol::storage::{
 use sk_storage_client::Session;
 
 use crate::Result;
-use crate::cached_names;
 use crate::commit::Committer;
 use crate::handles::ORPHAN_LIFETIME_MIN;
-use crate::inode::{Inode, Inodes, Sharing, directory};
+use crate::inode::{Inode, Inodes, Sharing};
 use crate::range_reader::RangeReader;
 use crate::scratch::ScratchFolders;
 
 /// How old the attributes of an open file may be. A path always gives current ones.
-pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// Nobody else can change scratch names and attributes.
 pub const SCRATCH_LIFETIME: Duration = Duration::from_secs(3600);
 /// Generous: the kernel may ask for attributes in between, and a link may be getting worse.
@@ -75,36 +74,26 @@ impl Namespace {
         });
     }
 
-    /// The attributes, if they can be given without asking, and how much longer they are good for.
-    pub fn recent_attributes(&self, id: InodeId) -> Option<(Attributes, Duration)> {
-        if id == InodeId::SCRATCH {
-            // Only root may enter the root of that mount.
-            return Some((directory(id, 0o700), SCRATCH_LIFETIME));
-        }
-        let inode = self.inodes.get(id).ok()?;
-        let (attributes, asked_at) = {
+    /// Asks for the attributes, unless those that we have will do.
+    pub async fn refresh_attributes(&self, inode: &Inode) -> Result<()> {
+        let (kind, asked_at) = {
             let state = inode.state.lock();
-            (state.visible_attributes(), state.asked_at)
+            (state.attributes.kind, state.asked_at)
         };
-        let trusted = !self.inodes.renamed_since(asked_at);
-        let lifetime = if inode.is_shared() { ATTRIBUTE_LIFETIME } else { SCRATCH_LIFETIME };
-        Some((attributes, lifetime.checked_sub(asked_at.elapsed()).filter(|_| trusted)?))
-    }
-
-    /// For how long the kernel may keep these attributes of an inode that it has, if otherwise for `usual`.
-    pub fn attribute_lifetime(&self, attributes: &Attributes, usual: Duration) -> Duration {
-        if self.session.leased(attributes.inode).as_ref() == Some(attributes) {
-            // They are dropped when the lease goes, which also makes void an answer that is on its way.
-            cached_names::LIFETIME
-        } else {
-            usual
+        let lifetime = match (inode.sharing, kind) {
+            (Sharing::Scratch(_), _) => SCRATCH_LIFETIME,
+            // A path can reach it with no lookup: as `.`, as `..` or as the top of a mount.
+            (Sharing::Shared, FileKind::Directory) => Duration::ZERO,
+            (Sharing::Shared, _) => ATTRIBUTE_LIFETIME,
+        };
+        if asked_at.elapsed() >= lifetime || self.inodes.renamed_since(asked_at) {
+            let asked_at = Instant::now();
+            inode.learn(self.session.attributes(inode.id).await?, asked_at);
+            if lifetime.is_zero() && inode.id != InodeId::ROOT && self.session.leased(inode.id).is_none() {
+                self.session.note_demand(inode.id);
+            }
         }
-    }
-
-    pub async fn attributes(&self, id: InodeId) -> Result<Attributes> {
-        let asked_at = Instant::now();
-        let attributes = self.session.attributes(id).await?;
-        Ok(self.inodes.get(id).map_or(attributes, |inode| inode.learn(attributes, asked_at)))
+        Ok(())
     }
 
     pub async fn set_attributes(
@@ -129,12 +118,14 @@ impl Namespace {
         if let Some(size) = changes.size {
             let mut state = inode.state.lock();
             state.twins.zero(size..u64::MAX);
+            state.learn_own_commit(attributes, asked_at);
             if size == 0 {
                 state.losses.reported = state.losses.count;
                 state.losses.last.take_if(|_| !inode.is_shared());
             }
         }
-        Ok(inode.learn(attributes, asked_at))
+        let newest = inode.learn(attributes, asked_at);
+        Ok(Attributes { size: changes.size.unwrap_or(newest.size), ..newest })
     }
 
     /// The kernel sets a scratch file's times at each close, which should not wait for the file's data.
@@ -193,7 +184,13 @@ impl Namespace {
     }
 
     pub async fn unlink(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
-        self.change_for(Change::Unlink { parent, name }, user).await
+        let asked_at = Instant::now();
+        let changed = self.session.change_for(Change::Unlink { parent, name }, user).await?;
+        if let Ok(inode) = self.inodes.get(self.learn_change(changed, asked_at).inode) {
+            // The kernel counts down from what it had, which another node's `link` may have made too low.
+            inode.state.lock().kernel_copy.forget_links();
+        }
+        Ok(())
     }
 
     pub async fn remove_directory(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
@@ -212,10 +209,9 @@ impl Namespace {
         let outcome =
             self.session.change_for(Change::Rename { parent, name, new_parent, new_name, mode }, user).await;
         self.inodes.note_rename();
-        let moved = self.inodes.get(self.learn_change(outcome?, asked_at).inode);
-        // Many programs that save by `fsync` and `rename` never sync the directory.
-        let was_synced = moved.is_ok_and(|moved| moved.state.lock().was_synced);
-        if was_synced { self.session.flush().await } else { Ok(()) }
+        self.learn_change(outcome?, asked_at);
+        // Many programs that save by `fsync` and `rename` never sync the directory, and any node may have made the `fsync`.
+        if self.inodes.get(parent)?.is_shared() { self.session.flush().await } else { Ok(()) }
     }
 
     pub async fn change(&self, change: Change) -> Result<()> {

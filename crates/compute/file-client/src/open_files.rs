@@ -12,7 +12,6 @@ use sk_storage_client::{Hold, Session};
 use tokio::runtime::Handle;
 
 use crate::Result;
-use crate::cached_names::CachedNames;
 use crate::commit::Committer;
 use crate::handles::{Handles, ORPHAN_LIFETIME_MIN, OpenFile};
 use crate::inode::{Inode, Inodes, Layouts};
@@ -20,14 +19,15 @@ use crate::jobs::JobRecord;
 use crate::kernel_cache::KernelCache;
 use crate::locks::Locks;
 use crate::namespace::Namespace;
+use crate::revalidator::Revalidator;
 
 type Opened = (Attributes, Arc<OpenFile>);
 
 pub struct OpenFiles {
     session: Session,
     inodes: Arc<Inodes>,
+    revalidator: Arc<Revalidator>,
     kernel_cache: Arc<KernelCache>,
-    cached_names: Arc<CachedNames>,
     committer: Arc<Committer>,
     namespace: Arc<Namespace>,
     locks: Arc<Locks>,
@@ -39,8 +39,8 @@ impl OpenFiles {
     pub fn new(
         session: Session,
         inodes: Arc<Inodes>,
+        revalidator: Arc<Revalidator>,
         kernel_cache: Arc<KernelCache>,
-        cached_names: Arc<CachedNames>,
         committer: Arc<Committer>,
         namespace: Arc<Namespace>,
         locks: Arc<Locks>,
@@ -48,8 +48,8 @@ impl OpenFiles {
         Self {
             session,
             inodes,
+            revalidator,
             kernel_cache,
-            cached_names,
             committer,
             namespace,
             locks,
@@ -84,7 +84,7 @@ impl OpenFiles {
             state.learn_layout(0, layout, asked_at);
         }
         let file = self.add_handle(inode, access, hold);
-        self.kernel_cache.revalidate(&file.inode).await;
+        self.revalidator.revalidate(&file.inode).await;
         Ok(file)
     }
 
@@ -134,7 +134,7 @@ impl OpenFiles {
             match self.namespace.lookup(parent, &name).await {
                 Ok(found) => {
                     let opened = self.open_existing(found, &new, flags, user).await;
-                    return opened.inspect_err(|_| self.cached_names.forget(found.inode, 1));
+                    return opened.inspect_err(|_| self.kernel_cache.forget(found.inode, 1));
                 }
                 Err(FileError::NotFound) => {}
                 Err(error) => return Err(error),
@@ -150,7 +150,9 @@ impl OpenFiles {
         flags: OpenFlags,
         user: Option<&Identity>,
     ) -> Result<Opened> {
-        if found.kind != FileKind::Regular || !surely_permitted(&found, caller, flags) {
+        // The kernel takes the size in our answer with no lock, which could cut off another handle's write.
+        let is_being_written = self.inodes.get(found.inode)?.state.lock().writing_handles > 0;
+        if found.kind != FileKind::Regular || is_being_written || !surely_permitted(&found, caller, flags) {
             // This has the kernel start again, with all its checks.
             return Err(FileError::InodeGone);
         }
@@ -160,8 +162,7 @@ impl OpenFiles {
                 .await?;
         }
         let file = self.open(found.inode, flags.acc_mode()).await?;
-        let attributes = file.inode.state.lock().visible_attributes();
-        Ok((attributes, file))
+        Ok((self.revalidator.for_change(found, false).await?, file))
     }
 
     /// One descriptor's `close`.

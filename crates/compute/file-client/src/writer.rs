@@ -169,6 +169,9 @@ impl Writer {
             return Err(FileError::TooLarge);
         }
         let before = (kind == BatchKind::Patch).then(|| state.twins.before(offset, data));
+        if kind == BatchKind::Patch {
+            state.twins.end_at(offset + data.len() as u64);
+        }
         if data.is_empty() || before.as_deref() == Some(data) {
             return Ok(Ok(StalePages::default()));
         }

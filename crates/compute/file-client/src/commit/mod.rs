@@ -12,10 +12,8 @@ use tokio::runtime::Handle;
 use self::patch::commit_patch;
 use crate::Result;
 use crate::batch::{Batch, BatchKind};
-use crate::cached_names::CachedNames;
 use crate::handles::OpenFile;
 use crate::inode::{Inode, Sealed, State};
-use crate::kernel_cache::KernelCache;
 
 /// Keeps a commit's extents well within what the storage monitors accept.
 const BATCHES_PER_COMMIT_MAX: usize = 16;
@@ -26,14 +24,12 @@ const DEFERRED_PIECES_MAX: usize = 64;
 /// Runs one task for each file that has sealed batches.
 pub struct Committer {
     session: Session,
-    kernel_cache: Arc<KernelCache>,
-    cached_names: Arc<CachedNames>,
     runtime: Handle,
 }
 
 impl Committer {
-    pub fn new(session: Session, kernel_cache: Arc<KernelCache>, cached_names: Arc<CachedNames>) -> Self {
-        Self { session, kernel_cache, cached_names, runtime: Handle::current() }
+    pub fn new(session: Session) -> Self {
+        Self { session, runtime: Handle::current() }
     }
 
     /// Sends the open batch on its way. One task commits for as long as the file has sealed batches.
@@ -66,10 +62,6 @@ impl Committer {
             state.pending.sealed_count
         };
         _ = inode.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
-        if self.cached_names.contains(inode.id) {
-            // A commit sets the file's times.
-            self.kernel_cache.drop_attributes(inode);
-        }
     }
 
     /// Succeeds only if no write to the file was lost since this handle was opened.
@@ -88,7 +80,6 @@ impl Committer {
     pub async fn fsync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
         self.commit_all(&file.inode).await;
         if file.inode.is_shared() {
-            file.inode.state.lock().was_synced = true;
             self.session.flush().await?;
         }
         let losses = &mut file.inode.state.lock().losses;

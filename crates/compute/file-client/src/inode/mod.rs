@@ -1,9 +1,9 @@
 //! What this machine knows of each inode, as plain values.
 
 mod exposure;
+mod kernel_copy;
 mod layouts;
 mod locks;
-mod lookups;
 mod losses;
 mod pending;
 mod slabs;
@@ -22,9 +22,9 @@ use sk_storage_client::Hold;
 use tokio::sync::watch;
 
 use self::exposure::Exposure;
+pub use self::kernel_copy::KernelCopy;
 pub use self::layouts::Layouts;
 pub use self::locks::{LockOwner, NotedLocks, is_full_unlock};
-use self::lookups::Lookups;
 use self::losses::Losses;
 pub use self::pending::{Pending, Sealed};
 pub use self::table::Inodes;
@@ -48,6 +48,8 @@ pub struct Inode {
     pub releases: watch::Sender<usize>,
     /// Held while the kernel's pages are dropped, so that a second open cannot pass the first.
     pub revalidating: tokio::sync::Mutex<()>,
+    /// Held while our own `setattr` brings the kernel up to date.
+    pub touching: Arc<tokio::sync::Mutex<()>>,
     pub fetching_layout: tokio::sync::Mutex<()>,
     /// Held while the lease ends, so that no lock is noted too late.
     pub noted_locks: tokio::sync::Mutex<NotedLocks>,
@@ -63,13 +65,13 @@ pub struct State {
     pub lookups_hold: Weak<Hold>,
     /// The kernel's pages are no older than this version. `None` if they are in doubt.
     pub cached_version: Option<DataVersion>,
+    pub kernel_copy: KernelCopy,
+    /// It has had more than one name.
+    pub was_linked: bool,
     /// The kernel may have pages of which there is no twin.
     pub lacks_twins: bool,
     /// The job that opened it last, whose cache its pages may use.
     pub owner: Owner,
-    /// Some program here has called `fsync` on it.
-    pub was_synced: bool,
-    pub lookups: Lookups,
     pub listing: CachedListing,
     pub layouts: Layouts,
     pub pending: Pending,
@@ -113,10 +115,10 @@ impl Inode {
             linked_at: asked_at,
             lookups_hold: Weak::new(),
             cached_version: Some(attributes.version),
+            kernel_copy: KernelCopy::accepted(&attributes),
+            was_linked: attributes.links > 1,
             lacks_twins: false,
             owner: Owner::default(),
-            was_synced: false,
-            lookups: Lookups::default(),
             listing: CachedListing::default(),
             layouts: Layouts::default(),
             pending: Pending::default(),
@@ -139,6 +141,7 @@ impl Inode {
             settled_batches: watch::Sender::new(0),
             releases: watch::Sender::new(0),
             revalidating: Default::default(),
+            touching: Default::default(),
             fetching_layout: Default::default(),
             noted_locks: Default::default(),
         }
@@ -191,9 +194,14 @@ impl State {
             self.attributes = attributes;
         }
         self.asked_at = self.asked_at.max(asked_at);
+        self.was_linked |= attributes.links > 1;
         if attributes.links > 0 {
             self.linked_at = self.linked_at.max(asked_at);
         }
+    }
+
+    pub fn has_outdated_pages(&self) -> bool {
+        self.attributes.kind == FileKind::Regular && self.cached_version != Some(self.attributes.version)
     }
 
     pub fn size(&self) -> u64 {

@@ -40,14 +40,6 @@ impl Inodes {
         self.table.lock().remember(attributes, sharing, asked_at)
     }
 
-    /// Like `remember`, for an inode that the kernel has.
-    pub fn remember_again(&self, id: InodeId) -> Option<Arc<Inode>> {
-        let mut table = self.table.lock();
-        let entry = table.entries.get_mut(&id)?;
-        entry.kernel_references += 1;
-        Some(entry.inode.clone())
-    }
-
     /// Like `remember`, but refuses an answer that one of our own commits may have overtaken.
     pub fn remember_if_current(
         &self,
@@ -66,6 +58,8 @@ impl Inodes {
         let mut table = self.table.lock();
         let Some(entry) = table.entries.get_mut(&id) else { return };
         entry.kernel_references = entry.kernel_references.saturating_sub(count);
+        // Any of our answers may be the one from which it makes the inode again.
+        entry.inode.state.lock().kernel_copy.forget();
         if entry.kernel_references == 0 {
             at_last(&entry.inode);
             table.remove_if_unused(id);

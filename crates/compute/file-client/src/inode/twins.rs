@@ -75,6 +75,12 @@ impl Twins {
         }
     }
 
+    /// Follows a write-back that ends here. If that is within a page, it is the kernel's last, and the kernel zeroes the
+    /// rest of it. We may have filled that with what another node has appended.
+    pub fn end_at(&mut self, end: u64) {
+        self.zero(end..end.next_multiple_of(PAGE_BYTES));
+    }
+
     /// Read it before the kernel drops pages, and give it to `remove_older` after: pages may have come back.
     pub fn clock(&mut self) -> u64 {
         self.clock += 1;

@@ -76,7 +76,7 @@ impl Volume {
         });
         let _runtime = self.client.runtime.enter();
         if may_be_here && reading.as_mut().now_or_never().is_some() {
-            self.follow(thread);
+            self.colocation.follow(thread);
         } else {
             self.client.runtime.spawn(reading);
         }
@@ -123,7 +123,11 @@ impl Volume {
                 Ok(Some(_)) => {
                     reply.written(length);
                     let is_small = write.source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
-                    return if is_small { self.follow(caller.thread) } else { sk_colocation::unpin() };
+                    return if is_small {
+                        self.colocation.follow(caller.thread)
+                    } else {
+                        sk_colocation::unpin()
+                    };
                 }
                 Ok(None) => {}
                 Err(error) => return fail(reply, error),

@@ -3,17 +3,14 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::{
     Errno, FileHandle, FopenFlags, INodeNo, ReplyAttr, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
     Request,
 };
-use sk_protocol::storage::{FileError, InodeId, NAME_BYTES_MAX, NewInode, Place};
+use sk_protocol::storage::{FileError, InodeId, NAME_BYTES_MAX, NewInode};
 
 use super::{Volume, convert};
-use crate::Result;
-use crate::cached_names;
 use crate::client::Client;
 use crate::inode::directory;
 use crate::jobs::Caller;
@@ -23,60 +20,47 @@ impl Volume {
         if name.len() > NAME_BYTES_MAX {
             return reply.error(Errno::ENAMETOOLONG);
         }
-        let (root, place) = (self.root, (parent, convert::name(name)));
-        if self.client.cached_names.is_primer(caller.thread)
-            && let Some(found) = self.client.cached_names.prime(&place)
-        {
-            return root.answer_entry(reply, &found, [cached_names::LIFETIME; 2]);
-        }
-        if let Some(found) = self.client.cached_names.confirm_expiry(caller.thread, &place) {
-            return root.answer_entry(reply, &found, [Duration::ZERO; 2]);
-        }
-        let thread = caller.thread;
+        let (root, name) = (self.root, convert::name(name));
         self.serve_entry(caller, reply, async move |client| {
-            match client.namespace.lookup(parent, &place.1).await {
-                // Inode 0 tells the kernel that it may remember the name's absence.
-                Err(FileError::NotFound) if root.is_scratch() && parent != root.0 => {
-                    Ok(directory(InodeId(0), 0))
-                }
+            match client.namespace.lookup(parent, &name).await {
                 Err(FileError::InodeGone) => Err(FileError::NotFound),
-                Ok(found) if !root.is_scratch() => {
-                    client.cached_names.count_lookup(thread, place, found.inode);
-                    Ok(found)
-                }
-                outcome => outcome,
+                outcome if parent == InodeId::SCRATCH => outcome,
+                // Inode 0 tells the kernel that it may remember the name's absence.
+                Err(FileError::NotFound) if root.is_scratch() => Ok(directory(InodeId(0), 0)),
+                outcome => client.revalidator.for_lookup(outcome?).await,
             }
         });
     }
 
-    pub(super) fn serve_getattr(&self, request: &Request, inode: InodeId, reply: ReplyAttr) {
-        if self.client.kernel_cache.prober().is_probing(request.pid())
-            && let Ok(inode) = self.client.inodes.get(inode)
-        {
+    pub(super) fn serve_getattr(
+        &self,
+        request: &Request,
+        id: InodeId,
+        names_a_handle: bool,
+        reply: ReplyAttr,
+    ) {
+        if id == InodeId::SCRATCH {
+            // Only root may enter the root of that mount.
+            return self.root.answer_attr(reply, &directory(id, 0o700));
+        }
+        let is_ours = self.client.kernel_cache.prober().is_probing(request.pid());
+        if is_ours && let Ok(inode) = self.client.inodes.get(id) {
             // The kernel then ignores the answer, in which a new size would have it drop the file's pages.
             self.client.kernel_cache.drop_attributes(&inode);
             let attributes = inode.state.lock().visible_attributes();
-            return reply.attr(&Duration::ZERO, &self.root.attr(&attributes));
+            return self.root.answer_attr(reply, &attributes);
         }
-        match self.client.namespace.recent_attributes(inode) {
-            Some((attributes, lifetime)) => self.root.answer_attr(&self.client, reply, &attributes, lifetime),
-            None => self.serve_attr(self.asking(request), reply, async move |client| {
-                client.namespace.attributes(inode).await
-            }),
-        }
+        self.serve_attr(self.asking(request), reply, async move |client| {
+            let inode = client.inodes.get(id)?;
+            client.namespace.refresh_attributes(&inode).await?;
+            Ok(client.revalidator.for_getattr(&inode, names_a_handle).await)
+        });
     }
 
-    /// For a change that removes these names.
-    pub(super) fn serve_removal<Work: Future<Output = Result<()>> + Send + 'static>(
-        &self,
-        request: &Request,
-        places: Vec<Place>,
-        reply: ReplyEmpty,
-        work: impl FnOnce(Arc<Client>) -> Work,
-    ) {
-        let work = work(self.client.clone());
-        self.serve_empty(self.changing(request), reply, async move |client| {
-            client.cached_names.while_changing(places, None, work).await
+    /// The `setattr` of one of our own threads, which changes nothing.
+    pub(super) fn serve_touch(&self, request: &Request, id: InodeId, reply: ReplyAttr) {
+        self.serve_attr(self.asking(request), reply, async move |client| {
+            client.revalidator.for_touch(id).await
         });
     }
 
@@ -96,6 +80,10 @@ impl Volume {
     }
 
     pub(super) fn serve_opendir(&self, caller: Caller, directory: InodeId, reply: ReplyOpen) {
+        if self.client.kernel_cache.prober().is_probing(caller.thread) {
+            // It only names the mount with this. No other handle has the number.
+            return reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE);
+        }
         let opener = caller.owner();
         let work = async move |client: Arc<Client>| client.directories.open(directory, opener).await;
         self.serve(caller, reply, work, |reply, (handle, opened)| {

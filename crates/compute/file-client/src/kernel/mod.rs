@@ -31,7 +31,7 @@ use crate::identity;
 use crate::inode::{Sharing, directory};
 use crate::jobs::{Caller, Purpose};
 use crate::locks::LockOutcome;
-use crate::namespace::{ATTRIBUTE_LIFETIME, SCRATCH_LIFETIME};
+use crate::namespace::SCRATCH_LIFETIME;
 
 const THREADS: usize = 2;
 const REQUEST_BYTES_MAX: u32 = 1 << 20;
@@ -69,20 +69,16 @@ impl Root {
         convert::file_attr(self.number(attributes.inode), attributes)
     }
 
-    fn answer_entry(self, reply: ReplyEntry, found: &Attributes, lifetimes: [Duration; 2]) {
-        let [of_attributes, of_name] = &lifetimes;
-        reply.entry_with_ttls(of_attributes, of_name, &self.attr(found), Generation(0));
+    fn answer_entry(self, reply: ReplyEntry, found: &Attributes) {
+        reply.entry_with_ttls(&self.lifetime(), &self.lifetime(), &self.attr(found), Generation(0));
     }
 
-    fn answer_attr(self, client: &Client, reply: ReplyAttr, attributes: &Attributes, lifetime: Duration) {
-        reply.attr(&client.namespace.attribute_lifetime(attributes, lifetime), &self.attr(attributes));
+    fn answer_attr(self, reply: ReplyAttr, attributes: &Attributes) {
+        reply.attr(&self.lifetime(), &self.attr(attributes));
     }
 
-    fn attribute_lifetime(self) -> Duration {
-        if self.is_scratch() { SCRATCH_LIFETIME } else { ATTRIBUTE_LIFETIME }
-    }
-
-    fn name_lifetime(self) -> Duration {
+    /// Of names and attributes in the kernel's cache.
+    fn lifetime(self) -> Duration {
         if self.is_scratch() { SCRATCH_LIFETIME } else { Duration::ZERO }
     }
 }
@@ -91,9 +87,8 @@ impl Volume {
     pub fn mount(client: &Arc<Client>, root: InodeId, at: &Path) -> io::Result<Mount> {
         let root = Root(root);
         if !root.is_scratch() {
-            // The kernel never looks its root up. These attributes are too old to be shown.
-            let long_ago = Instant::now() - ATTRIBUTE_LIFETIME;
-            client.inodes.remember(directory(root.0, 0), Sharing::Shared, long_ago);
+            // The kernel never looks its root up. A directory's attributes are asked for before they are shown.
+            client.inodes.remember(directory(root.0, 0), Sharing::Shared, Instant::now());
         }
         // Only a compute node's shared mount has one. A login machine's would be busy when its user unmounts it.
         let read_ahead = (root.0 == InodeId::ROOT).then(|| ReadAheadThread::start(at.into())).transpose()?;
@@ -114,10 +109,7 @@ impl Volume {
         let mount = Mount::new(volume, at, &settings)?;
         client.kernel_cache.attach(root.is_scratch(), mount.notifier())?;
         if !root.is_scratch() {
-            client.kernel_cache.prober().start(mount.directory().into())?;
-        }
-        if root.0 == InodeId::ROOT {
-            client.cached_names.start(mount.directory(), &mount.notifier())?;
+            client.kernel_cache.prober().start(mount.directory().into(), root.0)?;
         }
         Ok(mount)
     }
@@ -149,12 +141,6 @@ impl Volume {
                 FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO
             }
             _ => FopenFlags::FOPEN_KEEP_CACHE,
-        }
-    }
-
-    fn follow(&self, thread: u32) {
-        if !self.client.cached_names.is_primer(thread) {
-            self.colocation.follow(thread);
         }
     }
 

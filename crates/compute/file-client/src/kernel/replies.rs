@@ -79,7 +79,7 @@ impl Volume {
         });
         let _runtime = self.client.runtime.enter();
         if serving.as_mut().now_or_never().is_some() {
-            self.follow(thread);
+            self.colocation.follow(thread);
         } else {
             sk_colocation::unpin();
             self.client.runtime.spawn(serving);
@@ -102,9 +102,7 @@ impl Volume {
         work: impl FnOnce(Arc<Client>) -> Work,
     ) {
         let root = self.root;
-        self.serve(caller, reply, work, move |reply, found| {
-            root.answer_entry(reply, &found, [root.attribute_lifetime(), root.name_lifetime()])
-        });
+        self.serve(caller, reply, work, move |reply, found| root.answer_entry(reply, &found));
     }
 
     pub(super) fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(
@@ -113,9 +111,7 @@ impl Volume {
         reply: ReplyAttr,
         work: impl FnOnce(Arc<Client>) -> Work,
     ) {
-        let (root, client) = (self.root, self.client.clone());
-        self.serve(caller, reply, work, move |reply, attributes| {
-            root.answer_attr(&client, reply, &attributes, root.attribute_lifetime())
-        });
+        let root = self.root;
+        self.serve(caller, reply, work, move |reply, attributes| root.answer_attr(reply, &attributes));
     }
 }

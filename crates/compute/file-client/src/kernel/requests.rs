@@ -33,11 +33,11 @@ impl Filesystem for Volume {
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, count: u64) {
-        self.client.cached_names.forget(self.root.inode(ino), count);
+        self.client.kernel_cache.forget(self.root.inode(ino), count);
     }
 
-    fn getattr(&self, request: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.serve_getattr(request, self.root.inode(ino), reply);
+    fn getattr(&self, request: &Request, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        self.serve_getattr(request, self.root.inode(ino), handle.is_some(), reply);
     }
 
     fn setattr(
@@ -50,12 +50,16 @@ impl Filesystem for Volume {
         reply: ReplyAttr,
     ) {
         let (inode, changes) = (self.root.inode(ino), convert::attribute_changes(changes));
+        if self.client.kernel_cache.prober().is_probing(request.pid()) {
+            return self.serve_touch(request, inode, reply);
+        }
         // `ftruncate` needs only its descriptor, whatever has become of the file's mode.
         let is_open_for_writing = |handle| self.file(handle).access != OpenAccMode::O_RDONLY;
         let is_allowed = changes.size.is_some() && handle.is_some_and(is_open_for_writing);
         let user = if is_allowed { None } else { self.user(request) };
         self.serve_attr(self.changing(request), reply, async move |client| {
-            client.namespace.set_attributes(inode, changes, user.as_ref()).await
+            let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
+            client.revalidator.for_change(changed, changes.size.is_some()).await
         });
     }
 
@@ -118,29 +122,23 @@ impl Filesystem for Volume {
 
     fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
-        let (places, user) = (vec![(parent, name.clone())], self.user(request));
+        let user = self.user(request);
         self.serve_entry(self.changing(request), reply, async move |client| {
-            client
-                .cached_names
-                .while_changing(
-                    places,
-                    Some(inode),
-                    client.namespace.link(inode, parent, name, user.as_ref()),
-                )
-                .await
+            let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
+            client.revalidator.for_change(linked, false).await
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
-        self.serve_removal(request, vec![(parent, name.clone())], reply, async move |client| {
+        self.serve_empty(self.changing(request), reply, async move |client| {
             client.namespace.unlink(parent, name, user.as_ref()).await
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
-        self.serve_removal(request, vec![(parent, name.clone())], reply, async move |client| {
+        self.serve_empty(self.changing(request), reply, async move |client| {
             client.namespace.remove_directory(parent, name, user.as_ref()).await
         });
     }
@@ -161,7 +159,7 @@ impl Filesystem for Volume {
         let to = (self.root.inode(new_parent), convert::name(new_name));
         let user = self.user(request);
         let job = self.client.jobs.of_thread(request.pid()).filter(|_| !self.root.is_scratch());
-        self.serve_removal(request, vec![from.clone(), to.clone()], reply, async move |client| {
+        self.serve_empty(self.changing(request), reply, async move |client| {
             // A file that is still open must not replace a good one and then lose its writes.
             if let Some(job) = job {
                 client.files.commit_writes_of(&job).await;
@@ -206,8 +204,8 @@ impl Filesystem for Volume {
         self.serve(caller, reply, work, move |reply, (attributes, file)| {
             let (attr, handle) = (root.attr(&attributes), handle_for(&file, job));
             reply.created_with_ttls(
-                &root.attribute_lifetime(),
-                &root.name_lifetime(),
+                &root.lifetime(),
+                &root.lifetime(),
                 &attr,
                 Generation(0),
                 handle,

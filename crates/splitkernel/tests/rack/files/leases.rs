@@ -88,7 +88,8 @@ fn a_lease_in_a_busy_folder_answers_for_its_name_only_until_that_changes() {
         std::fs::remove_dir(rack.files().join("output")).unwrap();
         let before = names_requests(&rack);
         reader.run("[stat('input/file') for _ in range(100)]");
-        names_requests(&rack) - before < 50
+        // Each asks whether the parent may be searched, which no lease says.
+        names_requests(&rack) - before < 100 + 50
     });
     reader.run("stat('input/file')");
     writer.run("rename('input', 'moved'); mkdir('input')");

@@ -1,7 +1,9 @@
 //! What programs may expect of `/rack` and `/tmp`. docs/files.md states it in words.
 
 mod cache;
+mod coherence;
 mod delegations;
+mod durability;
 mod faults;
 mod full_rack;
 mod kernel_cache;

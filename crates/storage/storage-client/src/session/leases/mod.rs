@@ -127,12 +127,6 @@ impl Session {
         self.leases()?.state.lock().holder.cache.attributes(inode)
     }
 
-    /// The attributes of the inode that has this name, if a lease keeps it there.
-    pub fn leased_name(&self, parent: InodeId, name: &[u8]) -> Option<Attributes> {
-        let cache = &self.leases()?.state.lock().holder.cache;
-        cache.attributes(cache.find(parent, name)??)
-    }
-
     /// Counts a request that a lease on this file would have saved. It must not be a scratch file.
     pub fn note_demand(&self, inode: InodeId) {
         let Some(leases) = self.leases() else { return };

@@ -1,0 +1,123 @@
+//! The kernel's copy of a file's size, mode and pages never hides or undoes what another node has done.
+
+use sk_testkit::Rack;
+
+use super::Puppet;
+
+/// Leaves a child of the puppet that repeats `work` until the job ends.
+pub fn keep_doing(puppet: &mut Puppet, work: &str) {
+    puppet.run(&format!("exec('if fork() == 0:\\n while True: ' + {work:?})"));
+}
+
+#[test]
+fn a_store_to_a_mapping_zeroes_nothing_that_another_node_has_appended() {
+    let (rack, mut mapper, mut appender) = Puppet::pair();
+    mapper.run("f = open('file', O_RDWR | O_CREAT); write(f, b'h' * 100); fsync(f); m = mmap.mmap(f, 100)");
+    appender.run("f = open('file', O_WRONLY | O_APPEND); write(f, b'r' * 100); fsync(f)");
+    mapper.run("m[0] = 1; m.flush(); m[0] = 2; fstat(f); m.flush()");
+    assert_eq!(std::fs::read(rack.files().join("file")).unwrap()[100..], [b'r'; 100]);
+}
+
+#[test]
+fn a_synced_write_is_not_undone_by_stores_to_other_bytes_of_its_page() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f = open('file', O_RDWR | O_CREAT); ftruncate(f, 2101248); m = mmap.mmap(f, 0); w = open('file', O_WRONLY)");
+    keep_doing(&mut job, "m[-1] ^= 1");
+    job.run("written = lambda data: (pwrite(w, data, 0), fsync(w)) and Path('file').read_bytes().startswith(data)");
+    assert_eq!(job.ask("all(written(bytes([n]) * 2100000) for n in range(1, 30))"), "True");
+}
+
+#[test]
+fn a_lock_shows_the_present_size_to_calls_that_never_ask_for_it() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run("import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p");
+    let cases = [
+        (
+            "ctypes.memmove(m + 150, b'XXXX', 4); libc.msync(ctypes.c_void_p(m), 4096, 4)",
+            "Path(name).read_bytes()[150:154] == b'XXXX'",
+        ),
+        ("write(f, b'a' * 4096)", "(lseek(f, 0, SEEK_CUR), pread(f, 4, 100)) == (14196, b'bbbb')"),
+        ("n = sendfile(open('/tmp/copy', O_CREAT | O_WRONLY), f, 0, 1 << 20)", "n == 10100"),
+        ("pass", "ctypes.string_at(m + 8000, 4) == b'bbbb'"),
+    ];
+    for (name, (work, check)) in cases.into_iter().enumerate() {
+        first.run(&format!("name = '{name}'; f = open(name, O_CREAT | O_RDWR | O_APPEND)"));
+        first.run("write(f, b'0' * 100); fsync(f); m = libc.mmap(None, 1 << 20, 3, 1, f, ctypes.c_long(0))");
+        second.run(&format!("f = open('{name}', O_WRONLY); pwrite(f, b'b' * 10000, 100); close(f)"));
+        assert_eq!(first.ask(&format!("flock(f, LOCK_EX); {work}; {check}")), "True", "{work}");
+    }
+}
+
+#[test]
+fn a_follower_of_another_nodes_log_reads_no_zeros_while_others_open_it() {
+    let (_rack, mut writer, mut follower) = Puppet::pair();
+    writer.run("f = open('log', O_CREAT | O_WRONLY | O_APPEND)");
+    follower.run("f = open('log', O_RDONLY); data = b''");
+    keep_doing(
+        &mut follower,
+        "g = open('log', O_RDONLY); pread(g, 99, max(0, fstat(g).st_size - 10)); close(g)",
+    );
+    follower.begin("while len(data) < 30000: data += read(f, 65536)");
+    writer.run("[(write(f, b'x' * 100), fsync(f)) for _ in range(300)]");
+    assert_eq!(follower.outcome(), "None");
+    assert_eq!(follower.ask("data.count(0)"), "0");
+}
+
+#[test]
+fn a_new_open_reads_all_that_was_synced_although_a_local_writer_is_busy() {
+    let (_rack, mut appender, mut reader) = Puppet::pair();
+    appender.run("f = open('log', O_CREAT | O_WRONLY | O_APPEND); write(f, b'h'); fsync(f)");
+    reader.run("f = open('log', O_WRONLY)");
+    keep_doing(&mut reader, "pwrite(f, b'h', 0)");
+    for size in 2..150 {
+        appender.run("write(f, b'a'); fsync(f)");
+        let sizes =
+            reader.ask("g = open('log', O_RDONLY); n = len(read(g, 999)); close(g); n, stat('log').st_size");
+        assert_eq!(sizes, format!("({size}, {size})"));
+    }
+}
+
+#[test]
+fn a_new_mode_holds_at_once_although_a_local_writer_is_busy() {
+    let (_rack, mut owner, mut other) = Puppet::pair();
+    owner.run("mkdir('folder'); Path('folder/file').touch()");
+    other.run("f = open('folder/file', O_WRONLY)");
+    keep_doing(&mut other, "pwrite(f, b'x', 0)");
+    keep_doing(&mut other, "stat('folder')");
+    other.run("setgroups([]); setgid(1234); setuid(1234)");
+    for path in ["folder/file", "folder"].repeat(20) {
+        for (mode, outcome) in [("0o700", "EACCES"), ("0o755", "None")] {
+            owner.run(&format!("chmod('{path}', {mode})"));
+            assert_eq!(other.ask("close(open('folder/file', O_RDONLY))"), outcome, "{path}");
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_is_reached_with_no_lookup_shows_another_nodes_change_at_once() {
+    let (_rack, mut reader, mut writer) = Puppet::pair();
+    writer.run("mkdir('own')");
+    reader.run("chdir('own')");
+    for (path, folder) in [("/rack", "."), (".", "own"), ("..", ".")].repeat(5) {
+        reader.run(&format!("before = stat('{path}')"));
+        writer.run(&format!("mkdir('{folder}/' + urandom(8).hex())"));
+        assert_eq!(reader.ask(&format!("stat('{path}').st_nlink - before.st_nlink")), "1", "{path}");
+    }
+}
+
+#[test]
+fn a_file_that_always_has_a_name_can_always_be_linked() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("import time");
+    for folder in ["/rack", "/tmp"] {
+        job.run(&format!("chdir('{folder}'); Path('source').touch(); f = open('source', O_RDONLY)"));
+        keep_doing(&mut job, "stat('source'); read(f, 1)");
+        keep_doing(&mut job, "link('source', 'theirs'); unlink('theirs')");
+        job.run("end = time.monotonic() + 3");
+        let links = "while time.monotonic() < end: link('source', 'ours'); unlink('ours'); assert stat('source').st_nlink";
+        assert_eq!(job.ask(links), "None", "{folder}");
+        assert_eq!(job.ask("waitpid(-1, WNOHANG)"), "(0, 0)", "{folder}");
+    }
+}
