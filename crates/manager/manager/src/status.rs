@@ -124,6 +124,7 @@ impl Survey<'_> {
         };
         match members.view.members.get(&name).map(|member| member.state) {
             None if status.ready && !self.group.lagging.contains(&name) => NodeState::Up,
+            Some(MemberState::Up) if members.view.placement.has_failed_disk(name) => NodeState::Sick,
             Some(MemberState::Up) if status.ready && members.is_ready(name) => NodeState::Up,
             Some(MemberState::Draining) if is_drained() => NodeState::Drained,
             Some(MemberState::Draining) => NodeState::Draining,
@@ -175,12 +176,13 @@ impl Survey<'_> {
             .members
             .get(&name)
             .is_some_and(|member| matches!(member.state, MemberState::Up | MemberState::Draining));
+        let has_failed_disk = members.view.placement.has_failed_disk(name);
         match (name.role, self.heard(name)) {
             (Role::Manager, _) if node.state != NodeState::Up => Some(format!("{name} is {}", node.state)),
             (Role::Memory, None) if counted_on && members.view.placement.uses(name) => {
                 Some(format!("{name} is down"))
             }
-            (Role::Memory, Some(status)) if node.state == NodeState::Up && !status.fully_replicated => {
+            (Role::Memory, Some(status)) if (node.state == NodeState::Up || has_failed_disk) && !status.fully_replicated => {
                 Some(format!("{name}: {}", status.note.as_deref().unwrap_or("restoring copies")))
             }
             (Role::Storage, None) if counted_on => Some(format!("{name} is down")),

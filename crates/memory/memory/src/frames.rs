@@ -215,6 +215,10 @@ impl Media<SharedFrame> for Hardware {
     fn read(&self, first_slot: u64, pages: &mut [&mut [u8]]) -> io::Result<()> {
         self.disk().read(first_slot, pages)
     }
+
+    fn note_corrupt_slot(&self) {
+        self.disk().note_corrupt_page();
+    }
 }
 
 /// Frames on their way into a socket, with filler where there is none.

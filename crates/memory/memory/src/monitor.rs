@@ -116,6 +116,10 @@ impl Monitor {
         self.started.elapsed()
     }
 
+    pub fn disk_failure(&self) -> Option<String> {
+        self.disk.as_ref()?.failure()
+    }
+
     /// Acts on the node, then sends what that gave rise to.
     pub fn act<T>(&self, act: impl FnOnce(&mut Node<SharedFrame>) -> T) -> T {
         let mut node = self.node.lock();

@@ -34,6 +34,11 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     tokio::spawn(repair::hand_over_tables(monitor.clone()));
     tokio::spawn(repair::pull_pages(monitor.clone(), context.config.repair_rate));
     tokio::spawn(status::keep_reporting(monitor.clone()));
+    tokio::spawn(tiering::watch_disk(monitor.clone()));
+    if monitor.disk.is_some() {
+        let sampled = monitor.clone();
+        std::thread::Builder::new().name("disk-samples".into()).spawn(move || scrub::sample_disk(&sampled))?;
+    }
     let scrubbed = monitor.clone();
     std::thread::Builder::new().name("scrub".into()).spawn(move || scrub::run(&scrubbed))?;
     let tiered = monitor.clone();

@@ -39,7 +39,10 @@ fn describe(monitor: &Monitor) -> NodeStatus {
     let room = *monitor.room.lock();
     let lacking = ByteSize((mine().map(wanted).sum::<usize>() * PAGE_BYTES) as u64);
     let is_full = room.pressure == Pressure::Full;
-    let missing = if mine().any(|(_, group)| group.chain().count() < COPIES) {
+    let disk_failure = monitor.disk_failure();
+    let missing = if disk_failure.is_some() && mine().next().is_some() {
+        Some("still holds pages, some of them on its failed disk".into())
+    } else if mine().any(|(_, group)| group.chain().count() < COPIES) {
         Some("holds the only copy of some pages; start another memory node".into())
     } else if is_full && lacking.0 > 0 {
         Some(format!(
@@ -56,8 +59,8 @@ fn describe(monitor: &Monitor) -> NodeStatus {
     };
     let trouble = match &monitor.disk {
         _ if is_full => Some("full, so writes wait; start a memory node, or cancel jobs"),
-        Some(disk) if disk.usable_bytes() < disk.size_bytes || disk.is_failing() => {
-            Some("its disk is full or failing, so it holds less")
+        Some(disk) if disk.usable_bytes() < disk.size_bytes || disk.is_full() => {
+            Some("its disk is full, so it holds less")
         }
         _ => None,
     };
@@ -85,7 +88,7 @@ fn describe(monitor: &Monitor) -> NodeStatus {
         ready: true,
         fully_replicated: missing.is_none(),
         note: missing,
-        warning: trouble.map(String::from),
+        warning: disk_failure.or(trouble.map(String::from)),
         room: Some(room),
         details: details.into_iter().chain(moves).collect(),
         filled,

@@ -153,6 +153,8 @@ pub enum Pressure {
     High,
     /// It has lately had no room for a write or for repair, so its groups go wherever there is some.
     Full,
+    /// Its disk gives errors or no answer. It leaves its groups as a silent node does, and gets no others.
+    Failed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -192,6 +194,10 @@ impl PlacementMap {
             .get(&node)
             .copied()
             .unwrap_or(Room { space_bytes: capacity_bytes, pressure: Pressure::Low })
+    }
+
+    pub fn has_failed_disk(&self, node: NodeName) -> bool {
+        self.rooms.get(&node).is_some_and(|room| room.pressure == Pressure::Failed)
     }
 
     /// Whether a second copy in this group may be on disk.

@@ -68,7 +68,7 @@ impl Rack {
             .map(|(&name, member)| {
                 let room = map.room(name, member.capacity_bytes);
                 let share = Share {
-                    state: member.state,
+                    state: if map.has_failed_disk(name) { MemberState::Suspected } else { member.state },
                     room,
                     groups: 0,
                     leaving: 0,
@@ -155,10 +155,18 @@ impl Rack {
             |node: &NodeId| self.pressure(*node) == Pressure::Full && self.0[node].leaving < SHED_AT_ONCE;
         if let Some(source) = group.holders.iter().copied().find(is_shedding)
             && self.may_move(group)
-            && let Some(target) =
-                self.roomiest(id, group).filter(|&node| self.pressure(node) < Pressure::High)
+            && let Some(target) = self.roomiest(id, group).filter(|&node| self.can_relieve(source, node))
         {
             self.start_move(group, source, target);
+        }
+    }
+
+    /// A node that is nearly full helps only one that has more than its share, as when that one's disk has shrunk.
+    fn can_relieve(&self, full: NodeId, target: NodeId) -> bool {
+        match self.pressure(target) {
+            Pressure::Low | Pressure::Spilling => true,
+            Pressure::High => self.0[&full].load(0) > self.0[&target].load(1),
+            Pressure::Full | Pressure::Failed => false,
         }
     }
 

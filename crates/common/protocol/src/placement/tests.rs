@@ -168,3 +168,26 @@ fn a_holder_keeps_its_half_of_the_first_copies_when_its_partner_is_replaced() {
         assert_ne!(group.first_copy(region + 1), Some(new));
     }
 }
+
+#[test]
+fn a_node_whose_disk_has_failed_holds_nothing_but_last_copies_and_comes_back_with_its_disk() {
+    let mut rack = Rack::of(3);
+    rack.press(0, Pressure::Failed);
+    assert!(rack.share(0) == 0 && rack.map.uses(node(0).name) && !rack.map.fully_replicated());
+    rack.press(1, Pressure::Failed);
+    assert!(rack.share(1) > 0 && rack.map.groups.iter().all(|group| group.lost_with.is_empty()));
+    [0, 1].into_iter().for_each(|index| rack.press(index, Pressure::Low));
+    rack.settle();
+    assert!(rack.map.fully_replicated() && rack.share(0) > 300);
+}
+
+#[test]
+fn a_full_node_that_has_shrunk_is_relieved_by_nodes_that_are_nearly_full() {
+    let mut rack = Rack::of(3);
+    for index in [1, 2] {
+        rack.map.rooms.insert(node(index).name, Room { space_bytes: 4, pressure: Pressure::High });
+    }
+    rack.press(0, Pressure::Full);
+    rack.settle();
+    assert!(rack.share(0) < 120);
+}

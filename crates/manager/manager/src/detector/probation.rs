@@ -98,7 +98,7 @@ impl Probation {
 fn is_needed(name: NodeName, view: &RackView) -> bool {
     let peers = view.members.iter().filter(|(other, _)| other.role == name.role && **other != name);
     let is_full = |(&peer, member): (&NodeName, &Member)| {
-        view.placement.room(peer, member.capacity_bytes).pressure == Pressure::Full
+        view.placement.room(peer, member.capacity_bytes).pressure >= Pressure::Full
     };
     let lacks_room = name.role == Role::Memory && peers.clone().any(is_full);
     let serving = peers.filter(|(_, member)| member.state == MemberState::Up).count();

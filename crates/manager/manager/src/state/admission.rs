@@ -116,6 +116,7 @@ impl Members {
     fn protects_writes(&self) -> bool {
         let answers = |node: &NodeId| {
             self.view.members.get(&node.name).is_some_and(|member| member.state != MemberState::Suspected)
+                && !self.view.placement.has_failed_disk(node.name)
         };
         self.view.placement.groups.iter().all(|group| group.chain().filter(answers).count() >= COPIES)
     }

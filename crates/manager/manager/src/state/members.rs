@@ -67,6 +67,7 @@ impl Members {
     pub fn serving(&self, role: Role) -> impl Iterator<Item = (NodeId, &Member)> {
         self.of_role(role)
             .filter(|(node, member)| member.state != MemberState::Suspected && self.is_ready(node.name))
+            .filter(|(node, _)| !self.view.placement.has_failed_disk(node.name))
     }
 
     /// The nodes that may be given new work.

@@ -15,6 +15,7 @@ const PAGES_AT_ONCE: usize = 256;
 const COMPRESSED_AT_ONCE: usize = 24;
 /// Between passes, so that a node with little or nothing to check hardly wakes.
 const REST: Duration = Duration::from_secs(10);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Reads that are served meanwhile never wait for a lock, since pages are hashed outside it.
 pub fn run(monitor: &Monitor) -> ! {
@@ -35,4 +36,26 @@ pub fn run(monitor: &Monitor) -> ! {
             }
         }
     }
+}
+
+/// A disk that dies while nobody reads it must not go on counting as a copy until the scrub gets there.
+pub fn sample_disk(monitor: &Monitor) -> ! {
+    let store = &monitor.store;
+    let mut groups = Vec::from_iter(store.groups());
+    for turn in 0.. {
+        sleep(SAMPLE_INTERVAL);
+        if store.slots.used() == 0 || monitor.disk_failure().is_some() {
+            continue;
+        }
+        let Some((place, (job, pages))) =
+            groups.iter().enumerate().find_map(|(place, &group)| Some((place, store.spilled_sample(group, turn)?)))
+        else {
+            continue;
+        };
+        groups.rotate_left(place + 1);
+        if store.read_checked(job, &pages).filter(|page| matches!(page, Err(Found::Damaged))).count() > 0 {
+            monitor.repair_due.notify_one();
+        }
+    }
+    unreachable!("turns do not run out")
 }

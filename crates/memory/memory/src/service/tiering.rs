@@ -1,12 +1,13 @@
 //! Keeps frames free by compressing and spilling pages, and brings pages back when there is room.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use sk_protocol::page::PAGE_BYTES;
-use sk_protocol::placement::Room;
+use sk_protocol::placement::{Pressure, Room};
 
 use crate::budget::HANDLE_BYTES;
 use crate::monitor::Monitor;
@@ -21,13 +22,18 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 const MOVERS: usize = 3;
 /// Recalls stop after this long, to look at what jobs are doing now.
 const ROUND: Duration = Duration::from_millis(250);
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn run(monitor: &Monitor) -> ! {
     let (pool, store) = (&monitor.pool, &monitor.store);
     loop {
         let Round { was_short, has_moved } = round(monitor);
         if let Some(disk) = &monitor.disk {
-            store.slots.reset_if_unused(|| disk.truncate());
+            // Only this thread's rounds take slots.
+            if store.slots.reset_if_unused() {
+                disk.truncate();
+            }
+            disk.measure();
         }
         let is_full = review_room(monitor);
         let is_short = pool.used_bytes() > pool.budget.short_bytes;
@@ -45,6 +51,19 @@ pub fn run(monitor: &Monitor) -> ! {
     }
 }
 
+/// Times the disk's calls, and reviews the node's room also while [`run`] waits for one.
+pub async fn watch_disk(monitor: Arc<Monitor>) {
+    let Some(disk) = &monitor.disk else { return };
+    loop {
+        tokio::time::sleep(WATCH_INTERVAL).await;
+        disk.pass(WATCH_INTERVAL);
+        if disk.failure().is_some() && monitor.pool.used_bytes() > monitor.pool.budget.short_bytes {
+            monitor.pool.set_stuck(true);
+        }
+        review_room(&monitor);
+    }
+}
+
 /// Returns whether the node is full.
 pub fn review_room(monitor: &Monitor) -> bool {
     let (pool, slots) = (&monitor.pool, &monitor.store.slots);
@@ -56,13 +75,17 @@ pub fn review_room(monitor: &Monitor) -> bool {
         has_spilled: slots.used() > 0,
         takes_writes: pool.used_bytes() <= pool.budget.repair_bytes,
     };
-    let (pressure, is_full) =
-        monitor.act(|node| (node.review_room(monitor.now(), monitor.grace, fill), node.is_short_of_room()));
-    let room = Room { space_bytes, pressure };
-    if std::mem::replace(&mut *monitor.room.lock(), room) != room {
-        monitor.report_due.notify_one();
-    }
-    is_full
+    // All under the node's lock, so that an older review never replaces a newer one.
+    monitor.act(|node| {
+        let pressure = node.review_room(monitor.now(), monitor.grace, fill);
+        let failure = monitor.disk_failure();
+        let room = Room { space_bytes, pressure: failure.as_ref().map_or(pressure, |_| Pressure::Failed) };
+        if std::mem::replace(&mut *monitor.room.lock(), room) != room {
+            failure.inspect(|failure| tracing::warn!("this node leaves its groups: {failure}"));
+            monitor.report_due.notify_one();
+        }
+        node.is_short_of_room()
+    })
 }
 
 struct Round {
@@ -84,8 +107,8 @@ fn round(monitor: &Monitor) -> Round {
         return Round { was_short: false, has_moved: false };
     }
 
-    let has_disk_room =
-        store.slots.free() > 0 && monitor.disk.as_ref().is_some_and(|disk| !disk.is_failing());
+    let has_disk_room = store.slots.free() > 0
+        && monitor.disk.as_ref().is_some_and(|disk| !disk.is_full() && disk.failure().is_none());
     let means = Means { compresses: monitor.compresses, has_disk_room };
     let plan = Mutex::new(Plan::new(census, means, pool.budget.target_bytes, is_short));
     let deadline = monitor.now() + ROUND;

@@ -34,6 +34,8 @@ pub use self::shard::Shard;
 pub use self::slots::Slots;
 pub use self::versions::Counts;
 
+const SAMPLE_PAGES: usize = 64;
+
 pub trait Page: Clone + Deref<Target: Deref<Target = [u8]>> {}
 
 impl<F: Clone + Deref<Target: Deref<Target = [u8]>>> Page for F {}
@@ -46,6 +48,8 @@ pub trait Media<F>: Send + Sync {
     fn make_frames(&self, count: usize, fill: &mut dyn FnMut(&mut [&mut [u8]])) -> Option<Vec<F>>;
     fn write(&self, first_slot: u64, pages: &[&[u8]]) -> io::Result<()>;
     fn read(&self, first_slot: u64, pages: &mut [&mut [u8]]) -> io::Result<()>;
+    /// A page that was read from the disk has failed its digest.
+    fn note_corrupt_slot(&self) {}
 }
 
 pub struct Store<F> {
@@ -87,6 +91,16 @@ impl<F: Page> Store<F> {
     pub fn held(&self, job: JobKey, region: u64) -> Vec<PageVersion> {
         let shards = self.shards(self.group_of(job.attempt, region));
         shards.get(&job).map(|shard| shard.held(region)).unwrap_or_default()
+    }
+
+    /// A few of the group's pages that are on disk, if any is. Each `turn` takes them from another region.
+    pub fn spilled_sample(&self, group: GroupId, turn: usize) -> Option<(JobKey, Vec<PageVersion>)> {
+        let shards = self.shards(group);
+        let regions = shards.iter().flat_map(|(&job, shard)| shard.regions().map(move |region| (job, region)));
+        let regions: Vec<_> = regions.filter(|(_, (_, region))| region.counts().spilled > 0).collect();
+        let (job, (number, region)) = regions[turn.checked_rem(regions.len())?];
+        let spilled = region.versions().filter(|version| version.contents.form() == Some(Form::Spilled));
+        Some((job, spilled.take(SAMPLE_PAGES).map(|version| shard::page_of(number, version)).collect()))
     }
 
     pub fn has_compressed(&self, job: JobKey, region: u64) -> bool {

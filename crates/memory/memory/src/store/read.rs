@@ -63,6 +63,9 @@ impl<F: Page> Store<F> {
             let intact = frames.next().flatten().filter(|frame| page.matches(digest_key, frame));
             if intact.is_none() && contents.is_here() {
                 tracing::warn!(job = %job.attempt.job, page = %page.number, "found a corrupt page");
+                if matches!(contents, Contents::Spilled(_)) {
+                    self.media.note_corrupt_slot();
+                }
                 if let Some(shard) = self.shards_mut(group).get_mut(&job)
                     && shard.contents(page).is_some_and(|now| now.is_same(contents))
                 {

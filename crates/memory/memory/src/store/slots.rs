@@ -58,13 +58,14 @@ impl Slots {
         numbers.map(|number| Slot(Arc::new(Lease { number, slots: self.clone() }))).collect()
     }
 
-    /// If no slot is in use, calls `truncate` before any is taken again.
-    pub fn reset_if_unused(&self, truncate: impl FnOnce()) {
+    /// Returns whether slots had been used and none is now, so that the file may be emptied before any is taken.
+    pub fn reset_if_unused(&self) -> bool {
         let mut extents = self.0.lock();
-        if extents.used == 0 && !extents.free.is_empty() {
+        let is_unused = extents.used == 0 && !extents.free.is_empty();
+        if is_unused {
             *extents = Extents { limit: extents.limit, ..Extents::default() };
-            truncate();
         }
+        is_unused
     }
 }
 

@@ -1,0 +1,141 @@
+//! The file that takes the pages for which a node has no frames.
+//!
+//! It has no name and is never synced: a node that restarts is empty, and the other copy is on another node.
+
+mod health;
+
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::size::MIB;
+
+use self::health::Health;
+
+/// Jobs can then reserve three and a half times the memory nodes' DRAM. That is twice what they can use of it and of
+/// caches as large again, and users ask for about twice what they use.
+const USUAL_TIMES_CAPACITY: u64 = 7;
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+
+/// Only the calls that say so wait for the disk.
+pub struct Disk {
+    file: File,
+    pub size_bytes: u64,
+    usable_bytes: AtomicU64,
+    health: Mutex<Health>,
+}
+
+impl Disk {
+    /// Without a size, it takes no more than its part of half the free room, of which `sharers` want one.
+    pub fn open(
+        folder: &Path,
+        size_bytes: Option<u64>,
+        capacity_bytes: u64,
+        sharers: u64,
+    ) -> io::Result<Self> {
+        if rustix::fs::statfs(folder)?.f_type as u64 == TMPFS_MAGIC {
+            return Err(io::Error::other("it is in RAM"));
+        }
+        // Direct, or the kernel's cache would keep in DRAM what we mean to take out of it.
+        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC | OFlags::DIRECT | OFlags::CLOEXEC;
+        let path = folder.join("spill");
+        let opened = rustix::fs::open(&path, flags, Mode::RUSR | Mode::WUSR);
+        let _ = std::fs::remove_file(&path);
+        let file = File::from(opened?);
+        let share = free_bytes(&file)? / 2 / sharers / MIB * MIB;
+        let size_bytes = size_bytes.unwrap_or(share.min(capacity_bytes.saturating_mul(USUAL_TIMES_CAPACITY)));
+        let disk = Self { file, size_bytes, usable_bytes: AtomicU64::new(0), health: Mutex::default() };
+        disk.measure();
+        Ok(disk)
+    }
+
+    /// As last measured. It is in eighths of the size, since the manager moves pages whenever this changes.
+    pub fn usable_bytes(&self) -> u64 {
+        self.usable_bytes.load(Relaxed)
+    }
+
+    /// Finds out what the disk can hold now. It waits.
+    pub fn measure(&self) {
+        let Ok((ours, free)) = self.timed(|file| Ok((file.metadata()?.blocks() * 512, free_bytes(file)?)))
+        else {
+            return;
+        };
+        let possible = if self.is_full() { ours } else { ours + free };
+        let eighth = (self.size_bytes / 8).max(1);
+        let usable = if possible >= self.size_bytes { self.size_bytes } else { possible / eighth * eighth };
+        self.usable_bytes.store(usable, Relaxed);
+    }
+
+    /// Whether a write has lately found no room.
+    pub fn is_full(&self) -> bool {
+        self.health.lock().is_full()
+    }
+
+    /// See [`Health::failure`].
+    pub fn failure(&self) -> Option<String> {
+        self.health.lock().failure()
+    }
+
+    /// Call it from a thread that never waits for the disk.
+    pub fn pass(&self, time: Duration) {
+        self.health.lock().pass(time);
+    }
+
+    pub fn note_corrupt_page(&self) {
+        self.health.lock().note_corrupt_page();
+    }
+
+    /// It waits.
+    pub fn write(&self, first_slot: u64, pages: &[&[u8]]) -> io::Result<()> {
+        let slices: Vec<_> = pages.iter().map(|page| IoSlice::new(page)).collect();
+        let is_whole = self.timed(|file| {
+            match rustix::io::pwritev(file, &slices, first_slot * PAGE_BYTES as u64) {
+                Err(Errno::NOSPC | Errno::DQUOT | Errno::FBIG) => Ok(false),
+                outcome => Ok(outcome? == pages.len() * PAGE_BYTES),
+            }
+        })?;
+        if is_whole {
+            return Ok(());
+        }
+        tracing::warn!("the disk has no room for spilled pages");
+        self.health.lock().note_full();
+        Err(io::ErrorKind::StorageFull.into())
+    }
+
+    /// It waits.
+    pub fn read(&self, first_slot: u64, pages: &mut [&mut [u8]]) -> io::Result<()> {
+        let mut slices: Vec<_> = pages.iter_mut().map(|page| IoSliceMut::new(page)).collect();
+        self.timed(|file| {
+            let bytes = rustix::io::preadv(file, &mut slices, first_slot * PAGE_BYTES as u64)?;
+            if bytes == slices.len() * PAGE_BYTES { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+        })
+    }
+
+    /// It waits.
+    pub fn truncate(&self) {
+        // A failure is noted, and costs only room.
+        let _ = self.timed(|file| file.set_len(0));
+    }
+
+    /// Any error fails the disk.
+    fn timed<T>(&self, call: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+        let under_way = self.health.lock().begin();
+        let outcome = call(&self.file);
+        let mut health = self.health.lock();
+        health.end(under_way);
+        outcome.inspect_err(|error| health.note_error(error))
+    }
+}
+
+fn free_bytes(file: &File) -> io::Result<u64> {
+    let disk = rustix::fs::fstatvfs(file)?;
+    Ok(disk.f_bavail * disk.f_frsize)
+}
