@@ -61,6 +61,10 @@ impl Job {
         let signals =
             Arc::new(Signals::new(cpus, resources.memory, kill).expect("a job can have four descriptors"));
         let pages = client.open_job(granted.attempt, digest_key, resources.memory.0);
+        let told = Arc::downgrade(&signals);
+        pages.on_failure(move |lost| {
+            told.upgrade().into_iter().for_each(|signals| signals.kill(lost.clone().into()))
+        });
         let settings = Settings {
             limit: cache_bytes / PAGE,
             reservation: resources.memory.0 / PAGE,

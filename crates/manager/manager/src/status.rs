@@ -182,7 +182,9 @@ impl Survey<'_> {
             (Role::Memory, None) if counted_on && members.view.placement.uses(name) => {
                 Some(format!("{name} is down"))
             }
-            (Role::Memory, Some(status)) if (node.state == NodeState::Up || has_failed_disk) && !status.fully_replicated => {
+            (Role::Memory, Some(status))
+                if (node.state == NodeState::Up || has_failed_disk) && !status.fully_replicated =>
+            {
                 Some(format!("{name}: {}", status.note.as_deref().unwrap_or("restoring copies")))
             }
             (Role::Storage, None) if counted_on => Some(format!("{name} is down")),

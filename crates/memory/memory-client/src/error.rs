@@ -1,6 +1,7 @@
 //! The failures that two copies cannot hide, in the words that the job's user sees.
 
 use sk_protocol::ids::NodeName;
+use sk_protocol::memory::{MAX_MAPPINGS, Overdraft};
 use sk_protocol::size::ByteSize;
 
 /// Why a job's memory cannot be guaranteed. The job must be killed.
@@ -22,6 +23,14 @@ pub enum MemoryLost {
         "{node} had no room for its memory for {seconds} s, and nor had any other memory node; start more of them"
     )]
     NoRoom { node: NodeName, seconds: u64 },
+    #[error(
+        "{node} had no room for its memory: it holds {} of its pages and {} of its page tables, where --mem gives it a share of {}. \
+         Its processes crowd the same addresses, or scatter their pages; raise --mem, or use larger memory nodes",
+        ByteSize(.overdraft.pages_bytes), ByteSize(.overdraft.records_bytes), ByteSize(.overdraft.share_bytes)
+    )]
+    OverShare { node: NodeName, overdraft: Overdraft },
+    #[error("one of its processes has more than {MAX_MAPPINGS} mappings")]
+    TooManyMappings,
     #[error("it went on changing its memory while no memory node could take the changes")]
     Backlog,
 }

@@ -167,15 +167,19 @@ impl<D> ChangeLog<D> {
         }
     }
 
-    pub fn follow(&mut self, view: Arc<RackView>) {
-        if view.epoch > self.view.epoch {
-            let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
-            self.resend(|id| view.placement.group(id).changed > known);
-            let lost = view.placement.iter().filter(|(_, group)| self.is_monitors && group.lost > known);
-            let lost = lost.map(|(id, _)| id);
-            let census = Entry { edit: Edit::KeepOnly { jobs: Vec::new() }, data: None };
-            self.append(HOUSEKEEPING, lost.collect(), Arc::new(census));
+    /// For one job, returns the heads of those of its groups whose chains have changed.
+    pub fn follow(&mut self, view: Arc<RackView>) -> BTreeSet<NodeId> {
+        if view.epoch <= self.view.epoch {
+            return BTreeSet::new();
         }
+        let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
+        self.resend(|id| view.placement.group(id).changed > known);
+        let lost = view.placement.iter().filter(|(_, group)| self.is_monitors && group.lost > known);
+        let lost = lost.map(|(id, _)| id);
+        let census = Entry { edit: Edit::KeepOnly { jobs: Vec::new() }, data: None };
+        self.append(HOUSEKEEPING, lost.collect(), Arc::new(census));
+        let used = self.used_groups.iter().map(|&id| view.placement.group(id));
+        used.filter(|group| group.changed > known).filter_map(|group| group.head()).collect()
     }
 
     /// Messages to and from this node may have been lost.

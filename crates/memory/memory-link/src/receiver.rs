@@ -7,7 +7,7 @@ use sk_transport::SyncReader;
 
 use crate::{Readiness, WakeThreshold};
 
-/// The largest messages are page tables, at 14 bytes a page.
+/// The largest messages have a layout of [`MAX_MAPPINGS`](sk_protocol::memory::MAX_MAPPINGS).
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// Pages that are read along with their message must be copied again, so this is small.
 const READ_AHEAD_BYTES: usize = 16 << 10;

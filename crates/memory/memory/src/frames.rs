@@ -130,6 +130,11 @@ impl Pool {
         self.frames_bytes() + self.records_bytes.load(Ordering::Relaxed)
     }
 
+    /// Whether records alone leave no room for a write.
+    pub fn is_full_of_records(&self) -> bool {
+        self.less_records(self.budget.writes_bytes) == 0
+    }
+
     fn needs_review(&self) -> bool {
         self.used_bytes() > self.recount_bytes.load(Ordering::Relaxed)
     }

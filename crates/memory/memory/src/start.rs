@@ -37,7 +37,9 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     tokio::spawn(tiering::watch_disk(monitor.clone()));
     if monitor.disk.is_some() {
         let sampled = monitor.clone();
-        std::thread::Builder::new().name("disk-samples".into()).spawn(move || scrub::sample_disk(&sampled))?;
+        std::thread::Builder::new()
+            .name("disk-samples".into())
+            .spawn(move || scrub::sample_disk(&sampled))?;
     }
     let scrubbed = monitor.clone();
     std::thread::Builder::new().name("scrub".into()).spawn(move || scrub::run(&scrubbed))?;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::JobKey;
-use crate::ids::{AttemptId, Epoch, NodeId, NodeName};
+use super::{JobKey, MAX_MAPPINGS, MAX_PAGES};
+use crate::ids::{AttemptId, Epoch, NodeId, NodeName, Role};
 use crate::page::{Digest, DigestKey, Mapping, PageNumber, PageVersion, SpaceId};
 use crate::placement::GroupId;
 use crate::rpc::Service;
@@ -70,7 +70,7 @@ impl Hello {
 pub enum Downstream {
     /// A write's pages follow it on the wire.
     Change(Change),
-    /// Gives an incoming node one job's page tables in one group. It fetches the pages by itself.
+    /// Gives an incoming node a part of one job's page tables in one group. It fetches the pages by itself.
     Tables {
         epoch: Epoch,
         group: GroupId,
@@ -109,6 +109,24 @@ pub struct Change {
     pub edit: Edit,
     /// Its writer has sent it before. So its pages were copied, and cannot have changed on the way by being lent.
     pub is_repeat: bool,
+}
+
+impl Change {
+    /// Why no honest sender has made it, if so. Passed on, it could break a link that other jobs use.
+    pub fn flaw(&self, from: Hello) -> Option<&'static str> {
+        let is_its_own = from.node == self.job.owner && from.job.is_none_or(|job| job == self.job.attempt);
+        if from.node.name.role != Role::Memory && !is_its_own {
+            Some("it changes another's job")
+        } else if !self.steps.is_sorted_by(|one, next| one.group < next.group) {
+            Some("its groups are out of order")
+        } else if self.edit.pages().len() > MAX_PAGES {
+            Some("it has too many pages")
+        } else if matches!(&self.edit, Edit::SetLayout { layout, .. } if layout.len() > MAX_MAPPINGS) {
+            Some("it has too many mappings")
+        } else {
+            None
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -177,23 +195,41 @@ pub enum Upstream {
     Damaged {
         job: JobKey,
     },
-    /// A node of this group's chain has had no room for one of the job's writes for the whole grace time.
+    /// A node of this group's chain stays full, and this job must end: it takes more than its share there, or
+    /// else one of its writes has been refused for the whole grace time.
     NoRoom {
         job: JobKey,
         group: GroupId,
         node: NodeName,
+        overdraft: Option<Overdraft>,
     },
 }
 
-/// One job's part of one group, without the contents of its pages.
+/// What a job takes of a full node, and what its reservation gives it there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overdraft {
+    pub pages_bytes: u64,
+    /// Its page tables and layouts, which cannot leave DRAM.
+    pub records_bytes: u64,
+    pub share_bytes: u64,
+}
+
+/// One message's worth of what a job has in one group, without the contents of its pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardImage {
+    /// From 0.
+    pub part: u64,
+    pub is_last: bool,
     pub digest_key: DigestKey,
+    pub reservation_bytes: u64,
     pub applied: Sequence,
     pub has_gaps: bool,
-    pub layouts: Vec<(SpaceId, Arc<[Mapping]>)>,
+    pub layouts: Vec<SharedLayout>,
     pub regions: Vec<(u64, Vec<TableImage>)>,
 }
+
+/// A layout, and the spaces that forks have given it to.
+pub type SharedLayout = (Vec<SpaceId>, Arc<[Mapping]>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableImage {

@@ -13,6 +13,8 @@ use crate::ids::{AttemptId, NodeId};
 
 /// The most pages in one message of any kind.
 pub const MAX_PAGES: usize = 1024;
+/// The most mappings in one layout, which then takes at most 120 MiB on the wire. Linux usually allows a 64th or a quarter as many.
+pub const MAX_MAPPINGS: usize = 1 << 22;
 
 /// Memory is filed under the compute node that wrote it, which alone can change it or fetch it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

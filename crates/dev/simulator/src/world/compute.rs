@@ -123,7 +123,7 @@ impl World {
                 Some(view) if view.is_fenced(self.compute[&name].id) => self.stop(name),
                 Some(view) => {
                     self.machine(name).view = view.clone();
-                    self.act_on_log(self.compute[&name].id.into(), |log| log.follow(view));
+                    self.act_on_log(self.compute[&name].id.into(), |log| drop(log.follow(view)));
                 }
                 None => {}
             },
@@ -150,7 +150,7 @@ impl World {
         let Some((&attempt, shim)) = machine.shims.iter_mut().choose(&mut self.rng) else { return };
         let (job, view) = (JobKey { attempt, owner: machine.id }, machine.view.clone());
         shim.map_epoch = view.placement.epoch;
-        self.act_on_log(job.into(), |log| log.follow(view));
+        self.act_on_log(job.into(), |log| drop(log.follow(view)));
     }
 
     fn change_memory(&mut self, name: NodeName) {

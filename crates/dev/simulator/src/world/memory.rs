@@ -34,8 +34,10 @@ impl MemoryMachine {
     pub fn new(id: NodeId, view: Arc<RackView>) -> Self {
         let hardware = Arc::new(Hardware::default());
         let store = Arc::new(Store::new(view.placement.group_count(), hardware.clone()));
+        // Some nodes send every table in a message of its own.
+        let part_bytes = [1, 200, usize::MAX][usize::from(id.name.index) % 3];
         Self {
-            node: Node::new(id, view, store.clone()),
+            node: Node::new(id, view, store.clone()).with_part_bytes(part_bytes),
             store,
             repair: None,
             hardware,

@@ -162,7 +162,7 @@ impl World {
         if !has_room {
             let now = self.now();
             self.count("pulls without room");
-            self.act_on_memory(name, |node| node.lacks_room_to_repair(now));
+            self.act_on_memory(name, |node| node.lacks_room_to_repair(now, GRACE));
         }
         has_room
     }
@@ -186,6 +186,7 @@ impl World {
         let fill = Fill {
             used_bytes: used + store.slots.used(),
             space_bytes: frames + slots,
+            dram_bytes: frames,
             has_spilled: store.slots.used() > 0,
             takes_writes: used + 4 <= frames,
         };

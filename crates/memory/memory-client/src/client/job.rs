@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Condvar, Mutex};
 use sk_memory_link::PageSource;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::memory::{Edit, MAX_PAGES};
+use sk_protocol::memory::{Edit, MAX_MAPPINGS, MAX_PAGES};
 use sk_protocol::page::{DigestKey, Mapping, PageNumber, PageVersion, SpaceId};
 use sk_protocol::placement::GroupId;
 
@@ -39,13 +39,17 @@ pub(crate) struct Job {
     pub digest_key: DigestKey,
     pub reservation_bytes: u64,
     pub failure: OnceLock<MemoryLost>,
+    on_failure: Mutex<Option<Box<dyn FnOnce(MemoryLost) + Send>>>,
     pages_in_flight: Mutex<usize>,
     window_opened: Condvar,
 }
 
 impl Job {
     pub fn fail(&self, failure: MemoryLost) {
-        let _ = self.failure.set(failure);
+        let failure = self.failure.get_or_init(|| failure).clone();
+        if let Some(tell) = self.on_failure.lock().take() {
+            let _ = self.client.callbacks.send(Box::new(|| tell(failure)));
+        }
     }
 
     fn outcome(&self) -> Result<(), MemoryLost> {
@@ -86,11 +90,17 @@ impl JobPages {
             digest_key,
             reservation_bytes,
             failure: OnceLock::new(),
+            on_failure: Mutex::default(),
             pages_in_flight: Mutex::new(0),
             window_opened: Condvar::new(),
         });
         job.client.jobs.lock().insert(attempt, Arc::downgrade(&job));
         Self(job)
+    }
+
+    /// A job can fail while none of its calls is under way. Call this before any of them; `tell` runs as [`Done`] does.
+    pub fn on_failure(&self, tell: impl FnOnce(MemoryLost) + Send + 'static) {
+        *self.0.on_failure.lock() = Some(Box::new(tell));
     }
 
     /// Calls `done` once two nodes hold the pages, or the job is closed. The data has been dropped by then.
@@ -122,6 +132,10 @@ impl JobPages {
     }
 
     pub fn set_layout(&self, space: SpaceId, layout: Vec<Mapping>) {
+        if layout.len() > MAX_MAPPINGS {
+            self.0.fail(MemoryLost::TooManyMappings);
+            return self.close();
+        }
         self.0.record(Edit::SetLayout { space, layout: layout.into() }, None);
     }
 

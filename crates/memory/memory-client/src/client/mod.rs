@@ -70,7 +70,10 @@ impl MemoryClient {
         runtime.spawn(async move {
             while views.changed().await.is_ok() {
                 let view = views.borrow_and_update().clone();
-                follower.change(|log| log.follow(view.clone()));
+                // A full node may have to end a job that writes nothing, so each head needs a link to tell it by.
+                for head in follower.change(|log| log.follow(view.clone())) {
+                    follower.dialer.queue(head, Parcel::of(&Downstream::Ping)).flush();
+                }
                 follower.dialer.forget(|node| view.is_fenced(node));
             }
         });
@@ -153,6 +156,9 @@ impl LinkOwner for Shared {
                 let (node, reservation) = (from.name, ByteSize(job.reservation_bytes));
                 job.fail(match message {
                     Upstream::Damaged { .. } => MemoryLost::Damaged { from: self.me.name, to: node },
+                    Upstream::NoRoom { node, overdraft: Some(overdraft), .. } => {
+                        MemoryLost::OverShare { node, overdraft }
+                    }
                     Upstream::NoRoom { node, .. } => {
                         MemoryLost::NoRoom { node, seconds: self.connector.grace.as_secs() }
                     }

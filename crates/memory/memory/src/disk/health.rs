@@ -51,7 +51,8 @@ impl Health {
     }
 
     pub fn note_corrupt_page(&mut self) {
-        self.corrupt_pages = if self.now < self.corrupt_until { self.corrupt_pages.saturating_add(1) } else { 1 };
+        self.corrupt_pages =
+            if self.now < self.corrupt_until { self.corrupt_pages.saturating_add(1) } else { 1 };
         self.corrupt_until = self.now + REST;
         if self.corrupt_pages >= CORRUPT_PAGES_MAX {
             self.note_error("it gives back other bytes than it was given");

@@ -96,12 +96,11 @@ impl Disk {
     /// It waits.
     pub fn write(&self, first_slot: u64, pages: &[&[u8]]) -> io::Result<()> {
         let slices: Vec<_> = pages.iter().map(|page| IoSlice::new(page)).collect();
-        let is_whole = self.timed(|file| {
-            match rustix::io::pwritev(file, &slices, first_slot * PAGE_BYTES as u64) {
+        let is_whole =
+            self.timed(|file| match rustix::io::pwritev(file, &slices, first_slot * PAGE_BYTES as u64) {
                 Err(Errno::NOSPC | Errno::DQUOT | Errno::FBIG) => Ok(false),
                 outcome => Ok(outcome? == pages.len() * PAGE_BYTES),
-            }
-        })?;
+            })?;
         if is_whole {
             return Ok(());
         }

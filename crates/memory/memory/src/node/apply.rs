@@ -8,7 +8,7 @@ use sk_protocol::page::{PAGE_BYTES, PageVersion};
 use sk_protocol::placement::GroupId;
 
 use super::{Action, Node};
-use crate::store::{Contents, Page, Shard, in_one_region};
+use crate::store::{Contents, Holding, Page, Shard, in_one_region};
 
 /// A write's pages in one region.
 type Run<'a, F> = (&'a [PageVersion], &'a [F]);
@@ -36,16 +36,19 @@ impl<F: Page> Node<F> {
 
         let mut onward = BTreeMap::<NodeId, Vec<Step>>::new();
         let mut held = Vec::new();
+        let frees_all = matches!(change.edit, Edit::Close | Edit::KeepOnly { .. });
         for &step in &change.steps {
             if !self.is_sent_by_right(from, &change, step.group)
+                || (!frees_all && self.is_half_sent(step.group, change.job))
                 || !self.apply(&change, step, runs_of(step.group))
             {
                 continue;
             }
             match self.next_in(step.group) {
                 Some(next) => {
-                    self.hand_over_shard(step.group, change.job);
-                    onward.entry(next).or_default().push(step);
+                    if self.hand_over_part(step.group, change.job) {
+                        onward.entry(next).or_default().push(step);
+                    }
                 }
                 None => held.push((step.group, step.sequence)),
             }
@@ -88,7 +91,7 @@ impl<F: Page> Node<F> {
     }
 
     fn is_over_reservation(&self, change: &Change) -> bool {
-        let is_over = |&pages: &u64| pages * PAGE_BYTES as u64 > change.reservation_bytes;
+        let is_over = |holding: &Holding| holding.pages * PAGE_BYTES as u64 > change.reservation_bytes;
         matches!(change.edit, Edit::Write { .. }) && self.holdings.get(&change.job).is_some_and(is_over)
     }
 
@@ -110,7 +113,12 @@ impl<F: Page> Node<F> {
             return false;
         }
         let shard = shards.entry(change.job).or_insert_with(|| Shard::new(change.digest_key));
+        // Under another key its pages would later pass for the damage of a bad disk.
+        if shard.digest_key != change.digest_key {
+            return false;
+        }
         if step.sequence > shard.applied {
+            shard.reservation_bytes = change.reservation_bytes;
             shard.applied = step.sequence;
             shard.has_gaps |= skips_some;
             match &change.edit {

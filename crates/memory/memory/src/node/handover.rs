@@ -3,28 +3,67 @@
 //! Tables travel in order with changes, and are a three-hundredth of the data. From then on the incoming node
 //! applies changes like any holder, and fetches only versions that its tables still name. So a copy that is slow
 //! to arrive can never bring back a page that was overwritten or discarded meanwhile.
+//!
+//! Forks can make a shard's tables as large as they like, so those go in parts, between other jobs' changes. The
+//! shard takes no change until the last part has gone, and its writer is then asked to send them again.
+
+use std::collections::BTreeMap;
 
 use sk_protocol::ids::{Epoch, NodeId};
 use sk_protocol::memory::{Downstream, JobKey, ShardImage};
 use sk_protocol::placement::GroupId;
 
 use super::{Action, Node};
-use crate::store::{Page, Shard};
+use crate::store::{ImageCursor, Page, Shard};
+
+/// About what a part takes on the wire. Making or installing one holds up other changes for a few milliseconds.
+pub const PART_BYTES: usize = 256 << 10;
+
+/// How far the next node has got with each of a group's jobs.
+pub type Handover = BTreeMap<JobKey, Progress>;
+
+pub enum Progress {
+    Sending(ImageCursor),
+    Sent,
+}
+
+/// A shard whose last part has yet to come. The old one serves reads until then.
+pub struct Arriving<F> {
+    shard: Shard<F>,
+    next_part: u64,
+}
 
 impl<F: Page> Node<F> {
-    /// Sends the rest of one group's tables to a node that has room. Returns whether there was such a group.
+    /// Sends some tables to a node that has room. Returns whether there was such a node.
     pub fn hand_over_next(&mut self, has_room: impl Fn(NodeId) -> bool) -> bool {
-        let mut due = self.handovers.keys().filter_map(|&group| Some((group, self.next_in(group)?)));
-        let Some((group, to)) = due.find(|&(_, to)| has_room(to)) else { return false };
+        let due =
+            self.handovers.iter().filter_map(|(&group, jobs)| Some((group, self.next_in(group)?, jobs)));
+        let due: Vec<_> = due.filter(|&(_, to, _)| has_room(to)).collect();
+        // Those that are half sent go first, since their jobs may be waiting.
+        let half_sent = due.iter().find_map(|&(group, _, jobs)| {
+            let (&job, _) = jobs.iter().find(|(_, progress)| matches!(progress, Progress::Sending(_)))?;
+            Some((group, job))
+        });
+        if let Some((group, job)) = half_sent {
+            self.hand_over_part(group, job);
+            return true;
+        }
+        let Some(&(group, to, _)) = due.first() else { return false };
         let jobs: Vec<JobKey> = self.store.shards(group).keys().copied().collect();
-        jobs.iter().for_each(|&job| self.hand_over_shard(group, job));
-        self.handovers.remove(&group);
-        self.send(to, Downstream::TablesDone { epoch: self.view.placement.epoch, group, jobs });
+        if jobs.iter().all(|&job| self.hand_over_part(group, job)) {
+            self.handovers.remove(&group);
+            self.send(to, Downstream::TablesDone { epoch: self.view.placement.epoch, group, jobs });
+        }
         true
     }
 
     pub fn has_handovers(&self) -> bool {
         !self.handovers.is_empty()
+    }
+
+    /// For a simulator, whose shards are tiny.
+    pub fn with_part_bytes(self, part_bytes: usize) -> Self {
+        Self { part_bytes, ..self }
     }
 
     pub(super) fn restart_handover(&mut self, group: GroupId) {
@@ -34,14 +73,35 @@ impl<F: Page> Node<F> {
         }
     }
 
-    /// Does nothing unless the next node still needs this job's tables.
-    pub(super) fn hand_over_shard(&mut self, group: GroupId, job: JobKey) {
-        if self.handovers.get_mut(&group).is_some_and(|sent| sent.insert(job)) {
-            let tables = self.store.shards(group).get(&job).map(Shard::image);
-            if let (Some(to), Some(tables)) = (self.next_in(group), tables) {
-                self.send(to, Downstream::Tables { epoch: self.view.placement.epoch, group, job, tables });
+    pub(super) fn is_half_sent(&self, group: GroupId, job: JobKey) -> bool {
+        matches!(self.handovers.get(&group).and_then(|jobs| jobs.get(&job)), Some(Progress::Sending(_)))
+    }
+
+    /// Sends the next part of this job's tables, if the next node needs one. Returns whether it needs no more.
+    pub(super) fn hand_over_part(&mut self, group: GroupId, job: JobKey) -> bool {
+        let (to, was_half_sent) = (self.next_in(group), self.is_half_sent(group, job));
+        let (Some(to), Some(jobs)) = (to, self.handovers.get_mut(&group)) else { return true };
+        let cursor = match jobs.insert(job, Progress::Sent) {
+            Some(Progress::Sent) => return true,
+            Some(Progress::Sending(cursor)) => Some(cursor),
+            None => None,
+        };
+        let tables = self.store.shards(group).get(&job).map(|shard| {
+            let mut cursor = cursor.unwrap_or_else(|| shard.begin_image());
+            let tables = shard.image_part(&mut cursor, self.part_bytes);
+            if !tables.is_last {
+                jobs.insert(job, Progress::Sending(cursor));
             }
+            tables
+        });
+        if let Some(tables) = tables {
+            self.send(to, Downstream::Tables { epoch: self.view.placement.epoch, group, job, tables });
         }
+        let is_sent = !self.is_half_sent(group, job);
+        if is_sent && was_half_sent {
+            self.ask_to_resend(vec![group]);
+        }
+        is_sent
     }
 
     pub(super) fn is_handed_over(&self, from: NodeId, group: GroupId, epoch: Epoch) -> bool {
@@ -51,15 +111,24 @@ impl<F: Page> Node<F> {
     }
 
     pub(super) fn install_tables(&mut self, group: GroupId, job: JobKey, tables: ShardImage) {
-        if !self.view.is_fenced(job.owner) {
-            let mut shards = self.store.shards_mut(group);
-            let old = shards.remove(&job);
-            shards.insert(job, Shard::from_image(tables, old));
+        let begun = self.arriving.remove(&(group, job)).filter(|begun| begun.next_part == tables.part);
+        let first = || (tables.part == 0).then(|| Shard::new(tables.digest_key));
+        let shard = begun.map(|begun| begun.shard).or_else(first);
+        let Some(mut shard) = shard.filter(|_| !self.view.is_fenced(job.owner)) else { return };
+        let (next_part, is_last) = (tables.part + 1, tables.is_last);
+        let mut shards = self.store.shards_mut(group);
+        shard.add_image_part(tables, shards.get(&job));
+        if is_last {
+            let _freed = shards.insert(job, shard);
+            drop(shards);
+        } else {
+            self.arriving.insert((group, job), Arriving { shard, next_part });
         }
     }
 
     /// A node that held the group before may still have jobs that have ended since.
     pub(super) fn finish_tables(&mut self, group: GroupId, jobs: &[JobKey]) {
+        self.arriving.retain(|&(other, _), _| other != group);
         self.store.shards_mut(group).retain(|job, _| jobs.contains(job));
         self.described.insert(group);
     }

@@ -28,8 +28,9 @@ use sk_protocol::page::{Digest, PageVersion};
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::view::RackView;
 
+use self::handover::{Arriving, Handover, PART_BYTES};
 use self::writers::Writers;
-use crate::store::{Page, Store};
+use crate::store::{Holding, Page, Store};
 
 const MAX_REJECTED: usize = 1024;
 
@@ -38,14 +39,16 @@ pub struct Node<F> {
     view: Arc<RackView>,
     store: Arc<Store<F>>,
     writers: Writers,
-    /// The groups whose tables the next node still needs, and the jobs that it already has.
-    handovers: BTreeMap<GroupId, BTreeSet<JobKey>>,
+    /// The groups whose tables the next node still needs.
+    handovers: BTreeMap<GroupId, Handover>,
+    part_bytes: usize,
+    arriving: BTreeMap<(GroupId, JobKey), Arriving<F>>,
     /// The groups in which we are the incoming node and have all the tables.
     described: BTreeSet<GroupId>,
     /// The latest versions that arrived damaged though they were copied.
     rejected: VecDeque<Digest>,
-    /// While DRAM is short, how many pages each job has here.
-    holdings: BTreeMap<JobKey, u64>,
+    /// While DRAM is short, what each job has here.
+    holdings: BTreeMap<JobKey, Holding>,
     shortage: Shortage,
     actions: Vec<Action<F>>,
 }
@@ -65,6 +68,8 @@ impl<F: Page> Node<F> {
             store,
             writers: Writers::default(),
             handovers: BTreeMap::new(),
+            part_bytes: PART_BYTES,
+            arriving: BTreeMap::new(),
             described: BTreeSet::new(),
             rejected: VecDeque::new(),
             holdings: BTreeMap::new(),
@@ -88,8 +93,8 @@ impl<F: Page> Node<F> {
     }
 
     /// Jobs that have more pages here than they reserved are refused. Give none while there is room for all.
-    pub fn set_holdings(&mut self, pages: BTreeMap<JobKey, u64>) {
-        self.holdings = pages;
+    pub fn set_holdings(&mut self, holdings: BTreeMap<JobKey, Holding>) {
+        self.holdings = holdings;
     }
 
     pub fn follow(&mut self, view: Arc<RackView>) {
@@ -98,6 +103,9 @@ impl<F: Page> Node<F> {
         }
         let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
         self.writers.forget(|node| view.is_fenced(node));
+        self.arriving.retain(|&(group, job), _| {
+            view.placement.group(group).changed <= known && !view.is_fenced(job.owner)
+        });
         for (id, group) in view.placement.iter() {
             let is_kept = group.keepers().any(|node| node == self.me);
             let is_over = |job: &JobKey| !is_kept || view.is_fenced(job.owner);
@@ -174,9 +182,9 @@ impl<F: Page> Node<F> {
                 groups.retain(|&group| self.next_in(group) == Some(from));
                 self.ask_to_resend(groups);
             }
-            Upstream::NoRoom { job, group, node } => {
+            Upstream::NoRoom { job, group, node, overdraft } => {
                 if self.next_in(group) == Some(from) {
-                    self.report_no_room(job, group, node);
+                    self.report_no_room(job, group, node, overdraft);
                 }
             }
             Upstream::OverReservation { .. } | Upstream::Damaged { .. } | Upstream::Pong => {}

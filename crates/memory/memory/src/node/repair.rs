@@ -1,12 +1,15 @@
 //! Fetching the contents that a node's tables name and it lacks, whether it is new to them or they were corrupt.
 
 use sk_protocol::ids::{Epoch, NodeId};
-use sk_protocol::memory::{Found, JobKey, MAX_PAGES};
+use sk_protocol::memory::{Found, JobKey};
 use sk_protocol::page::{DigestKey, PageVersion};
 use sk_protocol::placement::{Filled, GroupId};
 
 use super::Node;
-use crate::store::{Contents, Page, Store};
+use crate::store::{Contents, Page, Shard, Store};
+
+/// Each plan looks through all of a region's versions, of which forks can make millions.
+const PLANNED_PAGES: usize = 1 << 16;
 
 /// The search for one region's wanted pages, through the group's other nodes in turn.
 #[derive(Clone)]
@@ -36,11 +39,12 @@ impl<F: Page> Node<F> {
             .collect()
     }
 
+    /// [Split](Pull::split) it to fit in messages.
     pub fn plan_pull(&self, job: JobKey, region: u64) -> Option<Pull> {
         let group = self.store.group_of(job.attempt, region);
-        let (digest_key, mut pages) =
-            self.store.shards(group).get(&job).map(|shard| (shard.digest_key, shard.wanted(region)))?;
-        pages.truncate(MAX_PAGES);
+        let wanted =
+            |shard: &Shard<F>| (shard.digest_key, shard.wanted(region).take(PLANNED_PAGES).collect());
+        let (digest_key, pages) = self.store.shards(group).get(&job).map(wanted)?;
         let mut sources: Vec<_> =
             self.view.placement.group(group).keepers().filter(|&node| node != self.me).collect();
         sources.reverse();

@@ -2,17 +2,19 @@
 //!
 //! It cannot make the link wait for long, since the changes that would free room come the same way. So it drops the
 //! write, tells the manager that it is full, and asks for the write again when it has room. The manager moves
-//! groups to wherever there is some. If all that fails for the grace time, the job that has waited longest is ended.
+//! groups to wherever there is some. If that does not help, it ends the job that is furthest over its share of the
+//! node. Only if none is, as after several losses, does it end the one that has waited for the grace time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sk_protocol::ids::NodeName;
-use sk_protocol::memory::{Change, Downstream, Hello, JobKey, Sequence, Step, Upstream, Writer};
+use sk_protocol::memory::{Change, Downstream, Hello, JobKey, Overdraft, Sequence, Step, Upstream, Writer};
+use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::placement::{GroupId, Pressure};
 
 use super::Node;
-use crate::store::Page;
+use crate::store::{Holding, Page};
 
 /// A node that keeps filling up is spared for longer each time, up to this.
 const WARY_GRACE_TIMES: u32 = 20;
@@ -22,7 +24,10 @@ pub struct Shortage {
     refused: BTreeMap<(JobKey, GroupId), Refusal>,
     /// The groups whose writers have yet to be asked again, and since when.
     unasked: Option<(Duration, BTreeSet<GroupId>)>,
-    last_lacked: Option<Duration>,
+    /// When it began to lack room, and when it last did.
+    lacked: Option<(Duration, Duration)>,
+    /// As last reviewed.
+    furthest_over: Option<Overdrawn>,
     last_kill: Option<Duration>,
     /// When it last ceased to be full, and for how long it then takes no groups for balance.
     wariness: Option<(Duration, Duration)>,
@@ -35,11 +40,53 @@ struct Refusal {
     last: Duration,
 }
 
+/// A job that takes more of this node than admission has set aside for it.
+#[derive(Clone, Copy)]
+struct Overdrawn {
+    job: JobKey,
+    group: GroupId,
+    overdraft: Overdraft,
+    excess_bytes: u64,
+    /// By more than an uneven hash explains, and by enough to be what fills the node.
+    is_gross: bool,
+}
+
+impl Overdrawn {
+    /// The node has `groups` of `all_groups`, and so about that part of every job.
+    fn of(job: JobKey, holding: &Holding, fill: Fill, groups: usize, all_groups: usize) -> Option<Self> {
+        let scale = |bytes: u64, by: u64, over: u64| {
+            u64::try_from(u128::from(bytes) * u128::from(by) / u128::from(over.max(1))).unwrap_or(u64::MAX)
+        };
+        let overdraft = Overdraft {
+            pages_bytes: holding.pages * PAGE_BYTES as u64,
+            records_bytes: holding.records_bytes,
+            share_bytes: scale(holding.reservation_bytes, groups as u64, all_groups as u64),
+        };
+        // Records cannot spill. A job may have the same part of half the DRAM for them as it has of all the space.
+        let charge_bytes = (overdraft.pages_bytes + overdraft.records_bytes).max(scale(
+            overdraft.records_bytes,
+            fill.space_bytes,
+            fill.dram_bytes / 2,
+        ));
+        let excess_bytes = charge_bytes.saturating_sub(overdraft.share_bytes);
+        let is_gross = excess_bytes > (overdraft.share_bytes / 2).max(fill.space_bytes / 8);
+        (excess_bytes > fill.space_bytes / 32).then_some(Self {
+            job,
+            group: holding.group?,
+            overdraft,
+            excess_bytes,
+            is_gross,
+        })
+    }
+}
+
 /// How much of a node is taken. Frames and the disk both count.
 #[derive(Clone, Copy)]
 pub struct Fill {
     pub used_bytes: u64,
     pub space_bytes: u64,
+    /// For frames and records.
+    pub dram_bytes: u64,
     pub has_spilled: bool,
     /// The largest write would fit now.
     pub takes_writes: bool,
@@ -56,9 +103,8 @@ impl<F: Page> Node<F> {
         let is_ours = |step: &&Step| self.is_sent_by_right(from.node, change, step.group);
         let steps: Vec<_> = change.steps.iter().filter(is_ours).collect();
         let shortage = &mut self.shortage;
-        shortage.last_lacked = Some(now);
         shortage.unasked.get_or_insert((now, BTreeSet::new())).1.extend(steps.iter().map(|step| step.group));
-        let mut starved = None;
+        let mut starved: Option<(GroupId, Duration)> = None;
         for step in steps.iter().filter(|step| step.is_oldest) {
             let fresh = || Refusal { sequence: step.sequence, first: now, last: now };
             let refusal = shortage.refused.entry((change.job, step.group)).or_insert_with(fresh);
@@ -67,33 +113,61 @@ impl<F: Page> Node<F> {
             }
             if refusal.sequence == step.sequence {
                 refusal.last = now;
-                starved = starved.or((now - refusal.first >= grace).then_some(step.group));
+                starved =
+                    starved.or((now - refusal.first >= grace).then_some((step.group, now - refusal.first)));
             }
         }
-        // One job's end may make room for all the others, so give that time to show.
-        if let Some(group) =
-            starved.filter(|_| shortage.last_kill.is_none_or(|last| now - last >= grace / 10))
-        {
-            shortage.last_kill = Some(now);
-            self.report_no_room(change.job, group, self.me.name);
-        }
+        self.note_lack(now, grace, starved.map(|(group, waited)| (change.job, group, waited)));
     }
 
     /// A pull found no frames.
-    pub fn lacks_room_to_repair(&mut self, now: Duration) {
-        self.shortage.last_lacked = Some(now);
+    pub fn lacks_room_to_repair(&mut self, now: Duration, grace: Duration) {
+        self.note_lack(now, grace, None);
+    }
+
+    /// Ends a job if it is time to. `starved` is one whose write to a group has waited for the grace time or longer.
+    fn note_lack(&mut self, now: Duration, grace: Duration, starved: Option<(JobKey, GroupId, Duration)>) {
+        let shortage = &mut self.shortage;
+        let since = shortage.lacked.map_or(now, |(since, _)| since);
+        shortage.lacked = Some((since, now));
+        // One job's end may make room for all the others, so give that time to show.
+        if shortage.last_kill.is_some_and(|last| now - last < grace / 10) {
+            return;
+        }
+        let is_due = |over: &Overdrawn| match starved {
+            // A job that does not end when it is told to must not keep the others waiting for ever.
+            Some((.., waited)) => waited < 3 * grace,
+            None => over.is_gross && now - since >= grace / 3,
+        };
+        let over =
+            shortage.furthest_over.filter(is_due).map(|over| (over.job, over.group, Some(over.overdraft)));
+        if let Some((job, group, overdraft)) = over.or(starved.map(|(job, group, _)| (job, group, None))) {
+            shortage.last_kill = Some(now);
+            self.report_no_room(job, group, self.me.name, overdraft);
+        }
+    }
+
+    fn furthest_over(&self, fill: Fill) -> Option<Overdrawn> {
+        let all_groups = self.view.placement.groups.len();
+        let groups = self.store.groups().filter(|&group| self.is_in_chain(group)).count();
+        let over = self
+            .holdings
+            .iter()
+            .filter_map(|(&job, holding)| Overdrawn::of(job, holding, fill, groups, all_groups));
+        over.max_by_key(|over| (over.is_gross, over.excess_bytes))
     }
 
     pub fn is_short_of_room(&self) -> bool {
-        self.shortage.last_lacked.is_some()
+        self.shortage.lacked.is_some()
     }
 
     /// Call this often while the node is short of room. Returns what to tell the manager.
     pub fn review_room(&mut self, now: Duration, grace: Duration, fill: Fill) -> Pressure {
+        self.shortage.furthest_over = self.is_short_of_room().then(|| self.furthest_over(fill)).flatten();
         let shortage = &mut self.shortage;
         shortage.refused.retain(|_, refusal| now - refusal.last < grace);
         // It stays full for a while, or the groups that it has just lost would come straight back.
-        if shortage.last_lacked.take_if(|last| now - *last >= grace / 3).is_some() {
+        if shortage.lacked.take_if(|(_, last)| now - *last >= grace / 3).is_some() {
             let recent = shortage.wariness.filter(|&(since, length)| now - since < 4 * length + grace);
             let length = recent.map_or(grace / 3, |(_, length)| (2 * length).min(WARY_GRACE_TIMES * grace));
             shortage.wariness = Some((now, length));
@@ -118,8 +192,14 @@ impl<F: Page> Node<F> {
         }
     }
 
-    pub(super) fn report_no_room(&mut self, job: JobKey, group: GroupId, node: NodeName) {
+    pub(super) fn report_no_room(
+        &mut self,
+        job: JobKey,
+        group: GroupId,
+        node: NodeName,
+        overdraft: Option<Overdraft>,
+    ) {
         let to = self.previous_in(group).map_or(self.writers.of(job), Writer::from);
-        self.reply(to, Upstream::NoRoom { job, group, node });
+        self.reply(to, Upstream::NoRoom { job, group, node, overdraft });
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sk_memory_link::{Receiver, Sender};
 use sk_protocol::ids::Epoch;
-use sk_protocol::memory::{Change, Downstream, Hello, MAX_PAGES};
+use sk_protocol::memory::{Change, Downstream, Edit, Hello};
 use sk_protocol::page::PAGE_BYTES;
 use sk_transport::{Link, Peer};
 use tokio::sync::{mpsc, watch};
@@ -66,6 +66,9 @@ async fn listen(monitor: &Monitor, from: Hello, receiver: &mut Receiver) -> io::
         let message: Downstream = receiver.message().await?;
         let mut frames = Vec::new();
         if let Downstream::Change(change) = &message {
+            if let Some(flaw) = change.flaw(from) {
+                return Err(invalid(format!("a change was refused: {flaw}")));
+            }
             let Some(received) = receive_pages(monitor, change, receiver).await? else {
                 catch_up(&mut map_epoch, change.epoch).await?;
                 monitor.act(|node| node.refuse(monitor.now(), monitor.grace, from, change));
@@ -111,8 +114,11 @@ async fn receive_pages(
     receiver: &mut Receiver,
 ) -> io::Result<Option<Vec<SharedFrame>>> {
     let pages = change.edit.pages();
-    if pages.len() > MAX_PAGES {
-        return Err(invalid("a write has too many pages"));
+    // A discard gives its space tables of its own.
+    let adds_records =
+        matches!(change.edit, Edit::Fork { .. } | Edit::Discard { .. } | Edit::SetLayout { .. });
+    if adds_records && monitor.pool.is_full_of_records() {
+        return Ok(None);
     }
     let Some(mut frames) = monitor.pool.frames_for_a_write(pages.len()).await else {
         let mut scratch = vec![0; SKIPPED_PAGES * PAGE_BYTES];

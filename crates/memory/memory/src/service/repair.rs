@@ -68,7 +68,7 @@ pub async fn pull_pages(monitor: Arc<Monitor>, rate: ByteSize) {
         let before = monitor.repaired_bytes.get();
         let outcomes = pulls.buffer_unordered(CONCURRENT_PULLS);
         if outcomes.any(async |outcome| matches!(outcome, Ok(Err(NoRoom)))).await {
-            monitor.act(|node| node.lacks_room_to_repair(monitor.now()));
+            monitor.act(|node| node.lacks_room_to_repair(monitor.now(), monitor.grace));
             sleep(ROOM_RETRY).await;
         } else if monitor.repaired_bytes.get() == before {
             sleep(PULL_RETRY).await;

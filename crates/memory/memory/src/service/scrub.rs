@@ -47,8 +47,10 @@ pub fn sample_disk(monitor: &Monitor) -> ! {
         if store.slots.used() == 0 || monitor.disk_failure().is_some() {
             continue;
         }
-        let Some((place, (job, pages))) =
-            groups.iter().enumerate().find_map(|(place, &group)| Some((place, store.spilled_sample(group, turn)?)))
+        let Some((place, (job, pages))) = groups
+            .iter()
+            .enumerate()
+            .find_map(|(place, &group)| Some((place, store.spilled_sample(group, turn)?)))
         else {
             continue;
         };

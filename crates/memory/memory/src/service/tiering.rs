@@ -72,6 +72,7 @@ pub fn review_room(monitor: &Monitor) -> bool {
     let fill = Fill {
         used_bytes: pool.frames_bytes() + slots.used() * PAGE,
         space_bytes,
+        dram_bytes: pool.budget.frames_bytes,
         has_spilled: slots.used() > 0,
         takes_writes: pool.used_bytes() <= pool.budget.repair_bytes,
     };
@@ -97,10 +98,14 @@ struct Round {
 fn round(monitor: &Monitor) -> Round {
     let (pool, store) = (&monitor.pool, &monitor.store);
     let (me, view) = (monitor.membership.id(), monitor.membership.view());
-    let census = store.census(monitor.now(), me, &view.placement);
+    let mut census = store.census(monitor.now(), me, &view.placement);
     account(monitor, &census);
     let is_short = pool.used_bytes() > pool.budget.short_bytes;
-    let holdings = if is_short || store.slots.used() > 0 { census.pages_by_job() } else { BTreeMap::new() };
+    let holdings = if is_short || store.slots.used() > 0 {
+        std::mem::take(&mut census.holdings)
+    } else {
+        BTreeMap::new()
+    };
     monitor.act(|node| node.set_holdings(holdings));
     if !is_short && census.regions.iter().all(|region| region.counts.compressed + region.counts.spilled == 0)
     {
@@ -124,19 +129,20 @@ fn round(monitor: &Monitor) -> Round {
 }
 
 fn account(monitor: &Monitor, census: &Census) {
-    let total = |count: fn(&crate::store::Counts) -> u32| -> u64 {
-        census.regions.iter().map(|region| u64::from(count(&region.counts))).sum()
+    let total = |count: fn(&crate::store::Counts) -> u64| -> u64 {
+        census.regions.iter().map(|region| count(&region.counts)).sum()
     };
     let handles = monitor.pool.frames_bytes() / PAGE + monitor.store.slots.used();
-    let records_bytes = census.heap_bytes as u64 + handles * HANDLE_BYTES;
+    let lists_bytes: u64 = census.holdings.values().map(|holding| holding.records_bytes).sum();
+    let records_bytes = lists_bytes + handles * HANDLE_BYTES;
     monitor.pool.set_records(records_bytes);
     monitor.figures.records_bytes.store(records_bytes, Ordering::Relaxed);
     let on_disk = census.regions.iter().filter(|region| region.is_first_copy).map(|one| one.counts.spilled);
     let figures = &monitor.figures;
     let news = [
-        (&figures.compressed_bytes, total(|counts| counts.compressed) * PAGE),
+        (&figures.compressed_bytes, total(|counts| counts.compressed.into()) * PAGE),
         (&figures.compressed_into_bytes, total(|counts| counts.compressed_bytes)),
-        (&figures.spilled_bytes, total(|counts| counts.spilled) * PAGE),
+        (&figures.spilled_bytes, total(|counts| counts.spilled.into()) * PAGE),
         (&figures.spilled_first_copy_bytes, on_disk.map(u64::from).sum::<u64>() * PAGE),
     ];
     for (figure, bytes) in news {

@@ -28,9 +28,9 @@ use sk_protocol::placement::GroupId;
 
 pub use self::contents::{Compressed, Contents, Form};
 pub use self::moves::{Batch, Converted, Move};
-pub use self::plan::{Census, Means, Plan};
+pub use self::plan::{Census, Holding, Means, Plan};
 pub use self::read::Ready;
-pub use self::shard::Shard;
+pub use self::shard::{ImageCursor, Shard};
 pub use self::slots::Slots;
 pub use self::versions::Counts;
 
@@ -96,7 +96,8 @@ impl<F: Page> Store<F> {
     /// A few of the group's pages that are on disk, if any is. Each `turn` takes them from another region.
     pub fn spilled_sample(&self, group: GroupId, turn: usize) -> Option<(JobKey, Vec<PageVersion>)> {
         let shards = self.shards(group);
-        let regions = shards.iter().flat_map(|(&job, shard)| shard.regions().map(move |region| (job, region)));
+        let regions =
+            shards.iter().flat_map(|(&job, shard)| shard.regions().map(move |region| (job, region)));
         let regions: Vec<_> = regions.filter(|(_, (_, region))| region.counts().spilled > 0).collect();
         let (job, (number, region)) = regions[turn.checked_rem(regions.len())?];
         let spilled = region.versions().filter(|version| version.contents.form() == Some(Form::Spilled));

@@ -10,7 +10,7 @@ use std::time::Duration;
 use sk_protocol::ids::NodeId;
 use sk_protocol::memory::JobKey;
 use sk_protocol::page::PAGE_BYTES;
-use sk_protocol::placement::PlacementMap;
+use sk_protocol::placement::{GroupId, PlacementMap};
 
 use super::contents::Form;
 use super::moves::Move;
@@ -31,8 +31,18 @@ const PLANNING_BYTES: usize = size_of::<RegionUse>() + 2 * size_of::<Recall>();
 /// All of a node's regions at one moment.
 pub struct Census {
     pub regions: Vec<RegionUse>,
-    /// Tables and lists.
-    pub heap_bytes: usize,
+    pub holdings: BTreeMap<JobKey, Holding>,
+}
+
+/// What one job has on this node.
+#[derive(Clone, Copy, Default)]
+pub struct Holding {
+    pub pages: u64,
+    /// Tables, lists and layouts.
+    pub records_bytes: u64,
+    pub reservation_bytes: u64,
+    /// One of its groups that has this node in its chain, by way of which its writer can be told.
+    pub group: Option<GroupId>,
 }
 
 pub struct RegionUse {
@@ -48,9 +58,13 @@ pub struct RegionUse {
 
 impl<F: Page> Store<F> {
     pub fn census(&self, now: Duration, me: NodeId, map: &PlacementMap) -> Census {
-        let mut census = Census { regions: Vec::new(), heap_bytes: 0 };
+        let mut census = Census { regions: Vec::new(), holdings: BTreeMap::new() };
         for (id, group) in map.iter() {
             for (&job, shard) in self.shards(id).iter() {
+                let holding = census.holdings.entry(job).or_default();
+                holding.records_bytes += shard.heap_bytes() as u64;
+                holding.reservation_bytes = shard.reservation_bytes;
+                holding.group = holding.group.or(group.chain().any(|node| node == me).then_some(id));
                 for (number, region) in shard.regions() {
                     let is_first_copy = group.keeps_first_copy(me, number);
                     let (idle, counts) = (region.used.age(now), region.counts());
@@ -64,19 +78,12 @@ impl<F: Page> Store<F> {
                         cold_reads: region.cold_reads.load(Ordering::Relaxed),
                         counts,
                     });
-                    census.heap_bytes += region.heap_bytes() + PLANNING_BYTES;
+                    holding.pages += u64::from(counts.all);
+                    holding.records_bytes += (region.heap_bytes() + PLANNING_BYTES) as u64;
                 }
             }
         }
         census
-    }
-}
-
-impl Census {
-    pub fn pages_by_job(&self) -> BTreeMap<JobKey, u64> {
-        let mut pages = BTreeMap::new();
-        self.regions.iter().for_each(|one| *pages.entry(one.job).or_default() += u64::from(one.counts.all));
-        pages
     }
 }
 
@@ -185,7 +192,7 @@ impl RegionUse {
             worth: match is_hot {
                 _ if !self.is_first_copy => None,
                 true if spilled > 0 => Some(Harm::HotSecondCopy),
-                true if self.cold_reads >= READS_TO_RECALL * compressed => Some(Harm::Abandoned),
+                true if self.cold_reads / READS_TO_RECALL >= compressed => Some(Harm::Abandoned),
                 // It went to disk during a burst, before the pages that came then had cooled.
                 _ if spilled > 0 => Some(Harm::ColdCompressed),
                 _ => None,
@@ -228,7 +235,7 @@ mod tests {
             cold_reads: 0,
             counts,
         };
-        Census { regions: (0..).zip(regions).map(describe).collect(), heap_bytes: 0 }
+        Census { regions: (0..).zip(regions).map(describe).collect(), holdings: BTreeMap::new() }
     }
 
     fn moves(plan: &mut Plan, used_bytes: u64) -> Vec<(u64, Form)> {

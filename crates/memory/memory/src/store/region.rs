@@ -1,5 +1,6 @@
 //! The page tables of all of one job's spaces in one region, and the frames that they share.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -103,10 +104,13 @@ impl<F: Page> Region<F> {
     /// Points the spaces' entries at these versions, whose contents the caller sets next.
     pub fn map(&mut self, spaces: &[SpaceId], pages: &[PageVersion]) {
         self.used.note();
-        let has_table = |space: &SpaceId| self.tables.iter().any(|table| table.spaces.contains(space));
-        let newcomers: Vec<SpaceId> = spaces.iter().copied().filter(|space| !has_table(space)).collect();
+        let spaces = &BTreeSet::from_iter(spaces.iter().copied());
+        let mut newcomers = spaces.clone();
+        for space in self.tables.iter().flat_map(|table| &table.spaces) {
+            newcomers.remove(space);
+        }
         if !newcomers.is_empty() {
-            self.tables.push(Table { spaces: newcomers, slots: SlotMap::default() });
+            self.tables.push(Table { spaces: Vec::from_iter(newcomers), slots: SlotMap::default() });
         }
         for table in self.unshare(spaces) {
             for page in pages {
@@ -131,7 +135,7 @@ impl<F: Page> Region<F> {
                 table.slots.iter().for_each(|(_, version)| self.versions.release(version));
             }
         } else if slots.clone().any(|slot| table.slots.get(slot).is_some()) {
-            for table in self.unshare(&[space]) {
+            for table in self.unshare(&[space].into()) {
                 slots.clone().for_each(|slot| self.set_slot(table, slot, None));
             }
         }
@@ -142,13 +146,13 @@ impl<F: Page> Region<F> {
 
     /// Gives up the room of records whose pages have gone.
     fn compact(&mut self) {
-        let mut compact = Self::with_tables(self.image());
-        compact.take_contents(self.versions());
+        let mut compact = Self::default();
+        self.images_from(0).for_each(|table| compact.add_table(table, Some(self), |_| true));
         (self.tables, self.versions) = (compact.tables, compact.versions);
     }
 
     /// Gives these spaces tables that no other space has, and returns those tables.
-    fn unshare(&mut self, spaces: &[SpaceId]) -> Vec<usize> {
+    fn unshare(&mut self, spaces: &BTreeSet<SpaceId>) -> Vec<usize> {
         let mut own = Vec::new();
         for index in 0..self.tables.len() {
             let table = &mut self.tables[index];
@@ -210,50 +214,43 @@ impl<F: Page> Region<F> {
         })
     }
 
-    pub fn image(&self) -> Vec<TableImage> {
-        let image = |table: &Table| TableImage {
+    /// Its tables, from the one in this place on. They keep their places for as long as none changes.
+    pub fn images_from(&self, first: usize) -> impl Iterator<Item = TableImage> {
+        self.tables.iter().skip(first).map(|table| TableImage {
             spaces: table.spaces.clone(),
             slots: table
                 .slots
                 .iter()
                 .map(|(slot, version)| (slot as u16, self.versions.get(version).digest))
                 .collect(),
-        };
-        self.tables.iter().map(image).collect()
+        })
     }
 
-    /// Keeps whatever contents of `old` the image still names, and wants the rest.
-    pub fn from_image(image: Vec<TableImage>, old: Option<&Self>) -> Self {
-        let mut region = Self::with_tables(image);
-        if let Some(old) = old {
-            region.has_moved = old.has_moved.load(Relaxed).into();
-            region.take_contents(old.versions().filter(|version| version.contents.is_here()));
-        }
-        region
-    }
-
-    fn with_tables(image: Vec<TableImage>) -> Self {
-        let mut region = Self::default();
-        for TableImage { spaces, slots } in image {
-            region.tables.push(Table { spaces, slots: SlotMap::default() });
-            for (slot, digest) in slots {
-                region.set_slot(region.tables.len() - 1, usize::from(slot) % REGION_PAGES, Some(digest));
+    /// A version that is new here takes its contents from `old` if they are `worth_keeping`, and otherwise wants them.
+    pub fn add_table(
+        &mut self,
+        image: TableImage,
+        old: Option<&Self>,
+        worth_keeping: fn(&Contents<F>) -> bool,
+    ) {
+        let mut slots = SlotMap::default();
+        for (slot, digest) in image.slots {
+            let slot = usize::from(slot) % REGION_PAGES;
+            if slots.get(slot).is_some() {
+                continue;
             }
-        }
-        region
-    }
-
-    fn take_contents<'a>(&mut self, from: impl Iterator<Item = &'a Version<F>>)
-    where
-        F: 'a,
-    {
-        for kept in from {
-            if let Some(index) = self.versions.find(kept.slot.into(), kept.digest) {
+            let index = self.versions.acquire(slot, digest);
+            slots.set(slot, Some(index));
+            if let Some(old) = old.filter(|_| self.versions.get(index).tables == 1)
+                && let Some(kept) = old.versions.find(slot, digest).map(|kept| old.versions.get(kept))
+                && worth_keeping(&kept.contents)
+            {
                 self.versions.change(index, |version| {
                     (version.contents, version.is_incompressible) =
                         (kept.contents.clone(), kept.is_incompressible)
                 });
             }
         }
+        self.tables.push(Table { spaces: image.spaces, slots });
     }
 }

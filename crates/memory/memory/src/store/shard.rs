@@ -1,10 +1,11 @@
-//! One job's part of one group: the unit that changes are ordered for, and that is handed over whole.
+//! One job's part of one group: the unit that changes are ordered for, and that is handed over.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use sk_protocol::memory::{Sequence, ShardImage, Usage};
+use sk_protocol::memory::{Sequence, ShardImage, SharedLayout, Usage};
 use sk_protocol::page::{DigestKey, Mapping, PageNumber, PageVersion, REGION_PAGES, SpaceId};
 
 use super::Page;
@@ -12,8 +13,25 @@ use super::contents::Contents;
 use super::region::Region;
 use super::versions::Version;
 
+/// The most that these take on the wire.
+const SPACE_BYTES: usize = 10;
+const SLOT_BYTES: usize = 14;
+const MAPPING_BYTES: usize = 30;
+/// What an entry takes of a tree whose nodes are half full.
+const LAYOUT_ENTRY_BYTES: usize = 64;
+
+/// What is left of a shard's image. The shard's tables must not change while it is in use.
+pub struct ImageCursor {
+    part: u64,
+    layouts: Vec<SharedLayout>,
+    region: u64,
+    table: usize,
+}
+
 pub struct Shard<F> {
     pub digest_key: DigestKey,
+    /// The whole job's.
+    pub reservation_bytes: u64,
     pub applied: Sequence,
     /// Some changes were lost with both their nodes, so the tables may name pages that are no longer current.
     /// Reads name the version that they want, and do not mind.
@@ -27,6 +45,7 @@ impl<F: Page> Shard<F> {
     pub fn new(digest_key: DigestKey) -> Self {
         Self {
             digest_key,
+            reservation_bytes: 0,
             applied: Sequence(0),
             has_gaps: false,
             layouts: BTreeMap::new(),
@@ -104,12 +123,12 @@ impl<F: Page> Shard<F> {
         self.regions.iter().filter(|(_, region)| region.counts().wanted > 0).map(|(&number, _)| number)
     }
 
-    pub fn wanted(&self, region: u64) -> Vec<PageVersion> {
+    pub fn wanted(&self, region: u64) -> impl Iterator<Item = PageVersion> {
         self.versions(region, |contents| matches!(contents, Contents::Wanted))
     }
 
     pub fn held(&self, region: u64) -> Vec<PageVersion> {
-        self.versions(region, Contents::is_here)
+        self.versions(region, Contents::is_here).collect()
     }
 
     pub(super) fn region(&self, number: u64) -> Option<&Region<F>> {
@@ -120,9 +139,9 @@ impl<F: Page> Shard<F> {
         self.regions.iter().map(|(&number, region)| (number, &**region))
     }
 
-    fn versions(&self, region: u64, choose: fn(&Contents<F>) -> bool) -> Vec<PageVersion> {
+    fn versions(&self, region: u64, choose: fn(&Contents<F>) -> bool) -> impl Iterator<Item = PageVersion> {
         let versions = self.region(region).into_iter().flat_map(Region::versions);
-        versions.filter(|version| choose(&version.contents)).map(|version| page_of(region, version)).collect()
+        versions.filter(move |version| choose(&version.contents)).map(move |version| page_of(region, version))
     }
 
     /// The version that a space has at each place in a region.
@@ -146,27 +165,76 @@ impl<F: Page> Shard<F> {
         }
     }
 
-    pub fn image(&self) -> ShardImage {
-        ShardImage {
-            digest_key: self.digest_key,
-            applied: self.applied,
-            has_gaps: self.has_gaps,
-            layouts: self.layouts.clone().into_iter().collect(),
-            regions: self.regions.iter().map(|(&number, region)| (number, region.image())).collect(),
-        }
+    /// What it takes itself, and its layouts, without its regions.
+    pub(super) fn heap_bytes(&self) -> usize {
+        let share = |layout| {
+            LAYOUT_ENTRY_BYTES + size_of_val::<[Mapping]>(Arc::as_ref(layout)) / Arc::strong_count(layout)
+        };
+        2 * size_of::<Self>() + self.layouts.values().map(share).sum::<usize>()
     }
 
-    pub fn from_image(image: ShardImage, old: Option<Self>) -> Self {
-        let ShardImage { digest_key, applied, has_gaps, layouts, regions } = image;
-        let mut old = old.map(|shard| shard.regions).unwrap_or_default();
-        let restore =
-            |(number, tables)| (number, Box::new(Region::from_image(tables, old.remove(&number).as_deref())));
-        Self {
-            digest_key,
-            applied,
-            has_gaps,
-            layouts: layouts.into_iter().collect(),
-            regions: regions.into_iter().map(restore).collect(),
+    pub fn begin_image(&self) -> ImageCursor {
+        let (mut places, mut layouts) = (BTreeMap::new(), Vec::<SharedLayout>::new());
+        for (&space, layout) in &self.layouts {
+            let place = *places.entry(Arc::as_ptr(layout).addr()).or_insert_with(|| {
+                layouts.push((Vec::new(), layout.clone()));
+                layouts.len() - 1
+            });
+            layouts[place].0.push(space);
+        }
+        ImageCursor { part: 0, layouts, region: 0, table: 0 }
+    }
+
+    /// A part ends with the table or the layout that brings it to `limit_bytes`.
+    pub fn image_part(&self, cursor: &mut ImageCursor, limit_bytes: usize) -> ShardImage {
+        let mut image = ShardImage {
+            part: cursor.part,
+            is_last: false,
+            digest_key: self.digest_key,
+            reservation_bytes: self.reservation_bytes,
+            applied: self.applied,
+            has_gaps: self.has_gaps,
+            layouts: Vec::new(),
+            regions: Vec::new(),
+        };
+        cursor.part += 1;
+        let mut bytes = 0;
+        while let Some((spaces, layout)) = cursor.layouts.pop_if(|_| bytes < limit_bytes) {
+            bytes += spaces.len() * SPACE_BYTES + layout.len() * MAPPING_BYTES;
+            image.layouts.push((spaces, layout));
+        }
+        for (&number, region) in self.regions.range(cursor.region..) {
+            let first = if number == cursor.region { cursor.table } else { 0 };
+            for (place, table) in (first..).zip(region.images_from(first)) {
+                if bytes >= limit_bytes {
+                    (cursor.region, cursor.table) = (number, place);
+                    return image;
+                }
+                bytes += (table.spaces.len() + 1) * SPACE_BYTES + table.slots.len() * SLOT_BYTES;
+                match image.regions.last_mut().filter(|(last, _)| *last == number) {
+                    Some((_, tables)) => tables.push(table),
+                    None => image.regions.push((number, vec![table])),
+                }
+            }
+        }
+        ShardImage { is_last: cursor.layouts.is_empty(), ..image }
+    }
+
+    /// Keeps whatever contents of `old` the image still names, and wants the rest.
+    pub fn add_image_part(&mut self, image: ShardImage, old: Option<&Self>) {
+        (self.reservation_bytes, self.applied, self.has_gaps) =
+            (image.reservation_bytes, image.applied, image.has_gaps);
+        for (spaces, layout) in image.layouts {
+            self.layouts.extend(spaces.into_iter().map(|space| (space, layout.clone())));
+        }
+        for (number, tables) in image.regions {
+            let (region, old) =
+                (self.regions.entry(number).or_default(), old.and_then(|old| old.region(number)));
+            tables.into_iter().for_each(|table| region.add_table(table, old, Contents::is_here));
+        }
+        for (number, old) in old.filter(|_| image.is_last).into_iter().flat_map(Self::regions) {
+            self.region(number)
+                .inspect(|region| region.has_moved.store(old.has_moved.load(Relaxed), Relaxed));
         }
     }
 }
@@ -176,5 +244,5 @@ pub(super) fn page_of<F>(region: u64, version: &Version<F>) -> PageVersion {
 }
 
 fn number(region: u64, slot: usize) -> PageNumber {
-    PageNumber(region * REGION_PAGES as u64 + slot as u64)
+    PageNumber(region.wrapping_mul(REGION_PAGES as u64) + slot as u64)
 }

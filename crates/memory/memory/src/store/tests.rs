@@ -13,7 +13,7 @@ type TestShard = Shard<Arc<Vec<u8>>>;
 
 /// Frames and a disk, both without end.
 #[derive(Default)]
-struct Heap(parking_lot::Mutex<BTreeMap<u64, Vec<u8>>>);
+pub struct Heap(parking_lot::Mutex<BTreeMap<u64, Vec<u8>>>);
 
 impl Media<Arc<Vec<u8>>> for Heap {
     fn make_frames(&self, count: usize, fill: &mut dyn FnMut(&mut [&mut [u8]])) -> Option<Vec<Arc<Vec<u8>>>> {
@@ -103,9 +103,10 @@ fn new_tables_keep_the_frames_that_they_still_name() {
     let kept = write(&mut source, &[PARENT], 1, 1);
     let newer = write(&mut source, &[PARENT], 2, 2);
     let [_, older, discarded] = [1, 2, 3].map(|number| write(&mut stale, &[PARENT], number, 1));
-    let copy = Shard::from_image(source.image(), Some(stale));
+    let mut copy = TestShard::new(source.digest_key);
+    copy.add_image_part(source.image_part(&mut source.begin_image(), usize::MAX), Some(&stale));
     assert!(copy.has(kept) && copy.contents(older).is_none() && copy.contents(discarded).is_none());
-    assert_eq!(copy.wanted(0), [newer]);
+    assert_eq!(Vec::from_iter(copy.wanted(0)), [newer]);
 }
 
 const JOB: JobKey = JobKey {

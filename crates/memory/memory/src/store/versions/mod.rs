@@ -2,20 +2,27 @@
 
 mod slot_map;
 
+use std::collections::BTreeMap;
+
 use sk_protocol::page::{Digest, REGION_PAGES};
 
 pub use self::slot_map::SlotMap;
 use super::Page;
 use super::contents::Contents;
 
+/// What an entry takes of a tree whose nodes are half full.
+const OTHER_BYTES: usize = 44;
+
 /// A version's place in [`Versions`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Index(std::num::NonZeroU32);
 
-/// A slot has more than one version only while forked spaces differ there, so each has a list and there is no hashing.
+/// A slot has more than one version only while spaces differ there, so most are found without a search.
 pub struct Versions<F> {
     all: Vec<Version<F>>,
     newest: SlotMap,
+    /// The rest, by slot and digest. A pool of workers can give a slot thousands.
+    others: BTreeMap<(u16, [u8; 12]), Index>,
     vacant: Option<Index>,
     counts: Counts,
 }
@@ -28,8 +35,7 @@ pub struct Version<F> {
     pub contents: Contents<F>,
     /// The tables that name it. With none, its place is vacant.
     pub tables: u32,
-    /// The next of its slot's versions, or of the vacant places.
-    next: Option<Index>,
+    next_vacant: Option<Index>,
 }
 
 /// Versions, by their form.
@@ -41,13 +47,14 @@ pub struct Counts {
     /// Of those held.
     pub incompressible: u32,
     pub compressed: u32,
-    pub compressed_bytes: u32,
+    pub compressed_bytes: u64,
     pub spilled: u32,
 }
 
 impl Counts {
     fn add<F: Page>(&mut self, version: &Version<F>, sign: i32) {
-        let add = |count: &mut u32, amount: usize| *count = count.strict_add_signed(sign * amount as i32);
+        // No count can pass `all`, which is bounded as indexes are.
+        let add = |count: &mut u32, amount: i32| *count = count.strict_add_signed(sign * amount);
         add(&mut self.all, 1);
         match &version.contents {
             Contents::Held(_) => {
@@ -56,7 +63,8 @@ impl Counts {
             }
             Contents::Compressed(page) => {
                 add(&mut self.compressed, 1);
-                add(&mut self.compressed_bytes, page.bytes());
+                let bytes = i64::from(sign) * page.bytes() as i64;
+                self.compressed_bytes = self.compressed_bytes.strict_add_signed(bytes);
             }
             Contents::Spilled(_) => add(&mut self.spilled, 1),
             Contents::Wanted => add(&mut self.wanted, 1),
@@ -73,7 +81,13 @@ impl Index {
 
 impl<F> Default for Versions<F> {
     fn default() -> Self {
-        Self { all: Vec::new(), newest: SlotMap::default(), vacant: None, counts: Counts::default() }
+        Self {
+            all: Vec::new(),
+            newest: SlotMap::default(),
+            others: BTreeMap::new(),
+            vacant: None,
+            counts: Counts::default(),
+        }
     }
 }
 
@@ -83,7 +97,9 @@ impl<F: Page> Versions<F> {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.newest.heap_bytes() + self.all.capacity() * size_of::<Version<F>>()
+        self.newest.heap_bytes()
+            + self.others.len() * OTHER_BYTES
+            + self.all.capacity() * size_of::<Version<F>>()
     }
 
     pub fn is_mostly_vacant(&self) -> bool {
@@ -103,16 +119,14 @@ impl<F: Page> Versions<F> {
     }
 
     pub fn find_from(&self, newest: Option<Index>, digest: Digest) -> Option<Index> {
-        self.list(newest).find(|&index| self.get(index).digest == digest)
+        let version = self.get(newest?);
+        if version.digest == digest { newest } else { self.others.get(&(version.slot, digest.0)).copied() }
     }
 
-    /// In the order of their slots.
+    /// Each slot's newest version in the order of the slots, and then the others.
     pub fn iter(&self) -> impl Iterator<Item = &Version<F>> {
-        self.newest.iter().flat_map(|(_, newest)| self.list(Some(newest))).map(|index| self.get(index))
-    }
-
-    fn list(&self, newest: Option<Index>) -> impl Iterator<Item = Index> {
-        std::iter::successors(newest, |&index| self.get(index).next)
+        let newest = self.newest.iter().map(|(_, index)| index);
+        newest.chain(self.others.values().copied()).map(|index| self.get(index))
     }
 
     pub fn change(&mut self, index: Index, change: impl FnOnce(&mut Version<F>)) {
@@ -141,24 +155,30 @@ impl<F: Page> Versions<F> {
         }
         self.counts.add(version, -1);
         version.contents = Contents::Lost;
-        let (slot, next) = (usize::from(version.slot), std::mem::replace(&mut version.next, self.vacant));
-        self.vacant = Some(index);
-        if self.newest.get(slot) == Some(index) {
-            self.newest.set(slot, next);
-        } else {
-            let newer = self.list(self.newest(slot)).find(|&newer| self.get(newer).next == Some(index));
-            self.all[newer.expect("a version is in its slot's list").place()].next = next;
+        version.next_vacant = self.vacant.replace(index);
+        let slot = version.slot;
+        if self.others.remove(&(slot, version.digest.0)).is_none() {
+            let heir = self.others.extract_if((slot, [0; 12])..=(slot, [u8::MAX; 12]), |_, _| true).next();
+            self.newest.set(slot.into(), heir.map(|(_, heir)| heir));
         }
     }
 
     fn insert(&mut self, slot: usize, digest: Digest) -> Index {
-        let (contents, next) = (Contents::Wanted, self.newest.get(slot));
-        let version =
-            Version { digest, slot: slot as u16, is_incompressible: false, contents, tables: 0, next };
+        if let Some(older) = self.newest.get(slot) {
+            self.others.insert((slot as u16, self.get(older).digest.0), older);
+        }
+        let version = Version {
+            digest,
+            slot: slot as u16,
+            is_incompressible: false,
+            contents: Contents::Wanted,
+            tables: 0,
+            next_vacant: None,
+        };
         self.counts.add(&version, 1);
         let index = match self.vacant {
             Some(index) => {
-                self.vacant = std::mem::replace(&mut self.all[index.place()], version).next;
+                self.vacant = std::mem::replace(&mut self.all[index.place()], version).next_vacant;
                 index
             }
             None => {
@@ -173,5 +193,39 @@ impl<F: Page> Versions<F> {
         };
         self.newest.set(slot, Some(index));
         index
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sk_protocol::page::PAGE_BYTES;
+
+    use super::*;
+    use crate::store::Compressed;
+    use crate::store::tests::Heap;
+
+    /// With a list for each slot this would take hours.
+    #[test]
+    fn a_slot_takes_millions_of_versions_that_are_compressed_into_more_than_4_gib() {
+        const VERSIONS: u128 = 1_500_000;
+        let key = sk_protocol::page::DigestKey([1; 16]);
+        let noise =
+            (0..260).flat_map(|at| Digest::of(key, sk_protocol::page::PageNumber(at), &[0; PAGE_BYTES]).0);
+        let mut page = Vec::from_iter(noise);
+        page.resize(PAGE_BYTES, 0);
+        let page = Compressed::pack(&[&page], &Heap::default()).unwrap().remove(0).unwrap();
+        let digest = |at: u128| Digest(*at.to_le_bytes().first_chunk().unwrap());
+        let mut versions = Versions::<Arc<Vec<u8>>>::default();
+        for at in 0..VERSIONS {
+            let index = versions.acquire(7, digest(at));
+            versions.change(index, |version| version.contents = Contents::Compressed(page.clone()));
+        }
+        assert!(versions.counts().compressed_bytes > 4 << 30);
+        for at in (0..VERSIONS / 2).flat_map(|at| [at, VERSIONS - 1 - at]) {
+            versions.release(versions.find(7, digest(at)).unwrap());
+        }
+        assert_eq!((versions.counts(), versions.iter().count()), (Counts::default(), 0));
     }
 }
