@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use sk_membership::Observer;
 use sk_protocol::ids::NodeId;
 use sk_protocol::memory::{CHANGES, Downstream, Hello, Session, Upstream};
-use sk_protocol::view::MemberState;
+use sk_protocol::view::{MemberState, RackView};
 use sk_transport::{CallError, Endpoint, Outage};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -102,19 +102,26 @@ impl Dialer {
 impl Route {
     async fn maintain(self, peer: NodeId, link: Arc<Outgoing>) {
         let redial = async {
-            while let Some(address) = self.address_once_serving(peer).await {
-                let connect = timeout(TIMEOUT, self.connect(peer, &address));
-                let error = match self.report_if_late(peer, connect).await {
-                    Ok(Ok((receiver, writing))) => {
-                        self.converse(peer, &address, &link, receiver, writing).await
-                    }
-                    Ok(Err(error)) => error,
-                    Err(_) => CallError::TimedOut,
+            loop {
+                let is_serving = |view: &Arc<RackView>| serves(view, peer);
+                let mut views = self.membership.watch();
+                // What is queued keeps its writes from being done, though they have been sent elsewhere.
+                if !is_serving(&views.borrow()) {
+                    link.sender.close();
+                }
+                let address =
+                    views.wait_for(is_serving).await.map(|view| view.members[&peer.name].address.clone());
+                let Ok(address) = address else { return };
+                let error = tokio::select! {
+                    error = self.dial(peer, &address, &link) => Some(error),
+                    true = async { views.wait_for(|view| !is_serving(view)).await.is_ok() } => None,
                 };
                 link.sender.close();
-                tracing::debug!(peer = %peer.name, %error, "a link for changes failed");
-                self.membership.unreachable(peer, &error);
-                sleep(REDIAL_DELAY).await;
+                if let Some(error) = error {
+                    tracing::debug!(peer = %peer.name, %error, "a link for changes failed");
+                    self.membership.unreachable(peer, &error);
+                    sleep(REDIAL_DELAY).await;
+                }
             }
         };
         tokio::select! {
@@ -133,16 +140,13 @@ impl Route {
         work.await
     }
 
-    async fn address_once_serving(&self, peer: NodeId) -> Option<String> {
-        let mut views = self.membership.watch();
-        let serving = views.wait_for(|view| {
-            let state = view.members.get(&peer.name).map(|member| member.state);
-            // A suspected node stays in a chain if it has the last copy.
-            let is_needed = || view.placement.groups.iter().any(|group| group.holders.contains(&peer));
-            (matches!(state, Some(MemberState::Up | MemberState::Draining)) || is_needed())
-                && !view.is_fenced(peer)
-        });
-        Some(serving.await.ok()?.members[&peer.name].address.clone())
+    /// Makes a link, and uses it until it fails.
+    async fn dial(&self, peer: NodeId, address: &str, link: &Outgoing) -> CallError {
+        match self.report_if_late(peer, timeout(TIMEOUT, self.connect(peer, address))).await {
+            Ok(Ok((receiver, writing))) => self.converse(peer, address, link, receiver, writing).await,
+            Ok(Err(error)) => error,
+            Err(_) => CallError::TimedOut,
+        }
     }
 
     /// A link that has lived through a sickness remembers its round trips, and TCP would pace it by them for seconds.
@@ -199,6 +203,14 @@ impl Route {
         };
         outcome.err().map_or(CallError::Reset, CallError::from)
     }
+}
+
+/// Whether changes may be sent to the peer.
+fn serves(view: &RackView, peer: NodeId) -> bool {
+    let state = view.members.get(&peer.name).map(|member| member.state);
+    // A suspected node stays in a chain if it has the last copy.
+    let is_needed = || view.placement.groups.iter().any(|group| group.holders.contains(&peer));
+    (matches!(state, Some(MemberState::Up | MemberState::Draining)) || is_needed()) && !view.is_fenced(peer)
 }
 
 impl Outgoing {

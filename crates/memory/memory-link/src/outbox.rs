@@ -64,7 +64,7 @@ impl Parcel {
         Self { is_lent: self.page_count >= MIN_LENT_PAGES, ..self }
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.header.len() + self.page_count * PAGE_BYTES
     }
 

@@ -11,7 +11,7 @@ const RECORD_BYTES: u64 = 106;
 pub const HANDLE_BYTES: u64 = 48;
 /// The program itself, its threads and its links.
 const IDLE_BYTES: u64 = 10 * MIB;
-/// Room for the largest read and the largest write at once. A smaller capacity is exceeded.
+/// Room for the largest read and the largest write at once.
 const FRAMES_BYTES_MIN: u64 = 16 * MIB;
 
 /// The first five are amounts of frames and records together, from the highest down.
@@ -33,11 +33,11 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// Takes at least [`Self::CAPACITY_BYTES_MIN`], and at most [`Self::spill_bytes_max`].
     pub fn new(capacity_bytes: u64, spill_bytes: u64) -> Self {
-        let buffers_bytes = IDLE_BYTES + (capacity_bytes / 24).min(GIB / 2);
         // Records for a huge disk must not take all the frames.
         let records_bytes = ((capacity_bytes + spill_bytes) / PAGE * RECORD_BYTES).min(capacity_bytes / 2);
-        let frames_bytes = capacity_bytes.saturating_sub(buffers_bytes).max(FRAMES_BYTES_MIN + records_bytes);
+        let frames_bytes = capacity_bytes - buffers_bytes(capacity_bytes);
         let frames_bytes = frames_bytes / (2 * MIB) * (2 * MIB);
         let step = (frames_bytes / 128 / PAGE * PAGE).max(2 * MIB);
         let writes_bytes = frames_bytes - (step / 2).max(MAX_PAGES as u64 * PAGE);
@@ -52,8 +52,29 @@ impl Budget {
         }
     }
 
-    /// The most that a node can keep on disk, and still have half its capacity for frames.
+    /// The least capacity that has room for the program, its buffers and the fewest frames that it can work with.
+    pub const CAPACITY_BYTES_MIN: u64 = 32 * MIB;
+
+    /// The most that a node can keep on disk, and still have half its capacity, and the fewest, for frames.
     pub fn spill_bytes_max(capacity_bytes: u64) -> u64 {
-        (capacity_bytes / 2 / RECORD_BYTES * PAGE).saturating_sub(capacity_bytes)
+        let spare_bytes = capacity_bytes.saturating_sub(buffers_bytes(capacity_bytes) + FRAMES_BYTES_MIN);
+        (spare_bytes.min(capacity_bytes / 2) / RECORD_BYTES * PAGE).saturating_sub(capacity_bytes)
+    }
+}
+
+fn buffers_bytes(capacity_bytes: u64) -> u64 {
+    IDLE_BYTES + (capacity_bytes / 24).min(GIB / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_smallest_nodes_stay_within_their_capacity_with_the_largest_disk() {
+        for capacity_bytes in (Budget::CAPACITY_BYTES_MIN..128 * MIB).step_by(MIB as usize) {
+            let budget = Budget::new(capacity_bytes, Budget::spill_bytes_max(capacity_bytes));
+            assert!(budget.frames_bytes + IDLE_BYTES <= capacity_bytes && budget.promised_bytes >= 4 * MIB);
+        }
     }
 }

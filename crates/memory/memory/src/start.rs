@@ -6,6 +6,7 @@ use anyhow::Context;
 use sk_membership::Membership;
 use sk_protocol::ids::Role;
 use sk_protocol::memory::{CHANGES, MemoryRpc};
+use sk_protocol::size::ByteSize;
 use sk_transport::NodeContext;
 
 use crate::budget::Budget;
@@ -19,6 +20,12 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let capacity = context.node().capacity;
     let capacity =
         capacity.with_context(|| format!("give {} a capacity in the rack's file", context.name))?;
+    let least = ByteSize(Budget::CAPACITY_BYTES_MIN);
+    anyhow::ensure!(
+        capacity >= least,
+        "a memory node needs a capacity of at least {least}; raise {}'s",
+        context.name
+    );
     let disk = open_disk(&context, capacity.0)?;
     let pool = Pool::start(Budget::new(capacity.0, disk.as_ref().map_or(0, |disk| disk.size_bytes)))
         .with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;

@@ -11,17 +11,17 @@ use sk_testkit::stand_in::{Pages, StandIn};
 use sk_testkit::{Rack, TIMEOUT, finish, wait_until};
 
 const SPACE: SpaceId = SpaceId(1);
-const PLENTY: u64 = 1 << 40;
+pub const PLENTY: u64 = 1 << 40;
 /// Small regions spread evenly over the nodes.
 const PAGES_A_REGION: u64 = 64;
 
-fn stand_in(rack: &Rack) -> StandIn {
+pub fn stand_in(rack: &Rack) -> StandIn {
     rack.kill("compute-0");
     StandIn::join(rack.dir(), "compute-0")
 }
 
 /// A MiB of noise, or of pages that are three quarters zeros.
-fn mebibyte(index: u64, generation: u64, compresses: bool) -> Arc<Pages> {
+pub fn mebibyte(index: u64, generation: u64, compresses: bool) -> Arc<Pages> {
     let regions = MIB / PAGE_BYTES as u64 / PAGES_A_REGION;
     let numbers =
         || (index * regions..(index + 1) * regions).flat_map(|at| at * 512..at * 512 + PAGES_A_REGION);
@@ -30,13 +30,13 @@ fn mebibyte(index: u64, generation: u64, compresses: bool) -> Arc<Pages> {
     Pages::of(numbers(), contents)
 }
 
-fn write(job: &JobPages, all: &[Arc<Pages>]) -> Result<(), MemoryLost> {
+pub fn write(job: &JobPages, all: &[Arc<Pages>]) -> Result<(), MemoryLost> {
     let outcomes: Vec<_> = all.iter().map(|pages| pages.write(job, SPACE)).collect();
     outcomes.iter().try_for_each(|outcome| outcome.recv_timeout(TIMEOUT).expect("a write never hangs"))
 }
 
 #[track_caller]
-fn assert_right(compute: &StandIn, job: &JobPages, all: &[Arc<Pages>]) {
+pub fn assert_right(compute: &StandIn, job: &JobPages, all: &[Arc<Pages>]) {
     let mut reader = compute.client.reader(Urgency::Demand);
     all.iter().for_each(|pages| pages.read_back(&mut reader, job).unwrap());
 }
@@ -46,14 +46,14 @@ fn total(rack: &Rack, detail: &str) -> u64 {
     nodes.as_array().unwrap().iter().filter_map(|node| node["details"][detail].as_u64()).sum()
 }
 
-fn lose(rack: &Rack, node: &str) {
+pub fn lose(rack: &Rack, node: &str) {
     rack.kill(node);
     rack.wait_for_state(node, "down");
 }
 
 /// The most that it has ever had, not counting the program's own file.
 #[track_caller]
-fn assert_within_capacity(rack: &Rack, node: &str) {
+pub fn assert_within_capacity(rack: &Rack, node: &str) {
     let status = std::fs::read_to_string(format!("/proc/{}/status", rack.pid(node))).unwrap();
     let bytes = |field: &str| {
         let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
@@ -171,10 +171,10 @@ print(first == second)";
 }
 
 /// A file system of its own for a stopped node.
-struct SmallDisk(PathBuf);
+pub struct SmallDisk(pub PathBuf);
 
 impl SmallDisk {
-    fn mount(at: PathBuf) -> Self {
+    pub fn mount(at: PathBuf) -> Self {
         let script = r#"mkfs.ext4 -q -m 0 "$0.image" 600M; mount -o loop "$0.image" "$0""#;
         finish(Command::new("sh").args(["-ec", script]).arg(&at)).succeeded();
         Self(at)

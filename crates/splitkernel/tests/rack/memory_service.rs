@@ -270,3 +270,34 @@ fn a_link_that_follows_a_forgotten_one_is_welcome_at_the_first_try() {
         dialer.forget(|_| true);
     }
 }
+
+#[test]
+fn pages_that_are_queued_for_a_suspected_node_are_let_go() {
+    struct Held(Arc<Pages>);
+    impl sk_memory_link::PageSource for Held {
+        fn page(&self, index: usize) -> &[u8] {
+            self.0.page(index)
+        }
+    }
+    let rack = Rack::up("--memory 3");
+    let compute = crate::memory_room::stand_in(&rack);
+    let name = "memory-0".parse().unwrap();
+    rack.freeze("memory-0");
+    wait_until("it has left its groups", || {
+        compute
+            .membership
+            .view()
+            .placement
+            .groups
+            .iter()
+            .all(|group| group.chain().all(|node| node.name != name))
+    });
+    let node = NodeId { name, incarnation: compute.membership.view().members[&name].incarnation };
+    let (owner, pages) = (Arc::new(Witness(mpsc::channel().0)), Pages::new([0], 0));
+    let weak = Arc::downgrade(&owner);
+    let runtime = compute.runtime.handle().clone();
+    let dialer = Dialer::new(compute.endpoint.clone(), compute.membership.clone(), runtime, weak);
+    dialer.queue(node, Parcel::raw(Vec::new()).with_pages(1, Held(pages.clone())));
+    wait_until("the pages are let go", || Arc::strong_count(&pages) == 1);
+    rack.resume("memory-0");
+}

@@ -204,7 +204,12 @@ impl World {
         } else {
             self.count_by_form(READS, node.name, job, version);
             let store = &self.memory[&node.name].store;
-            match store.read(job, &[version]).remove(0).filter(|frame| version.matches(DIGEST_KEY, frame)) {
+            match store
+                .read(job, &[version])
+                .expect("frames are short only for moves")
+                .remove(0)
+                .filter(|frame| version.matches(DIGEST_KEY, frame))
+            {
                 Some(frame) if frame == read.page.contents => {
                     self.count("reads with the right contents");
                     return Ok(());

@@ -19,6 +19,7 @@ use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::size::MIB;
 
 use self::health::Health;
+use crate::budget::Budget;
 
 /// Jobs can then reserve three and a half times the memory nodes' DRAM. That is twice what they can use of it and of
 /// caches as large again, and users ask for about twice what they use.
@@ -51,7 +52,9 @@ impl Disk {
         let _ = std::fs::remove_file(&path);
         let file = File::from(opened?);
         let share = free_bytes(&file)? / 2 / sharers / MIB * MIB;
-        let size_bytes = size_bytes.unwrap_or(share.min(capacity_bytes.saturating_mul(USUAL_TIMES_CAPACITY)));
+        let usual_bytes =
+            capacity_bytes.saturating_mul(USUAL_TIMES_CAPACITY).min(Budget::spill_bytes_max(capacity_bytes));
+        let size_bytes = size_bytes.unwrap_or(share.min(usual_bytes));
         let disk = Self { file, size_bytes, usable_bytes: AtomicU64::new(0), health: Mutex::default() };
         disk.measure();
         Ok(disk)

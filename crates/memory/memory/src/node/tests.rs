@@ -1,9 +1,14 @@
+//! One node's answers to scripted messages.
+//!
 //! A job's own writer and its monitor use different links, so their messages arrive in any order.
+
+use std::time::Duration;
 
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeName};
 use sk_protocol::memory::{Edit, Session, Step};
 use sk_protocol::page::{DigestKey, PAGE_BYTES, PageNumber, SpaceId};
 use sk_protocol::placement::PlacementMap;
+use sk_protocol::size::MIB;
 
 use super::*;
 
@@ -30,11 +35,12 @@ fn link(of: Option<JobKey>) -> Hello {
 /// Returns whether the link stays open.
 fn send(node: &mut TestNode, from: Hello, job: JobKey, edit: Edit) -> bool {
     let frames = edit.pages().iter().map(|_| Arc::new(vec![7; PAGE_BYTES])).collect();
-    let steps =
-        vec![Step { group: GroupId::home_of(job.attempt, 1), sequence: Sequence(1), is_oldest: true }];
-    let change =
-        Change { epoch: Epoch(0), job, digest_key: KEY, reservation_bytes: 0, steps, edit, is_repeat: false };
-    node.handle(from, Downstream::Change(change), frames)
+    node.handle(from, Downstream::Change(change(job, 1, edit)), frames)
+}
+
+fn change(job: JobKey, sequence: u64, edit: Edit) -> Change {
+    let steps = vec![Step { group: GroupId(0), sequence: Sequence(sequence), is_oldest: true }];
+    Change { epoch: Epoch(0), job, digest_key: KEY, reservation_bytes: 0, steps, edit, is_repeat: false }
 }
 
 fn write() -> Edit {
@@ -70,4 +76,91 @@ fn a_late_list_of_a_nodes_jobs_spares_one_that_began_since() {
     send(&mut node, own, job(1), write());
     send(&mut node, monitor, job(0), Edit::KeepOnly { jobs: Vec::new() });
     assert_eq!(node.store.frame_count(job(1)), 1);
+}
+
+#[test]
+fn tables_of_any_size_go_in_small_messages_and_hold_up_only_their_own_job() {
+    let (source, large, small) = (lone_holder(), link(Some(job(1))), link(Some(job(2))));
+    let version = |number, byte| PageVersion { number: PageNumber(number), digest: Digest([byte; 12]) };
+    let mut shard = crate::store::Shard::new(KEY);
+    for space in 0..200 {
+        shard.map(&[SpaceId(space)], &Vec::from_iter((0..512).map(|number| version(number, space as u8))));
+    }
+    source.store.shards_mut(GroupId(0)).insert(job(1), shard);
+    let next = NodeId { name: NodeName::new(Role::Memory, 1), ..source.me };
+    let mut view = RackView { epoch: Epoch(1), ..RackView::clone(&source.view) };
+    view.placement.groups[0].incoming = Some(next);
+    let mut source = Node { view: Arc::new(view), ..source };
+    source.restart_handover(GroupId(0));
+    let mut incoming = TestNode::new(next, source.view.clone(), Arc::new(Store::on_the_heap()));
+    let between = Hello { node: source.me, job: None, session: Session(0) };
+    assert!(source.greet(large) && source.greet(small) && incoming.greet(between));
+
+    source.hand_over_next(|_| true);
+    send(&mut source, large, job(1), Edit::DropSpace { space: SpaceId(0) });
+    send(&mut source, small, job(2), write());
+    while source.hand_over_next(|_| true) {}
+    let (mut forwarded, mut is_asked_again) = (Vec::new(), false);
+    for action in source.take_actions() {
+        match action {
+            Action::Forward { message, frames, .. } => {
+                assert!(sk_memory_link::Parcel::of(&message).bytes() < 2 * PART_BYTES);
+                forwarded.extend(if let Downstream::Change(change) = &message {
+                    Some(change.job)
+                } else {
+                    None
+                });
+                incoming.handle(between, message, frames);
+            }
+            Action::Reply { to, message } => {
+                is_asked_again |= to == large.writer() && matches!(message, Upstream::Resend { .. })
+            }
+        }
+    }
+    assert!(forwarded == [job(2)] && is_asked_again);
+    assert_eq!(incoming.store.frame_count(job(1)), 200 * 512);
+}
+
+#[test]
+fn a_full_node_ends_the_idle_job_that_is_over_its_share_and_the_one_that_waits_only_if_none_is() {
+    const GRACE: Duration = Duration::from_secs(30);
+    let fill = Fill {
+        used_bytes: 0,
+        space_bytes: 512 * MIB,
+        dram_bytes: 128 * MIB,
+        has_spilled: true,
+        takes_writes: false,
+    };
+    for (pages_bytes, records_bytes, victim, when) in
+        [(100, 100, 1, 10), (480, 1, 1, 10), (340, 1, 1, 30), (290, 8, 2, 30)]
+    {
+        let (mut node, waiting) = (lone_holder(), link(Some(job(2))));
+        assert!(node.greet(waiting));
+        let holding = Holding {
+            pages: pages_bytes * MIB / PAGE_BYTES as u64,
+            records_bytes: records_bytes * MIB,
+            reservation_bytes: 300 * MIB,
+            group: Some(GroupId(0)),
+        };
+        node.set_holdings([(job(1), holding)].into());
+        let ended = (0..100).find_map(|seconds| {
+            node.refuse(Duration::from_secs(seconds), GRACE, waiting, &change(job(2), 1, write()));
+            node.review_room(Duration::from_secs(seconds), GRACE, fill);
+            node.take_actions().into_iter().find_map(|action| match action {
+                Action::Reply { message: Upstream::NoRoom { job, .. }, .. } => Some((job, seconds)),
+                _ => None,
+            })
+        });
+        assert_eq!(ended, Some((job(victim), when)));
+    }
+}
+
+#[test]
+fn a_writer_that_lies_can_neither_speak_for_another_job_nor_have_a_change_grow_on_its_way() {
+    let (own, honest) = (link(Some(job(1))), change(job(1), 1, write()));
+    assert_eq!(honest.flaw(own), None);
+    assert!(change(job(2), 1, Edit::Close).flaw(own).is_some());
+    let stranger = Hello { node: NodeId { name: NodeName::new(Role::Compute, 1), ..COMPUTE }, ..link(None) };
+    assert!(change(job(1), 1, Edit::Close).flaw(stranger).is_some());
+    assert!(Change { steps: honest.steps.repeat(2), ..honest }.flaw(own).is_some());
 }

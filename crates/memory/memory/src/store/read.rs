@@ -33,11 +33,15 @@ impl<F: Page> Store<F> {
     }
 
     /// Does not check contents: the reader will. The frames must not be lent.
-    pub fn read(&self, job: JobKey, pages: &[PageVersion]) -> Vec<Option<F>> {
-        retry(|| {
-            let (ready, cold) = self.look_up(job, pages);
-            self.complete(ready.frames, &cold)
-        })
+    ///
+    /// Gives `None` after a short pause if frames are short, since the caller may be the one who has to free them.
+    pub fn read(&self, job: JobKey, pages: &[PageVersion]) -> Option<Vec<Option<F>>> {
+        let (ready, cold) = self.look_up(job, pages);
+        let frames = self.complete(ready.frames, &cold);
+        if frames.is_none() {
+            std::thread::sleep(FRAMES_RETRY);
+        }
+        frames
     }
 
     /// Gives pages only if they are intact. A corrupt one is thrown away, and is wanted from then on.

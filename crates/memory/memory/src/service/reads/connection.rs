@@ -21,6 +21,8 @@ pub struct Connection {
     owner: Option<NodeId>,
     pub inbox: Vec<u8>,
     pub outbox: Outbox,
+    /// A request for which there were no frames. It is still the next.
+    pub put_off: Option<(JobKey, Vec<PageVersion>)>,
 }
 
 impl Connection {
@@ -28,11 +30,22 @@ impl Connection {
         let link = sk_memory_link::tune(link)?;
         rustix::net::sockopt::set_tcp_user_timeout(&link, UNREAD_ANSWER_MS)?;
         let (reader, writer) = link.split();
-        Ok(Self { reader, writer, name, owner: None, inbox: Vec::new(), outbox: Outbox::default() })
+        Ok(Self {
+            reader,
+            writer,
+            name,
+            owner: None,
+            inbox: Vec::new(),
+            outbox: Outbox::default(),
+            put_off: None,
+        })
     }
 
     /// Takes a request from the inbox, if a whole one is there.
     pub fn next_request(&mut self) -> io::Result<Option<(JobKey, Vec<PageVersion>)>> {
+        if self.put_off.is_some() {
+            return Ok(self.put_off.take());
+        }
         if self.owner.is_none()
             && let Some(&bytes) = self.inbox.first_chunk()
         {

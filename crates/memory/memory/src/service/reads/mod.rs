@@ -259,7 +259,8 @@ impl Server {
     fn read_from_disk(&self, queue: &Mutex<Receiver<Asked>>) {
         let mut buffer = vec![0; MAX_BATCH_BYTES];
         for asked in std::iter::from_fn(|| queue.lock().recv().ok()) {
-            let frames = self.monitor.store.read(asked.job, &asked.pages);
+            let mut attempts = std::iter::repeat_with(|| self.monitor.store.read(asked.job, &asked.pages));
+            let frames = attempts.find_map(|frames| frames).expect("attempts do not run out");
             self.answer(asked, frames, &mut buffer);
         }
     }
@@ -293,10 +294,15 @@ impl Server {
             }
             if let Some((job, pages)) = connection.next_request()? {
                 let store = &self.monitor.store;
-                let Ready { frames, may_lend } = store.try_read(job, &pages).unwrap_or_else(|| {
+                let ready = store.try_read(job, &pages).or_else(|| {
                     *permit = None;
-                    Ready { frames: store.read(job, &pages), may_lend: false }
+                    Some(Ready { frames: store.read(job, &pages)?, may_lend: false })
                 });
+                // Other connections' answers hold the frames, and need a thread to send them. So they get a turn.
+                let Some(Ready { frames, may_lend }) = ready else {
+                    connection.put_off = Some((job, pages));
+                    return Ok(EventFlags::OUT);
+                };
                 let map_epoch = self.allow(job, pages.len())?;
                 let parcel =
                     Parcel::raw(map_epoch.0.to_le_bytes().into()).with_pages(pages.len(), Frames(frames));

@@ -1,0 +1,89 @@
+//! Jobs that take more of a memory node than their size suggests, by forking or by scattering their pages.
+
+use sk_memory_client::{MemoryLost, Urgency};
+use sk_protocol::page::{PageNumber, SpaceId};
+use sk_protocol::size::MIB;
+use sk_testkit::stand_in::Pages;
+use sk_testkit::{Rack, TIMEOUT, wait_for};
+
+use crate::memory_room::{PLENTY, assert_right, assert_within_capacity, lose, mebibyte, stand_in, write};
+
+const PARENT: SpaceId = SpaceId(0);
+
+#[test]
+fn tables_of_many_forks_in_one_group_are_rebuilt_while_they_change() {
+    let rack = Rack::up("--memory 3");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, PLENTY);
+    let inherited = Pages::new(0..512, 0);
+    inherited.write(&job, PARENT);
+    let fork = |child: u64| {
+        let own = Pages::new([child % 512], child);
+        job.fork(PARENT, SpaceId(child));
+        own.write(&job, SpaceId(child));
+        own
+    };
+    let mut all: Vec<_> = (1..2000).map(fork).chain([inherited]).collect();
+    job.flush().unwrap();
+    for first in [2000, 2500] {
+        let nodes = rack.nodes().into_iter().filter(|node| node.role == "memory" && node.state == "up");
+        let fullest = nodes.max_by_key(|node| node.used_bytes).unwrap().name;
+        rack.kill(&fullest);
+        all.extend((first..first + 500).map(fork));
+        job.flush().unwrap();
+        if first == 2000 {
+            rack.wait_for_state(&fullest, "down");
+            rack.wait_until_replicated();
+        }
+    }
+    assert_right(&compute, &job, &all);
+}
+
+#[test]
+fn a_job_whose_tables_fill_a_node_is_ended_and_the_one_that_waits_is_not() {
+    let rack = Rack::up("--memory 2 --node-memory 64M --node-spill 448M");
+    rack.reconfigure(|config| config.grace_seconds = 6);
+    let compute = stand_in(&rack);
+    // Its pages, and two more for each table, are within its reservation, as a compute node counts them.
+    let (hog, bystander) = (compute.open_job(1, 300 * MIB), compute.open_job(2, 100 * MIB));
+    let (tell, told) = std::sync::mpsc::channel();
+    hog.on_failure(move |lost| tell.send(lost).unwrap());
+    Pages::new((0..64).flat_map(|region| region * 512..region * 512 + 80), 0).write(&hog, PARENT);
+    for child in (1..400).map(SpaceId) {
+        hog.fork(PARENT, child);
+        (0..64).for_each(|region| hog.discard(child, PageNumber(region * 512)..PageNumber(region * 512 + 1)));
+    }
+    let all: Vec<_> = (0..90).map(|index| mebibyte(index, 1, false)).collect();
+    let lost = wait_for("the job is ended", || {
+        write(&bystander, &all).unwrap();
+        told.try_recv().ok()
+    });
+    assert!(matches!(lost, MemoryLost::OverShare { .. }), "{lost}");
+    assert_right(&compute, &bystander, &all);
+}
+
+#[test]
+fn readers_of_cold_pages_who_take_every_frame_are_all_answered() {
+    let rack = Rack::up("--memory 2 --node-memory 64M --node-spill 448M");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, PLENTY);
+    let all: Vec<_> = (0..48).map(|index| Pages::new(index * 1024..(index + 1) * 1024, 1)).collect();
+    write(&job, &all).unwrap();
+    lose(&rack, "memory-1");
+    let (done, finished) = std::sync::mpsc::channel();
+    for pages in all.chunks(2).map(Vec::from) {
+        let (mut reader, job, done) = (compute.client.reader(Urgency::Demand), job.clone(), done.clone());
+        std::thread::spawn(move || {
+            done.send(pages.iter().try_for_each(|pages| pages.read_back(&mut reader, &job)))
+        });
+    }
+    (0..all.len() / 2).for_each(|_| finished.recv_timeout(TIMEOUT).expect("a read never hangs").unwrap());
+    assert_within_capacity(&rack, "memory-0");
+}
+
+#[test]
+fn a_memory_node_too_small_to_stay_within_its_capacity_does_not_start() {
+    let rack = Rack::empty();
+    let refused = rack.cli("up --node-memory 24M");
+    assert!(!refused.status.success() && refused.stderr.contains("at least 32M"), "{refused:?}");
+}
