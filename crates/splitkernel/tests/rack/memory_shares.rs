@@ -1,10 +1,12 @@
 //! Jobs that take more of a memory node than their size suggests, by forking or by scattering their pages.
 
+use std::process::Command;
+
 use sk_memory_client::{MemoryLost, Urgency};
 use sk_protocol::page::{PageNumber, SpaceId};
 use sk_protocol::size::MIB;
 use sk_testkit::stand_in::Pages;
-use sk_testkit::{Rack, TIMEOUT, wait_for};
+use sk_testkit::{Finished, Rack, TIMEOUT, finish, wait_for};
 
 use crate::memory_room::{PLENTY, assert_right, assert_within_capacity, lose, mebibyte, stand_in, write};
 
@@ -86,4 +88,61 @@ fn a_memory_node_too_small_to_stay_within_its_capacity_does_not_start() {
     let rack = Rack::empty();
     let refused = rack.cli("up --node-memory 24M");
     assert!(!refused.status.success() && refused.stderr.contains("at least 32M"), "{refused:?}");
+}
+
+/// Forks workers one by one. Each fills 2 MiB at the same addresses, which their parent has filled first if it is told to.
+const POOL: &str = r#"
+#include <stdint.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+enum { REGION = 2 << 20, WORDS = REGION / 8, WORKERS = 64 };
+static uint64_t mix(uint64_t x) { x = (x ^ x >> 31) * 0x9e3779b97f4a7c15; x = (x ^ x >> 29) * 0xbf58476d1ce4e5b9; return x ^ x >> 32; }
+int main(int argc, char **argv) {
+  char *mapping = mmap(0, 16 * REGION, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), byte = 0;
+  volatile uint64_t *buffer = (void *)(mapping + -(uintptr_t)mapping % REGION + 8 * REGION);
+  int done[2], go[2], status, failed = 0;
+  if (pipe(done) || pipe(go)) return 2;
+  for (uint64_t i = 0; argc > 1 && i < WORDS; i++) buffer[i] = mix(i);
+  for (uint64_t me = 1; me <= WORKERS; me++) {
+    if (fork() == 0) {
+      for (uint64_t i = 0; i < WORDS; i++) buffer[i] = mix(me << 40 | i);
+      close(go[1]), write(done[1], &byte, 1), read(go[0], &byte, 1);
+      for (uint64_t i = 0; i < WORDS; i++) if (buffer[i] != mix(me << 40 | i)) _exit(1);
+      _exit(0);
+    }
+    read(done[0], &byte, 1);
+  }
+  close(go[1]);
+  while (wait(&status) > 0) failed |= status;
+  return failed != 0;
+}"#;
+
+/// The pool is within its reservation, and larger than any one memory node.
+fn run_pool(arguments: &[&str]) -> Finished {
+    let rack = Rack::up("--memory 10 --node-memory 48M --node-spill 48M");
+    rack.reconfigure(|config| config.grace_seconds = 6);
+    let (source, program) = (rack.dir().join("pool.c"), rack.dir().join("pool"));
+    std::fs::write(&source, POOL).unwrap();
+    finish(Command::new("cc").args(["-O2", "-w"]).arg(source).arg("-o").arg(&program)).succeeded();
+    rack.run("--mem 200M --cache 32M", &[&[&*rack.install(program)], arguments].concat())
+}
+
+#[test]
+fn workers_that_fill_the_same_addresses_are_spread_over_the_memory_nodes() {
+    run_pool(&[]).succeeded();
+}
+
+#[test]
+fn workers_that_crowd_one_memory_node_are_told_so() {
+    let pool = run_pool(&["inherited"]);
+    assert!(pool.status.success() || pool.refusal().contains("crowd the same addresses"), "{pool:?}");
+}
+
+mod known_issues {
+    #[test]
+    fn workers_that_overwrite_what_they_inherited_are_spread_over_the_memory_nodes() {
+        sk_testkit::expected_to_fail(|| drop(super::run_pool(&["inherited"]).succeeded()));
+    }
 }

@@ -3,6 +3,7 @@
 //! Call [`begin`], wait until the space is quiet, call [`prepare`], and let the kernel run the call. Pass its fork
 //! event to [`add_child`], if there is one, and then [`end`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sk_protocol::page::SpaceId;
@@ -56,7 +57,9 @@ pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<()
             all.spaces.get_mut(&parent).filter(|space| space.fork == ForkState::UnderWay).ok_or(Unseen)?;
         space.fork = ForkState::Born(child.id);
         cache.host.record(parent, &|| Event::Forked(child.id));
-        let (mut layout, grown) = (space.layout.clone(), space.grown.clone());
+        let tables = all.shards.iter().map(|shard| &shard.parts[&parent].table);
+        let touched = BTreeSet::from_iter(tables.flat_map(|table| table.regions.keys().copied()));
+        let (mut layout, grown) = (space.layout.fork(child.id, touched.into_iter()), space.grown.clone());
         let omitted: Vec<_> =
             layout.extents().filter(|extent| extent.inheritance != Inheritance::Copy).cloned().collect();
         let sure = |all: &Barrier| {

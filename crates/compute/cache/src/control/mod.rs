@@ -23,7 +23,8 @@ pub fn adopt(cache: &Cache, space: Arc<Space>) {
     cache.host.record(space.id, &|| Event::Adopted);
     cache.shards.with_all(|all| {
         all.shards.iter_mut().for_each(|shard| _ = shard.parts.insert(space.id, Part::default()));
-        all.spaces.insert(space.id, AddressSpace::new(space, Layout::default(), true));
+        let layout = Layout::of(space.id);
+        all.spaces.insert(space.id, AddressSpace::new(space, layout, true));
     });
     cache.settle();
 }

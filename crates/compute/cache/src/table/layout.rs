@@ -5,12 +5,15 @@ use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sk_protocol::page::{Mapping, PageNumber};
+use sk_protocol::page::{Mapping, PageNumber, SpaceId};
 
-use super::{PAGE, Page, overlap};
+use super::{ALL_PAGES, PAGE, Page, overlap, region_pages};
 
-/// A page's number is its first address, in the lowest generation where that is free. Addresses have 47 bits.
+/// A page's number is its first address, in the first generation where that is free. Addresses have 47 bits.
 const GENERATION: u64 = 1 << 36;
+/// Each space begins at a generation of its own. Numbers decide placement, so processes that use the same addresses
+/// would otherwise put all their pages on the same two memory nodes. The rest are left for `mremap` to use up.
+const FIRST_GENERATIONS: u64 = 1 << 24;
 
 /// What a mapping's pages hold until the program writes them.
 #[derive(Clone, Debug)]
@@ -69,9 +72,27 @@ pub struct Layout {
     by_start: BTreeMap<Page, Extent>,
     /// The start and end of each extent's numbers.
     numbers: BTreeMap<u64, u64>,
+    first_generation: u64,
 }
 
 impl Layout {
+    pub fn of(space: SpaceId) -> Self {
+        Self { first_generation: space.0 % FIRST_GENERATIONS, ..Self::default() }
+    }
+
+    /// A forked child's. It keeps the numbers only of the regions that are `touched`, which come in ascending order.
+    pub fn fork(&self, child: SpaceId, touched: impl Iterator<Item = u64>) -> Self {
+        let mut layout = Self { first_generation: child.0 % FIRST_GENERATIONS, ..self.clone() };
+        let mut start = ALL_PAGES.start;
+        for kept in touched.map(region_pages).chain([ALL_PAGES.end..ALL_PAGES.end]) {
+            for extent in layout.remove(&(start..kept.start)) {
+                layout.add(extent.pages, extent.origin, extent.inheritance);
+            }
+            start = kept.end;
+        }
+        layout
+    }
+
     pub fn at(&self, page: Page) -> Option<&Extent> {
         self.by_start
             .range(..=page)
@@ -102,7 +123,8 @@ impl Layout {
         let is_free = |first: &u64| {
             self.numbers.range(..first + length).next_back().is_none_or(|(_, end)| end <= first)
         };
-        let first = (0..).map(|generation| generation * GENERATION + pages.start).find(is_free);
+        let first =
+            (self.first_generation..).map(|generation| generation * GENERATION + pages.start).find(is_free);
         self.insert(Extent { pages, first: first.expect("generations do not run out"), origin, inheritance });
     }
 
@@ -190,6 +212,19 @@ mod tests {
         layout.add(140..160, Origin::Zero, Inheritance::Copy);
         assert_eq!(layout.at(1010).unwrap().number(1010), number);
         assert_ne!(layout.at(150).unwrap().number(150), number);
+    }
+
+    #[test]
+    fn forked_workers_share_the_numbers_only_of_what_their_parent_has_touched() {
+        let mut parent = Layout::of(SpaceId(0));
+        parent.add(0..2048, Origin::Zero, Inheritance::Copy);
+        let [one, other] = [1, 2].map(|child| {
+            let mut layout = parent.fork(SpaceId(child), [1].into_iter());
+            layout.add(5000..5001, Origin::Zero, Inheritance::Copy);
+            [0, 512, 1023, 1024, 5000].map(|page| layout.at(page).unwrap().number(page))
+        });
+        assert_eq!(one[1..3], [PageNumber(512), PageNumber(1023)]);
+        assert_eq!(std::array::from_fn(|at| one[at] == other[at]), [false, true, true, false, false]);
     }
 
     #[test]
