@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unsaved-rename-and-unlock](bugs/unsaved-rename-and-unlock.md): a rename of a file that another node had synced, and the unlock of a shared lock, saved nothing
 - [store-zeroes-an-append](bugs/store-zeroes-an-append.md): a store to a mapped file's last page zeroed what another node had appended
 - [kernel-keeps-old-attributes](bugs/kernel-keeps-old-attributes.md): the kernel went by an old size, mode or count of links, and lost stores or showed zeros
+- [dead-spill-disk](bugs/dead-spill-disk.md): pages on a dead or hung spill disk counted as copies, and its node hung or killed jobs
 
 ### Wrong answers
 
@@ -118,8 +119,15 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 - [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root
 - [permissions-checked-only-by-an-old-view](bugs/permissions-checked-only-by-an-old-view.md): a rename replaced another user's file in a sticky folder, and a former owner took a folder back
+- [versions-of-one-slot](bugs/versions-of-one-slot.md): thousands of forked workers crashed both holders of a region, or made its repair endless
+- [tables-in-one-message](bugs/tables-in-one-message.md): a job's page tables could be too large for the one message that repair sent them in
 
 ### Crashes and hangs
 
+- [tiny-memory-node](bugs/tiny-memory-node.md): a memory node of under about 32M exceeded its capacity
+- [read-threads-wait-for-frames](bugs/read-threads-wait-for-frames.md): all read threads of a full memory node could wait for frames that only they free
+- [write-queued-for-a-suspect](bugs/write-queued-for-a-suspect.md): a write that was queued for a suspected memory node was not done until that was fenced
+- [workers-crowd-one-group](bugs/workers-crowd-one-group.md): forked workers' pages all went to one pair of memory nodes (still so for what they inherit and overwrite)
+- [the-waiting-job-was-ended](bugs/the-waiting-job-was-ended.md): a full memory node killed the job that waited, and not the one whose tables filled it
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed
 - [view-overtakes-admission](bugs/view-overtakes-admission.md): a job failed if the rack changed as it started, and nothing was logged.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use sk_protocol::ids::NodeName;
 use sk_protocol::memory::{Change, Downstream, Hello, JobKey, Overdraft, Sequence, Step, Upstream, Writer};
 use sk_protocol::page::PAGE_BYTES;
-use sk_protocol::placement::{GroupId, Pressure};
+use sk_protocol::placement::{COPIES, GroupId, Pressure};
 
 use super::Node;
 use crate::store::{Holding, Page};
@@ -148,8 +148,13 @@ impl<F: Page> Node<F> {
     }
 
     fn furthest_over(&self, fill: Fill) -> Option<Overdrawn> {
-        let all_groups = self.view.placement.groups.len();
+        let (map, all_groups) = (&self.view.placement, self.view.placement.groups.len());
         let groups = self.store.groups().filter(|&group| self.is_in_chain(group)).count();
+        // A full node sheds groups, which must not make its jobs' shares smaller than admission has reckoned.
+        let rooms = map.rooms.iter().filter(|(name, _)| map.uses(**name));
+        let all_bytes = rooms.map(|(_, room)| u128::from(room.space_bytes)).sum::<u128>();
+        let due = (u128::from(fill.space_bytes) * (COPIES * all_groups) as u128).checked_div(all_bytes);
+        let groups = groups.max(due.unwrap_or(0).min(all_groups as u128) as usize);
         let over = self
             .holdings
             .iter()
