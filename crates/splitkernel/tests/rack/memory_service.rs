@@ -117,6 +117,30 @@ fn an_answer_that_nobody_reads_keeps_no_frames_of_a_job_that_has_ended() {
 }
 
 #[test]
+fn unread_answers_that_hold_a_full_nodes_last_frames_stop_no_later_read() {
+    let rack = Rack::up("--memory 2 --node-memory 64M --node-spill 448M");
+    let compute = stand_in(&rack, "compute-0");
+    let job = compute.open_job(1, PLENTY);
+    let all: Vec<_> = (0..48).map(|index| Pages::new(index * 1024..(index + 1) * 1024, 1)).collect();
+    all.iter().for_each(|pages| pages.write(&job, PARENT).recv().unwrap().unwrap());
+    rack.kill("memory-1");
+
+    let node = NodeName::new(Role::Memory, 0);
+    let address = &rack.config().nodes[&node].address;
+    let ask = |pages: &Arc<Pages>| {
+        let link = compute.endpoint.connect_blocking(node, address, DEMAND_READS, TIMEOUT);
+        let mut link = link.unwrap().into_sync().unwrap();
+        let entries: Vec<_> = pages.versions.iter().map(|&page| ReadEntry::from(page)).collect();
+        let request = ReadRequest::new(AttemptId { job: JobId(1), attempt: 0 }, entries.len());
+        link.write_all(&compute.membership.id().incarnation.0.to_le_bytes()).unwrap();
+        link.write_all(&[request.as_bytes(), entries.as_bytes()].concat().repeat(16)).unwrap();
+        link
+    };
+    drop(Vec::from_iter(all.iter().map(ask)));
+    crate::memory_room::assert_right(&compute, &job, &all);
+}
+
+#[test]
 fn without_the_manager_reads_outlive_a_memory_node_and_writes_wait_for_a_second_copy() {
     let rack = Rack::up("--memory 3");
     let compute = stand_in(&rack, "compute-0");

@@ -2,13 +2,13 @@
 
 use std::process::Command;
 
-use sk_memory_client::{MemoryLost, Urgency};
+use sk_memory_client::MemoryLost;
 use sk_protocol::page::{PageNumber, SpaceId};
 use sk_protocol::size::MIB;
 use sk_testkit::stand_in::Pages;
-use sk_testkit::{Finished, Rack, TIMEOUT, finish, wait_for};
+use sk_testkit::{Finished, Rack, finish, wait_for};
 
-use crate::memory_room::{PLENTY, assert_right, assert_within_capacity, lose, mebibyte, stand_in, write};
+use crate::memory_room::{PLENTY, assert_right, mebibyte, stand_in, write};
 
 const PARENT: SpaceId = SpaceId(0);
 
@@ -62,25 +62,6 @@ fn a_job_whose_tables_fill_a_node_is_ended_and_the_one_that_waits_is_not() {
     });
     assert!(matches!(lost, MemoryLost::OverShare { .. }), "{lost}");
     assert_right(&compute, &bystander, &all);
-}
-
-#[test]
-fn readers_of_cold_pages_who_take_every_frame_are_all_answered() {
-    let rack = Rack::up("--memory 2 --node-memory 64M --node-spill 448M");
-    let compute = stand_in(&rack);
-    let job = compute.open_job(1, PLENTY);
-    let all: Vec<_> = (0..48).map(|index| Pages::new(index * 1024..(index + 1) * 1024, 1)).collect();
-    write(&job, &all).unwrap();
-    lose(&rack, "memory-1");
-    let (done, finished) = std::sync::mpsc::channel();
-    for pages in all.chunks(2).map(Vec::from) {
-        let (mut reader, job, done) = (compute.client.reader(Urgency::Demand), job.clone(), done.clone());
-        std::thread::spawn(move || {
-            done.send(pages.iter().try_for_each(|pages| pages.read_back(&mut reader, &job)))
-        });
-    }
-    (0..all.len() / 2).for_each(|_| finished.recv_timeout(TIMEOUT).expect("a read never hangs").unwrap());
-    assert_within_capacity(&rack, "memory-0");
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl Layout {
     pub fn fork(&self, child: SpaceId, touched: impl Iterator<Item = u64>) -> Self {
         let mut layout = Self { first_generation: child.0 % FIRST_GENERATIONS, ..self.clone() };
         let mut start = ALL_PAGES.start;
-        for kept in touched.map(region_pages).chain([ALL_PAGES.end..ALL_PAGES.end]) {
+        for kept in touched.map(region_pages).chain(std::iter::once(ALL_PAGES.end..ALL_PAGES.end)) {
             for extent in layout.remove(&(start..kept.start)) {
                 layout.add(extent.pages, extent.origin, extent.inheritance);
             }

@@ -29,6 +29,8 @@ pub struct WriteBatch {
 /// Runs on the client's own thread, and must not wait for a write or a flush.
 pub type Done = Box<dyn FnOnce(Result<(), MemoryLost>) + Send>;
 
+type Tell = Box<dyn FnOnce(MemoryLost) + Send>;
+
 /// Changes take effect in the order of the calls. Only `write` and `flush` may block.
 #[derive(Clone)]
 pub struct JobPages(pub(crate) Arc<Job>);
@@ -39,7 +41,7 @@ pub(crate) struct Job {
     pub digest_key: DigestKey,
     pub reservation_bytes: u64,
     pub failure: OnceLock<MemoryLost>,
-    on_failure: Mutex<Option<Box<dyn FnOnce(MemoryLost) + Send>>>,
+    on_failure: Mutex<Option<Tell>>,
     pages_in_flight: Mutex<usize>,
     window_opened: Condvar,
 }
