@@ -98,6 +98,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [dead-storage-disk-still-counts](bugs/dead-storage-disk-still-counts.md): the copies on a dead or stuck disk went on counting
+- [empty-chunk-counts-as-a-copy](bugs/empty-chunk-counts-as-a-copy.md): a chunk file that a power loss left empty counted as a copy
+- [replica-from-before-recover](bugs/replica-from-before-recover.md): a member that returned after `recover` kept a state of its own, and erased newer files once it led
+- [disk-from-another-rack](bugs/disk-from-another-rack.md): one disk from another installation replaced the files or the queue
+- [outdated-log-forms-a-group](bugs/outdated-log-forms-a-group.md): former members formed a second names group from an old log, and the sweeps deleted every file
 - [bare-mount-point](bugs/bare-mount-point.md): files were saved on the disk below a login mount while it came back, and its binds stayed dead
 - [overwritten-output](bugs/overwritten-output.md): tasks that shared an output file wrote over each other, and some output went where it vanished
 - [cut-short-input](bugs/cut-short-input.md): a job took a failed read of its input, or the death of `run`, for the end of the input
@@ -117,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Security holes
 
+- [forged-pack-records](bugs/forged-pack-records.md): a user's bytes could pass for a pack's records
 - [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root
 - [permissions-checked-only-by-an-old-view](bugs/permissions-checked-only-by-an-old-view.md): a rename replaced another user's file in a sticky folder, and a former owner took a folder back
 - [versions-of-one-slot](bugs/versions-of-one-slot.md): thousands of forked workers crashed both holders of a region, or made its repair endless
@@ -129,5 +135,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [write-queued-for-a-suspect](bugs/write-queued-for-a-suspect.md): a write that was queued for a suspected memory node was not done until that was fenced
 - [workers-crowd-one-group](bugs/workers-crowd-one-group.md): forked workers' pages all went to one pair of memory nodes (still so for what they inherit and overwrite)
 - [the-waiting-job-was-ended](bugs/the-waiting-job-was-ended.md): a full memory node killed the job that waited, and not the one whose tables filled it
+- [storage-addresses](bugs/storage-addresses.md): storage nodes that had moved or been added could not be found
+- [override-votes-for-the-leader](bugs/override-votes-for-the-leader.md): `recover` without a leader that was only cut off left the group with no leader for ever
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed
 - [view-overtakes-admission](bugs/view-overtakes-admission.md): a job failed if the rack changed as it started, and nothing was logged.

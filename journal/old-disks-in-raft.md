@@ -30,6 +30,9 @@ Two details are easy to miss:
 - The vote is stored as uncommitted. openraft can otherwise let a former leader carry on in its old term, and with
   a short log it would write different entries under the same ids.
 
+The census later had to learn whose log to believe: [outdated members](bugs/outdated-log-forms-a-group.md), [another rack's disk](bugs/disk-from-another-rack.md),
+and [a member from before an override](bugs/replica-from-before-recover.md).
+
 ## What it costs
 
 A replica that restarts while another is down waits, even though its disk is almost surely fine, and the group has no
@@ -37,7 +40,7 @@ quorum meanwhile. `status` says so and names `splitkernel recover --without NODE
 with five, a leader's quorum might leave out a candidate that holds our forgotten vote.
 
 That override may lose changes, and at first it left the names group's sessions alive. A client could then hold an inode number
-that the group had forgotten and gave to another file. So an overridden replica skips to the next multiple of 2³² terms. No quorum
+that the group had forgotten and gave to another file. So an overridden replica skips to a later multiple of 2³² terms. No quorum
 that includes it has a leader below that, so the leader learns of the override from its own term, and ends all sessions first.
 
 A gain that we had not expected: since any disk may be old, a damaged log needs no repair. It is cut at the first bad checksum.

@@ -4,19 +4,24 @@
 //! leader that it elected holds that vote, and an entry that it acknowledged is in some other log. So once every
 //! other member has answered, or a leader has shown that it has a quorum without this replica, the highest vote
 //! and the newest log among the answers bound all that it may have forgotten. It then acts as if they were its own.
+//!
+//! That needs to know who the members are. A log may be another rack's, or name members that were replaced long ago.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::ids::GroupId;
 
-use crate::{Addresses, LogId, MemberId, Vote};
-
-/// An operator's override skips to the next multiple of this, so every later leader knows of it from its term.
-pub const TERMS_PER_ERA: u64 = 1 << 32;
+use crate::{Addresses, LogId, MemberId, Vote, era};
 
 /// What one replica has, at some time after the asker started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
+    /// Only an empty disk has none.
+    pub group: Option<GroupId>,
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
     /// The newest membership in its log.
@@ -27,89 +32,146 @@ pub struct Answer {
 
 #[derive(Debug, PartialEq)]
 pub enum Verdict {
-    /// Every node that could ever have been a member is empty, so there is no group yet.
+    /// Every node that could ever have been a member is empty, and this is the first of them.
     Found,
     /// Refuse leaders below `vote`. Until the log reaches `newest_log`, neither stand nor vote for less.
-    Join {
-        vote: Option<Vote>,
-        newest_log: Option<LogId>,
-    },
-    WaitFor(BTreeSet<MemberId>),
+    Join { group: GroupId, vote: Option<Vote>, newest_log: LogId },
+    /// This replica's disk is from another rack.
+    Foreign,
+}
+
+/// Why there is no verdict yet.
+#[derive(Debug, PartialEq)]
+pub enum Obstacle {
+    Unheard(BTreeSet<MemberId>),
+    /// There may be nodes that this one's rack file does not list.
+    NoRoster,
+    /// The nodes whose disks are from each of several racks.
+    Rivals(Vec<BTreeSet<MemberId>>),
+    /// These nodes know of a group, and nobody has its log.
+    LogLost(BTreeSet<MemberId>),
 }
 
 pub struct Census {
     me: MemberId,
-    /// Every node that is, was or may become a member.
-    candidates: Addresses,
+    /// The nodes in the rack's file.
+    configured: Addresses,
+    /// The nodes that the managers know of.
+    roster: Option<Addresses>,
     answers: BTreeMap<MemberId, Answer>,
 }
 
 impl Census {
-    pub fn new(candidates: Addresses, me: MemberId, mine: Answer) -> Self {
-        let mut census = Self { me, candidates, answers: BTreeMap::new() };
-        census.record(me, mine);
-        census
+    pub fn new(configured: Addresses, me: MemberId, mine: Answer) -> Self {
+        Self { me, configured, roster: None, answers: [(me, mine)].into() }
     }
 
     pub fn record(&mut self, member: MemberId, answer: Answer) {
-        for (voter, address) in &answer.voters {
-            self.candidates.entry(*voter).or_insert_with(|| address.clone());
-        }
         self.answers.insert(member, answer);
     }
 
-    pub fn candidates(&self) -> &Addresses {
-        &self.candidates
+    pub fn set_roster(&mut self, roster: Option<Addresses>) {
+        self.roster = roster;
+    }
+
+    /// Whom to ask. One node may have several addresses, of which some are outdated.
+    pub fn candidates(&self) -> impl Iterator<Item = (&MemberId, &String)> {
+        self.listed().chain(self.answers.values().flat_map(|answer| &answer.voters))
     }
 
     /// An operator may have `excused` members, and so accepted the loss of what only they knew.
-    pub fn verdict(&self, excused: &BTreeSet<MemberId>) -> Verdict {
-        let answers = || self.answers.values();
-        let unheard = |member: &MemberId| !self.answers.contains_key(member);
-        let Some(newest_log) = answers().filter_map(|answer| answer.last_log).max() else {
-            let missing: BTreeSet<_> = self.candidates.keys().copied().filter(unheard).collect();
-            return if missing.is_empty() { Verdict::Found } else { Verdict::WaitFor(missing) };
-        };
-        // The newest log decides, since a later membership in another log may never have been committed.
-        let newest = answers().filter(|answer| answer.last_log == Some(newest_log));
-        let voters = newest.flat_map(|answer| answer.voters.keys().copied());
-        let is_voter = voters.clone().any(|voter| voter == self.me);
-        let has_leader = answers().any(|answer| answer.confirmed_leader);
-        let (skipped, missing): (BTreeSet<_>, BTreeSet<_>) = voters
-            .filter(|member| !has_leader && unheard(member))
-            .partition(|member| excused.contains(member));
-        if !missing.is_empty() {
-            return Verdict::WaitFor(missing);
+    pub fn verdict(&self, excused: &BTreeSet<MemberId>, unix_seconds: u64) -> Result<Verdict, Obstacle> {
+        let Some(group) = self.true_group()? else { return self.found(excused) };
+        if self.answers[&self.me].group.is_some_and(|mine| mine != group) {
+            return Ok(Verdict::Foreign);
         }
+        // Another rack's disk is as good as an empty one.
+        let answers = || self.answers.values().filter(|answer| answer.group == Some(group));
+        // The newest log decides, since a later membership in another log may never have been committed.
+        let newest = answers().filter_map(|answer| Some((answer.last_log?, &answer.voters))).max();
+        let Some((newest_log, voters)) = newest else {
+            wait_for(self.unheard(self.listed()))?;
+            return Err(Obstacle::LogLost(self.shown_by(group)));
+        };
+        let has_leader = answers().any(|answer| answer.confirmed_leader);
+        let skipped = if has_leader { BTreeSet::new() } else { self.still_needed(group, voters)? };
+        wait_for(&skipped - excused)?;
         // Not as a committed vote: a replica that led must not simply carry on, with a log that may be short.
         let leader = answers().filter_map(|answer| Some(answer.vote?.leader_id)).max();
-        let next_era = leader.map_or(0, |leader| leader.term) / TERMS_PER_ERA + 1;
         // A spare that began an era of its own would end every session when it was promoted, long afterwards.
-        let vote = match skipped.first().filter(|_| is_voter) {
-            Some(&member) => Some(Vote::new(next_era * TERMS_PER_ERA, member)),
-            None => leader.map(|leader| Vote::new(leader.term, leader.node_id)),
+        let vote = match !skipped.is_empty() && voters.contains_key(&self.me) {
+            true => Some(era::first_vote_after(leader.map_or(0, |leader| leader.term), unix_seconds)),
+            false => leader.map(|leader| Vote::new(leader.term, leader.node_id)),
         };
-        Verdict::Join { vote, newest_log: Some(newest_log) }
+        Ok(Verdict::Join { group, vote, newest_log })
+    }
+
+    /// The group of a confirmed leader, or the only one, or that of most disks.
+    fn true_group(&self) -> Result<Option<GroupId>, Obstacle> {
+        let groups = |answers: &mut dyn Iterator<Item = &Answer>| -> BTreeSet<GroupId> {
+            answers.filter_map(|answer| answer.group).collect()
+        };
+        let all = groups(&mut self.answers.values());
+        let led = groups(&mut self.answers.values().filter(|answer| answer.confirmed_leader));
+        if all.len() <= 1 || led.len() == 1 {
+            return Ok(led.first().or(all.first()).copied());
+        }
+        let unheard = self.unheard(self.listed());
+        let disks = self.answers.values().filter(|answer| answer.group.is_some()).count() + unheard.len();
+        match all.iter().find(|&&group| 2 * self.shown_by(group).len() > disks) {
+            Some(&group) => Ok(Some(group)),
+            None => Err(Obstacle::Rivals(all.iter().map(|&group| self.shown_by(group)).collect())),
+        }
+    }
+
+    /// One node founds the group, so that it has one id. The others join once they see its log.
+    fn found(&self, excused: &BTreeSet<MemberId>) -> Result<Verdict, Obstacle> {
+        wait_for(self.unheard(self.configured.iter()))?;
+        wait_for(&self.unheard(self.roster.as_ref().ok_or(Obstacle::NoRoster)?.iter()) - excused)?;
+        wait_for(self.configured.keys().take(1).copied().filter(|&first| first != self.me).collect())?;
+        Ok(Verdict::Found)
+    }
+
+    /// The nodes that might know more than the newest log so far, which names these voters.
+    fn still_needed(&self, group: GroupId, voters: &Addresses) -> Result<BTreeSet<MemberId>, Obstacle> {
+        let ours = || self.answers.iter().filter(|(_, answer)| answer.group == Some(group));
+        let agrees = |(member, answer): &(&MemberId, &Answer)| {
+            voters.contains_key(member) && answer.voters.keys().eq(voters.keys())
+        };
+        let (agreeing, unheard_voters) = (ours().filter(agrees).count(), self.unheard(voters.iter()));
+        // Had they been replaced, most of them would have logged that, and one old disk cannot hide it.
+        if agreeing == voters.len() && agreeing > 1 {
+            return Ok(BTreeSet::new());
+        }
+        if self.roster.is_none() {
+            return Err(match unheard_voters.is_empty() {
+                true => Obstacle::NoRoster,
+                false => Obstacle::Unheard(unheard_voters),
+            });
+        }
+        let unheard = self.unheard(self.listed().chain(ours().flat_map(|(_, answer)| &answer.voters)));
+        // One node alone cannot have gone on without the others.
+        let is_safe = agreeing > 1 && unheard.len() == 1;
+        Ok(if is_safe { unheard_voters } else { unheard })
+    }
+
+    fn listed(&self) -> impl Iterator<Item = (&MemberId, &String)> {
+        self.configured.iter().chain(self.roster.iter().flatten())
+    }
+
+    fn unheard<'a>(&self, nodes: impl Iterator<Item = (&'a MemberId, &'a String)>) -> BTreeSet<MemberId> {
+        nodes.map(|(&member, _)| member).filter(|member| !self.answers.contains_key(member)).collect()
+    }
+
+    fn shown_by(&self, group: GroupId) -> BTreeSet<MemberId> {
+        self.answers
+            .iter()
+            .filter(|(_, answer)| answer.group == Some(group))
+            .map(|(&member, _)| member)
+            .collect()
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_override_makes_a_voter_begin_an_era_but_not_a_spare() {
-        let vote = Vote::new(5, 0);
-        let voters: Addresses = (0..3).map(|member| (member, String::new())).collect();
-        let last_log = Some(LogId::new(vote.leader_id, 9));
-        let answer = Answer { vote: Some(vote), last_log, voters: voters.clone(), confirmed_leader: false };
-        for (me, term) in [(1, TERMS_PER_ERA), (3, 5)] {
-            let mut census = Census::new(voters.clone(), me, Answer::default());
-            (0..2).for_each(|member| census.record(member, answer.clone()));
-            let Verdict::Join { vote: Some(vote), .. } = census.verdict(&[2].into()) else {
-                panic!("it may join")
-            };
-            assert_eq!(vote.leader_id.term, term);
-        }
-    }
+fn wait_for(members: BTreeSet<MemberId>) -> Result<(), Obstacle> {
+    if members.is_empty() { Ok(()) } else { Err(Obstacle::Unheard(members)) }
 }

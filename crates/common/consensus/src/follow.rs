@@ -6,6 +6,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Raft, RaftMetrics, ServerState};
 
+use crate::census::Obstacle;
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
 use crate::status::GroupStatus;
@@ -18,20 +19,35 @@ const SILENCE: Duration = Duration::from_millis(1000);
 const ORDINARY_RESTART: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 15 });
 
 impl<S: StateMachine> Replica<S> {
-    pub fn report_missing(&self, missing: &BTreeSet<MemberId>) {
-        let names: Vec<_> = missing.iter().map(|member| self.name_of(*member).to_string()).collect();
-        let mut waiting = format!(
-            "{} has restarted and cannot tell whether its disk is current until {} answers",
-            self.name_of(self.me),
-            names.join(" and "),
-        );
-        if self.started.elapsed() > ORDINARY_RESTART {
-            waiting += &format!(
-                "; start it, or if it is gone for good, run `splitkernel recover --without {}`, which may lose the \
-                 latest changes",
-                names.join(",")
-            );
-        }
+    pub fn report(&self, obstacle: &Obstacle) {
+        let list = |members: &BTreeSet<MemberId>, separator| {
+            members.iter().map(|member| self.name_of(*member).to_string()).collect::<Vec<_>>().join(separator)
+        };
+        let until = |event: &str| {
+            let me = self.name_of(self.me);
+            format!("{me} has restarted and cannot tell whether its disk is current until {event}")
+        };
+        let waiting = match obstacle {
+            Obstacle::Unheard(missing) if self.started.elapsed() <= ORDINARY_RESTART => {
+                until(&format!("{} answers", list(missing, " and ")))
+            }
+            Obstacle::Unheard(missing) => until(&format!(
+                "{} answers; start it, or if it is gone for good, run `splitkernel recover --without {}`, which may \
+                 lose the latest changes",
+                list(missing, " and "),
+                list(missing, ",")
+            )),
+            Obstacle::NoRoster => until(&format!("the managers say which {} nodes there are", self.role)),
+            Obstacle::Rivals(racks) => format!(
+                "the disks of {} are from different racks; start the other nodes, or take out the wrong disks",
+                racks.iter().map(|disks| list(disks, ",")).collect::<Vec<_>>().join(" and of ")
+            ),
+            Obstacle::LogLost(witnesses) => format!(
+                "no {} node has the rack's log; put a member's disk back, or to start with nothing, empty the disk of {}",
+                self.role,
+                list(witnesses, " and ")
+            ),
+        };
         self.publish(GroupStatus { waiting: Some(waiting), ..GroupStatus::default() });
     }
 

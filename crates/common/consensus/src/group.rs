@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::{BasicNode, ChangeMembers, Raft, ReadPolicy};
-use sk_protocol::ids::NodeName;
+use sk_protocol::ids::{GroupId, NodeName};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -67,6 +67,18 @@ impl<S: StateMachine> Group<S> {
 
     pub fn status(&self) -> GroupStatus {
         self.0.status.borrow().clone()
+    }
+
+    /// Absent until a replica with an empty disk has found its group.
+    pub fn id(&self) -> Option<GroupId> {
+        self.0.machine.group.get().copied()
+    }
+
+    /// Says which nodes of this role the managers know of, since the rack's file may be older than some. Until then
+    /// this replica founds no group, and trusts no log that its members do not all confirm.
+    pub fn set_roster(&self, nodes: impl IntoIterator<Item = (NodeName, String)>) {
+        let nodes = nodes.into_iter().filter(|(name, _)| name.role == self.0.role);
+        *self.0.roster.lock() = Some(nodes.map(|(name, address)| (name.index.into(), address)).collect());
     }
 
     pub fn watch(&self) -> watch::Receiver<GroupStatus> {

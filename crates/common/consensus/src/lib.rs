@@ -5,9 +5,11 @@
 
 mod census;
 mod disk;
+mod era;
 mod follow;
 mod group;
 mod handover;
+mod lineage;
 mod log;
 mod log_file;
 mod machine;

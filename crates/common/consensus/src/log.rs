@@ -11,6 +11,7 @@ use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use sk_protocol::ids::GroupId;
 
 use crate::disk::Disk;
 use crate::log_file::{self, LOG_FILE, Write, Writer};
@@ -25,10 +26,13 @@ enum Record {
     Entry(Entry),
     TruncateAfter(Option<LogId>),
     Purge(LogId),
+    /// Always the first, so that no damage leaves entries without it.
+    Group(GroupId),
 }
 
 #[derive(Default)]
 struct Contents {
+    group: Option<GroupId>,
     vote: Option<Vote>,
     purged: Option<LogId>,
     entries: BTreeMap<u64, Entry>,
@@ -37,6 +41,7 @@ struct Contents {
 impl Contents {
     fn apply(&mut self, record: Record) {
         match record {
+            Record::Group(group) => self.group = Some(group),
             Record::Vote(vote) => self.vote = Some(vote),
             Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
             Record::TruncateAfter(last) => {
@@ -49,11 +54,22 @@ impl Contents {
         }
     }
 
+    fn read(disk: &dyn Disk) -> io::Result<Self> {
+        let mut contents = Self::default();
+        log_file::read_records(disk, LOG_FILE)?.into_iter().for_each(|record| contents.apply(record));
+        Ok(contents)
+    }
+
+    fn without_entries(self) -> Self {
+        Self { group: self.group, vote: self.vote, ..Self::default() }
+    }
+
     fn to_file(&self) -> Vec<u8> {
         let mut file = log_file::header();
-        let vote = self.vote.map(Record::Vote);
+        let head =
+            [self.group.map(Record::Group), self.vote.map(Record::Vote), self.purged.map(Record::Purge)];
         let entries = self.entries.values().cloned().map(Record::Entry);
-        for record in vote.into_iter().chain(self.purged.map(Record::Purge)).chain(entries) {
+        for record in head.into_iter().flatten().chain(entries) {
             log_file::push_record(&mut file, &record);
         }
         file
@@ -68,20 +84,49 @@ pub struct Log {
 
 impl Log {
     pub fn open(disk: Arc<dyn Disk>, snapshot_end: Option<LogId>) -> io::Result<Self> {
-        let mut contents = Contents::default();
-        for record in log_file::read_records(&*disk, LOG_FILE)? {
-            contents.apply(record);
-        }
+        let mut contents = Contents::read(&*disk)?;
         if contents.purged > snapshot_end {
             tracing::warn!(
                 "the log continues a snapshot that is missing or damaged; starting from what is left"
             );
             disk.replace("log.orphaned", &contents.to_file())?;
-            contents = Contents { vote: contents.vote, ..Contents::default() };
+            contents = contents.without_entries();
         }
         // Rewriting drops a torn tail, in which a later record might otherwise come back to life.
         let writer = Writer::start(disk, &contents.to_file())?;
         Ok(Self { contents: Arc::new(Mutex::new(contents)), writer })
+    }
+
+    /// Of a log that is not open.
+    pub fn drop_entries(disk: &dyn Disk) -> io::Result<()> {
+        disk.replace(LOG_FILE, &Contents::read(disk)?.without_entries().to_file())
+    }
+
+    pub fn group(&self) -> Option<GroupId> {
+        self.contents.lock().group
+    }
+
+    /// Names an empty log's group. A founder's first entry is written in the same step.
+    pub async fn begin(&self, group: GroupId, first: Option<Entry>) -> io::Result<()> {
+        let file = {
+            let mut contents = self.contents.lock();
+            contents.group = Some(group);
+            first.into_iter().for_each(|entry| contents.apply(Record::Entry(entry)));
+            contents.to_file()
+        };
+        self.write_durably(Write::Replace(file)).await
+    }
+
+    /// Whether a follower that has committed this entry can go on with this log, or with the snapshot that will replace
+    /// its state. Only its `leader` can tell, since another's log may be truncated.
+    pub fn continues(&self, leader: Vote, committed: LogId) -> Option<bool> {
+        let contents = self.contents.lock();
+        let is_shared = match contents.purged {
+            Some(purged) if committed.index < purged.index => committed < purged,
+            Some(purged) if committed == purged => true,
+            _ => contents.entries.get(&committed.index).is_some_and(|entry| entry.log_id == committed),
+        };
+        (contents.vote?.leader_id == leader.leader_id).then_some(is_shared)
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -102,6 +147,7 @@ impl Log {
         })
     }
 
+    #[cfg(test)]
     pub async fn append_durably(&self, entry: Entry) -> io::Result<()> {
         self.write_durably(self.record([Record::Entry(entry)])).await
     }

@@ -1,8 +1,8 @@
 //! The user's state machine, and its snapshots.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -11,6 +11,7 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sk_protocol::ids::GroupId;
 use tokio::sync::watch;
 
 use crate::disk::Disk;
@@ -46,6 +47,8 @@ pub struct Applied<S> {
 }
 
 pub struct Machine<S> {
+    /// Set once the disk names it.
+    pub group: OnceLock<GroupId>,
     pub applied: RwLock<Applied<S>>,
     /// The index of the last entry applied.
     pub progress: watch::Sender<u64>,
@@ -58,9 +61,12 @@ pub struct Machine<S> {
 
 impl<S: StateMachine> Machine<S> {
     pub fn open(disk: Arc<dyn Disk>, state: S) -> io::Result<Self> {
-        let stored = log_file::read_records::<(SnapshotMeta, Bytes)>(&*disk, SNAPSHOT_FILE)?.pop();
-        let snapshot = stored.map(|(meta, snapshot)| Snapshot { meta, snapshot });
+        let stored =
+            log_file::read_records::<(Option<GroupId>, SnapshotMeta, Bytes)>(&*disk, SNAPSHOT_FILE)?.pop();
+        let group = stored.as_ref().and_then(|stored| stored.0);
+        let snapshot = stored.map(|(_, meta, snapshot)| Snapshot { meta, snapshot });
         let machine = Self {
+            group: group.map(OnceLock::from).unwrap_or_default(),
             applied: RwLock::new(Applied { state, last: None, membership: StoredMembership::default() }),
             progress: watch::Sender::new(0),
             disk,
@@ -70,6 +76,11 @@ impl<S: StateMachine> Machine<S> {
         };
         snapshot.map_or(Ok(()), |snapshot| machine.restore(&snapshot))?;
         Ok(machine)
+    }
+
+    /// Of a machine that is not open.
+    pub fn drop_snapshot(disk: &dyn Disk) -> io::Result<()> {
+        disk.replace(SNAPSHOT_FILE, &[])
     }
 
     pub fn snapshot_is_due(&self) -> bool {
@@ -101,7 +112,7 @@ impl<S: StateMachine> Machine<S> {
             return Ok(());
         }
         let mut file = log_file::header();
-        log_file::push_record(&mut file, &(&snapshot.meta, &snapshot.snapshot));
+        log_file::push_record(&mut file, &(self.group.get(), &snapshot.meta, &snapshot.snapshot));
         self.disk.replace(SNAPSHOT_FILE, &file)?;
         self.snapshot_bytes.store(snapshot.snapshot.len(), Ordering::Relaxed);
         *current = Some(snapshot.clone());

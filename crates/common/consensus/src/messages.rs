@@ -6,9 +6,17 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
+use sk_protocol::ids::GroupId;
 
 use crate::census::Answer;
 use crate::{Fitness, LogId, MemberId, SnapshotMeta, Types, Vote};
+
+#[derive(Serialize, Deserialize)]
+pub struct Call {
+    /// The caller's. Only the census and the operator do without.
+    pub group: Option<GroupId>,
+    pub request: Request,
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -19,6 +27,11 @@ pub enum Request {
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
     Snapshot(SnapshotPart),
+    /// Whether this leader's history has the entry in [`Response::Committed`].
+    Lineage {
+        leader: Vote,
+        is_shared: bool,
+    },
     Fitness,
     TakeOver(TransferLeaderRequest<Types>),
 }
@@ -39,6 +52,8 @@ pub enum Response {
     Append(Appended),
     Snapshot(SnapshotResponse<Types>),
     Fitness(Fitness),
+    /// The follower has committed this entry in an earlier era, and takes no more until it hears of its lineage.
+    Committed(LogId),
     Done,
     /// To the asker, this is the same as silence.
     Abstained,

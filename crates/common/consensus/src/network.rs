@@ -16,8 +16,10 @@ use openraft::raft::{
 };
 use openraft::{AnyError, BasicNode};
 use parking_lot::Mutex;
+use sk_protocol::ids::GroupId;
 
-use crate::messages::{Request, Response, SnapshotPart};
+use crate::log::Log;
+use crate::messages::{Call, Request, Response, SnapshotPart};
 use crate::{MemberId, Snapshot, Types, Vote};
 
 /// Generous, because a slow disk is no reason to send the same entries again. Elections do not wait for it.
@@ -31,7 +33,7 @@ pub trait Network: Send + Sync + 'static {
 }
 
 pub trait Connection: Send + Sync {
-    fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, Option<Response>>;
+    fn call(&self, call: Call, timeout: Duration) -> BoxFuture<'_, Option<Response>>;
 
     /// Asks whoever watches the network to look at this link.
     fn report_trouble(&self) {}
@@ -42,15 +44,28 @@ pub trait Connection: Send + Sync {
     }
 }
 
+/// A connection on which this replica speaks as a member of its group.
+pub struct Link {
+    pub connection: Box<dyn Connection>,
+    group: GroupId,
+}
+
+impl Link {
+    pub async fn call(&self, request: Request, timeout: Duration) -> Option<Response> {
+        self.connection.call(Call { group: Some(self.group), request }, timeout).await
+    }
+}
+
 #[derive(Clone)]
 pub struct Connector {
     network: Arc<dyn Network>,
-    standing: Arc<Mutex<BTreeMap<Key, SharedConnection>>>,
+    group: GroupId,
+    log: Log,
+    standing: Arc<Mutex<BTreeMap<Key, Arc<Link>>>>,
 }
 
 /// The member, its address, and what the connection is for.
 type Key = (MemberId, String, Purpose);
-type SharedConnection = Arc<dyn Connection>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
@@ -61,12 +76,16 @@ pub enum Purpose {
 }
 
 impl Connector {
-    pub fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, standing: Arc::default() }
+    pub fn new(network: Arc<dyn Network>, group: GroupId, log: Log) -> Self {
+        Self { network, group, log, standing: Arc::default() }
     }
 
-    pub fn standing(&self, member: MemberId, address: &str, purpose: Purpose) -> SharedConnection {
-        let connect = || self.network.connect(member, address).into();
+    fn link(&self, member: MemberId, address: &str) -> Link {
+        Link { connection: self.network.connect(member, address), group: self.group }
+    }
+
+    pub fn standing(&self, member: MemberId, address: &str, purpose: Purpose) -> Arc<Link> {
+        let connect = || self.link(member, address).into();
         self.standing.lock().entry((member, address.into(), purpose)).or_insert_with(connect).clone()
     }
 }
@@ -76,15 +95,17 @@ impl RaftNetworkFactory<Types> for Connector {
 
     async fn new_client(&mut self, member: MemberId, node: &BasicNode) -> Peer {
         Peer {
-            own: self.network.connect(member, &node.addr),
+            log: self.log.clone(),
+            own: self.link(member, &node.addr),
             standing: self.standing(member, &node.addr, Purpose::Handover),
         }
     }
 }
 
 pub struct Peer {
-    own: Box<dyn Connection>,
-    standing: SharedConnection,
+    log: Log,
+    own: Link,
+    standing: Arc<Link>,
 }
 
 fn no_answer() -> Unreachable<Types> {
@@ -92,6 +113,15 @@ fn no_answer() -> Unreachable<Types> {
 }
 
 impl Peer {
+    /// After an override the follower may first ask about its lineage. Raft then sends the request again.
+    async fn lead(&self, leader: Vote, request: Request, timeout: Duration) -> Option<Response> {
+        let response = self.own.call(request, timeout).await?;
+        let Response::Committed(entry) = response else { return Some(response) };
+        let is_shared = self.log.continues(leader, entry)?;
+        self.own.call(Request::Lineage { leader, is_shared }, CALL_TIMEOUT).await;
+        None
+    }
+
     async fn ask_for_vote(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
         match self.own.call(request, CALL_TIMEOUT).await {
             Some(Response::Vote(response)) => Ok(response),
@@ -107,7 +137,7 @@ impl Peer {
             let part = SnapshotPart { vote, meta: meta.clone(), offset, bytes, is_last: rest.is_empty() };
             offset += part.bytes.len() as u64;
             let timeout = if part.is_last { INSTALL_TIMEOUT } else { CALL_TIMEOUT };
-            match self.own.call(Request::Snapshot(part), timeout).await? {
+            match self.lead(vote, Request::Snapshot(part), timeout).await? {
                 Response::Done if !rest.is_empty() => {}
                 Response::Snapshot(response) => return Some(response),
                 _ => return None,
@@ -124,7 +154,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.own.call(Request::Append(request), CALL_TIMEOUT).await {
+        match self.lead(request.vote, Request::Append(request), CALL_TIMEOUT).await {
             Some(Response::Append(result)) => Ok(result.into()),
             _ => Err(no_answer().into()),
         }

@@ -65,9 +65,9 @@ impl<S: StateMachine> Replica<S> {
                 .collect();
             if Instant::now() >= next_probe {
                 next_probe = Instant::now() + PROBE_EVERY;
-                links.iter().for_each(|link| link.report_trouble());
+                links.iter().for_each(|link| link.connection.report_trouble());
             }
-            let answers = join_all(links.iter().map(|link| link.ping())).await;
+            let answers = join_all(links.iter().map(|link| link.connection.ping())).await;
             self.succession.lock().set_network_at_fault(!answers.contains(&true));
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -12,15 +12,15 @@ use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogStorage;
 use openraft::{BasicNode, Config, EntryPayload, Membership, Raft, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
-use sk_protocol::ids::{NodeName, Role};
-use tokio::sync::watch;
+use sk_protocol::ids::{GroupId, NodeName, Role};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::census::{Answer, Census, Verdict};
 use crate::disk::Disk;
 use crate::log::Log;
 use crate::machine::{Driver, Machine, StateMachine};
-use crate::messages::{Request, Response, SnapshotPart};
+use crate::messages::{Call, Request, Response, SnapshotPart};
 use crate::network::{Connection, Connector, Network};
 use crate::status::GroupStatus;
 use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Succession, Types, Vote};
@@ -28,6 +28,10 @@ use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Successio
 pub const FOUNDERS: usize = 3;
 const CENSUS_TIMEOUT: Duration = Duration::from_millis(1000);
 const CENSUS_PAUSE: Duration = Duration::from_millis(50);
+/// A replica with a foreign disk goes on answering for this long, since the others may be waiting for it.
+const FAREWELL: Duration = Duration::from_secs(1);
+/// Unless it is empty, the next start drops the log and the snapshot. A running Raft cannot.
+const OBSOLETE_FILE: &str = "obsolete";
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A follower stands once the leader's lease (the longest timeout) and its own timeout have passed: 0.9 to 1.1 s.
@@ -66,14 +70,30 @@ pub struct Replica<S: StateMachine> {
     pub connector: OnceLock<Connector>,
     /// The last that it was told of: the old leader's vote, and the successor.
     pub last_handover: Mutex<Option<(Vote, MemberId)>>,
+    /// The nodes of this role that the managers know of.
+    pub roster: Mutex<Option<Addresses>>,
+    /// The last leader whose history was found to go on from this replica's.
+    pub vetted: Mutex<Option<Vote>>,
+    pub is_obsolete: Notify,
+    disk: Arc<dyn Disk>,
     excused: Mutex<BTreeSet<MemberId>>,
     incoming_snapshot: Mutex<Option<(Vote, SnapshotMeta, Vec<u8>)>>,
 }
 
 impl<S: StateMachine> Replica<S> {
     pub fn open(name: NodeName, disk: Arc<dyn Disk>, state: S) -> io::Result<Self> {
+        if disk.read(OBSOLETE_FILE)?.is_some_and(|mark| !mark.is_empty()) {
+            Log::drop_entries(&*disk)?;
+            Machine::<S>::drop_snapshot(&*disk)?;
+            disk.replace(OBSOLETE_FILE, &[])?;
+        }
         let machine = Machine::open(disk.clone(), state)?;
-        let log = Log::open(disk, machine.applied.read().last)?;
+        let log = Log::open(disk.clone(), machine.applied.read().last)?;
+        if log.group().is_some_and(|group| *machine.group.get_or_init(|| group) != group) {
+            return Err(io::Error::other(
+                "its log and its snapshot are from different racks; empty the folder",
+            ));
+        }
         Ok(Self {
             me: name.index.into(),
             role: name.role,
@@ -86,6 +106,10 @@ impl<S: StateMachine> Replica<S> {
             started: Instant::now(),
             connector: OnceLock::new(),
             last_handover: Mutex::default(),
+            roster: Mutex::default(),
+            vetted: Mutex::default(),
+            is_obsolete: Notify::new(),
+            disk,
             excused: Mutex::default(),
             incoming_snapshot: Mutex::default(),
         })
@@ -95,63 +119,84 @@ impl<S: StateMachine> Replica<S> {
         NodeName::new(self.role, member as u16)
     }
 
-    /// Returns only if the replica can go on no longer, as when its disk fails.
-    pub async fn run(&self, network: Arc<dyn Network>, candidates: Addresses) -> anyhow::Result<()> {
+    /// Fails if the replica can go on no longer, as when its disk does. Returns if it must be opened anew.
+    pub async fn run(&self, network: Arc<dyn Network>, configured: Addresses) -> anyhow::Result<()> {
         let mut log = self.log.clone();
-        let founders: Addresses = candidates.clone().into_iter().take(FOUNDERS).collect();
-        let newest_log = match self.take_census(&*network, candidates).await {
-            Verdict::Join { vote, newest_log } => {
+        let founders: Addresses = configured.clone().into_iter().take(FOUNDERS).collect();
+        let (group, newest_log) = match self.take_census(&*network, configured).await {
+            Verdict::Join { group, vote, newest_log } => {
+                if log.group().is_none() {
+                    log.begin(group, None).await?;
+                }
                 if let Some(vote) = vote {
                     log.save_vote(&vote).await?;
                 }
-                newest_log
+                (group, Some(newest_log))
             }
-            _ if founders.contains_key(&self.me) => {
-                log.append_durably(founding_entry(founders)?).await?;
-                None
+            Verdict::Found => {
+                let group = GroupId(rand::random());
+                log.begin(group, Some(founding_entry(founders)?)).await?;
+                (group, None)
             }
-            _ => None,
+            Verdict::Foreign => {
+                sleep(FAREWELL).await;
+                anyhow::bail!("its disk is from another rack; give it its own disk back, or an empty folder");
+            }
         };
+        self.machine.group.get_or_init(|| group);
         *self.owed_log.lock() = newest_log;
         let config = Arc::new(config().validate()?);
-        let connector = self.connector.get_or_init(|| Connector::new(network));
+        let connector = self.connector.get_or_init(|| Connector::new(network, group, log.clone()));
         let raft = Raft::new(self.me, config, connector.clone(), log, Driver(self.machine.clone())).await?;
         let raft = self.raft.get_or_init(|| raft);
-        tokio::try_join!(
-            self.follow(raft, newest_log),
-            self.finish_changes_of_members(raft),
-            self.yield_to_fitter(raft, connector),
-            self.look_after_links(raft, connector)
-        )
-        .map(drop)
+        tokio::select! {
+            failure = self.follow(raft, newest_log) => failure,
+            failure = self.finish_changes_of_members(raft) => failure,
+            failure = self.yield_to_fitter(raft, connector) => failure,
+            failure = self.look_after_links(raft, connector) => failure,
+            () = self.is_obsolete.notified() => {
+                tracing::warn!("this replica has changes that the group gave up in `recover`; it starts empty");
+                Ok(self.disk.replace(OBSOLETE_FILE, b"yes")?)
+            }
+        }
     }
 
-    async fn take_census(&self, network: &dyn Network, candidates: Addresses) -> Verdict {
-        let mut census = Census::new(candidates, self.me, self.answer(false));
-        let mut asked = BTreeSet::from([self.me]);
+    async fn take_census(&self, network: &dyn Network, configured: Addresses) -> Verdict {
+        let mut census = Census::new(configured, self.me, self.answer(false));
+        let mut asked = BTreeSet::new();
         let mut calls = FuturesUnordered::new();
         let ask = |member, connection: Box<dyn Connection>, pause| async move {
             sleep(pause).await;
-            let response = connection.call(Request::Census, CENSUS_TIMEOUT).await;
+            let call = Call { group: None, request: Request::Census };
+            let response = connection.call(call, CENSUS_TIMEOUT).await;
             (member, connection, response)
         };
         loop {
-            let verdict = census.verdict(&self.excused.lock());
-            let Verdict::WaitFor(missing) = verdict else { return verdict };
-            self.report_missing(&missing);
-            for (&member, address) in census.candidates().iter().filter(|(member, _)| asked.insert(**member))
-            {
-                calls.push(ask(member, network.connect(member, address), Duration::ZERO));
+            census.set_roster(self.roster.lock().clone());
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            match census.verdict(&self.excused.lock(), now.as_secs()) {
+                Ok(verdict) => return verdict,
+                Err(obstacle) => self.report(&obstacle),
             }
-            let (member, connection, response) = calls.next().await.expect("a missing member is being asked");
-            if let Some(Response::Census(answer)) = response {
-                census.record(member, answer);
+            for (&member, address) in census.candidates() {
+                if member != self.me && asked.insert((member, address.clone())) {
+                    calls.push(ask(member, network.connect(member, address), Duration::ZERO));
+                }
             }
-            calls.push(ask(member, connection, CENSUS_PAUSE));
+            tokio::select! {
+                Some((member, connection, response)) = calls.next() => {
+                    if let Some(Response::Census(answer)) = response {
+                        census.record(member, answer);
+                    }
+                    calls.push(ask(member, connection, CENSUS_PAUSE));
+                }
+                () = sleep(CENSUS_PAUSE) => {}
+            }
         }
     }
 
     fn answer(&self, confirmed_leader: bool) -> Answer {
+        let Some(&group) = self.machine.group.get() else { return Answer::default() };
         let (applied, applied_members) = {
             let applied = self.machine.applied.read();
             (applied.last, applied.membership.clone())
@@ -163,7 +208,13 @@ impl<S: StateMachine> Replica<S> {
         let voters = members.voter_ids().filter_map(address).collect();
         // The log is read before the vote, so that the vote is at least as new.
         let last_log = self.log.last().max(applied);
-        Answer { vote: self.log.vote(), last_log, voters, confirmed_leader }
+        Answer { group: Some(group), vote: self.log.vote(), last_log, voters, confirmed_leader }
+    }
+
+    pub async fn receive(&self, Call { group, request }: Call) -> Response {
+        let is_open_to_all = matches!(request, Request::Census | Request::ProceedWithout(_));
+        let is_ours = group.is_some() && group.as_ref() == self.machine.group.get();
+        if is_open_to_all || is_ours { self.handle(request).await } else { Response::Abstained }
     }
 
     pub async fn handle(&self, request: Request) -> Response {
@@ -186,9 +237,19 @@ impl<S: StateMachine> Replica<S> {
                 raft.vote(request).await.ok().map(Response::Vote)
             }
             (Request::Append(request), Some(raft)) => {
+                if let Err(question) = self.vet(raft, request.vote).await {
+                    return question;
+                }
                 raft.append_entries(request).await.ok().map(|result| Response::Append(result.into()))
             }
-            (Request::Snapshot(part), Some(raft)) => self.receive_snapshot(raft, part).await,
+            (Request::Snapshot(part), Some(raft)) => match self.vet(raft, part.vote).await {
+                Ok(()) => self.receive_snapshot(raft, part).await,
+                Err(question) => Some(question),
+            },
+            (Request::Lineage { leader, is_shared }, Some(_)) => {
+                self.hear_of_lineage(leader, is_shared);
+                Some(Response::Done)
+            }
             (Request::Fitness, Some(_)) if self.status.borrow().caught_up => {
                 Some(Response::Fitness(self.succession.lock().fitness(self.started.elapsed())))
             }
@@ -227,7 +288,6 @@ impl<S: StateMachine> Replica<S> {
     }
 }
 
-/// Every founder writes the same first entry, so it does not matter which of them get to do so.
 fn founding_entry(founders: Addresses) -> anyhow::Result<Entry> {
     let voters = founders.keys().copied().collect();
     let nodes: BTreeMap<_, _> =

@@ -15,7 +15,7 @@ use crate::MemberId;
 use crate::disk::Folder;
 use crate::group::Group;
 use crate::machine::StateMachine;
-use crate::messages::{Request, Response};
+use crate::messages::{Call, Request, Response};
 use crate::network::{Connection, Network};
 use crate::replica::Replica;
 
@@ -23,7 +23,7 @@ struct ConsensusRpc;
 
 impl Rpc for ConsensusRpc {
     const SERVICE: &'static str = "consensus";
-    type Request = Request;
+    type Request = Call;
     type Response = Response;
 }
 
@@ -43,8 +43,8 @@ impl Network for Sockets {
 }
 
 impl Connection for Client<ConsensusRpc> {
-    fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, Option<Response>> {
-        Client::call(self, request, timeout).map(Result::ok).boxed()
+    fn call(&self, call: Call, timeout: Duration) -> BoxFuture<'_, Option<Response>> {
+        Client::call(self, call, timeout).map(Result::ok).boxed()
     }
 
     fn report_trouble(&self) {
@@ -59,7 +59,7 @@ impl Connection for Client<ConsensusRpc> {
 impl<S: StateMachine> Group<S> {
     /// Starts this node's replica, and returns before it has caught up. If its disk fails, the process ends.
     ///
-    /// Every node of the role must do this. When all of them prove empty, the first three found the group, and the
+    /// Every node of the role must do this. When all of them prove empty, the first three form the group, and the
     /// others are spares for [`Group::set_voters`].
     pub async fn start(context: &NodeContext, folder: &Path, state: S) -> anyhow::Result<Self> {
         let name = context.name;
@@ -67,29 +67,37 @@ impl<S: StateMachine> Group<S> {
         let replica = Arc::new(replica.with_context(|| format!("cannot use {}", folder.display()))?);
 
         let served = replica.clone();
-        context.listener.serve::<ConsensusRpc, _>(move |peer, request| {
+        context.listener.serve::<ConsensusRpc, _>(move |peer, call| {
             let replica = served.clone();
             async move {
-                let allowed = match request {
+                let allowed = match call.request {
                     Request::ProceedWithout(_) => peer == Peer::Admin,
                     _ => peer.node().is_some_and(|peer| peer.role == name.role),
                 };
-                if allowed { replica.handle(request).await } else { Response::Abstained }
+                if allowed { replica.receive(call).await } else { Response::Abstained }
             }
         });
 
         let nodes = context.config.nodes_of(name.role);
-        let candidates = nodes.map(|(name, node)| (name.index.into(), node.address.clone())).collect();
+        let configured = nodes.map(|(name, node)| (name.index.into(), node.address.clone())).collect();
         let sockets =
             Sockets { endpoint: context.endpoint.clone(), config: context.config.clone(), role: name.role };
         let running = replica.clone();
         tokio::spawn(async move {
-            if let Err(error) = running.run(Arc::new(sockets), candidates).await {
-                tracing::error!("{name} stops, because its replica cannot go on: {error:#}");
-                std::process::exit(1);
-            }
+            // All that the monitor has derived from an obsolete state must go with it.
+            let error = match running.run(Arc::new(sockets), configured).await {
+                Ok(()) => sk_sys::restart::replace_this_process().into(),
+                Err(error) => error,
+            };
+            eprintln!("splitkernel: {name} stops, because its replica cannot go on: {error:#}");
+            std::process::exit(1);
         });
-        Ok(Self(replica))
+        let group = Self(replica);
+        if name.role == Role::Manager {
+            // None can be added, so the rack's file lists them all.
+            group.set_roster([]);
+        }
+        Ok(group)
     }
 }
 
@@ -98,8 +106,12 @@ pub async fn proceed_without(endpoint: &Endpoint, config: &RackConfig, missing: 
     let others = config.nodes_of(missing.role).filter(|(name, _)| *name != missing);
     let calls = others.map(|(name, node)| async move {
         let client = endpoint.client::<ConsensusRpc>(name, &node.address);
-        let response =
-            client.call(Request::ProceedWithout(missing.index.into()), Duration::from_secs(3)).await;
+        let response = client
+            .call(
+                Call { group: None, request: Request::ProceedWithout(missing.index.into()) },
+                Duration::from_secs(3),
+            )
+            .await;
         matches!(response, Ok(Response::Done)).then_some(name)
     });
     join_all(calls).await.into_iter().flatten().collect()

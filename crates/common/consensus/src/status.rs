@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 
 use sk_protocol::ids::NodeName;
 
-use crate::census::TERMS_PER_ERA;
-
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct GroupStatus {
     /// The leader, if this replica has lately heard from one. Spares never do.
@@ -25,8 +23,9 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
-    /// Rises when an operator overrides a census. What was confirmed in an earlier era may have been lost.
+    /// Zero at first. Leaps, to less than 2³², when an operator overrides a census.
+    /// What was confirmed in an earlier era may have been lost.
     pub fn era(&self) -> u64 {
-        self.term / TERMS_PER_ERA
+        crate::era::of(self.term)
     }
 }

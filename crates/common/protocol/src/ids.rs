@@ -132,6 +132,13 @@ typed_number! {
     JobId(u64)
 }
 
+typed_number! {
+    /// Chosen at random when a rack's managers, or its storage nodes, first form their group.
+    ///
+    /// Disks and messages carry it, so that another rack's disk is known even if all else is the same.
+    GroupId(u64)
+}
+
 /// One life of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {

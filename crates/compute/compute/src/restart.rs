@@ -4,24 +4,18 @@
 //! once, which kills the jobs; every socket and mount closes; and nothing that the old incarnation knew can
 //! reach a file, a log or a parent.
 
-use std::ffi::CString;
-use std::os::unix::ffi::OsStringExt;
-
 use rustix::process::{Pid, WaitOptions};
 
 use crate::bounds::cgroup::JobGroup;
 
 /// Returns only if that failed.
 pub fn start_afresh() -> anyhow::Error {
-    let arguments: Vec<_> = std::env::args_os().flat_map(|word| CString::new(word.into_vec())).collect();
-    // `Command::exec` would first make `SIGPIPE` deadly, while other threads still write to closed links.
-    let Err(error) = nix::unistd::execv(c"/proc/self/exe", &arguments);
+    let error = sk_sys::restart::replace_this_process();
     anyhow::Error::new(error).context("this node was fenced and could not restart itself; start it again")
 }
 
-/// Takes back the name that `exec` changed, and buries the earlier incarnation's jobs.
+/// Buries the earlier incarnation's jobs.
 pub fn tidy_up(cgroups: Option<Vec<JobGroup>>) {
-    _ = std::fs::write("/proc/self/comm", "splitkernel");
     let children = std::fs::read_to_string(format!("/proc/self/task/{}/children", std::process::id()));
     let children: Vec<_> =
         children.unwrap_or_default().split(' ').filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect();

@@ -129,6 +129,11 @@ impl Survey<'_> {
             Some(MemberState::Draining) if is_drained() => NodeState::Drained,
             Some(MemberState::Draining) => NodeState::Draining,
             Some(MemberState::Suspected) if self.detector.sickness(name).is_some() => NodeState::Sick,
+            Some(MemberState::Up)
+                if name.role == Role::Storage && !status.ready && status.warning.is_some() =>
+            {
+                NodeState::Sick
+            }
             _ => NodeState::Joining,
         }
     }
@@ -191,8 +196,7 @@ impl Survey<'_> {
             (Role::Storage, Some(status))
                 if node.state != NodeState::Draining || status.epoch < members.storage_changed =>
             {
-                let is_whole =
-                    status.ready && status.fully_replicated && status.epoch >= members.storage_changed;
+                let is_whole = status.fully_replicated && status.epoch >= members.storage_changed;
                 (!is_whole).then(|| {
                     format!("{name}: {}", status.note.as_deref().unwrap_or("checking and restoring copies"))
                 })

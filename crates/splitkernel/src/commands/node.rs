@@ -39,6 +39,7 @@ pub struct Arguments {
 }
 
 pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    sk_sys::restart::restore_name();
     let mut config = rack.config()?;
     rack.check_trust()?;
     let name = choose_node(&config, &arguments.node)?;

@@ -35,6 +35,8 @@ mod shared_memory;
 mod slurm;
 mod small_cache;
 mod storage;
+mod storage_disks;
+mod storage_histories;
 mod storage_sessions;
 mod terminal;
 mod trust;

@@ -28,7 +28,7 @@ fn contents(number: u64) -> Vec<u8> {
 }
 
 /// Gives the number of bytes saved.
-fn save(rack: &Rack, numbers: std::ops::Range<u64>) -> u64 {
+pub fn save(rack: &Rack, numbers: std::ops::Range<u64>) -> u64 {
     let save_one = |number: u64| {
         let mut file = File::create(rack.files().join(number.to_string())).unwrap();
         file.write_all(&contents(number)).unwrap();
@@ -39,7 +39,7 @@ fn save(rack: &Rack, numbers: std::ops::Range<u64>) -> u64 {
 }
 
 /// Reads through a new mount, which has nothing cached.
-fn verify(rack: &Rack, numbers: std::ops::Range<u64>) {
+pub fn verify(rack: &Rack, numbers: std::ops::Range<u64>) {
     with_cold_mount(rack, |files| {
         for number in numbers {
             assert!(fs::read(files.join(number.to_string())).unwrap() == contents(number), "file {number}");
@@ -85,7 +85,7 @@ pub fn wait_until_stored(rack: &Rack, bytes: u64) {
     wait_until(&format!("the storage nodes hold {bytes} bytes"), || rack.used_bytes("storage") == bytes);
 }
 
-fn with_detail(rack: &Rack, detail: &str) -> Vec<String> {
+pub fn with_detail(rack: &Rack, detail: &str) -> Vec<String> {
     let nodes = rack.json("nodes");
     let chosen =
         nodes.as_array().unwrap().iter().filter(|node| node["state"] == "up" && node["details"][detail] == 1);
@@ -96,12 +96,12 @@ pub fn names_leader(rack: &Rack) -> String {
     wait_for("the names have a leader", || with_detail(rack, "names_leader").pop())
 }
 
-fn lose(rack: &Rack, node: &str) {
+pub fn lose(rack: &Rack, node: &str) {
     rack.kill(node);
     rack.wait_for_state(node, "down");
 }
 
-fn bring_back(rack: &Rack, node: &str) {
+pub fn bring_back(rack: &Rack, node: &str) {
     rack.start(node);
     rack.wait_for_state(node, "up");
     rack.wait_until_replicated();

@@ -21,5 +21,5 @@ pub use start::run;
 /// Covers chunk files, packs, and the encoding of the names group's state and commands.
 ///
 /// 1: the first. 2: the names group keeps leases. 3: and the era of its sessions.
-/// 4: and delegations, and scratch chunks have two copies. 5: and small chunks that came inside their commits.
+/// 4: and delegations, and scratch chunks have two copies. 5: and small chunks that came inside their commits, and disks name their group.
 pub const DISK_FORMAT: u32 = 5;

@@ -24,6 +24,9 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     listener.serve::<NamesRpc, _>(move |peer, call| service::names::answer(served.clone(), peer, call));
 
     tokio::spawn(leader::run(replica.clone()));
-    tokio::spawn(upkeep::run(local.clone()));
-    status::report_to_manager(&context, &local, &replica).await
+    let kept = local.clone();
+    tokio::select! {
+        failure = tokio::spawn(async move { upkeep::run(&kept).await }) => failure?,
+        failure = status::report_to_manager(&context, &local, &replica) => failure,
+    }
 }

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use sk_consensus::Succession;
 use sk_membership::Membership;
+use sk_protocol::ids::Role;
 use sk_protocol::manager::NodeStatus;
-use sk_protocol::storage::{CHUNK_BYTES_MAX, DiskReport, NamesReply, Standing};
+use sk_protocol::storage::{CHUNK_BYTES_MAX, Disk, DiskReport, NamesReply, Standing};
 use sk_transport::NodeContext;
 
 use crate::leader::Replica;
@@ -27,7 +28,7 @@ pub async fn report_to_manager(
     tokio::select! {
         failure = stay_a_member(&membership) => failure,
         () = follow_view(replica, &membership) => Ok(()),
-        () = own_up_to_sickness(replica, &membership) => Ok(()),
+        () = own_up_to_sickness(local, replica, &membership) => Ok(()),
         () = keep_reporting(local, replica, &membership) => Ok(()),
     }
 }
@@ -40,10 +41,10 @@ async fn stay_a_member(membership: &Membership) -> anyhow::Result<()> {
     }
 }
 
-/// A node that many cannot reach, or that hears no manager, should not lead the names group.
-async fn own_up_to_sickness(replica: &Replica, membership: &Membership) {
+/// A node that many cannot reach, that hears no manager, or whose disk is in trouble, should not lead the names group.
+async fn own_up_to_sickness(local: &LocalDisk, replica: &Replica, membership: &Membership) {
     loop {
-        let is_well = membership.is_in_good_standing();
+        let is_well = membership.is_in_good_standing() && local.store.health.trouble().is_none();
         replica.group.set_handicap(if is_well { 0 } else { Succession::HANDICAP_OF_THE_SICK });
         tokio::time::sleep(Succession::TICK).await;
     }
@@ -52,7 +53,11 @@ async fn own_up_to_sickness(replica: &Replica, membership: &Membership) {
 async fn follow_view(replica: &Replica, membership: &Membership) {
     let mut views = membership.watch();
     loop {
-        replica.view.send_replace(Some(views.borrow_and_update().clone()));
+        let view = views.borrow_and_update().clone();
+        let nodes = view.members.iter().filter(|(name, _)| name.role == Role::Storage);
+        nodes.clone().for_each(|(name, node)| replica.client.learn_address(Disk(name.index), &node.address));
+        replica.group.set_roster(nodes.map(|(&name, node)| (name, node.address.clone())));
+        replica.view.send_replace(Some(view));
         replica.news.notify_one();
         if views.changed().await.is_err() {
             return;
@@ -85,14 +90,15 @@ async fn keep_reporting(local: &LocalDisk, replica: &Replica, membership: &Membe
 }
 
 async fn ask(local: &LocalDisk) -> Standing {
+    let receipt = local.receipt();
     let NamesReply::Standing(standing) = local.report(DiskReport::Standing).await else {
         unreachable!("the leader answers in kind")
     };
     local.client.learn_map(standing.map.clone());
-    if standing.missed
-        && let Some(&life) = local.life.get()
-    {
-        local.report(DiskReport::Checked(life)).await;
+    let Some(receipt) = receipt else { return standing };
+    local.renew_if_lapsed(receipt, &standing.map);
+    if standing.missed {
+        local.report(DiskReport::Checked(receipt.life)).await;
         local.sweep_queue.add_all();
     }
     standing
@@ -102,10 +108,15 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
     let group = replica.group.status();
     // A member that was replaced while it was away never hears so from Raft, and goes on missing a leader.
     let is_spare = standing.is_some_and(|standing| !standing.voter);
-    let ready = local.life.get().is_some() && (group.caught_up || is_spare);
+    // A standing from before this life says nothing of what the node has lost.
+    let is_alive = |receipt| standing.is_none_or(|standing| standing.map.honours(receipt));
+    let ready = local.receipt().is_some_and(is_alive) && (group.caught_up || is_spare);
+    let is_counted_out =
+        |standing: &Standing| local.store.health.trouble().is_some() && standing.map.is_down(local.disk);
+    let is_full = ready && !local.store.has_room_for(CHUNK_BYTES_MAX as u64);
     let shortfall = match standing {
         None => Some("the storage nodes have no leader".into()),
-        Some(_) if !ready => Some("catching up".into()),
+        Some(standing) if !ready && !is_counted_out(standing) => Some("catching up".into()),
         Some(standing) => standing.shortfall.clone(),
     };
     let details = replica.group.read_local(|names| {
@@ -125,8 +136,9 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
         ready,
         fully_replicated: shortfall.is_none(),
         note: group.waiting.clone().filter(|_| !is_spare).or(shortfall),
-        warning: (!local.store.has_room_for(CHUNK_BYTES_MAX as u64))
-            .then(|| "the disk is full; delete files, free space on it, or add a storage node".into()),
+        warning: local.warning().or_else(|| {
+            is_full.then(|| "the disk is full; delete files, free space on it, or add a storage node".into())
+        }),
         details: details.chain(roles.map(|(name, value)| (name.into(), value.into()))).collect(),
         ..NodeStatus::default()
     }

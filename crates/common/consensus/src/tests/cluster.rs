@@ -10,9 +10,10 @@ use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use sk_protocol::ids::{NodeName, Role};
 use tokio::runtime::{Handle, Runtime};
+use tokio::task::JoinHandle;
 
 use crate::disk::Disk;
-use crate::messages::{Request, Response};
+use crate::messages::{Call, Request, Response};
 use crate::network::{Connection, Network};
 use crate::replica::Replica;
 use crate::{Group, MemberId, StateMachine};
@@ -134,7 +135,7 @@ impl Network for Wire {
 }
 
 impl Connection for Wire {
-    fn call(&self, request: Request, timeout: Duration) -> BoxFuture<'_, Option<Response>> {
+    fn call(&self, call: Call, timeout: Duration) -> BoxFuture<'_, Option<Response>> {
         let is_whole = |from, to| !self.wires.lock().cut.contains(&(from, to));
         let delay =
             [self.from, self.to].iter().filter_map(|end| self.wires.lock().delays.get(end).copied()).max();
@@ -143,7 +144,7 @@ impl Connection for Wire {
             travel().await;
             let (group, runtime) = self.wires.lock().running.get(&self.to).cloned()?;
             is_whole(self.from, self.to).then_some(())?;
-            let response = runtime.spawn(async move { group.0.handle(request).await }).await.ok()?;
+            let response = runtime.spawn(async move { group.0.receive(call).await }).await.ok()?;
             travel().await;
             is_whole(self.to, self.from).then_some(response)
         };
@@ -157,6 +158,7 @@ pub struct Cluster {
     /// What stopped members have on their disks.
     pub shelf: BTreeMap<MemberId, Files>,
     powered: BTreeMap<MemberId, (Runtime, Arc<FragileDisk>)>,
+    runs: BTreeMap<MemberId, JoinHandle<anyhow::Result<()>>>,
     size: u64,
 }
 
@@ -194,6 +196,7 @@ impl Cluster {
             wires: Arc::default(),
             shelf: BTreeMap::new(),
             powered: BTreeMap::new(),
+            runs: BTreeMap::new(),
             size,
         };
         (0..size).for_each(|member| cluster.start(member));
@@ -208,8 +211,24 @@ impl Cluster {
         self.wires.lock().running.insert(member, (Group(replica.clone()), runtime.handle().clone()));
         let network = Arc::new(Wire { wires: self.wires.clone(), from: member, to: member });
         let candidates = (0..self.size).map(|member| (member, String::new())).collect();
-        runtime.spawn(async move { replica.run(network, candidates).await });
+        self.group(member).set_roster([]);
+        self.runs.insert(member, runtime.spawn(async move { replica.run(network, candidates).await }));
         self.powered.insert(member, (runtime, disk));
+    }
+
+    /// Waits until the replica stops of its own accord, and then starts it again if it asks for that.
+    pub fn wait_until_it_stops(&mut self, member: MemberId) -> anyhow::Result<()> {
+        let run = self.runs.remove(&member).unwrap();
+        wait_for("a replica to stop", || run.is_finished().then_some(()));
+        let outcome = self.clients.block_on(run).unwrap();
+        self.switch_off(&[member]);
+        outcome.map(|()| self.start(member))
+    }
+
+    pub fn proceed_without(&self, missing: MemberId, members: &[MemberId]) {
+        for &member in members {
+            self.clients.block_on(self.group(member).0.handle(Request::ProceedWithout(missing)));
+        }
     }
 
     /// They all lose power at the same moment.

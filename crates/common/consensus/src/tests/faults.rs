@@ -151,7 +151,7 @@ fn a_member_that_ran_all_along_learns_of_an_override_from_its_era() {
     cluster.commit(8);
     cluster.start(leader);
     (0..3).for_each(|member| cluster.wait_until_it_has(member, 8));
-    wait_for("the new era", || (cluster.group(running).watch().borrow().era() == 1).then_some(()));
+    wait_for("the new era", || (cluster.group(running).watch().borrow().era() > 0).then_some(()));
 }
 
 #[test]

@@ -2,3 +2,4 @@ mod cluster;
 mod faults;
 mod files;
 mod handover;
+mod histories;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::ids::NodeId;
+use crate::ids::{GroupId, NodeId};
 use crate::rpc::Rpc;
 
 /// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
@@ -103,6 +103,9 @@ pub enum NamesReply {
     Space(Space),
     Map(DiskMap),
     Life(Life),
+    Started(GroupId, Life),
+    /// Chunks, with their lengths.
+    Held(Vec<(ChunkId, u32)>),
     Chunks(Vec<ChunkId>),
     Verdicts(Verdicts),
     Standing(Standing),

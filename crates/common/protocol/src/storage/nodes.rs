@@ -31,6 +31,8 @@ impl fmt::Debug for Disk {
 
 typed_number! {
     /// Counts a storage node's starts. It may start with an old disk, so its earlier promises lapse.
+    ///
+    /// It never goes back, not even after an operator's override.
     Life(u64)
 }
 

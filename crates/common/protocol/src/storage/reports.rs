@@ -3,20 +3,22 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ChunkId, DiskMap, Life};
-use crate::ids::Epoch;
+use crate::ids::{Epoch, GroupId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskReport {
-    /// Begins a new life, unless `token` began the present one.
-    Started { address: String, capacity_bytes: u64, token: u64 },
-    /// Asks which chunks it is thought to hold.
+    /// Begins a new life, unless `token` began the present one. Refused if the disk has served another `group`.
+    Started { address: String, capacity_bytes: u64, token: u64, group: Option<GroupId> },
+    /// Its disk has failed or is stuck, which ends its life. Its copies no longer count.
+    Failed,
+    /// Asks which chunks it is thought to hold. Answered with `Held`.
     ListHeld { after: Option<ChunkId> },
     /// Its copies of these are missing or damaged.
     Lost(Vec<ChunkId>),
     /// It has compared its disk with the list, and has reported all that it lost.
     Checked(Life),
-    /// Asks which of these it does not need.
-    Judge(Vec<ChunkId>),
+    /// Asks which of these it does not need. Refused unless this is the group that gave it its present life.
+    Judge(GroupId, Life, Vec<ChunkId>),
     /// Asks which of these surplus copies it may delete, and takes back its word that it has them.
     Release(Vec<ChunkId>),
     /// Asks what to tell the manager.

@@ -178,7 +178,7 @@ impl StorageClient {
 
     /// Asks one node, once.
     pub async fn ask_once(&self, disk: Disk, call: NamesCall) -> Option<NamesResponse> {
-        self.node(disk)?.names.call(call, ATTEMPT_TIMEOUT).await.ok()
+        self.node(disk)?.ask_names(call, ATTEMPT_TIMEOUT).await.ok()
     }
 
     /// The node that requests go to.

@@ -1,31 +1,25 @@
-//! The connections to the storage nodes, and what is known of their health.
+//! The connections to the storage nodes.
 
 mod fetch;
 mod leader;
+mod node;
 mod spread;
 mod store;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, Role};
-use sk_protocol::storage::{
-    ChunkError, ChunkReply, ChunkRequest, ChunksRpc, Disk, DiskMap, NamesRequest, NamesRpc,
-};
-use sk_transport::{Client, Endpoint, ping};
+use sk_protocol::storage::{ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, NamesRequest};
+use sk_transport::Endpoint;
 
 pub use self::fetch::FetchError;
 use self::leader::Router;
+use self::node::Node;
 pub use self::store::StoredChunk;
-
-const PROBE_PERIOD: Duration = Duration::from_millis(250);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A slower answer counts only if the link is not to blame, which would keep us waiting again.
-const PROMPT_ANSWER: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct StorageClient(pub(crate) Arc<Shared>);
@@ -41,50 +35,6 @@ pub(crate) struct Shared {
     pub full_since: Mutex<Option<Instant>>,
     /// When a chunk was last given up for that.
     pub refused_at: Mutex<Option<Instant>>,
-}
-
-pub(crate) struct Node {
-    address: String,
-    pub names: Client<NamesRpc>,
-    chunks: Client<ChunksRpc>,
-    health: Mutex<Health>,
-    /// Copies still on their way to this node, though their writers have moved on.
-    pub straggling_bytes: AtomicUsize,
-}
-
-/// A node that failed or kept us waiting is asked last, until it answers a probe.
-#[derive(Clone, Copy)]
-enum Health {
-    Well,
-    Shunned { probe_at: Instant },
-}
-
-impl Node {
-    pub fn shun(&self) {
-        let mut health = self.health.lock();
-        if matches!(*health, Health::Well) {
-            *health = Health::Shunned { probe_at: Instant::now() };
-        }
-    }
-
-    /// Probes go out only while somebody asks, so an idle client sends none.
-    fn is_shunned(self: Arc<Self>) -> bool {
-        let mut health = self.health.lock();
-        let Health::Shunned { probe_at } = &mut *health else { return false };
-        if Instant::now() >= *probe_at {
-            *probe_at = Instant::now() + PROBE_PERIOD;
-            let node = self.clone();
-            tokio::spawn(async move {
-                let asked = Instant::now();
-                if let Ok(Ok(_)) = node.chunks.call(ChunkRequest::Probe, PROBE_TIMEOUT).await
-                    && (asked.elapsed() < PROMPT_ANSWER || ping(&node.address).await)
-                {
-                    *node.health.lock() = Health::Well;
-                }
-            });
-        }
-        true
-    }
 }
 
 impl StorageClient {
@@ -129,21 +79,13 @@ impl StorageClient {
     }
 
     pub fn learn_address(&self, disk: Disk, address: &str) {
-        if self.node(disk).is_some_and(|node| node.address == address) {
-            return;
-        }
-        let node = Node {
-            address: address.into(),
-            names: self.0.endpoint.client(disk.name(), address),
-            chunks: self.0.endpoint.client(disk.name(), address),
-            health: Mutex::new(Health::Well),
-            straggling_bytes: AtomicUsize::default(),
-        };
-        self.0.nodes.write().insert(disk, Arc::new(node));
+        let endpoint = &self.0.endpoint;
+        let new = || Arc::new(Node::new(endpoint, disk, address));
+        self.0.nodes.write().entry(disk).or_insert_with(new).learn_address(endpoint, address);
     }
 
     pub fn address(&self, disk: Disk) -> Option<String> {
-        self.node(disk).map(|node| node.address.clone())
+        self.node(disk).map(|node| node.address())
     }
 
     /// Asks one node, once. A node that does not answer counts as not ready.
@@ -154,7 +96,7 @@ impl StorageClient {
         timeout: Duration,
     ) -> Result<ChunkReply, ChunkError> {
         let node = self.node(disk).ok_or(ChunkError::NotReady)?;
-        let answer = node.chunks.call(request, timeout).await.unwrap_or_else(|error| {
+        let answer = node.ask_chunks(request, timeout).await.unwrap_or_else(|error| {
             tracing::debug!(node = ?disk, %error, "a storage node did not answer");
             Err(ChunkError::NotReady)
         });

@@ -84,7 +84,11 @@ fn better_voters(
     let disks = &catalog.map().disks;
     let state = |name: &NodeName| disks.get(&Disk(name.index)).map(|info| info.state);
     let seen = |name: &NodeName| seen_as(view, Disk(name.index));
-    let is_gone = |name: &&NodeName| state(name) == Some(DiskState::Down) && seen(name) == DiskState::Down;
+    let has_failed =
+        |name: &NodeName| catalog.record(Disk(name.index)).is_some_and(|record| record.has_failed);
+    let is_gone = |name: &&NodeName| {
+        state(name) == Some(DiskState::Down) && (seen(name) == DiskState::Down || has_failed(name))
+    };
     let is_leaving = |name: &&NodeName| state(name) == Some(DiskState::Draining);
     let is_up = |name: &NodeName| state(name) == Some(DiskState::Up) && seen(name) == DiskState::Up;
     let unwanted = voters.iter().find(is_gone).or(voters.iter().find(is_leaving));

@@ -29,6 +29,8 @@ pub struct Catalog {
     #[serde(skip)]
     trash: VecDeque<(ChunkId, Vec<Disk>)>,
     trashed_ever: u64,
+    /// Above every life of earlier eras, and below all of this one.
+    life_before_era: Life,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,6 +38,8 @@ pub struct DiskRecord {
     start_token: u64,
     /// It has compared its disk with this catalog since it last started.
     pub checked: bool,
+    /// Its disk has failed since it last started.
+    pub has_failed: bool,
     /// Counts the times it took back its word that it has some chunk.
     pub retractions: u64,
     pub held_bytes: u64,
@@ -88,11 +92,12 @@ impl Catalog {
             .map(|(&id, chunk)| chunk.location(id))
     }
 
-    pub fn held_by(&self, disk: Disk, after: Option<ChunkId>) -> impl Iterator<Item = ChunkId> {
+    /// Each with its length.
+    pub fn held_by(&self, disk: Disk, after: Option<ChunkId>) -> impl Iterator<Item = (ChunkId, u32)> {
         self.chunks
             .range(from(after))
             .filter(move |(_, chunk)| chunk.holders.contains(&disk))
-            .map(|(&id, _)| id)
+            .map(|(&id, chunk)| (id, chunk.length))
     }
 
     /// The chunks that lack copies and have this many.
@@ -227,7 +232,8 @@ impl Catalog {
 
     pub(super) fn expect_disk(&mut self, disk: Disk, address: String) {
         if self.record(disk).is_none() {
-            let info = DiskInfo { address, capacity_bytes: 0, life: Life(0), state: DiskState::Down };
+            let info =
+                DiskInfo { address, capacity_bytes: 0, life: self.life_before_era, state: DiskState::Down };
             self.map.disks.insert(disk, info);
             self.records.insert(disk, DiskRecord::default());
             self.recount();
@@ -248,9 +254,26 @@ impl Catalog {
         }
         let life = Life(info.life.0 + 1);
         *info = DiskInfo { address, capacity_bytes, life, state: info.state };
-        (record.start_token, record.checked) = (token, false);
+        (record.start_token, record.checked, record.has_failed) = (token, false, false);
         self.map.version += 1;
         life
+    }
+
+    pub(super) fn fail_disk(&mut self, disk: Disk) {
+        let Some((info, record)) = self.disk_mut(disk) else { return };
+        (info.life.0, info.state) = (info.life.0 + 1, DiskState::Down);
+        (record.start_token, record.checked, record.has_failed) = (0, false, true);
+        self.recount();
+    }
+
+    /// Nodes may have deleted copies on the word of changes that are now lost, so each must compare its disk again.
+    /// They and their clients may also know lives and maps that this catalog never saw.
+    pub(super) fn begin_era(&mut self, era: u64) {
+        self.life_before_era = Life(era << 32);
+        self.map.version = self.map.version.max(era << 32);
+        self.map.disks.values_mut().for_each(|info| info.life = self.life_before_era);
+        self.records.values_mut().for_each(|record| (record.start_token, record.checked) = (0, false));
+        self.recount();
     }
 
     pub(super) fn mark_checked(&mut self, disk: Disk, life: Life) {

@@ -73,6 +73,7 @@ pub enum Command {
         configured: Vec<(Disk, String)>,
     },
     DiskChecked(Disk, Life),
+    DiskFailed(Disk),
     SetDiskState(Disk, DiskState),
     /// Void if the node has lost or released anything since `retractions` was read.
     AddCopies {
@@ -125,6 +126,7 @@ impl StateMachine for Names {
                 return Ok(NamesReply::Life(self.catalog.start_disk(disk, address, capacity_bytes, token)));
             }
             Command::DiskChecked(disk, life) => self.catalog.mark_checked(disk, life),
+            Command::DiskFailed(disk) => self.catalog.fail_disk(disk),
             Command::SetDiskState(disk, state) => self.catalog.set_state(disk, state),
             Command::AddCopies { receipt, retractions, chunks } => {
                 self.catalog.add_copies(receipt, retractions, &chunks)?

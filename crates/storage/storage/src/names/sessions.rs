@@ -137,6 +137,7 @@ impl Names {
     pub(super) fn begin_era(&mut self, era: u64, now: FileTime) {
         if era > self.sessions.era {
             self.sessions.era = era;
+            self.catalog.begin_era(era);
             let live: Vec<_> = self.sessions.live.keys().copied().collect();
             live.into_iter().for_each(|id| self.end_session(id, now));
         }

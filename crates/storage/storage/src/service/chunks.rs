@@ -28,22 +28,25 @@ pub async fn answer(
         Peer::Admin if !from_leader => {}
         _ => return Err(ChunkError::Unauthorised),
     }
-    let receipt = local.receipt().ok_or(ChunkError::NotReady)?;
+    let receipt = local.receipt().ok_or(ChunkError::NotReady);
     match request {
-        ChunkRequest::Put { chunk, blocks } => {
-            return put(local, receipt, chunk, blocks).await.map(ChunkReply::Stored);
-        }
-        ChunkRequest::Spread { chunk, blocks } => {
-            let own_copy = Box::pin(put(local.clone(), receipt, chunk, blocks.clone()));
-            return Ok(ChunkReply::Spread(local.client.spread(chunk, blocks, (local.disk, own_copy)).await));
-        }
-        ChunkRequest::Probe => {}
-        ChunkRequest::Get { chunk, blocks } => {
-            let blocks = local.store.get(chunk, blocks).await?;
+        // A disk in trouble may still have the only copy.
+        ChunkRequest::Get { chunk, blocks } if local.is_accepted() => {
+            let blocks = local.store.get(chunk, blocks).await.or_else(|error| receipt.and(Err(error)))?;
             local.counters.read_bytes.inc_by(blocks.data.len() as u64);
             return Ok(ChunkReply::Blocks(blocks));
         }
-        ChunkRequest::Copy(chunks) => return copy_all(&local, receipt, chunks).await,
+        ChunkRequest::Get { .. } => return Err(ChunkError::NotReady),
+        _ if receipt.is_err() => return Err(ChunkError::NotReady),
+        ChunkRequest::Put { chunk, blocks } => {
+            return put(local, receipt?, chunk, blocks).await.map(ChunkReply::Stored);
+        }
+        ChunkRequest::Spread { chunk, blocks } => {
+            let own_copy = Box::pin(put(local.clone(), receipt?, chunk, blocks.clone()));
+            return Ok(ChunkReply::Spread(local.client.spread(chunk, blocks, (local.disk, own_copy)).await));
+        }
+        ChunkRequest::Probe => {}
+        ChunkRequest::Copy(chunks) => return copy_all(&local, receipt?, chunks).await,
         ChunkRequest::Check(chunk) => {
             if local.store.check(chunk).await == Err(ChunkError::Damaged) {
                 upkeep::report_lost(&local, vec![chunk]).await;
@@ -88,7 +91,7 @@ async fn copy_all(
 }
 
 async fn copy(local: &LocalDisk, chunk: &ChunkLocation) -> Result<ChunkId, ChunkError> {
-    if local.store.vouch(chunk.id).await {
+    if local.store.vouch(chunk.id, chunk.length).await {
         return Ok(chunk.id);
     }
     let charge = chunk.length.clamp(COPY_CHARGE_BYTES_MIN, CHUNK_BYTES_MAX as u32);

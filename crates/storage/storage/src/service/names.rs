@@ -9,7 +9,7 @@ use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
     Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, NamesCall, NamesReply, NamesRequest,
-    NamesResponse, PAGE_ITEMS_MAX, Query, SessionHeartbeat, SessionHolder, SessionId,
+    NamesResponse, PAGE_ITEMS_MAX, Query, Receipt, SessionHeartbeat, SessionHolder, SessionId,
 };
 use sk_transport::Peer;
 use tokio::sync::watch;
@@ -35,6 +35,9 @@ pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> Names
     }
     // A spare hears from no leader, but it has asked one lately.
     let leader = known_leader.map_or_else(|| replica.client.likely_leader(), |name| Disk(name.index));
+    // The leader may have been added since this node's copy of the rack's file was made.
+    let logged = |names: &Names| Some(names.catalog().map().disks.get(&leader)?.address.clone());
+    replica.group.read_local(logged).inspect(|address| replica.client.learn_address(leader, address));
     if call.relay {
         let response = tokio::select! {
             response = replica.client.ask_once(leader, NamesCall { relay: false, ..call }) => response,
@@ -178,22 +181,36 @@ async fn long_poll<T>(replica: &Replica, mut news: watch::Receiver<T>, condition
 
 async fn take_report(replica: &Replica, disk: Disk, report: DiskReport) -> Answer {
     let group = &replica.group;
+    let id = group.id().expect("a leader knows its group");
     let command = match report {
-        DiskReport::Started { address, capacity_bytes, token } => {
+        DiskReport::Started { group: Some(other), .. } if other != id => {
+            return Ok(Err(FileError::NotPermitted));
+        }
+        DiskReport::Started { address, capacity_bytes, token, .. } => {
             let nodes = replica.config.nodes_of(Role::Storage);
             let configured = nodes.map(|(name, node)| (Disk(name.index), node.address.clone())).collect();
-            Command::DiskStarted { disk, address, capacity_bytes, token, configured }
+            let start = Command::DiskStarted { disk, address, capacity_bytes, token, configured };
+            let Ok(NamesReply::Life(life)) = group.propose(&start).await? else {
+                unreachable!("a start gets a life")
+            };
+            return Ok(Ok(NamesReply::Started(id, life)));
         }
+        DiskReport::Failed => Command::DiskFailed(disk),
         DiskReport::Lost(chunks) => Command::LoseCopies(disk, chunks),
         DiskReport::Checked(life) => Command::DiskChecked(disk, life),
         DiskReport::Release(chunks) => Command::ReleaseCopies(disk, chunks),
         DiskReport::ListHeld { after } => {
             let held = group
                 .read(|names| names.catalog().held_by(disk, after).take(PAGE_ITEMS_MAX as usize).collect());
-            return Ok(Ok(NamesReply::Chunks(held.await?)));
+            return Ok(Ok(NamesReply::Held(held.await?)));
         }
-        DiskReport::Judge(chunks) => {
-            return group.read(|names| Ok(NamesReply::Verdicts(names.judge(disk, chunks)))).await;
+        DiskReport::Judge(theirs, life, chunks) => {
+            let judge =
+                |names: &Names| match theirs == id && names.catalog().map().honours(Receipt { disk, life }) {
+                    true => Ok(NamesReply::Verdicts(names.judge(disk, chunks))),
+                    false => Err(FileError::NotPermitted),
+                };
+            return group.read(judge).await;
         }
         DiskReport::Standing => {
             return group

@@ -4,17 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use sk_protocol::storage::ChunkId;
-use sk_protocol::typed_number;
 
-typed_number! {
-    /// Counts the packs of one disk.
-    PackNumber(u64)
-}
+use super::record::PackId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     OwnFile,
-    Packed { pack: PackNumber, offset: u32 },
+    Packed { pack: PackId, offset: u32 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +48,7 @@ pub struct Pack {
 #[derive(Default)]
 pub struct Index {
     entries: BTreeMap<ChunkId, Entry>,
-    pub packs: BTreeMap<PackNumber, Pack>,
+    pub packs: BTreeMap<PackId, Pack>,
     used_bytes: u64,
 }
 
@@ -97,12 +93,12 @@ impl Index {
     }
 
     /// The packs that are at least half empty, but for the newest, which is still being filled.
-    pub fn sparse_packs(&self) -> Vec<PackNumber> {
+    pub fn sparse_packs(&self) -> Vec<PackId> {
         let sealed = self.packs.iter().rev().skip(1);
         sealed.filter(|(_, pack)| pack.used_bytes * 2 <= pack.file_bytes).map(|(number, _)| *number).collect()
     }
 
-    pub fn chunks_in(&self, number: PackNumber) -> Vec<(ChunkId, Entry)> {
+    pub fn chunks_in(&self, number: PackId) -> Vec<(ChunkId, Entry)> {
         let entries = self.packs[&number].chunks.iter().filter_map(|&id| Some((id, self.get(id)?)));
         entries
             .filter(|(_, entry)| matches!(entry.place, Place::Packed { pack, .. } if pack == number))

@@ -1,6 +1,7 @@
 //! This node's copies of chunks.
 
 mod body;
+mod health;
 mod index;
 mod own_files;
 mod packs;
@@ -20,10 +21,14 @@ use parking_lot::Mutex;
 use sk_protocol::storage::{Blocks, CHUNK_BYTES_MAX, ChunkError, ChunkId};
 use tokio::sync::{MutexGuard, Semaphore};
 
-use self::index::{Condition, Entry, Index, PackNumber, Place};
+pub use self::health::Health;
+use self::index::{Condition, Entry, Index, Place};
 use self::own_files::OwnFiles;
 use self::packs::Packs;
+use self::record::PackId;
 
+const CHUNKS_FOLDER: &str = "chunks";
+const PACKS_FOLDER: &str = "packs";
 const PACKED_BYTES_MAX: usize = 128 << 10;
 /// Left free on the file system, so that files can still be deleted when it is full: that takes a log entry.
 const RESERVED_BYTES: u64 = 256 << 20;
@@ -32,6 +37,7 @@ const WRITERS: usize = 16;
 const CHUNK_LOCKS: u64 = 4093;
 
 pub struct ChunkStore {
+    pub health: Health,
     folder: File,
     capacity_bytes: u64,
     /// Chunks that are being written, and so are not in the index yet.
@@ -61,12 +67,14 @@ impl ChunkStore {
     /// Without a capacity it may fill the file system.
     pub fn open(folder: &Path, capacity_bytes: Option<u64>) -> io::Result<Self> {
         let index = Arc::<Mutex<Index>>::default();
-        let own_files = Arc::new(OwnFiles::open(&folder.join("chunks"), &mut index.lock())?);
-        let packs = Packs::open(&folder.join("packs"), index.clone())?;
+        let own_files = Arc::new(OwnFiles::open(&folder.join(CHUNKS_FOLDER), &mut index.lock())?);
+        let packs = Packs::open(&folder.join(PACKS_FOLDER), index.clone())?;
+        let health = Health::new(folder);
         let folder = File::open(folder)?;
         folder.sync_all()?;
         let whole_disk = index.lock().used_bytes() + free_bytes(&folder)?;
         Ok(Self {
+            health,
             folder,
             capacity_bytes: capacity_bytes.unwrap_or(whole_disk),
             arriving_bytes: AtomicU64::new(0),
@@ -92,6 +100,14 @@ impl ChunkStore {
         self.index.lock().get(id).is_some_and(|entry| entry.condition != Condition::Damaged)
     }
 
+    /// Like [`Self::has`], but a copy of another length is damaged from now on. No checksum shows that it is short.
+    pub fn has_all_of(&self, id: ChunkId, length: u32) -> bool {
+        if let Some(entry) = self.index.lock().get_mut(id).filter(|entry| entry.length != length) {
+            entry.condition = Condition::Damaged;
+        }
+        self.has(id)
+    }
+
     pub fn chunks_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<ChunkId> {
         self.index.lock().chunks_after(after).take(limit).collect()
     }
@@ -103,7 +119,7 @@ impl ChunkStore {
             return Err(ChunkError::Damaged);
         }
         let _turn = self.lock(id).await;
-        if self.vouch_locked(id).await {
+        if self.vouch_locked(id, length as u32).await {
             return Ok(());
         }
         let _room = self.reserve(length as u64).ok_or(ChunkError::Full)?;
@@ -116,6 +132,7 @@ impl ChunkStore {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => ChunkError::Full,
             _ => {
                 tracing::error!(%error, "cannot write a chunk");
+                self.health.note(&error);
                 ChunkError::DiskFailed
             }
         })
@@ -133,9 +150,9 @@ impl ChunkStore {
     }
 
     /// Whether the chunk is intact and on disk. If so, no sweep that is under way will delete it.
-    pub async fn vouch(&self, id: ChunkId) -> bool {
+    pub async fn vouch(&self, id: ChunkId, length: u32) -> bool {
         let _turn = self.lock(id).await;
-        self.vouch_locked(id).await
+        self.vouch_locked(id, length).await
     }
 
     /// The reader checks the blocks, which also covers their way to it.
@@ -177,7 +194,7 @@ impl ChunkStore {
         }
     }
 
-    async fn empty_pack(&self, pack: PackNumber) -> io::Result<()> {
+    async fn empty_pack(&self, pack: PackId) -> io::Result<()> {
         let chunks = self.index.lock().chunks_in(pack);
         let moves = chunks.into_iter().map(|(id, entry)| async move {
             match self.get(id, 0..u32::MAX).await {
@@ -204,7 +221,10 @@ impl ChunkStore {
         .await
     }
 
-    async fn vouch_locked(&self, id: ChunkId) -> bool {
+    async fn vouch_locked(&self, id: ChunkId, length: u32) -> bool {
+        if !self.has_all_of(id, length) {
+            return false;
+        }
         let condition = self.index.lock().get_mut(id).map(|entry| {
             entry.condemned = false;
             entry.condition
@@ -227,7 +247,8 @@ impl ChunkStore {
                 File::open(path)?.sync_data()?;
                 File::open(path.parent().expect("chunks are in folders"))?.sync_all()?;
             }
-            let intact = body::read_from_disk(path, offset, length)?.are_intact(id, 0);
+            // A power loss leaves new files empty, with no block to fail a checksum.
+            let intact = length > 0 && body::read_from_disk(path, offset, length)?.are_intact(id, 0);
             if intact { Ok(length) } else { Err(ErrorKind::InvalidData.into()) }
         };
         let outcome = self.read(id, check).await;
@@ -288,6 +309,8 @@ fn free_bytes(folder: &File) -> io::Result<u64> {
     Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserved))
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+pub async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
     tokio::task::spawn_blocking(work).await?
 }

@@ -14,8 +14,8 @@ use tokio::sync::{mpsc, oneshot};
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::body::{self, SECTOR_BYTES};
-use super::index::{Condition, Entry, Index, PackNumber, Place};
-use super::record::{HEADER_BYTES, Header, record_size};
+use super::index::{Condition, Entry, Index, Place};
+use super::record::{HEADER_BYTES, Header, PackId, record_size};
 
 const PACK_BYTES: u64 = 8 << 20;
 /// A pack grows by this many zeros at a time, because a sync that allocates nothing takes half as long.
@@ -39,11 +39,10 @@ impl Packs {
     pub fn open(folder: &Path, index: Arc<Mutex<Index>>) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         for file in fs::read_dir(folder)? {
-            if let Some(number) = file?.file_name().to_str().and_then(|name| name.parse().ok()) {
-                let pack = PackNumber(number);
-                if let Err(error) = scan(&path(folder, pack), pack, &mut index.lock()) {
-                    tracing::warn!(%pack, %error, "part of a pack is unreadable; its chunks will be repaired");
-                }
+            if let Some(pack) = file?.file_name().to_str().and_then(PackId::parse)
+                && let Err(error) = scan(&path(folder, pack), pack, &mut index.lock())
+            {
+                tracing::warn!(%pack, %error, "part of a pack is unreadable; its chunks will be repaired");
             }
         }
         let (appends, queue) = mpsc::channel(BATCH_CHUNKS_MAX);
@@ -52,7 +51,7 @@ impl Packs {
         Ok(Self { folder: folder.into(), appends })
     }
 
-    pub fn path(&self, pack: PackNumber) -> PathBuf {
+    pub fn path(&self, pack: PackId) -> PathBuf {
         path(&self.folder, pack)
     }
 
@@ -64,11 +63,11 @@ impl Packs {
     }
 }
 
-fn path(folder: &Path, pack: PackNumber) -> PathBuf {
+fn path(folder: &Path, pack: PackId) -> PathBuf {
     folder.join(pack.to_string())
 }
 
-fn scan(path: &Path, pack: PackNumber, index: &mut Index) -> io::Result<()> {
+fn scan(path: &Path, pack: PackId, index: &mut Index) -> io::Result<()> {
     let file_bytes = &mut index.packs.entry(pack).or_default().file_bytes;
     let file = File::open(path)?;
     *file_bytes = file.metadata()?.len();
@@ -78,8 +77,9 @@ fn scan(path: &Path, pack: PackNumber, index: &mut Index) -> io::Result<()> {
     let mut offset = 0;
     while offset + HEADER_BYTES <= end {
         reader.read_exact(header.as_mut_bytes())?;
+        let found = header.chunk(pack, offset);
         offset += HEADER_BYTES;
-        let Some((id, length)) = header.chunk() else { continue };
+        let Some((id, length)) = found else { continue };
         // Of two copies, one may be the torn half of a move.
         let is_intact =
             || body::read(path, offset as u64, length, 0..u32::MAX).is_ok_and(|got| got.are_intact(id, 0));
@@ -103,7 +103,7 @@ struct Writer {
 }
 
 struct OpenPack {
-    number: PackNumber,
+    id: PackId,
     file: File,
     end: u64,
     file_bytes: u64,
@@ -113,9 +113,11 @@ impl Writer {
     fn run(mut self, mut queue: mpsc::Receiver<Append>) {
         let (mut batch, mut buffer) = (Vec::new(), Vec::new());
         while queue.blocking_recv_many(&mut batch, BATCH_CHUNKS_MAX) > 0 {
-            let outcome = self.write(&batch, &mut buffer).map_err(|error| error.kind());
+            let outcome = self.write(&batch, &mut buffer).map_err(|error| error.raw_os_error());
             for append in batch.drain(..) {
-                _ = append.done.send(outcome.map_err(io::Error::from));
+                _ = append.done.send(outcome.map_err(|errno| {
+                    errno.map_or(io::ErrorKind::Other.into(), io::Error::from_raw_os_error)
+                }));
             }
         }
     }
@@ -129,8 +131,10 @@ impl Writer {
         buffer.clear();
         let mut places = Vec::with_capacity(batch.len());
         for Append { id, blocks, .. } in batch {
-            buffer.extend_from_slice(Header::new(*id, blocks.data.len() as u32).as_bytes());
-            places.push(Place::Packed { pack: pack.number, offset: pack.end as u32 + buffer.len() as u32 });
+            let header =
+                Header::new(*id, blocks.data.len() as u32, pack.id, pack.end as usize + buffer.len());
+            buffer.extend_from_slice(header.as_bytes());
+            places.push(Place::Packed { pack: pack.id, offset: pack.end as u32 + buffer.len() as u32 });
             buffer.extend_from_slice(&blocks.data);
             buffer.extend_from_slice(&body::encode_checksums(blocks));
             buffer.resize(buffer.len().next_multiple_of(HEADER_BYTES), 0);
@@ -150,7 +154,7 @@ impl Writer {
         }
 
         let mut index = self.index.lock();
-        index.packs.entry(pack.number).or_default().file_bytes = pack.file_bytes;
+        index.packs.entry(pack.id).or_default().file_bytes = pack.file_bytes;
         for (append, place) in batch.iter().zip(places) {
             match (append.from, index.get(append.id)) {
                 (None, _) => index
@@ -167,11 +171,12 @@ impl Writer {
 
     fn begin_pack(&self) -> io::Result<OpenPack> {
         let mut index = self.index.lock();
-        let number = PackNumber(index.packs.last_key_value().map_or(0, |(last, _)| last.0 + 1));
-        index.packs.insert(number, Default::default());
+        let number = index.packs.last_key_value().map_or(0, |(last, _)| last.number + 1);
+        let id = PackId { number, key: rand::random() };
+        index.packs.insert(id, Default::default());
         drop(index);
-        let file = File::create_new(path(&self.folder, number))?;
+        let file = File::create_new(path(&self.folder, id))?;
         File::open(&self.folder)?.sync_all()?;
-        Ok(OpenPack { number, file, end: 0, file_bytes: 0 })
+        Ok(OpenPack { id, file, end: 0, file_bytes: 0 })
     }
 }

@@ -34,7 +34,7 @@ async fn chunks_of_every_size_survive_a_restart_and_can_be_read_in_part() {
     assert_eq!(store.used_bytes(), LENGTHS.iter().sum::<usize>() as u64);
     for length in LENGTHS {
         let (id, blocks) = chunk(length, length);
-        assert!(store.vouch(id).await);
+        assert!(store.vouch(id, length as u32).await);
         assert_eq!(store.get(id, 0..u32::MAX).await, Ok(blocks));
         let last = ((length - 1) / BLOCK_BYTES) as u32;
         assert!(store.get(id, last..last + 1).await.unwrap().are_intact(id, last));
@@ -49,11 +49,44 @@ async fn a_torn_chunk_is_not_vouched_for_until_it_is_written_again() {
         let id = put(&store, 0, length).await;
         overwrite(&store, id, 100);
         let store = ChunkStore::open(folder.path(), None).unwrap();
-        assert!(!store.vouch(id).await && !store.has(id));
+        assert!(!store.vouch(id, length as u32).await && !store.has(id));
         put(&store, 0, length).await;
         let store = ChunkStore::open(folder.path(), None).unwrap();
         assert_eq!(store.check(id).await, Ok(length as u32));
     }
+}
+
+#[tokio::test]
+async fn a_chunk_whose_file_a_power_loss_left_empty_is_written_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let ids = [put(&store, 0, CHUNK_BYTES_MAX).await, put(&store, 1, CHUNK_BYTES_MAX).await];
+    ids.iter().for_each(|&id| drop(File::create(store.own_files.path(id)).unwrap()));
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    assert_eq!(store.check(ids[1]).await, Err(ChunkError::Damaged));
+    put(&store, 0, CHUNK_BYTES_MAX).await;
+    assert_eq!(store.get(ids[0], 0..u32::MAX).await, Ok(chunk(0, CHUNK_BYTES_MAX).1));
+}
+
+#[tokio::test]
+async fn a_users_bytes_never_pass_for_a_record_behind_a_damaged_header() {
+    // The forger makes a record with this very code, for the very offset at which it will lie.
+    let (victim, genuine) = chunk(0, 16);
+    let (workshop, folder) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let forger = ChunkStore::open(workshop.path(), None).unwrap();
+    put(&forger, 1, 5000).await;
+    forger.put(victim, Blocks::seal(victim, vec![0xff; 16].into())).await.unwrap();
+    let (pack, offset) = forger.find(victim, forger.index.lock().get(victim).unwrap().place);
+    let forged =
+        fs::read(pack).unwrap()[body::SECTOR_BYTES + record::HEADER_BYTES..offset as usize + 32].to_vec();
+
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let carrier = ChunkId { sequence: 2, ..victim };
+    store.put(victim, genuine.clone()).await.unwrap();
+    store.put(carrier, Blocks::seal(carrier, forged.into())).await.unwrap();
+    overwrite(&store, carrier, -20);
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    assert_eq!(store.get(victim, 0..1).await, Ok(genuine));
 }
 
 #[tokio::test]
@@ -90,7 +123,7 @@ async fn a_chunk_that_was_vouched_for_escapes_the_sweep_under_way() {
     let store = ChunkStore::open(folder.path(), None).unwrap();
     let ids = [put(&store, 0, 10).await, put(&store, 1, 10).await];
     ids.into_iter().for_each(|id| store.condemn(id));
-    assert!(store.vouch(ids[0]).await);
+    assert!(store.vouch(ids[0], 10).await);
     for id in ids {
         store.delete_condemned(id).await;
     }

@@ -1,18 +1,22 @@
 //! What every storage node does for its own disk, in the background.
 
+mod label;
 mod scrub;
 mod sweep;
 
-use std::sync::{Arc, OnceLock};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Context;
-use sk_protocol::storage::{ChunkId, Disk, DiskReport, Life, NamesReply, NamesRequest, Receipt};
+use anyhow::{Context, bail};
+use sk_protocol::storage::{ChunkId, Disk, DiskMap, DiskReport, Life, NamesReply, NamesRequest, Receipt};
 use sk_storage_client::StorageClient;
 use sk_transport::{Counter, NodeContext};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
+use self::label::{KEEP_FILE, Label};
 use self::sweep::SweepQueue;
-use crate::store::ChunkStore;
+use crate::store::{ChunkStore, blocking};
 
 /// Repair fetches this much at a time, which leaves most of the disk to clients.
 const COPYING_BYTES_MAX: usize = 16 << 20;
@@ -23,8 +27,12 @@ pub struct LocalDisk {
     address: String,
     pub store: Arc<ChunkStore>,
     pub client: StorageClient,
-    /// Set once the disk has been compared with the catalog. Until then no chunk is served.
-    pub life: OnceLock<Life>,
+    folder: PathBuf,
+    /// Set once the disk has been compared with the catalog, and for as long as it works. Receipts need it.
+    life: watch::Sender<Option<Life>>,
+    /// The names group has accepted this disk, so its chunks may be read.
+    is_accepted: AtomicBool,
+    keeps_unknown_chunks: AtomicBool,
     pub sweep_queue: SweepQueue,
     /// Something has happened that the manager should hear of.
     news: Arc<Notify>,
@@ -59,7 +67,10 @@ impl LocalDisk {
             address: context.node().address.clone(),
             store,
             client,
-            life: OnceLock::new(),
+            folder: folder.into(),
+            life: watch::Sender::new(None),
+            is_accepted: AtomicBool::new(false),
+            keeps_unknown_chunks: AtomicBool::new(false),
             sweep_queue: SweepQueue::default(),
             news,
             copying_bytes: Semaphore::new(COPYING_BYTES_MAX),
@@ -68,51 +79,126 @@ impl LocalDisk {
     }
 
     pub fn receipt(&self) -> Option<Receipt> {
-        self.life.get().map(|&life| Receipt { disk: self.disk, life })
+        let life = self.life.borrow().filter(|_| self.store.health.trouble().is_none())?;
+        Some(Receipt { disk: self.disk, life })
     }
 
-    /// Waits for as long as the names group has no leader.
+    pub fn is_accepted(&self) -> bool {
+        self.is_accepted.load(Ordering::Relaxed)
+    }
+
+    /// Begins another life if `map`, which was asked for after `receipt` was taken, does not honour it. That follows
+    /// an operator's override, or a report of an earlier life that arrived late.
+    pub fn renew_if_lapsed(&self, receipt: Receipt, map: &DiskMap) {
+        self.life.send_if_modified(|life| {
+            !map.honours(receipt) && life.take_if(|life| *life == receipt.life).is_some()
+        });
+    }
+
+    /// What the operator should see to.
+    pub fn warning(&self) -> Option<String> {
+        let keeps = || {
+            format!(
+                "the names group has forgotten part of this disk's history, so chunks of unknown files are kept; put \
+                 the members' newest disks back, or delete {} to free the space",
+                self.folder.join(KEEP_FILE).display()
+            )
+        };
+        let trouble = self.store.health.trouble().map(|trouble| trouble.to_string());
+        trouble.or_else(|| self.keeps_unknown_chunks.load(Ordering::Relaxed).then(keeps))
+    }
+
+    /// Waits for as long as the names group has no leader. Not for those that can be refused.
     pub async fn report(&self, report: DiskReport) -> NamesReply {
         let answer = self.client.ask(NamesRequest::Disk(self.disk, report)).await;
         answer.expect("a storage node's report on its own disk is never refused")
     }
 }
 
-pub async fn run(local: Arc<LocalDisk>) {
-    catch_up(&local).await;
-    tokio::join!(sweep::run(&local), scrub::run(&local));
+/// Returns only if the node cannot use its disk at all.
+pub async fn run(local: &LocalDisk) -> anyhow::Result<()> {
+    let mut trouble = local.store.health.watch();
+    let lives = async {
+        loop {
+            tokio::select! {
+                outcome = live(local) => outcome?,
+                _ = trouble.wait_for(Option::is_some) => {}
+            }
+            local.life.send_replace(None);
+            if let Some(reason) = local.store.health.trouble() {
+                tracing::error!("{reason}");
+                local.news.notify_one();
+                local.report(DiskReport::Failed).await;
+                trouble.wait_for(Option::is_none).await?;
+            }
+        }
+    };
+    tokio::select! {
+        failure = lives => failure,
+        () = local.store.health.keep_probing() => Ok(()),
+    }
 }
 
+/// Returns when the life has lapsed.
+///
 /// The disk may be old or empty. Beginning a new life voids this node's receipts, so that no commit can
 /// add to the list of its chunks, and then the list is compared with what is really there.
-async fn catch_up(local: &LocalDisk) {
+async fn live(local: &LocalDisk) -> anyhow::Result<()> {
+    let refusal = || format!("{:?} cannot use the disk {}", local.disk, local.folder.display());
+    let label = begin_life(local).await.with_context(refusal)?;
+    find_missing(local).await;
+    local.life.send_replace(Some(label.life));
+    local.report(DiskReport::Checked(label.life)).await;
+    local.sweep_queue.add_all();
+    local.news.notify_one();
+    tracing::info!(life = %label.life, used_bytes = local.store.used_bytes(), "the disk has caught up");
+    let mut life = local.life.subscribe();
+    tokio::select! {
+        () = sweep::run(local, label) => {}
+        () = scrub::run(local) => {}
+        _ = life.wait_for(Option::is_none) => {}
+    }
+    Ok(())
+}
+
+async fn begin_life(local: &LocalDisk) -> anyhow::Result<Label> {
+    let folder = local.folder.clone();
+    let old = blocking(move || Label::read(&folder)).await?;
     let started = DiskReport::Started {
         address: local.address.clone(),
         capacity_bytes: local.store.capacity_bytes(),
         token: rand::random(),
+        group: old.map(|label| label.group),
     };
-    let NamesReply::Life(life) = local.report(started).await else { unreachable!("a start gets a life") };
-    find_missing(local).await;
-    local.life.set(life).expect("a process has one life");
-    local.report(DiskReport::Checked(life)).await;
-    local.sweep_queue.add_all();
-    local.news.notify_one();
-    tracing::info!(%life, used_bytes = local.store.used_bytes(), "the disk has caught up");
+    let Ok(NamesReply::Started(group, life)) =
+        local.client.ask(NamesRequest::Disk(local.disk, started)).await
+    else {
+        bail!("it is from another rack; give the node its own disk back, or an empty folder");
+    };
+    let (label, folder, has_chunks) =
+        (Label { group, life }, local.folder.clone(), local.store.used_bytes() > 0);
+    blocking(move || label.replace(old, &folder, has_chunks)).await?;
+    local.is_accepted.store(true, Ordering::Relaxed);
+    Ok(label)
 }
 
 async fn find_missing(local: &LocalDisk) {
     let mut after = None;
-    while let NamesReply::Chunks(mut held) = local.report(DiskReport::ListHeld { after }).await
-        && !held.is_empty()
+    while let NamesReply::Held(held) = local.report(DiskReport::ListHeld { after }).await
+        && let Some(&(last, _)) = held.last()
     {
-        after = held.last().copied();
-        // These were never synced, so a power loss may have left their files without their bytes.
-        for &chunk in held.iter().filter(|chunk| chunk.is_scratch()) {
-            local.store.vouch(chunk).await;
+        after = Some(last);
+        let mut lost = Vec::new();
+        for (chunk, length) in held {
+            // Those of `/tmp` were never synced, so a power loss may have left their files without their bytes.
+            let is_there = match chunk.is_scratch() {
+                true => local.store.vouch(chunk, length).await,
+                false => local.store.has_all_of(chunk, length),
+            };
+            lost.extend((!is_there).then_some(chunk));
         }
-        held.retain(|&chunk| !local.store.has(chunk));
-        if !held.is_empty() {
-            report_lost(local, held).await;
+        if !lost.is_empty() {
+            report_lost(local, lost).await;
         }
     }
 }

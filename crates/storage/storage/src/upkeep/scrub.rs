@@ -33,8 +33,7 @@ async fn check_every_copy(local: &LocalDisk) {
     let mut after = None;
     loop {
         let page = local.store.chunks_after(after, PAGE_ITEMS_MAX as usize);
-        // Scratch chunks are gone before they can rot, most without ever reaching the disk.
-        for &chunk in page.iter().filter(|&&chunk| !chunk.is_scratch() && local.store.has(chunk)) {
+        for &chunk in page.iter().filter(|&&chunk| local.store.has(chunk)) {
             let checked = local.store.check(chunk).await;
             if checked == Err(ChunkError::Damaged) {
                 super::report_lost(local, vec![chunk]).await;

@@ -1,11 +1,14 @@
 //! Deletes the copies that nobody needs and that the leader cannot know of, such as a dead writer's.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sk_protocol::storage::{ChunkId, DiskReport, NamesReply, PAGE_ITEMS_MAX};
+use sk_protocol::storage::{ChunkId, DiskReport, NamesReply, NamesRequest, PAGE_ITEMS_MAX};
 
 use super::LocalDisk;
+use super::label::{KEEP_FILE, Label};
+use crate::store::blocking;
 
 const PERIOD: Duration = Duration::from_secs(2);
 const QUEUED_MAX: usize = 1 << 20;
@@ -34,8 +37,14 @@ impl SweepQueue {
     }
 }
 
-pub async fn run(local: &LocalDisk) {
+pub async fn run(local: &LocalDisk, label: Label) {
     loop {
+        let mark = local.folder.join(KEEP_FILE);
+        let keeps = blocking(move || mark.try_exists()).await.unwrap_or(true);
+        if local.keeps_unknown_chunks.swap(keeps, Ordering::Relaxed) != keeps {
+            local.sweep_queue.add_all();
+            local.news.notify_one();
+        }
         let Queued { mut chunks, all } = std::mem::take(&mut *local.sweep_queue.0.lock());
         if all {
             let mut after = None;
@@ -43,13 +52,13 @@ pub async fn run(local: &LocalDisk) {
                 && !page.is_empty()
             {
                 after = page.last().copied();
-                sweep(local, page).await;
+                sweep(local, label, page).await;
             }
         } else {
             chunks.sort_unstable();
             chunks.dedup();
             for page in chunks.chunks(PAGE_ITEMS_MAX as usize) {
-                sweep(local, page.into()).await;
+                sweep(local, label, page.into()).await;
             }
         }
         local.store.compact_packs().await;
@@ -57,11 +66,15 @@ pub async fn run(local: &LocalDisk) {
     }
 }
 
-async fn sweep(local: &LocalDisk, chunks: Vec<ChunkId>) {
-    let NamesReply::Verdicts(verdicts) = local.report(DiskReport::Judge(chunks)).await else { return };
+async fn sweep(local: &LocalDisk, label: Label, chunks: Vec<ChunkId>) {
+    let question = NamesRequest::Disk(local.disk, DiskReport::Judge(label.group, label.life, chunks));
+    // A refusal means that this life has lapsed. The next asks about every chunk.
+    let Ok(NamesReply::Verdicts(verdicts)) = local.client.ask(question).await else { return };
     local.sweep_queue.add(verdicts.undecided);
-    for chunk in verdicts.garbage {
-        local.store.delete(chunk).await;
+    if !local.keeps_unknown_chunks.load(Ordering::Relaxed) {
+        for chunk in verdicts.garbage {
+            local.store.delete(chunk).await;
+        }
     }
     if verdicts.surplus.is_empty() {
         return;

@@ -1,0 +1,94 @@
+use std::ops::Range;
+
+use super::*;
+
+const OURS: GroupId = GroupId(1);
+const THEIRS: GroupId = GroupId(2);
+
+fn nodes(members: Range<MemberId>) -> Addresses {
+    members.map(|member| (member, String::new())).collect()
+}
+
+fn disk(group: GroupId, term: u64, voters: Range<MemberId>) -> Answer {
+    let vote = Vote::new(term, voters.start);
+    let last_log = Some(LogId::new(vote.leader_id, 9));
+    Answer { group: Some(group), vote: Some(vote), last_log, voters: nodes(voters), confirmed_leader: false }
+}
+
+fn empty() -> Answer {
+    Answer::default()
+}
+
+/// The first nodes of a rack of that size have answered.
+fn census_at(me: MemberId, size: MemberId, answers: &[Answer]) -> Census {
+    let mut census = Census::new(nodes(0..size), me, empty());
+    (0..).zip(answers).for_each(|(member, answer)| census.record(member, answer.clone()));
+    census.set_roster(Some(Addresses::new()));
+    census
+}
+
+fn verdict(census: &Census) -> Result<Verdict, Obstacle> {
+    census.verdict(&BTreeSet::new(), 0)
+}
+
+fn joined(census: &Census, excused: &[MemberId]) -> (GroupId, u64) {
+    match census.verdict(&excused.iter().copied().collect(), 0) {
+        Ok(Verdict::Join { group, vote: Some(vote), .. }) => (group, vote.leader_id.term),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn waits_for(members: Range<MemberId>) -> Result<Verdict, Obstacle> {
+    Err(Obstacle::Unheard(members.collect()))
+}
+
+#[test]
+fn an_override_makes_a_voter_begin_an_era_but_not_a_spare() {
+    let answers = [disk(OURS, 5, 0..3), disk(OURS, 5, 0..3)];
+    for (me, term) in [(1, era::TERMS_PER_ERA), (3, 5)] {
+        assert_eq!(joined(&census_at(me, 3, &answers), &[2]), (OURS, term));
+    }
+}
+
+#[test]
+fn former_members_wait_for_the_nodes_that_may_have_replaced_them() {
+    let outdated = || disk(OURS, 5, 0..3);
+    for former in [[outdated(), empty(), empty()], [outdated(), outdated(), empty()]] {
+        assert_eq!(verdict(&census_at(0, 6, &former)), waits_for(3..6));
+    }
+    assert_eq!(verdict(&census_at(0, 3, &[disk(OURS, 5, 0..1)])), waits_for(1..3));
+}
+
+#[test]
+fn members_that_agree_need_no_spare_and_one_lost_disk_needs_all_spares_but_one() {
+    let current = || disk(OURS, 5, 0..3);
+    assert_eq!(joined(&census_at(0, 6, &[current(), current(), current()]), &[]), (OURS, 5));
+    assert_eq!(joined(&census_at(0, 4, &[current(), current(), empty()]), &[]), (OURS, 5));
+}
+
+#[test]
+fn nodes_with_an_old_rack_file_wait_for_those_that_only_the_managers_know() {
+    for first in [empty(), disk(OURS, 5, 0..3)] {
+        let mut census = census_at(0, 3, &[first, empty(), empty()]);
+        census.set_roster(None);
+        assert_eq!(verdict(&census), Err(Obstacle::NoRoster));
+        census.set_roster(Some(nodes(0..6)));
+        assert_eq!(verdict(&census), waits_for(3..6));
+    }
+}
+
+#[test]
+fn one_foreign_disk_is_outvoted_however_new_its_log() {
+    let answers = [disk(THEIRS, 99, 0..5), disk(OURS, 5, 0..3), disk(OURS, 5, 0..3)];
+    assert_eq!(verdict(&census_at(0, 3, &answers)), Ok(Verdict::Foreign));
+    assert_eq!(joined(&census_at(1, 3, &answers), &[]), (OURS, 5));
+    let tie = census_at(1, 3, &[answers[0].clone(), answers[1].clone(), empty()]);
+    assert_eq!(verdict(&tie), Err(Obstacle::Rivals(vec![[1].into(), [0].into()])));
+}
+
+#[test]
+fn no_group_is_founded_while_a_spare_remembers_another() {
+    let spare = Answer { group: Some(OURS), ..empty() };
+    let census = census_at(0, 4, &[empty(), empty(), empty(), spare]);
+    assert_eq!(verdict(&census), Err(Obstacle::LogLost([3].into())));
+}

@@ -1,0 +1,19 @@
+//! An operator's override begins an *era*, in which entries that were committed before may be missing.
+
+use crate::{MemberId, Vote};
+
+/// An override skips to a multiple of this, so every later leader knows of it from its term.
+pub const TERMS_PER_ERA: u64 = 1 << 32;
+/// A leader that hears of a higher vote for itself neither steps down nor commits.
+const NOBODY: MemberId = MemberId::MAX;
+/// Leaves room for further eras after one that was begun by a wild clock.
+const CLOCK_SECONDS_MAX: u64 = 0xf000_0000;
+
+pub fn of(term: u64) -> u64 {
+    term / TERMS_PER_ERA
+}
+
+/// By the clock, so that the era is also later than one that only the missing members know of.
+pub fn first_vote_after(term: u64, unix_seconds: u64) -> Vote {
+    Vote::new((of(term) + 1).max(unix_seconds.min(CLOCK_SECONDS_MAX)) * TERMS_PER_ERA, NOBODY)
+}

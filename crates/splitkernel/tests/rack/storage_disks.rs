@@ -1,0 +1,102 @@
+//! A copy counts only while its bytes are on a disk that works.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Command;
+
+use sk_testkit::{Rack, Running, finish, wait_until};
+
+use crate::storage::{bring_back, lose, save, storage_rack, verify, with_detail};
+
+/// A file system of its own for a stopped node.
+struct OwnDisk(PathBuf);
+
+impl OwnDisk {
+    fn mount(at: PathBuf, script: &str) -> Self {
+        finish(Command::new("sh").args(["-ec", script]).arg(&at)).succeeded();
+        Self(at)
+    }
+}
+
+impl Drop for OwnDisk {
+    fn drop(&mut self) {
+        finish(Command::new("umount").arg("--lazy").arg(&self.0));
+    }
+}
+
+/// It reads its `/tmp` from the storage nodes once it gets a line.
+fn job_with_a_scratch_file(rack: &Rack) -> Running {
+    const PROGRAM: &str = "import os
+piece = lambda number: b'%015d\\n' % number * 65536
+file = os.open('/tmp/work', os.O_RDWR | os.O_CREAT)
+for number in range(64): os.write(file, piece(number))
+os.fsync(file), os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+input('written\\n')
+assert all(os.pread(file, 1 << 20, number << 20) == piece(number) for number in range(64))";
+    let mut job = rack.spawn("--cache 32M", &["python3", "-c", PROGRAM]);
+    assert_eq!(job.read_line(), "written");
+    job
+}
+
+fn wait_until_status_says(rack: &Rack, words: &str) {
+    wait_until(&format!("the status says `{words}`"), || rack.cli("status").stdout.contains(words));
+}
+
+#[test]
+fn chunks_that_a_power_loss_left_empty_or_zeroed_are_repaired_before_status_shows_all_copies() {
+    let rack = storage_rack(3);
+    let mut job = job_with_a_scratch_file(&rack);
+    lose(&rack, "storage-0");
+    for (number, chunk) in fs::read_dir(rack.disk("storage-0").join("chunks")).unwrap().enumerate() {
+        let (length, path) = chunk.map(|chunk| (chunk.metadata().unwrap().len(), chunk.path())).unwrap();
+        File::create(path).unwrap().set_len(if number % 4 == 3 { length } else { 0 }).unwrap();
+    }
+    bring_back(&rack, "storage-0");
+    lose(&rack, "storage-1");
+    rack.wipe("storage-1");
+    rack.start("storage-1");
+    job.write_line("");
+    job.finish().succeeded();
+}
+
+#[test]
+fn the_dead_disk_of_a_spare_is_named_and_its_copies_are_made_good() {
+    let rack = storage_rack(4);
+    lose(&rack, "storage-3");
+    let script =
+        r#"mkfs.ext4 -q -E lazy_journal_init=1 "$0.image" 1G; mount -o loop,noinit_itable "$0.image" "$0""#;
+    let disk = OwnDisk::mount(rack.disk("storage-3"), script);
+    bring_back(&rack, "storage-3");
+    let mut job = job_with_a_scratch_file(&rack);
+    sk_sys::power_cut::drop_unsynced_writes(&File::open(&disk.0).unwrap()).unwrap();
+    wait_until_status_says(&rack, "storage-3: its disk has failed");
+    assert_eq!(rack.node("storage-3").state, "sick");
+    rack.wait_until_replicated();
+    lose(&rack, "storage-1");
+    rack.wipe("storage-1");
+    rack.start("storage-1");
+    job.write_line("");
+    job.finish().succeeded();
+}
+
+#[test]
+fn a_member_whose_disk_is_stuck_is_named_and_replaced() {
+    let rack = storage_rack(4);
+    save(&rack, 0..16);
+    // Opening a FIFO waits as a stuck disk does, and unlike a frozen file system it cannot outlast a killed test.
+    let (probe, fifo) = (rack.disk("storage-0").join("probe"), rack.dir().join("fifo"));
+    finish(
+        Command::new("sh")
+            .args(["-ec", r#"mkfifo "$0"; ln "$0" "$0.new"; mv "$0.new" "$1""#])
+            .args([&fifo, &probe]),
+    )
+    .succeeded();
+    wait_until_status_says(&rack, "storage-0: its disk does not answer");
+    wait_until("a spare has its seat", || with_detail(&rack, "names_member").contains(&"storage-3".into()));
+    rack.wait_until_replicated();
+
+    fs::remove_file(probe).unwrap();
+    lose(&rack, "storage-0");
+    bring_back(&rack, "storage-0");
+    verify(&rack, 0..16);
+}

@@ -1,0 +1,165 @@
+//! No outdated, foreign or empty disk takes the place of the rack's history, and the rack finds its nodes again.
+
+use std::fs;
+
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::Role;
+use sk_testkit::{Rack, wait_until};
+
+use crate::storage::{lose, save, storage_rack, verify, wait_until_stored};
+
+const FOUNDERS: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
+
+fn write_config(rack: &Rack, config: &RackConfig) {
+    fs::write(rack.dir().join("rack.toml"), toml::to_string(config).unwrap()).unwrap();
+}
+
+/// As `up` does, but without waiting, and with the storage nodes left out.
+fn start_the_other_roles(rack: &Rack) {
+    let config = rack.config();
+    config
+        .nodes
+        .keys()
+        .filter(|name| name.role != Role::Storage)
+        .for_each(|name| rack.start(&name.to_string()));
+}
+
+fn wait_until_a_problem_says(rack: &Rack, words: &str) {
+    wait_until(&format!("the status says `{words}`"), || rack.cli("status --json").stdout.contains(words));
+}
+
+#[test]
+fn former_members_that_start_first_wait_for_the_true_group_also_with_an_old_rack_file() {
+    let rack = storage_rack(3);
+    let old_config = rack.config();
+    rack.cli("down").succeeded();
+    rack.back_up("storage-0");
+    rack.cli("up --storage 6").succeeded();
+    FOUNDERS.iter().for_each(|node| drop(rack.cli(&format!("drain {node}")).succeeded()));
+    let (config, bytes) = (rack.config(), save(&rack, 0..9));
+    for has_an_old_log in [true, false] {
+        rack.cli("down").succeeded();
+        FOUNDERS[1..].iter().for_each(|node| rack.wipe(node));
+        if has_an_old_log {
+            rack.restore("storage-0")
+        } else {
+            rack.wipe("storage-0")
+        }
+        write_config(&rack, &old_config);
+        FOUNDERS.iter().for_each(|node| rack.start(node));
+        start_the_other_roles(&rack);
+        wait_until_a_problem_says(&rack, "until storage-3 and storage-4 and storage-5 answers");
+        write_config(&rack, &config);
+        rack.cli("up").succeeded();
+        wait_until_stored(&rack, 3 * bytes);
+        verify(&rack, 0..9);
+    }
+}
+
+#[test]
+fn a_disk_from_a_rack_with_the_same_file_and_credentials_is_refused() {
+    let rack = storage_rack(4);
+    rack.shell("", "echo trial > /rack/trial");
+    rack.cli("down").succeeded();
+    let foreign = ["storage-2", "storage-3", "manager-2"];
+    foreign.iter().for_each(|node| rack.back_up(node));
+    rack.config().nodes.keys().for_each(|node| rack.wipe(&node.to_string()));
+    rack.cli("up").succeeded();
+    let bytes = save(&rack, 0..9);
+    for node in foreign {
+        rack.cli("down").succeeded();
+        rack.restore(node);
+        let refusal = rack.cli("up");
+        assert!(
+            refusal.stderr.contains("another rack") && refusal.stderr.contains(node),
+            "{}",
+            refusal.stderr
+        );
+        rack.wipe(node);
+        rack.cli("up").succeeded();
+        rack.wait_until_replicated();
+    }
+    wait_until_stored(&rack, 3 * bytes);
+    verify(&rack, 0..9);
+}
+
+#[test]
+fn chunks_are_kept_if_the_names_group_has_forgotten_their_disks_history() {
+    let rack = storage_rack(3);
+    let names = |node: &str| rack.disk(node).join("names");
+    let copy_names = |from: &str, to: &str| {
+        for node in FOUNDERS {
+            fs::copy(names(node).join(from), names(node).join(to)).unwrap();
+        }
+    };
+    rack.cli("down").succeeded();
+    copy_names("log", "old");
+    rack.cli("up").succeeded();
+    let bytes = save(&rack, 0..9);
+    wait_until_stored(&rack, 3 * bytes);
+    rack.cli("down").succeeded();
+    copy_names("log", "newest");
+    copy_names("old", "log");
+    rack.cli("up").succeeded();
+    wait_until_a_problem_says(&rack, "forgotten part of this disk's history");
+    // A later file is deleted as ever, which gives the sweeps their time.
+    save(&rack, 16..17);
+    fs::remove_file(rack.files().join("16")).unwrap();
+    wait_until("a later file's space is free", || rack.used_bytes("storage") < 3 * bytes + 700_000);
+    rack.cli("down").succeeded();
+    copy_names("newest", "log");
+    rack.cli("up").succeeded();
+    verify(&rack, 0..9);
+}
+
+#[test]
+fn a_member_that_returns_after_recover_drops_what_the_others_gave_up() {
+    let rack = storage_rack(3);
+    lose(&rack, "storage-2");
+    let link = rack.files().join("link");
+    while !rack.disk("storage-0").join("names/snapshot").exists() {
+        std::os::unix::fs::symlink("x".repeat(4000), &link).and_then(|()| fs::remove_file(&link)).unwrap();
+    }
+    rack.cli("down").succeeded();
+    rack.wipe("storage-1");
+    start_the_other_roles(&rack);
+    FOUNDERS[1..].iter().for_each(|node| rack.start(node));
+    rack.cli("recover --without storage-0").succeeded();
+    rack.shell("", "head -c 1M /dev/zero > /rack/new; sync /rack/new");
+
+    rack.cli("up").succeeded();
+    rack.wait_until_replicated();
+    lose(&rack, "storage-1");
+    assert_eq!(rack.shell("", "wc -c < /rack/new"), "1048576\n");
+    assert!(rack.log("storage-0").contains("it starts empty"));
+}
+
+#[test]
+fn storage_nodes_serve_again_after_they_were_given_other_addresses() {
+    let rack = storage_rack(3);
+    save(&rack, 0..9);
+    for host in 11..14 {
+        rack.reconfigure(|config| {
+            for (_, node) in config.nodes.iter_mut().filter(|(name, _)| name.role == Role::Storage) {
+                node.address =
+                    node.address.replace(node.address.split(':').next().unwrap(), &format!("127.0.0.{host}"));
+            }
+        });
+        verify(&rack, 0..9);
+    }
+}
+
+#[test]
+fn nodes_with_an_old_rack_file_find_a_names_group_of_added_nodes() {
+    let rack = storage_rack(3);
+    let old_config = rack.config();
+    rack.shell("", "echo kept > /rack/kept");
+    rack.cli("up --storage 6").succeeded();
+    FOUNDERS.iter().for_each(|node| drop(rack.cli(&format!("drain {node}")).succeeded()));
+    rack.cli("down").succeeded();
+    (3..6).for_each(|index| rack.start(&format!("storage-{index}")));
+    write_config(&rack, &old_config);
+    FOUNDERS.iter().for_each(|node| rack.start(node));
+    start_the_other_roles(&rack);
+    assert_eq!(rack.shell("", "cat /rack/kept"), "kept\n");
+}

@@ -1,0 +1,15 @@
+# A dead disk's copies went on counting
+
+**How it showed.** A spare's disk gave `EIO` for everything. A minute later it was still up with no problem shown, and one more new disk lost a job's `/tmp`.
+
+**Cause.** Only writers shunned a failed disk. Nothing told the catalog, and nothing touched an idle disk.
+
+**Fix.** Each node writes and syncs a probe every second (`store/health.rs`). If that or a chunk's write fails, or the probe takes 10 s, the node reports `Failed`. That voids its receipts,
+starts repair and frees its seat in the names group, and `status` calls it sick and says why. It still serves what it can read. A stuck disk that answers again begins a new life.
+A failed one needs a restart, as the kernel may have dropped unsynced bytes.
+
+A node also begins a new life whenever the map does not honour its present one. That mends a `Started` of an earlier process that arrives late, which used to void its receipts for good.
+
+**Tests.** `the_dead_disk_of_a_spare_is_named_and_its_copies_are_made_good`, `a_member_whose_disk_is_stuck_is_named_and_replaced`.
+
+**Cost.** One small sync a second on each storage node. A disk that is overloaded for 10 s has its copies repaired for nothing.
