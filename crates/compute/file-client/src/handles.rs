@@ -9,6 +9,7 @@ use fuser::OpenAccMode;
 use parking_lot::{Mutex, RwLock};
 use sk_fuse::ReadPattern;
 use sk_storage_client::Hold;
+use tokio::sync::watch;
 
 use crate::inode::{Inode, Sharing};
 use crate::jobs::JobRecord;
@@ -25,7 +26,14 @@ pub struct OpenFile {
     pub losses_at_open: u64,
     pub read_pattern: Mutex<ReadPattern>,
     job: OnceLock<Weak<JobRecord>>,
+    pub reads: watch::Sender<Reads>,
     _hold: Hold,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Reads {
+    pub begun: u64,
+    pub answered: u64,
 }
 
 impl OpenFile {
@@ -34,8 +42,8 @@ impl OpenFile {
             Sharing::Shared => inode.state.lock().losses.count,
             Sharing::Scratch(_) => 0,
         };
-        let (read_pattern, job) = Default::default();
-        Self { id, inode, access, losses_at_open, read_pattern, job, _hold: hold }
+        let (read_pattern, job, reads) = Default::default();
+        Self { id, inode, access, losses_at_open, read_pattern, job, reads, _hold: hold }
     }
 
     /// The first job to use it. A job's output is opened before the job is known.
@@ -79,6 +87,10 @@ impl<T> Handles<T> {
 
     pub fn get(&self, id: u64) -> Arc<T> {
         self.open.read().get(&id).expect("the kernel uses a handle only until it releases it").clone()
+    }
+
+    pub fn find(&self, id: u64) -> Option<Arc<T>> {
+        self.open.read().get(&id).cloned()
     }
 
     pub fn all(&self) -> Vec<Arc<T>> {

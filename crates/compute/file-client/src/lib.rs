@@ -28,6 +28,7 @@ mod prober;
 mod range_reader;
 mod reader;
 mod records;
+mod release_barrier;
 mod revalidator;
 mod scratch;
 mod writer;

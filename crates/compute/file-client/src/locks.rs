@@ -39,7 +39,6 @@ impl Locks {
     /// With `interrupt`, waits for the lock until that is notified.
     pub async fn set(&self, file: &OpenFile, lock: Lock, interrupt: Option<&Notify>) -> Result<LockOutcome> {
         let inode = &file.inode;
-        inode.await_releases().await;
         if lock.mode == LockMode::Unlocked {
             self.unlock(inode, lock).await?;
             return Ok(LockOutcome::Done);
@@ -82,8 +81,12 @@ impl Locks {
         lock: Lock,
         interrupt: Option<&Notify>,
     ) -> Result<LockOutcome> {
-        let inode = &file.inode;
+        let (inode, began) = (&file.inode, Instant::now());
         loop {
+            if lock.family == LockFamily::Record {
+                // Stored later, they would undo this lock.
+                self.store_noted_locks(inode, &mut *inode.noted_locks.lock().await).await?;
+            }
             let asked_at = Instant::now();
             match (self.session.change(Change::SetLock { inode: inode.id, lock }).await, interrupt) {
                 (Ok(changed), _) => {
@@ -91,11 +94,17 @@ impl Locks {
                     Self::note_owner(file, &lock, true);
                     return Ok(LockOutcome::Done);
                 }
-                (Err(FileError::Locked), Some(interrupt)) => tokio::select! {
-                    biased;
-                    () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
-                    outcome = self.session.await_lock(inode.id, lock) => outcome?,
-                },
+                (Err(FileError::Locked), Some(interrupt)) => {
+                    if lock.family == LockFamily::Flock {
+                        // As flock(2) says. Or else two readers that both want to write would wait for ever.
+                        self.unlock(inode, Lock { mode: LockMode::Unlocked, ..lock }).await?;
+                    }
+                    tokio::select! {
+                        biased;
+                        () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
+                        outcome = self.session.await_lock(inode.id, lock, began.elapsed()) => outcome?,
+                    }
+                }
                 (Err(error), _) => return Err(error),
             }
         }
@@ -110,6 +119,7 @@ impl Locks {
             handle: file.id,
             was_exclusive: lock.mode == LockMode::Exclusive,
             is_stored,
+            may_be_closed: false,
         };
         for old in owners.extract_if(.., |held| held.owns(lock)) {
             new.was_exclusive |= old.was_exclusive;

@@ -88,7 +88,12 @@ impl Namespace {
         };
         if asked_at.elapsed() >= lifetime || self.inodes.renamed_since(asked_at) {
             let asked_at = Instant::now();
-            inode.learn(self.session.attributes(inode.id).await?, asked_at);
+            let attributes = match self.session.attributes(inode.id).await {
+                // Nothing holds a FIFO, a directory or what was opened with `O_PATH`, but their descriptors go on working.
+                Err(FileError::InodeGone) => Attributes { links: 0, ..inode.state.lock().attributes },
+                outcome => outcome?,
+            };
+            inode.learn(attributes, asked_at);
             if lifetime.is_zero() && inode.id != InodeId::ROOT && self.session.leased(inode.id).is_none() {
                 self.session.note_demand(inode.id);
             }

@@ -19,6 +19,7 @@ use crate::jobs::JobRecord;
 use crate::kernel_cache::KernelCache;
 use crate::locks::Locks;
 use crate::namespace::Namespace;
+use crate::release_barrier::ReleaseBarrier;
 use crate::revalidator::Revalidator;
 
 type Opened = (Attributes, Arc<OpenFile>);
@@ -32,6 +33,7 @@ pub struct OpenFiles {
     namespace: Arc<Namespace>,
     locks: Arc<Locks>,
     handles: Handles<OpenFile>,
+    pub release_barrier: ReleaseBarrier,
     runtime: Handle,
 }
 
@@ -54,6 +56,7 @@ impl OpenFiles {
             namespace,
             locks,
             handles: Handles::default(),
+            release_barrier: ReleaseBarrier::default(),
             runtime: Handle::current(),
         }
     }
@@ -173,6 +176,28 @@ impl OpenFiles {
         saved
     }
 
+    /// Returns once the locks that other handles had on this file are free, if those were closed before the call. Until
+    /// then the kernel may also have given a newer handle the same owner for its open file description locks.
+    pub async fn await_closed_locks(&self, file: &OpenFile) {
+        let owners = file.inode.state.lock().lock_owners.clone();
+        let others = owners.iter().filter(|held| held.may_be_closed && held.handle != file.id);
+        self.await_queued_releases(others.filter_map(|held| self.handles.find(held.handle)).collect()).await;
+        file.inode.await_releases().await;
+    }
+
+    async fn await_queued_releases(&self, files: Vec<Arc<OpenFile>>) {
+        if files.is_empty() {
+            return;
+        }
+        // The kernel queues a release only when the handle's read-ahead has been answered, which may be queued itself.
+        self.release_barrier.wait().await;
+        for file in files {
+            let begun = file.reads.borrow().begun;
+            _ = file.reads.subscribe().wait_for(|reads| reads.answered >= begun).await;
+        }
+        self.release_barrier.wait().await;
+    }
+
     /// The end of a handle, after its last descriptor and mapping. Counts as under way from this call on.
     pub fn release(self: &Arc<Self>, id: u64) {
         let Some(file) = self.handles.remove(id) else { return };
@@ -224,6 +249,16 @@ impl OpenFiles {
     }
 
     pub async fn publish(&self) -> Result<()> {
+        let mut locked = self.all();
+        locked.retain(|file| {
+            file.inode
+                .state
+                .lock()
+                .lock_owners
+                .iter()
+                .any(|held| held.may_be_closed && held.handle == file.id)
+        });
+        self.await_queued_releases(locked).await;
         for inode in self.inodes.unsettled() {
             // `close` has waited for ordinary writes, but a mapping's release may not have reached us yet.
             if inode.state.lock().pending.has_patches() {

@@ -176,6 +176,7 @@ impl Writer {
             return Ok(Ok(StalePages::default()));
         }
         let segment = Segment { offset, after: data, before: before.as_deref() };
+        state.note_write();
         if let Err(needs) = self.push(inode, &mut state, kind, segment, spare) {
             return Ok(Err(needs));
         }
@@ -198,7 +199,6 @@ impl Writer {
         let page_bytes = PAGE_BYTES as u64;
         let is_partial = !range.end.is_multiple_of(page_bytes) || data.len() < PAGE_BYTES;
         let partial = whole.pop_if(|page| is_partial && *page == (range.end - 1) / page_bytes);
-        state.note_write();
         Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers) }))
     }
 

@@ -48,7 +48,9 @@ async fn store(session: &Session) -> StoredChunk {
 
 async fn commit(session: &Session, file: InodeId, chunk: StoredChunk) -> Result<Attributes, FileError> {
     let extent = Extent { offset: 0, length: CHUNK_BYTES, chunk: chunk.id(), chunk_offset: 0 };
-    session.commit(file, CommitMode::Append, vec![extent], &[chunk]).await
+    session
+        .commit(file, CommitMode::Append, vec![extent], &[chunk], std::time::SystemTime::now().into())
+        .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -251,7 +253,7 @@ async fn a_mount_that_dies_loses_its_locks_after_the_grace_time() {
     dying.abort();
     let take_lock = async {
         while waiting.change(Change::SetLock { inode, lock: LOCK }).await.is_err() {
-            waiting.await_lock(inode, LOCK).await.unwrap();
+            waiting.await_lock(inode, LOCK, Default::default()).await.unwrap();
         }
     };
     tokio::time::timeout(TIMEOUT, take_lock).await.unwrap();

@@ -94,6 +94,16 @@ impl Inode {
         *changed = if now >= *changed { now } else { (SystemTime::from(*changed) + TICK).into() };
     }
 
+    /// The file gets the time of the write, and not that of its commit, unless the writer's clock would take it back
+    /// or into the future.
+    pub fn mark_written(&mut self, written_at: FileTime, now: FileTime) {
+        let is_plausible = (self.attributes.modified..=now).contains(&written_at);
+        self.mark_modified(now);
+        if is_plausible {
+            self.attributes.modified = written_at;
+        }
+    }
+
     pub fn mark_modified(&mut self, now: FileTime) {
         self.attributes.modified = now;
         self.mark_changed(now);

@@ -189,6 +189,8 @@ pub struct Commit {
     pub extents: Vec<Extent>,
     /// The chunks that `extents` name. Each is from this session, and is committed only once.
     pub chunks: Vec<NewChunk>,
+    /// When the program wrote the last of these bytes, by its own machine's clock.
+    pub written_at: FileTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

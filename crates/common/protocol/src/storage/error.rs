@@ -31,6 +31,8 @@ pub enum FileError {
     AccessDenied,
     #[error("someone else holds the lock")]
     Locked,
+    #[error("the lock's holder waits for one of the caller's")]
+    Deadlock,
     #[error("the storage nodes are full; delete files or add a storage node")]
     NoSpace,
     #[error("this client was fenced or silent for too long, and its session has ended; mount again")]
@@ -57,6 +59,7 @@ impl FileError {
             Self::NotFound => libc::ENOENT,
             Self::SessionEnded | Self::ChunkGone | Self::NotDurable | Self::Unreadable => libc::EIO,
             Self::Locked | Self::Leased(_) => libc::EAGAIN,
+            Self::Deadlock => libc::EDEADLK,
             Self::Exists => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,
             Self::IsDirectory => libc::EISDIR,

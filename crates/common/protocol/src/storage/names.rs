@@ -26,11 +26,13 @@ pub enum NamesRequest {
     /// Without an identity it is root's, or needs no more than a descriptor that is open for writing.
     Change(ChangeId, Change, Option<Identity>),
     Query(SessionId, Query),
-    /// Answered when the lock may be worth trying again, or after a second.
+    /// Answered when the lock may be worth trying again, or after a second. Fails if this wait has closed a cycle.
     AwaitLock {
         session: SessionId,
         inode: InodeId,
         lock: Lock,
+        /// Since the program asked.
+        waited: Duration,
     },
     /// Asks for the inode's leases back. Answered once they are, or its delegation has ended, or after a second.
     Recall(SessionId, InodeId),

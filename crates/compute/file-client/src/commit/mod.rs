@@ -5,7 +5,7 @@ mod patch;
 use std::sync::Arc;
 use std::time::Instant;
 
-use sk_protocol::storage::{CommitMode, Extent, FileError};
+use sk_protocol::storage::{CommitMode, Extent, FileError, FileTime};
 use sk_storage_client::{Session, StoredChunk};
 use tokio::runtime::Handle;
 
@@ -36,6 +36,7 @@ impl Committer {
     pub fn seal(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
         let Some((batch, _)) = state.pending.open.take() else { return };
         let (batch, room) = batch.freeze();
+        let written_at = state.written_at.expect("a write began the batch");
         let upload = (batch.kind != BatchKind::Patch).then(|| {
             let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
             let will_be_a_step = can_be_a_step(&batch) && session.is_delegated(inode.id);
@@ -50,7 +51,7 @@ impl Committer {
         if state.pending.sealed.is_empty() {
             self.runtime.spawn(self.clone().commit_sealed(inode.clone()));
         }
-        state.pending.sealed.push_back(Sealed { batch, upload, _room: room });
+        state.pending.sealed.push_back(Sealed { batch, written_at, upload, _room: room });
         state.pending.sealed_count += 1;
     }
 
@@ -114,9 +115,10 @@ impl Committer {
             bytes += batch.len() as u64;
             chunks.push(chunk);
         }
+        let written_at = inode.state.lock().pending.sealed[chunks.len() - 1].written_at;
         if chunks.len() == 1 && can_be_a_step(&oldest) {
             let asked_at = Instant::now();
-            match self.session.commit_later(inode.id, mode, &extents, chunks.remove(0)) {
+            match self.session.commit_later(inode.id, mode, &extents, chunks.remove(0), written_at) {
                 Ok(attributes) => {
                     inode.state.lock().learn_own_commit(attributes, asked_at);
                     return Ok(1);
@@ -124,7 +126,7 @@ impl Committer {
                 Err(chunk) => chunks.push(*chunk),
             }
         }
-        commit(&self.session, inode, mode, extents, &chunks).await?;
+        commit(&self.session, inode, mode, extents, &chunks, written_at).await?;
         Ok(chunks.len())
     }
 }
@@ -139,9 +141,10 @@ async fn commit(
     mode: CommitMode,
     extents: Vec<Extent>,
     chunks: &[StoredChunk],
+    written_at: FileTime,
 ) -> Result<()> {
     let asked_at = Instant::now();
-    let attributes = session.commit(inode.id, mode, extents, chunks).await?;
+    let attributes = session.commit(inode.id, mode, extents, chunks, written_at).await?;
     inode.state.lock().learn_own_commit(attributes, asked_at);
     Ok(())
 }

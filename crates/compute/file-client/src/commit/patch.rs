@@ -85,7 +85,8 @@ async fn commit_runs(
         chunk_offset += length;
         Extent { offset, length, chunk: chunk.id(), chunk_offset: chunk_offset - length }
     });
-    commit(session, inode, mode, extents.collect(), &[chunk]).await
+    let written_at = inode.state.lock().pending.sealed[0].written_at;
+    commit(session, inode, mode, extents.collect(), &[chunk], written_at).await
 }
 
 fn changed_runs(patch: &Batch) -> impl Iterator<Item = (u64, &[u8])> + Send {

@@ -1,5 +1,8 @@
 //! Reading directories, a page of names at a time.
 
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+
 use sk_protocol::storage::{FileKind, InodeId, Name};
 use sk_storage_client::Session;
 
@@ -8,53 +11,106 @@ use crate::Result;
 const PAGE_ENTRIES: u32 = 1024;
 
 pub struct Entry {
+    pub position: u64,
     pub name: Name,
     pub inode: InodeId,
     pub kind: FileKind,
 }
 
-/// Positions count entries, and each page goes on from the last name of the one before,
-/// so removing names while reading skips no others.
+/// A name keeps the position at which it was first read until the directory is rewound, whatever is removed
+/// meanwhile. Only one page of names is kept. Of the others, hashes are enough to find each name's position again.
 pub struct Cursor {
     directory: InodeId,
-    page: Vec<Entry>,
-    page_position: u64,
-    /// The name after which the next page starts, if there is one.
-    next: Option<Name>,
+    pages: Vec<Page>,
+    /// A page's number, and those of its entries that were there when it was last read.
+    current: Option<(usize, Vec<Entry>)>,
+    hasher: RandomState,
+}
+
+struct Page {
+    position: u64,
+    hashes: Vec<u64>,
+    /// `None` for the last page.
+    last_name: Option<Name>,
+}
+
+impl Page {
+    fn end(&self) -> u64 {
+        self.position + self.hashes.len() as u64
+    }
 }
 
 impl Cursor {
     pub fn new(directory: InodeId) -> Self {
-        Self { directory, page: Vec::new(), page_position: 0, next: Some(Name::new()) }
+        Self { directory, pages: Vec::new(), current: None, hasher: RandomState::new() }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.page.iter().map(|entry| size_of::<Entry>() + entry.name.len()).sum::<usize>() as u64
+        let names =
+            self.entries_from(0).iter().map(|entry| size_of::<Entry>() + entry.name.len()).sum::<usize>();
+        names as u64 + self.pages.last().map_or(0, Page::end) * size_of::<u64>() as u64
     }
 
     /// Whether it holds every entry.
     pub fn is_whole(&self) -> bool {
-        self.page_position == 0 && self.next.is_none()
+        matches!(self.pages[..], [Page { last_name: None, .. }])
     }
 
     pub async fn seek(&mut self, session: &Session, position: u64) -> Result<()> {
-        if position == 0 || position < self.page_position {
+        if position == 0 {
             *self = Self::new(self.directory);
         }
-        while position >= self.page_position + self.page.len() as u64
-            && let Some(after) = self.next.clone()
-        {
-            self.turn_page(session, after).await?;
+        let mut number = self.pages.partition_point(|page| page.end() <= position);
+        while number == 0 || self.pages[number - 1].last_name.is_some() {
+            if number == self.pages.len() {
+                self.current = Some((number, self.read_new_page(session).await?));
+            } else if self.current.as_ref().is_none_or(|(current, _)| *current != number) {
+                self.current = Some((number, self.read_again(session, number).await?));
+            }
+            if !self.entries_from(position).is_empty() {
+                break;
+            }
+            number += 1;
         }
         Ok(())
     }
 
     /// After a `seek` to `position`: some entries from there on, or none at the end.
     pub fn entries_from(&self, position: u64) -> &[Entry] {
-        self.page.get((position - self.page_position) as usize..).unwrap_or_default()
+        let entries = self.current.as_ref().map_or(&[][..], |(_, entries)| entries);
+        &entries[entries.partition_point(|entry| entry.position < position)..]
     }
 
-    async fn turn_page(&mut self, session: &Session, after: Name) -> Result<()> {
+    async fn read_new_page(&mut self, session: &Session) -> Result<Vec<Entry>> {
+        let (mut entries, last_name) = self.list(session, self.name_before(self.pages.len())).await?;
+        let position = self.pages.last().map_or(0, Page::end);
+        entries.iter_mut().zip(position..).for_each(|(entry, position)| entry.position = position);
+        let hashes = entries.iter().map(|entry| self.hasher.hash_one(&entry.name)).collect();
+        self.pages.push(Page { position, hashes, last_name });
+        Ok(entries)
+    }
+
+    /// Names that were made since have no position, and are left out, as readdir(3p) allows.
+    async fn read_again(&self, session: &Session, number: usize) -> Result<Vec<Entry>> {
+        let page = &self.pages[number];
+        let mut positions: HashMap<_, _> = page.hashes.iter().copied().zip(page.position..).collect();
+        let (mut found, mut next) = (Vec::new(), Some(self.name_before(number)));
+        while let Some(after) = next.filter(|after| page.last_name.as_ref().is_none_or(|last| after < last)) {
+            let entries;
+            (entries, next) = self.list(session, after).await?;
+            found.extend(entries.into_iter().filter_map(|entry| {
+                Some(Entry { position: positions.remove(&self.hasher.hash_one(&entry.name))?, ..entry })
+            }));
+        }
+        Ok(found)
+    }
+
+    fn name_before(&self, page: usize) -> Name {
+        self.pages[..page].last().and_then(|page| page.last_name.clone()).unwrap_or_default()
+    }
+
+    /// Gives entries that have no positions yet, and the last name if more follow.
+    async fn list(&self, session: &Session, after: Name) -> Result<(Vec<Entry>, Option<Name>)> {
         let is_first = after.is_empty();
         let (parent, entries, more) = match self.directory {
             InodeId::SCRATCH => (self.directory, Vec::new(), false),
@@ -63,19 +119,11 @@ impl Cursor {
                 (listing.parent, listing.entries, listing.more)
             }
         };
-        self.next = entries.last().filter(|_| more).map(|(name, ..)| name.clone());
-        self.page_position += self.page.len() as u64;
-        self.page.clear();
-        if is_first {
-            let dots = [(".", self.directory), ("..", parent)];
-            self.page.extend(dots.map(|(name, inode)| Entry {
-                name: name.into(),
-                inode,
-                kind: FileKind::Directory,
-            }));
-        }
+        let last_name = entries.last().filter(|_| more).map(|(name, ..)| name.clone());
+        let dots = [(".", self.directory), ("..", parent)]
+            .map(|(name, inode)| (name.into(), inode, FileKind::Directory));
         let visible = entries.into_iter().filter(|&(_, inode, _)| inode != InodeId::SCRATCH);
-        self.page.extend(visible.map(|(name, inode, kind)| Entry { name, inode, kind }));
-        Ok(())
+        let all = dots.into_iter().filter(|_| is_first).chain(visible);
+        Ok((all.map(|(name, inode, kind)| Entry { position: 0, name, inode, kind }).collect(), last_name))
     }
 }

@@ -19,6 +19,8 @@ pub struct LockOwner {
     pub was_exclusive: bool,
     /// False while all its locks were granted under a lease.
     pub is_stored: bool,
+    /// A descriptor of that handle has been closed. The kernel does not say whether it was the last.
+    pub may_be_closed: bool,
 }
 
 impl LockOwner {

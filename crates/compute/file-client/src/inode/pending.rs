@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
+use sk_protocol::storage::FileTime;
 use sk_storage_client::StoredChunk;
 use tokio::task::JoinHandle;
 
@@ -15,6 +16,7 @@ use crate::buffers::{Buffer, Room};
 /// A batch that takes no more writes. It stays readable until it is committed.
 pub struct Sealed {
     pub batch: Batch,
+    pub written_at: FileTime,
     /// Taken by the committer. A patch has none.
     pub upload: Option<JoinHandle<Result<StoredChunk>>>,
     pub _room: Room,

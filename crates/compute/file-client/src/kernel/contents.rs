@@ -70,8 +70,10 @@ impl Volume {
         };
         let client = self.client.clone();
         let (thread, may_be_here) = (caller.thread, range.start == 0 && range.end <= SMALL_FILE_BYTES);
+        file.reads.send_modify(|reads| reads.begun += 1);
         let mut reading = Box::pin(async move {
             client.reader.read(&file, range, into_cache, thread, answer).await;
+            file.reads.send_modify(|reads| reads.answered += 1);
             drop(caller);
         });
         let _runtime = self.client.runtime.enter();

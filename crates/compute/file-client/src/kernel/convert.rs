@@ -39,7 +39,8 @@ pub fn file_attr(ino: INodeNo, attributes: &Attributes) -> FileAttr {
     FileAttr {
         ino,
         size: attributes.size,
-        blocks: attributes.stored_bytes.div_ceil(512),
+        // The kernel may have bytes that we have not seen. `tar` takes a file with no block for one hole, unasked.
+        blocks: attributes.stored_bytes.div_ceil(512).max((attributes.kind == FileKind::Regular).into()),
         atime: attributes.accessed.into(),
         mtime: attributes.modified.into(),
         ctime: attributes.changed.into(),

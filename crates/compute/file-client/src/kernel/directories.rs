@@ -103,9 +103,9 @@ impl Volume {
         let root = self.root;
         let work = async move |client: Arc<Client>| client.directories.read(handle.0, position).await;
         self.serve(caller, reply, work, move |mut reply, cursor| {
-            for (entry, next) in cursor.entries_from(position).iter().zip(position + 1..) {
+            for entry in cursor.entries_from(position) {
                 let (number, kind) = (root.number(entry.inode), convert::file_type(entry.kind));
-                if reply.add(number, next, kind, OsStr::from_bytes(&entry.name)) {
+                if reply.add(number, entry.position + 1, kind, OsStr::from_bytes(&entry.name)) {
                     break;
                 }
             }

@@ -110,6 +110,7 @@ impl Volume {
         client.kernel_cache.attach(root.is_scratch(), mount.notifier())?;
         if !root.is_scratch() {
             client.kernel_cache.prober().start(mount.directory().into(), root.0)?;
+            client.files.release_barrier.start(mount.directory().into(), THREADS)?;
         }
         Ok(mount)
     }
@@ -180,6 +181,7 @@ impl Volume {
         let waiters = self.lock_waiters.clone();
         let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
+            client.files.await_closed_locks(&file).await;
             let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await;
             waiters.lock().remove(&request);
             // Giving up a lock has committed the file's writes, and the next holder will build on them.

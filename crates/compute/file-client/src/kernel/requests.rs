@@ -15,6 +15,7 @@ use super::{Volume, convert};
 use crate::client::Client;
 use crate::handles::OpenFile;
 use crate::jobs::JobRecord;
+use crate::release_barrier::SENTINEL;
 
 type Contexts<'a> = [SecurityContext<'a>];
 
@@ -58,6 +59,14 @@ impl Filesystem for Volume {
         let is_allowed = changes.size.is_some() && handle.is_some_and(is_open_for_writing);
         let user = if is_allowed { None } else { self.user(request) };
         self.serve_attr(self.changing(request), reply, async move |client| {
+            // Earlier stores to a mapping must not move the time later. A truncation holds write-backs up.
+            if changes.modified.is_some()
+                && changes.size.is_none()
+                && let Ok(known) = client.inodes.get(inode)
+                && known.state.lock().mappable_handles > 0
+            {
+                client.kernel_cache.drop_all_pages(&known).await;
+            }
             let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
             client.revalidator.for_change(changed, changes.size.is_some()).await
         });
@@ -258,6 +267,9 @@ impl Filesystem for Volume {
             return reply.error(Errno::ENOSYS);
         }
         let file = self.file(handle);
+        for held in &mut file.inode.state.lock().lock_owners {
+            held.may_be_closed |= held.handle == file.id;
+        }
         if file.access == OpenAccMode::O_RDONLY && file.inode.state.lock().lock_owners.is_empty() {
             return reply.ok();
         }
@@ -343,6 +355,10 @@ impl Filesystem for Volume {
     }
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        if self.client.files.release_barrier.is_own_thread(request.pid()) {
+            self.client.files.release_barrier.note_sentinel();
+            return reply.opened(FileHandle(SENTINEL), FopenFlags::FOPEN_KEEP_CACHE);
+        }
         self.serve_opendir(self.asking(request), self.root.inode(ino), reply);
     }
 
@@ -358,7 +374,10 @@ impl Filesystem for Volume {
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.client.directories.release(handle.0);
+        match handle.0 {
+            SENTINEL => self.client.files.release_barrier.note_sentinel(),
+            handle => self.client.directories.release(handle),
+        }
         reply.ok();
     }
 
@@ -387,7 +406,10 @@ impl Filesystem for Volume {
     ) {
         let (file, mode) = (self.file(handle), convert::lock_mode(lock_type));
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
-        let work = async move |client: Arc<Client>| client.session.test_lock(file.inode.id, lock).await;
+        let work = async move |client: Arc<Client>| {
+            client.files.await_closed_locks(&file).await;
+            client.session.test_lock(file.inode.id, lock).await
+        };
         self.serve(self.asking(request), reply, work, move |reply, conflict| match conflict {
             Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
             None => reply.locked(first, last, LockType::Unlock, 0),
@@ -417,14 +439,15 @@ impl Filesystem for Volume {
         request: &Request,
         _: INodeNo,
         handle: FileHandle,
-        owner: LockOwner,
+        _: LockOwner,
         lock_type: LockType,
         pid: u32,
         wait: bool,
         reply: ReplyEmpty,
     ) {
         let mode = convert::lock_mode(lock_type);
-        let lock = Lock { family: LockFamily::Flock, owner: owner.0, pid, mode, first: 0, last: u64::MAX };
+        // The kernel's owner is an address, which it uses again before we hear that the file was closed.
+        let lock = Lock { family: LockFamily::Flock, owner: handle.0, pid, mode, first: 0, last: u64::MAX };
         self.serve_lock(request, self.file(handle), lock, wait, reply);
     }
 }

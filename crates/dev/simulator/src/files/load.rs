@@ -72,6 +72,7 @@ impl Known {
                 mode: if random.random() { CommitMode::Overwrite } else { CommitMode::Append },
                 extents: vec![Extent { offset, length, chunk, chunk_offset: 0 }],
                 chunks: vec![NewChunk { id: chunk, length, receipts: Vec::new(), inline: None }],
+                written_at: Default::default(),
             }),
             _ => new(FileKind::Regular),
         })

@@ -1,6 +1,6 @@
 //! `flock` and `fcntl` locks between nodes.
 
-use sk_testkit::CuttableLink;
+use sk_testkit::{CuttableLink, Rack};
 
 use super::Puppet;
 
@@ -81,4 +81,40 @@ fn the_locks_of_a_node_that_is_cut_from_storage_are_freed() {
     links.iter().for_each(CuttableLink::cut);
     waiter.run("f = open('locked', O_RDWR); flock(f, LOCK_EX)");
     assert!(holder.0.finish_without_closing_input().refusal().contains("compute-0"));
+}
+
+#[test]
+fn a_lock_has_one_holder_and_is_free_once_its_file_is_closed() {
+    Rack::up("").run("-c 2 -D /rack", &["python3", "-c", include_str!("reopened_lock.py")]).succeeded();
+}
+
+#[test]
+fn a_cycle_of_record_locks_fails_one_waiter_and_a_chain_fails_none() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    for (puppet, own) in [(&mut first, "a"), (&mut second, "b")] {
+        puppet.run(&format!("a, b = (open(name, O_CREAT | O_RDWR) for name in 'ab'); lockf({own}, LOCK_EX)"));
+    }
+    for (puppet, own) in [(&mut first, "a"), (&mut second, "b")] {
+        let other = if own == "a" { "b" } else { "a" };
+        assert_eq!(puppet.ask(&format!("signal.setitimer(0, 2.5); lockf({other}, LOCK_EX)")), "EINTR");
+    }
+    // Whoever fails gives its own lock up.
+    for (puppet, own, other) in [(&mut first, "a", "b"), (&mut second, "b", "a")] {
+        puppet.begin(&format!("exec('try: lockf({other}, LOCK_EX)\\nfinally: close({own})')"));
+    }
+    let mut outcomes = [first.outcome(), second.outcome()];
+    outcomes.sort();
+    assert_eq!(outcomes, ["EDEADLOCK", "None"]);
+}
+
+#[test]
+fn two_readers_that_both_ask_for_an_exclusive_flock_both_get_it() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    for puppet in [&mut first, &mut second] {
+        puppet.run("f = open('locked', O_CREAT | O_RDWR); flock(f, LOCK_SH)");
+    }
+    for puppet in [&mut first, &mut second] {
+        puppet.begin("flock(f, LOCK_EX); close(f)");
+    }
+    assert_eq!([first.outcome(), second.outcome()], ["None", "None"]);
 }

@@ -15,6 +15,7 @@ mod scratch;
 mod sharing;
 mod streams;
 mod suites;
+mod tools;
 
 use std::process::Command;
 

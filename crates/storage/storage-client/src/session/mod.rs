@@ -14,8 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, Commit, CommitMode, Extent, FileError,
-    INLINE_BYTES_MAX, Identity, InodeId, LEASE_TERM, Layout, Listing, Lock, Name, NamesReply, NamesRequest,
-    NewInode, Query, SessionHolder, SessionId, Space, Step,
+    FileTime, INLINE_BYTES_MAX, Identity, InodeId, LEASE_TERM, Layout, Listing, Lock, Name, NamesReply,
+    NamesRequest, NewInode, Query, SessionHolder, SessionId, Space, Step,
 };
 use tokio::sync::watch;
 
@@ -295,8 +295,8 @@ impl Session {
     }
 
     /// Returns when the lock is worth trying again, or after a second. It never takes the lock.
-    pub async fn await_lock(&self, inode: InodeId, lock: Lock) -> Result<(), FileError> {
-        self.ask(NamesRequest::AwaitLock { session: self.0.id, inode, lock }).await.map(drop)
+    pub async fn await_lock(&self, inode: InodeId, lock: Lock, waited: Duration) -> Result<(), FileError> {
+        self.ask(NamesRequest::AwaitLock { session: self.0.id, inode, lock, waited }).await.map(drop)
     }
 
     /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
@@ -334,10 +334,11 @@ impl Session {
         mode: CommitMode,
         extents: Vec<Extent>,
         chunks: &[StoredChunk],
+        written_at: FileTime,
     ) -> Result<Attributes, FileError> {
         self.change_naming(chunks, || {
             let chunks = chunks.iter().map(StoredChunk::describe).collect();
-            Change::Commit(Commit { inode, mode, extents: extents.clone(), chunks })
+            Change::Commit(Commit { inode, mode, extents: extents.clone(), chunks, written_at })
         })
         .await
     }

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod checkpoint;
+pub mod deadlocks;
 mod holdups;
 mod leases;
 mod members;
@@ -83,6 +84,7 @@ pub struct Leadership {
     /// Repair has made up for this many losses.
     repaired_losses: Mutex<Option<u64>>,
     backlog: Mutex<Backlog>,
+    pub lock_waits: Mutex<deadlocks::Waits>,
     /// Wakes the holders of leases, who are too many to wake for every command.
     pub recalls: watch::Sender<()>,
     /// Questions, changes and updates of leases, since this process started.

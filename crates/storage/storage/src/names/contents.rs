@@ -18,7 +18,7 @@ const BYTES_PER_FURTHER_EXTENT: u64 = 32 << 10;
 
 impl Names {
     pub(super) fn commit(&mut self, session: SessionId, commit: Commit, now: FileTime) -> Outcome<InodeId> {
-        let Commit { inode: id, mode, mut extents, chunks } = commit;
+        let Commit { inode: id, mode, mut extents, chunks, written_at } = commit;
         let inode = self.tree.inode(id)?;
         inode.file()?;
         if matches!(mode, CommitMode::IfUnchanged(version) if version != inode.attributes.version) {
@@ -37,7 +37,7 @@ impl Names {
         self.put_extents(session, id, &extents, &chunks)?;
         let inode = self.tree.inode_mut(id)?;
         inode.attributes.size = size;
-        inode.mark_modified(now);
+        inode.mark_written(written_at, now);
         Ok(id)
     }
 

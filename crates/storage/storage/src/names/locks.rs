@@ -19,7 +19,16 @@ pub struct Locks(BTreeMap<InodeId, Vec<(SessionId, Lock)>>);
 
 impl Locks {
     pub fn conflict(&self, inode: InodeId, session: SessionId, wanted: &Lock) -> Option<Lock> {
-        let in_the_way = |(holder, held): &&(SessionId, Lock)| {
+        self.conflicts(inode, session, *wanted).next().map(|(_, held)| held)
+    }
+
+    pub fn conflicts(
+        &self,
+        inode: InodeId,
+        session: SessionId,
+        wanted: Lock,
+    ) -> impl Iterator<Item = (SessionId, Lock)> {
+        let in_the_way = move |(holder, held): &&(SessionId, Lock)| {
             let excludes = matches!(
                 (held.mode, wanted.mode),
                 (LockMode::Exclusive, LockMode::Shared) | (_, LockMode::Exclusive)
@@ -30,7 +39,7 @@ impl Locks {
                 && held.first <= wanted.last
                 && wanted.first <= held.last
         };
-        self.0.get(&inode)?.iter().find(in_the_way).map(|(_, held)| *held)
+        self.0.get(&inode).into_iter().flatten().filter(in_the_way).copied()
     }
 
     pub fn any_held_by(&self, session: SessionId) -> bool {

@@ -25,7 +25,7 @@ use sk_protocol::storage::{
 
 pub use self::catalog::Catalog;
 use self::leases::Leases;
-use self::locks::Locks;
+pub use self::locks::Locks;
 use self::sessions::Sessions;
 
 /// Every member keeps all inodes in memory, and writes them all in each snapshot.
@@ -161,6 +161,10 @@ impl StateMachine for Names {
 impl Names {
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    pub fn locks(&self) -> &Locks {
+        &self.locks
     }
 
     pub fn tree(&self) -> &Tree {

@@ -110,7 +110,13 @@ impl Rack {
 
 fn commit(inode: InodeId, mode: CommitMode, offset: u64, chunk: &NewChunk) -> Change {
     let extents = vec![Extent { offset, length: chunk.length, chunk: chunk.id, chunk_offset: 0 }];
-    Change::Commit(Commit { inode, mode, extents, chunks: vec![chunk.clone()] })
+    Change::Commit(Commit {
+        inode,
+        mode,
+        extents,
+        chunks: vec![chunk.clone()],
+        written_at: FileTime::default(),
+    })
 }
 
 fn lock(inode: InodeId, mode: LockMode, first: u64, last: u64) -> Change {

@@ -3,17 +3,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
-    Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, NamesCall, NamesReply, NamesRequest,
-    NamesResponse, PAGE_ITEMS_MAX, Query, Receipt, SessionHeartbeat, SessionHolder, SessionId,
+    Disk, DiskReport, FileError, InodeId, LONG_POLL, LockFamily, NamesCall, NamesReply, NamesRequest,
+    NamesResponse, PAGE_ITEMS_MAX, Receipt, SessionHeartbeat, SessionHolder, SessionId,
 };
 use sk_transport::Peer;
 use tokio::sync::watch;
 
+use crate::leader::deadlocks::Wait;
 use crate::leader::{self, Replica};
 use crate::names::{Command, Names};
 
@@ -92,8 +93,10 @@ async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
             return Ok(Ok(NamesReply::Map(replica.group.read_local(|names| names.catalog().map().clone()))));
         }
         NamesRequest::Heartbeat(heartbeat) => return hear(replica, heartbeat).await,
-        NamesRequest::AwaitLock { session, inode, lock } => {
-            return await_lock(replica, session, inode, lock).await;
+        NamesRequest::AwaitLock { session, inode, lock, waited } => {
+            let renewed = Instant::now();
+            let began = renewed.checked_sub(waited).unwrap_or(renewed);
+            return await_lock(replica, Wait { session, inode, lock, began, renewed }).await;
         }
         NamesRequest::Recall(session, inode) => return recall(replica, session, inode).await,
         NamesRequest::AwaitRecalls(session, known) => return await_recalls(replica, session, known).await,
@@ -129,12 +132,29 @@ async fn hear(replica: &Replica, mut heartbeat: SessionHeartbeat) -> Answer {
     })))
 }
 
-async fn await_lock(replica: &Replica, session: SessionId, inode: InodeId, lock: Lock) -> Answer {
-    let is_free = |names: &Names| {
-        !matches!(names.query(session, Query::TestLock { inode, lock }), Ok(NamesReply::Conflict(Some(_))))
-    };
+async fn await_lock(replica: &Replica, wait: Wait) -> Answer {
+    struct Waiting<'a>(&'a Replica, Wait);
+    impl Drop for Waiting<'_> {
+        fn drop(&mut self) {
+            self.0.leadership.lock_waits.lock().remove(&self.1);
+        }
+    }
+    let waits = &replica.leadership.lock_waits;
+    let _waiting = Waiting(replica, wait);
+    if wait.lock.family == LockFamily::Record {
+        waits.lock().insert(wait);
+    }
+    let is_free = |names: &Names| names.locks().conflict(wait.inode, wait.session, &wait.lock).is_none();
     long_poll(replica, replica.group.applied(), is_free).await;
-    Ok(Ok(NamesReply::Done))
+    let closes_cycle = |names: &Names| {
+        let mut waits = waits.lock();
+        let closes_cycle =
+            wait.lock.family == LockFamily::Record && waits.is_closing_cycle(&wait, names.locks());
+        // In the same step, so that a cycle costs only one of its members.
+        waits.remove(&wait);
+        closes_cycle
+    };
+    Ok(if replica.group.read_local(closes_cycle) { Err(FileError::Deadlock) } else { Ok(NamesReply::Done) })
 }
 
 /// A sick node is asked for all its leases, before anybody has to wait for it.

@@ -16,8 +16,8 @@ use std::time::{Instant, SystemTime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
-    Attributes, Change, Changed, ChunkId, ChunkLocation, Commit, CommitMode, Extent, FileError, Identity,
-    InodeId, LeaseMode, LeaseScope, NamesReply, NamesRequest, Query, Step, Want,
+    Attributes, Change, Changed, ChunkId, ChunkLocation, Commit, CommitMode, Extent, FileError, FileTime,
+    Identity, InodeId, LeaseMode, LeaseScope, NamesReply, NamesRequest, Query, Step, Want,
 };
 use tokio::sync::{Notify, watch};
 
@@ -149,11 +149,12 @@ impl Session {
         mode: CommitMode,
         extents: &[Extent],
         chunk: StoredChunk,
+        written_at: FileTime,
     ) -> std::result::Result<Attributes, Box<StoredChunk>> {
         let described = chunk.describe();
         if let Some(leases) = self.leases().filter(|_| described.inline.is_none()) {
             let mut state = leases.state.lock();
-            let commit = Commit { inode, mode, extents: extents.into(), chunks: vec![described] };
+            let commit = Commit { inode, mode, extents: extents.into(), chunks: vec![described], written_at };
             if state.holder.unsaved_bytes() < leases.unsaved_bytes_max
                 && let Attempt::Made(Ok(changed)) =
                     leases.attempt(&mut state, Change::Commit(commit), None, None)

@@ -1,0 +1,17 @@
+# A lock outlived its close, or had two holders
+
+**How it showed.** A process opened, locked and closed a file in a loop while its node read ahead. Some tries were refused a lock that nobody held, and now and then two descriptors
+held it at once. `flock` and open file description locks both did this.
+
+**Cause.** The kernel sends a file's release after `close` has returned, behind its read-ahead. It names a lock's owner by an address, which the next file can get. So the late
+release unlocked the new file's lock. By reading, shared locks that had been granted under a lease could also be stored after a later one, and undo it.
+
+**Fix.** A `flock` is owned by its handle, whose number is never used again. FUSE does not tell description locks from a process's, and nothing says which `close` is the last. So if
+a descriptor of another lock's handle has been closed, a request first passes a barrier (`file-client/src/release_barrier.rs`), after which every queued release has been
+handled. So does a job's end. Locks under a lease are stored before any other. We found no way to have FUSE send a release synchronously.
+
+An interrupt cannot overtake its request: the FUSE library holds it back.
+
+**Test.** `a_lock_has_one_holder_and_is_free_once_its_file_is_closed`. We could not make the race with a lease show, so it has none.
+
+**Cost.** Such a request waits twice for the read-ahead that its node has queued. Another node can still be refused the lock in the moment after `close`.

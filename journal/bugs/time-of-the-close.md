@@ -1,0 +1,11 @@
+# A file got the time of its close
+
+**How it showed.** A target that was written before its source changed, and closed after, looked newer, and `make` left it. A time that `utime` set after stores to a mapping was overwritten.
+
+**Cause.** A commit stamped the file with its own time. Stores to a mapping were committed after the `utime`.
+
+**Fix.** A commit carries the time of its last write, which the file gets unless that lies before its present time or in the future. Setting a time first collects the stores to mappings.
+
+**Test.** `a_files_time_is_that_of_its_last_write_and_not_of_its_close`
+
+**Cost.** A field in each commit, on the wire and in the log. `utime` drops the cached pages of a file that is open for reading and writing.
