@@ -103,6 +103,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [replica-from-before-recover](bugs/replica-from-before-recover.md): a member that returned after `recover` kept a state of its own, and erased newer files once it led
 - [disk-from-another-rack](bugs/disk-from-another-rack.md): one disk from another installation replaced the files or the queue
 - [outdated-log-forms-a-group](bugs/outdated-log-forms-a-group.md): former members formed a second names group from an old log, and the sweeps deleted every file
+- [sync-saves-nothing](bugs/sync-saves-nothing.md): `sync` and `syncfs` returned with nothing saved
+- [store-of-an-outdated-value](bugs/store-of-an-outdated-value.md): a store was dropped if it equalled an outdated page, and SQLite's WAL mode ran on two nodes
+- [torn-appends](bugs/torn-appends.md): another node's lines landed inside an append, and `RWF_APPEND` overwrote them
 - [bare-mount-point](bugs/bare-mount-point.md): files were saved on the disk below a login mount while it came back, and its binds stayed dead
 - [overwritten-output](bugs/overwritten-output.md): tasks that shared an output file wrote over each other, and some output went where it vanished
 - [cut-short-input](bugs/cut-short-input.md): a job took a failed read of its input, or the death of `run`, for the end of the input
@@ -116,6 +119,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [path-opened-on-a-fenced-node](bugs/path-opened-on-a-fenced-node.md): a program with its own seccomp filter could open a path on a fenced node
 - [store-revived-by-a-hole](bugs/store-revived-by-a-hole.md): punching a hole in shared memory brought an earlier store back
 - [shared-write-and-store-unordered](bugs/shared-write-and-store-unordered.md): a `write` to shared memory undid a later store, or vanished with its killed thread
 - [stale-working-folder](bugs/stale-working-folder.md): `stat` of `.` or `/rack` was up to a second old
@@ -143,5 +147,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [the-waiting-job-was-ended](bugs/the-waiting-job-was-ended.md): a full memory node killed the job that waited, and not the one whose tables filled it
 - [storage-addresses](bugs/storage-addresses.md): storage nodes that had moved or been added could not be found
 - [override-votes-for-the-leader](bugs/override-votes-for-the-leader.md): `recover` without a leader that was only cut off left the group with no leader for ever
+- [execve-hangs-files](bugs/execve-hangs-files.md): a node's files hung if a thread entered `execve` while we read its `/proc/PID/stat`
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed
 - [view-overtakes-admission](bugs/view-overtakes-admission.md): a job failed if the rack changed as it started, and nothing was logged.

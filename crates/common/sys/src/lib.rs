@@ -25,6 +25,7 @@ pub mod power_cut;
 pub mod probe;
 pub mod process_memory;
 pub mod ptrace;
+pub mod rack_files;
 pub mod restart;
 pub mod scheduling;
 pub mod seccomp;

@@ -142,6 +142,10 @@ impl Batch<Buffer> {
 }
 
 impl Batch {
+    pub fn empty_append() -> Self {
+        Self { kind: BatchKind::Append, pieces: Vec::new(), end: 0, data: Bytes::new() }
+    }
+
     /// The extents that say this batch, once its buffer is stored as `chunk`. An append's count from the
     /// file's end, after `appended_before` bytes of the same commit.
     pub fn extents(&self, chunk: ChunkId, appended_before: u64) -> Vec<Extent> {

@@ -14,6 +14,7 @@ use crate::inode::Inodes;
 use crate::jobs::Jobs;
 use crate::kernel_cache::KernelCache;
 use crate::locks::Locks;
+use crate::mappings::Mappings;
 use crate::namespace::Namespace;
 use crate::open_files::OpenFiles;
 use crate::reader::Reader;
@@ -30,6 +31,7 @@ pub struct Client {
     pub kernel_cache: Arc<KernelCache>,
     pub committer: Arc<Committer>,
     pub revalidator: Arc<Revalidator>,
+    pub mappings: Arc<Mappings>,
     pub scratch: Arc<ScratchFolders>,
     pub namespace: Arc<Namespace>,
     pub locks: Arc<Locks>,
@@ -44,8 +46,9 @@ impl Client {
         let budget = Budget::within(bound);
         let inodes = Arc::new(Inodes::default());
         let kernel_cache = Arc::new(KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?);
-        let committer = Arc::new(Committer::new(session.clone()));
+        let committer = Arc::new(Committer::new(session.clone(), kernel_cache.clone()));
         let revalidator = Arc::new(Revalidator::new(inodes.clone(), kernel_cache.clone(), committer.clone()));
+        let mappings = Arc::new(Mappings::new(session.clone(), revalidator.clone()));
         let scratch = Arc::new(ScratchFolders::new(session.clone(), inodes.clone(), kernel_cache.clone()));
         let namespace =
             Arc::new(Namespace::new(session.clone(), inodes.clone(), committer.clone(), scratch.clone()));
@@ -59,6 +62,7 @@ impl Client {
             session.clone(),
             inodes.clone(),
             revalidator.clone(),
+            mappings.clone(),
             kernel_cache.clone(),
             committer.clone(),
             namespace.clone(),
@@ -82,6 +86,7 @@ impl Client {
             kernel_cache,
             committer,
             revalidator,
+            mappings,
             scratch,
             namespace,
             locks,

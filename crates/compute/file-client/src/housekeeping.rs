@@ -45,7 +45,7 @@ fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>) {
     let delay = if inode.is_shared() { SHARED_WRITE_DELAY } else { SCRATCH_WRITE_DELAY };
     let mut state = inode.state.lock();
     if state.pending.open_since().is_some_and(|since| since.elapsed() >= delay) {
-        client.committer.seal(inode, &mut state);
+        client.committer.seal_between_writes(inode, &mut state);
     }
     if state.pending.is_empty()
         && let Some(times) = state.unsaved_times

@@ -110,6 +110,18 @@ impl KernelCache {
         _ = self.runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range)).await;
     }
 
+    /// See [`Prober::touch`]. Call it with the inode's turn to be touched.
+    pub async fn touch(&self, inode: &Inode) -> bool {
+        let is_taken = self.prober.touch(inode.id).await;
+        let copy = &mut inode.state.lock().kernel_copy;
+        if is_taken {
+            copy.confirm()
+        } else {
+            copy.forget()
+        }
+        is_taken
+    }
+
     pub fn prober(&self) -> &Prober {
         &self.prober
     }

@@ -22,6 +22,7 @@ mod kernel;
 mod kernel_cache;
 mod leases;
 mod locks;
+mod mappings;
 mod namespace;
 mod open_files;
 mod prober;

@@ -118,11 +118,13 @@ impl Locks {
             owner,
             handle: file.id,
             was_exclusive: lock.mode == LockMode::Exclusive,
+            has_shared_one_byte: lock.mode == LockMode::Shared && lock.first == lock.last,
             is_stored,
             may_be_closed: false,
         };
         for old in owners.extract_if(.., |held| held.owns(lock)) {
             new.was_exclusive |= old.was_exclusive;
+            new.has_shared_one_byte |= old.has_shared_one_byte;
             new.is_stored |= old.is_stored;
         }
         owners.push(new);

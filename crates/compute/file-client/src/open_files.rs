@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use fuser::{OpenAccMode, OpenFlags};
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use sk_protocol::storage::{
     AttributeChanges, Attributes, FileError, FileKind, Identity, InodeId, Layout, Name, NewInode,
 };
@@ -18,9 +19,12 @@ use crate::inode::{Inode, Inodes, Layouts};
 use crate::jobs::JobRecord;
 use crate::kernel_cache::KernelCache;
 use crate::locks::Locks;
+use crate::mappings::Mappings;
 use crate::namespace::Namespace;
 use crate::release_barrier::ReleaseBarrier;
 use crate::revalidator::Revalidator;
+
+const SAVES_AT_ONCE: usize = 32;
 
 type Opened = (Attributes, Arc<OpenFile>);
 
@@ -28,6 +32,7 @@ pub struct OpenFiles {
     session: Session,
     inodes: Arc<Inodes>,
     revalidator: Arc<Revalidator>,
+    mappings: Arc<Mappings>,
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
     namespace: Arc<Namespace>,
@@ -38,10 +43,12 @@ pub struct OpenFiles {
 }
 
 impl OpenFiles {
+    #[expect(clippy::too_many_arguments, reason = "opening and closing concern every part")]
     pub fn new(
         session: Session,
         inodes: Arc<Inodes>,
         revalidator: Arc<Revalidator>,
+        mappings: Arc<Mappings>,
         kernel_cache: Arc<KernelCache>,
         committer: Arc<Committer>,
         namespace: Arc<Namespace>,
@@ -51,6 +58,7 @@ impl OpenFiles {
             session,
             inodes,
             revalidator,
+            mappings,
             kernel_cache,
             committer,
             namespace,
@@ -173,7 +181,45 @@ impl OpenFiles {
         let saved =
             if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.committer.sync(file).await };
         self.locks.unlock_where(&file.inode, |held| held.is_record_lock_of(lock_owner)).await?;
-        saved
+        saved?;
+        if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.mappings.announce(&file.inode).await }
+    }
+
+    pub async fn fsync(&self, file: &OpenFile) -> Result<()> {
+        self.committer.fsync(file).await?;
+        self.mappings.announce(&file.inode).await
+    }
+
+    /// `syncfs`. It succeeds only if no write was lost meanwhile.
+    pub async fn save_all(&self) -> Result<()> {
+        let written = self.all().into_iter().filter(|file| file.access != OpenAccMode::O_RDONLY);
+        let mut inodes: Vec<_> =
+            written.map(|file| file.inode.clone()).chain(self.inodes.unsettled()).collect();
+        inodes.retain(|inode| inode.is_shared());
+        inodes.sort_unstable_by_key(|inode| inode.id);
+        inodes.dedup_by_key(|inode| inode.id);
+        let saves = inodes.into_iter().map(|inode| self.save(inode));
+        let outcomes: Vec<_> =
+            stream::iter(saves.collect::<Vec<_>>()).buffer_unordered(SAVES_AT_ONCE).collect().await;
+        self.session.flush().await?;
+        outcomes.into_iter().collect()
+    }
+
+    async fn save(&self, inode: Arc<Inode>) -> Result<()> {
+        let (losses, may_have_dirty_pages) = {
+            let state = inode.state.lock();
+            (state.losses.count, state.mappable_handles > 0)
+        };
+        if may_have_dirty_pages {
+            // FUSE has no other way to ask the kernel for them.
+            self.kernel_cache.drop_all_pages(&inode).await;
+        }
+        self.committer.commit_all(&inode).await;
+        inode.state.lock().losses.since(losses)?;
+        match self.mappings.announce(&inode).await {
+            Err(FileError::InodeGone) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Returns once the locks that other handles had on this file are free, if those were closed before the call. Until

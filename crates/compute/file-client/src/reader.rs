@@ -56,6 +56,9 @@ impl Reader {
         let _request = into_cache.then(|| PageRequest::begin(inode, range.clone()));
         let has_appends = {
             let mut state = inode.state.lock();
+            if into_cache {
+                state.exposure.note_end_of_read(range.end);
+            }
             if into_cache && state.writing_handles > 0 {
                 state.exposure.note_read(&range, thread);
             }

@@ -59,12 +59,10 @@ impl Revalidator {
 
     /// With the inode's turn to be touched.
     async fn touch(&self, inode: &Arc<Inode>) {
-        if self.kernel_cache.prober().touch(inode.id).await {
-            return inode.state.lock().kernel_copy.confirm();
+        if !self.kernel_cache.touch(inode).await {
+            // The kernel has forgotten the inode, or we lack the right to touch it.
+            self.drop_outdated_pages(inode).await;
         }
-        // The kernel has forgotten the inode, or we lack the right to touch it.
-        inode.state.lock().kernel_copy.forget();
-        self.drop_outdated_pages(inode).await;
     }
 
     /// Returns once a touch that began after the call has ended, or the kernel is up to date. If this is dropped, that
@@ -127,6 +125,7 @@ impl Revalidator {
     /// The answer to the `setattr` of a touch.
     pub async fn for_touch(&self, id: InodeId) -> Result<Attributes> {
         let inode = self.inodes.get(id)?;
+        self.committer.note_end_of_write(&inode);
         let attributes = self.catch_up(&inode).await;
         inode.state.lock().kernel_copy = KernelCopy::offered(&attributes);
         Ok(attributes)
@@ -164,7 +163,7 @@ impl Revalidator {
     }
 
     /// Gives attributes whose size is safe for the kernel to take: it has no page of an older version.
-    async fn drop_outdated_pages(&self, inode: &Arc<Inode>) -> Attributes {
+    pub async fn drop_outdated_pages(&self, inode: &Arc<Inode>) -> Attributes {
         let _turn = inode.revalidating.lock().await;
         let size = {
             let mut state = inode.state.lock();

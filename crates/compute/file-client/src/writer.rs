@@ -36,6 +36,7 @@ pub struct Write {
     pub append: bool,
     /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
     pub sequence: u64,
+    pub thread: u32,
 }
 
 impl Write {
@@ -78,6 +79,8 @@ pub struct Writer {
     committer: Arc<Committer>,
     namespace: Arc<Namespace>,
     buffers: Arc<Buffers>,
+    /// For the rest of an append whose first part is committed.
+    reserve: Arc<Buffers>,
 }
 
 impl Writer {
@@ -88,12 +91,20 @@ impl Writer {
         namespace: Arc<Namespace>,
         buffer_bytes: u64,
     ) -> Self {
-        Self { inodes, kernel_cache, committer, namespace, buffers: Buffers::new(buffer_bytes) }
+        Self {
+            inodes,
+            kernel_cache,
+            committer,
+            namespace,
+            buffers: Buffers::new(buffer_bytes),
+            reserve: Buffers::new(LARGE_BYTES as u64),
+        }
     }
 
     /// Call it now and then.
     pub fn trim(&self) {
         self.buffers.trim();
+        self.reserve.trim();
     }
 
     /// Takes the write if that needs no waiting.
@@ -114,7 +125,7 @@ impl Writer {
         let stale = loop {
             match self.buffer_write(file, write, data, spare)? {
                 Ok(stale) => break stale,
-                Err(NeedsBuffer(bytes)) => spare = Some(self.wait_for_buffer(bytes).await),
+                Err(NeedsBuffer(bytes)) => spare = Some(self.wait_for_buffer(&file.inode, bytes).await),
             }
         };
         self.drop_stale_pages(&file.inode, stale).await;
@@ -177,7 +188,7 @@ impl Writer {
         }
         let segment = Segment { offset, after: data, before: before.as_deref() };
         state.note_write();
-        if let Err(needs) = self.push(inode, &mut state, kind, segment, spare) {
+        if let Err(needs) = self.push(inode, &mut state, (kind, write.thread), segment, spare) {
             return Ok(Err(needs));
         }
         let batch = state.pending.newest_batch();
@@ -187,6 +198,9 @@ impl Writer {
         }
         let range = write.offset..write.offset + data.len() as u64;
         let (mut whole, readers) = match write.source {
+            Source::WriteThrough if kind == BatchKind::Append => {
+                (state.exposure.take_misplaced(&range, write.sequence), state.exposure.take_readers())
+            }
             Source::WriteThrough => {
                 (state.exposure.take_stale(&range, write.sequence), state.exposure.take_readers())
             }
@@ -206,7 +220,7 @@ impl Writer {
         &self,
         inode: &Arc<Inode>,
         state: &mut State,
-        kind: BatchKind,
+        (kind, thread): (BatchKind, u32),
         segment: Segment<&[u8]>,
         spare: Option<Buffer>,
     ) -> Result<(), NeedsBuffer> {
@@ -224,6 +238,9 @@ impl Writer {
             self.inodes.mark_unsettled(inode);
         }
         state.pending.open.as_mut().expect("it has room").0.push(segment);
+        if kind == BatchKind::Append && inode.is_shared() {
+            state.pending.appender = Some(thread);
+        }
         if needed == LARGE_BYTES {
             self.committer.seal(inode, state);
         }
@@ -231,7 +248,7 @@ impl Writer {
     }
 
     /// Sealed batches free their buffers by themselves. Open ones are sent early only if they crowd those out.
-    async fn wait_for_buffer(&self, bytes: usize) -> Buffer {
+    async fn wait_for_buffer(&self, inode: &Inode, bytes: usize) -> Buffer {
         let mut buffer = std::pin::pin!(self.buffers.take(bytes));
         loop {
             let inodes = self.inodes.unsettled();
@@ -241,6 +258,14 @@ impl Writer {
                 inodes.iter().for_each(|inode| self.committer.seal(inode, &mut inode.state.lock()));
             }
             if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {
+                return buffer;
+            }
+            // All buffers may be waiting for another node's `write` to end, and all of that node's for this one.
+            let keeps_others_waiting = {
+                let pending = &inode.state.lock().pending;
+                pending.has_part && pending.sealed.is_empty()
+            };
+            if keeps_others_waiting && let Some(buffer) = self.reserve.try_take(bytes) {
                 return buffer;
             }
         }

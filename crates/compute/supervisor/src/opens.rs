@@ -39,7 +39,8 @@ pub fn end(
         return InjectedCall::begin(tracee, libc::SYS_close, &[result], failure(libc::EACCES)).map(Some);
     }
     // The kernel answers an `O_PATH` open from its cache of names. A `statfs` does ask the storage nodes, and on a
-    // fenced node never returns. But a program's own filter might kill it for a call that it did not make.
+    // fenced node never returns. But a program's own filter might kill it for a call that it did not make, so for those
+    // programs `file_calls` has made one.
     if flags & libc::O_PATH != 0
         && procfs::is_path_only(tracee.0, descriptor)
         && !procfs::has_own_filter(tracee.0)?

@@ -152,7 +152,7 @@ impl Change {
     /// Whether it may be a step of a node that holds all the touched inodes exclusively.
     pub fn can_be_delegated(&self) -> bool {
         match self {
-            Self::Commit(commit) => !matches!(commit.mode, CommitMode::IfUnchanged(_)),
+            Self::Commit(commit) => matches!(commit.mode, CommitMode::Overwrite | CommitMode::Append),
             Self::Rewrite { .. }
             | Self::SetLock { .. }
             | Self::MakeScratch { .. }
@@ -196,8 +196,11 @@ pub struct Commit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitMode {
     Overwrite,
-    /// Offsets count from the end that the file has when the commit applies.
+    /// Offsets count from the end that the file has when the commit applies. Fails with `Locked` if it is another
+    /// session's turn to append, and otherwise ends this one's.
     Append,
+    /// Like `Append`, but more of the same `write` may follow, so the session keeps its turn.
+    AppendPart,
     /// Like `Overwrite`, but fails with `ChunkGone` if this version has passed.
     IfUnchanged(DataVersion),
 }

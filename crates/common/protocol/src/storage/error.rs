@@ -48,6 +48,8 @@ pub enum FileError {
     Leased(InodeId),
     #[error("every copy of the data is damaged or lost")]
     Unreadable,
+    #[error("programs on two nodes cannot share memory through a mapped file")]
+    Mapped,
 }
 
 impl FileError {
@@ -60,6 +62,7 @@ impl FileError {
             Self::SessionEnded | Self::ChunkGone | Self::NotDurable | Self::Unreadable => libc::EIO,
             Self::Locked | Self::Leased(_) => libc::EAGAIN,
             Self::Deadlock => libc::EDEADLK,
+            Self::Mapped => libc::EBUSY,
             Self::Exists => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,
             Self::IsDirectory => libc::EISDIR,

@@ -2,14 +2,23 @@
 
 use serde::{Deserialize, Serialize};
 
-/// As on Linux, locks of the two families never conflict with each other.
+/// As on Linux, locks of different families never conflict with each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockFamily {
     /// `flock`: give it the range `0..=u64::MAX`.
     Flock,
     /// `fcntl`
     Record,
+    /// The file client's own, for a file that is mapped for writing. The range is one of versions.
+    Mapping,
+    /// On [`APPENDING`] or [`NEXT_TO_APPEND`]. Either keeps other sessions' appends out.
+    Append,
 }
+
+/// Held from a session's [part of an append](super::CommitMode::AppendPart) until its rest.
+pub const APPENDING: u64 = 0;
+/// Taken by a session that waits for another's rest, and held until its own append.
+pub const NEXT_TO_APPEND: u64 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockMode {

@@ -1,5 +1,6 @@
 //! Storing sealed batches as chunks, and committing them in the order in which they were written.
 
+mod appends;
 mod patch;
 
 use std::sync::Arc;
@@ -9,11 +10,13 @@ use sk_protocol::storage::{CommitMode, Extent, FileError, FileTime};
 use sk_storage_client::{Session, StoredChunk};
 use tokio::runtime::Handle;
 
+use self::appends::{await_turn, end_turn};
 use self::patch::commit_patch;
 use crate::Result;
 use crate::batch::{Batch, BatchKind};
 use crate::handles::OpenFile;
 use crate::inode::{Inode, Sealed, State};
+use crate::kernel_cache::KernelCache;
 
 /// Keeps a commit's extents well within what the storage monitors accept.
 const BATCHES_PER_COMMIT_MAX: usize = 16;
@@ -24,12 +27,13 @@ const DEFERRED_PIECES_MAX: usize = 64;
 /// Runs one task for each file that has sealed batches.
 pub struct Committer {
     session: Session,
+    kernel_cache: Arc<KernelCache>,
     runtime: Handle,
 }
 
 impl Committer {
-    pub fn new(session: Session) -> Self {
-        Self { session, runtime: Handle::current() }
+    pub fn new(session: Session, kernel_cache: Arc<KernelCache>) -> Self {
+        Self { session, kernel_cache, runtime: Handle::current() }
     }
 
     /// Sends the open batch on its way. One task commits for as long as the file has sealed batches.
@@ -37,9 +41,16 @@ impl Committer {
         let Some((batch, _)) = state.pending.open.take() else { return };
         let (batch, room) = batch.freeze();
         let written_at = state.written_at.expect("a write began the batch");
+        let is_part = batch.kind == BatchKind::Append && state.pending.appender.is_some();
+        if batch.kind == BatchKind::Append {
+            state.pending.has_part = is_part;
+        }
+        if is_part {
+            self.seal_at_end_of_write(inode, state);
+        }
         let upload = (batch.kind != BatchKind::Patch).then(|| {
             let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
-            let will_be_a_step = can_be_a_step(&batch) && session.is_delegated(inode.id);
+            let will_be_a_step = !is_part && can_be_a_step(&batch) && session.is_delegated(inode.id);
             self.runtime.spawn(async move {
                 match (is_shared, will_be_a_step) {
                     (false, _) => session.store_scratch(data).await,
@@ -48,10 +59,14 @@ impl Committer {
                 }
             })
         });
+        self.enqueue(inode, state, Sealed { batch, written_at, is_part, upload, _room: Some(room) });
+    }
+
+    fn enqueue(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, sealed: Sealed) {
         if state.pending.sealed.is_empty() {
             self.runtime.spawn(self.clone().commit_sealed(inode.clone()));
         }
-        state.pending.sealed.push_back(Sealed { batch, written_at, upload, _room: room });
+        state.pending.sealed.push_back(sealed);
         state.pending.sealed_count += 1;
     }
 
@@ -90,6 +105,9 @@ impl Committer {
     async fn commit_sealed(self: Arc<Self>, inode: Arc<Inode>) {
         loop {
             let outcome = self.commit_oldest(&inode).await;
+            if outcome.is_err() && inode.state.lock().pending.has_appends() {
+                end_turn(&self.session, inode.id).await;
+            }
             let mut state = inode.state.lock();
             match outcome {
                 Ok(count) => drop(state.pending.sealed.drain(..count)),
@@ -104,19 +122,26 @@ impl Committer {
 
     /// Commits the oldest batch, and with it those that are like it and already stored. Gives their number.
     async fn commit_oldest(&self, inode: &Inode) -> Result<usize> {
-        let oldest = inode.state.lock().pending.sealed[0].batch.clone();
-        let Some(mode) = oldest.kind.commit_mode() else {
+        let (oldest, is_part) = {
+            let Sealed { batch, is_part, .. } = &inode.state.lock().pending.sealed[0];
+            (batch.clone(), *is_part)
+        };
+        if oldest.len() == 0 {
+            end_turn(&self.session, inode.id).await;
+            return Ok(1);
+        }
+        let Some(mode) = is_part.then_some(CommitMode::AppendPart).or(oldest.kind.commit_mode()) else {
             return commit_patch(&self.session, inode, &oldest).await.map(|()| 1);
         };
         let (mut chunks, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((batch, upload)) = take_upload(inode, chunks.len(), oldest.kind) {
+        while let Some((batch, upload)) = take_upload(inode, chunks.len(), (oldest.kind, is_part)) {
             let chunk = upload.await.map_err(|_| FileError::SessionEnded)??;
             extents.extend(batch.extents(chunk.id(), bytes));
             bytes += batch.len() as u64;
             chunks.push(chunk);
         }
         let written_at = inode.state.lock().pending.sealed[chunks.len() - 1].written_at;
-        if chunks.len() == 1 && can_be_a_step(&oldest) {
+        if chunks.len() == 1 && !is_part && can_be_a_step(&oldest) {
             let asked_at = Instant::now();
             match self.session.commit_later(inode.id, mode, &extents, chunks.remove(0), written_at) {
                 Ok(attributes) => {
@@ -126,8 +151,12 @@ impl Committer {
                 Err(chunk) => chunks.push(*chunk),
             }
         }
-        commit(&self.session, inode, mode, extents, &chunks, written_at).await?;
-        Ok(chunks.len())
+        loop {
+            match commit(&self.session, inode, mode, extents.clone(), &chunks, written_at).await {
+                Err(FileError::Locked) => await_turn(&self.session, inode.id).await?,
+                outcome => return outcome.map(|()| chunks.len()),
+            }
+        }
     }
 }
 
@@ -151,9 +180,10 @@ async fn commit(
 
 type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
 
-fn take_upload(inode: &Inode, index: usize, kind: BatchKind) -> Option<(Batch, Upload)> {
+fn take_upload(inode: &Inode, index: usize, sort: (BatchKind, bool)) -> Option<(Batch, Upload)> {
     let mut state = inode.state.lock();
-    let sealed = state.pending.sealed.get_mut(index).filter(|sealed| sealed.batch.kind == kind)?;
+    let sealed =
+        state.pending.sealed.get_mut(index).filter(|sealed| (sealed.batch.kind, sealed.is_part) == sort)?;
     let upload = sealed
         .upload
         .take_if(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;

@@ -24,6 +24,8 @@ pub struct Exposure {
     latest_write_back: u64,
     /// By block: a bit for each page that was read again, and `drops_ever` at the last of those reads.
     read_again: BTreeMap<u64, (u64, u64)>,
+    /// The last page that may have been read since the last append, and `drops_ever` at that time.
+    furthest_read: Option<(u64, u64)>,
     /// The threads that made those reads.
     readers: BTreeSet<u32>,
     /// The pages of the reads and write-backs that we have not answered. The kernel keeps those locked meanwhile.
@@ -46,6 +48,7 @@ impl Exposure {
     /// What was read before the drop began has left with it.
     pub fn end_drop(&mut self, bytes: &Range<u64>, ticket: u64) {
         self.drops_under_way -= 1;
+        self.furthest_read.take_if(|(page, drops)| *drops < ticket && pages_of(bytes).contains(page));
         let blocks = bytes.start.div_ceil(BLOCK_PAGES * PAGE_BYTES)..bytes.end / (BLOCK_PAGES * PAGE_BYTES);
         if !blocks.is_empty() {
             self.read_again.extract_if(blocks, |_, (_, drops)| *drops < ticket).for_each(drop);
@@ -71,6 +74,12 @@ impl Exposure {
         self.busy.iter().any(|pages| pages.contains(&page))
     }
 
+    /// For every read into the cache, even of a file that has no writer yet.
+    pub fn note_end_of_read(&mut self, end: u64) {
+        self.furthest_read =
+            self.furthest_read.max(Some((end.saturating_sub(1) / PAGE_BYTES, self.drops_ever)));
+    }
+
     /// Call it before the read looks at anything of the file.
     pub fn note_read(&mut self, bytes: &Range<u64>, thread: u32) {
         if !self.was_dropped && !self.kernel_may_drop {
@@ -94,6 +103,18 @@ impl Exposure {
     /// Call it along with [`Exposure::take_stale`].
     pub fn take_readers(&mut self) -> BTreeSet<u32> {
         std::mem::take(&mut self.readers)
+    }
+
+    /// The same for an append. The kernel has put it at its own end of the file, and we cannot know yet whether other
+    /// nodes' appends come first. So every page that it may have cached counts, and nobody sees them before we answer.
+    pub fn take_misplaced(&mut self, bytes: &Range<u64>, sequence: u64) -> Vec<u64> {
+        let (mut pages, stale) = (pages_of(bytes), self.take_stale(bytes, sequence));
+        let last = pages.end - 1;
+        let is_cached = (bytes.start <= last * PAGE_BYTES && bytes.end == pages.end * PAGE_BYTES)
+            || self.furthest_read.take().is_some_and(|(page, _)| page >= last)
+            || stale.last() == Some(&last);
+        pages.end -= u64::from(!is_cached);
+        pages.collect()
     }
 
     /// For a write that reads see from now on: the numbers of its pages that may be stale.

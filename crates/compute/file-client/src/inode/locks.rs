@@ -17,6 +17,7 @@ pub struct LockOwner {
     pub owner: u64,
     pub handle: u64,
     pub was_exclusive: bool,
+    pub has_shared_one_byte: bool,
     /// False while all its locks were granted under a lease.
     pub is_stored: bool,
     /// A descriptor of that handle has been closed. The kernel does not say whether it was the last.

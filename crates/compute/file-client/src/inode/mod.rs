@@ -38,6 +38,15 @@ pub enum Sharing {
     Scratch(AttemptId),
 }
 
+/// What other nodes have been told of this one's writable mappings of a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MappingClaim {
+    #[default]
+    None,
+    WithOthers,
+    Alone,
+}
+
 pub struct Inode {
     pub id: InodeId,
     pub sharing: Sharing,
@@ -50,6 +59,7 @@ pub struct Inode {
     pub revalidating: tokio::sync::Mutex<()>,
     /// Held while our own `setattr` brings the kernel up to date.
     pub touching: Arc<tokio::sync::Mutex<()>>,
+    pub mapping_claim: tokio::sync::Mutex<MappingClaim>,
     pub fetching_layout: tokio::sync::Mutex<()>,
     /// Held while the lease ends, so that no lock is noted too late.
     pub noted_locks: tokio::sync::Mutex<NotedLocks>,
@@ -65,6 +75,8 @@ pub struct State {
     pub lookups_hold: Weak<Hold>,
     /// The kernel's pages are no older than this version. `None` if they are in doubt.
     pub cached_version: Option<DataVersion>,
+    /// No other node's mapping lacks this version.
+    pub announced: DataVersion,
     pub kernel_copy: KernelCopy,
     /// It has had more than one name.
     pub was_linked: bool,
@@ -115,6 +127,7 @@ impl Inode {
             linked_at: asked_at,
             lookups_hold: Weak::new(),
             cached_version: Some(attributes.version),
+            announced: DataVersion::default(),
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,
             lacks_twins: false,
@@ -142,6 +155,7 @@ impl Inode {
             releases: watch::Sender::new(0),
             revalidating: Default::default(),
             touching: Default::default(),
+            mapping_claim: Default::default(),
             fetching_layout: Default::default(),
             noted_locks: Default::default(),
         }

@@ -17,9 +17,11 @@ use crate::buffers::{Buffer, Room};
 pub struct Sealed {
     pub batch: Batch,
     pub written_at: FileTime,
+    /// It may end in the middle of a `write` that appends.
+    pub is_part: bool,
     /// Taken by the committer. A patch has none.
     pub upload: Option<JoinHandle<Result<StoredChunk>>>,
-    pub _room: Room,
+    pub _room: Option<Room>,
 }
 
 #[derive(Default)]
@@ -28,6 +30,12 @@ pub struct Pending {
     pub open: Option<(Batch<Buffer>, Instant)>,
     /// How many batches were ever sealed.
     pub sealed_count: u64,
+    /// The thread that appended last, unless its `write` is known to be over.
+    pub appender: Option<u32>,
+    /// The open batch is to be sealed once it is.
+    pub awaits_end_of_write: bool,
+    /// The last append that was sealed is a part.
+    pub has_part: bool,
 }
 
 impl Pending {

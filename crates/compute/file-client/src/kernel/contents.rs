@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, RequestId, WriteFlags};
+use fuser::{FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, Request, WriteFlags};
 use futures::FutureExt;
 use sk_protocol::storage::{AttributeChanges, Change};
 
@@ -31,7 +31,7 @@ pub struct IncomingWrite {
 
 impl IncomingWrite {
     pub fn new(
-        request: RequestId,
+        request: &Request,
         offset: u64,
         write_flags: WriteFlags,
         flags: OpenFlags,
@@ -43,7 +43,13 @@ impl IncomingWrite {
             None => Source::WriteThrough,
         };
         Self {
-            write: Write { offset, source, append: flags.0 & libc::O_APPEND != 0, sequence: request.0 },
+            write: Write {
+                offset,
+                source,
+                append: flags.0 & libc::O_APPEND != 0,
+                sequence: request.request_id().0,
+                thread: request.pid(),
+            },
             sync: source == Source::Direct && flags.0 & libc::O_DSYNC != 0,
             clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         }
@@ -109,6 +115,9 @@ impl Volume {
         let waits = caller.is_changing()
             && write.source != Source::WriteBack
             && self.client.session.is_short_of_room();
+        if write.source == Source::WriteBack && file.inode.is_shared() {
+            self.client.mappings.claim_late(&file.inode, &self.client.runtime);
+        }
         let old_mode = file.inode.state.lock().attributes.mode;
         let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
 
@@ -146,7 +155,7 @@ impl Volume {
             }
             client.writer.write(&file, write, &data).await?;
             match (sync, waits) {
-                (true, _) => client.committer.fsync(&file).await,
+                (true, _) => client.files.fsync(&file).await,
                 (false, true) => client.committer.finish_write(&file).await,
                 (false, false) => Ok(()),
             }

@@ -113,7 +113,7 @@ impl Volume {
         });
     }
 
-    /// For a directory, or the whole file system.
+    /// For a directory.
     pub(super) fn serve_sync(&self, caller: Caller, reply: ReplyEmpty) {
         if self.root.is_scratch() {
             return reply.ok();

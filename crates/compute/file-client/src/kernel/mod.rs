@@ -125,7 +125,7 @@ impl Volume {
         config
             .add_capabilities(wanted | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS)
             .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
-        // A kernel without it sends no `syncfs`.
+        // A kernel without it sends no `syncfs`, and the supervisor has to.
         _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
         // With it, the parts of one append could arrive out of order.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
@@ -174,6 +174,7 @@ impl Volume {
     }
 
     fn serve_lock(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {
+        self.client.committer.note_other_call(&file.inode, request.pid());
         // The wait for another program's lock is not the rack's doing.
         let caller =
             if wait { Caller::begin(request.pid(), None, Purpose::Question) } else { self.asking(request) };

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use fuser::*;
 use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode};
+use sk_sys::rack_files;
 
 use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
@@ -257,7 +258,7 @@ impl Filesystem for Volume {
         owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let incoming = IncomingWrite::new(request.request_id(), offset, write_flags, flags, owner);
+        let incoming = IncomingWrite::new(request, offset, write_flags, flags, owner);
         self.serve_write(self.saving(request), self.file(handle), incoming, data, reply);
     }
 
@@ -270,6 +271,7 @@ impl Filesystem for Volume {
         for held in &mut file.inode.state.lock().lock_owners {
             held.may_be_closed |= held.handle == file.id;
         }
+        self.client.committer.note_other_call(&file.inode, request.pid());
         if file.access == OpenAccMode::O_RDONLY && file.inode.state.lock().lock_owners.is_empty() {
             return reply.ok();
         }
@@ -294,9 +296,8 @@ impl Filesystem for Volume {
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let file = self.file(handle);
-        self.serve_empty(self.saving(request), reply, async move |client| {
-            client.committer.fsync(&file).await
-        });
+        self.client.committer.note_other_call(&file.inode, request.pid());
+        self.serve_empty(self.saving(request), reply, async move |client| client.files.fsync(&file).await);
     }
 
     fn ioctl(
@@ -306,21 +307,35 @@ impl Filesystem for Volume {
         handle: FileHandle,
         flags: IoctlFlags,
         command: u32,
-        _: &[u8],
+        argument: &[u8],
         _: u32,
         reply: ReplyIoctl,
     ) {
-        let is_ours =
-            command == sk_sys::write_back::DROP_PAGES && !flags.contains(IoctlFlags::FUSE_IOCTL_DIR);
-        // With the write-back cache, the kernel has no bytes that we will not get.
-        if !is_ours || request.uid() != Some(0) || self.root.is_scratch() {
+        // With the write-back cache, the kernel has no bytes that we will not get, and nobody else sees the files.
+        if request.uid() != Some(0) || self.root.is_scratch() {
             return reply.error(Errno::ENOTTY);
         }
-        let (client, file) = (self.client.clone(), self.file(handle));
-        self.client.runtime.spawn(async move {
-            client.kernel_cache.drop_all_pages(&file.inode).await;
-            reply.ioctl(0, &[]);
-        });
+        let (caller, done) = (self.asking(request), |reply: ReplyIoctl, ()| reply.ioctl(0, &[]));
+        match (command, argument.try_into().map(u64::from_ne_bytes)) {
+            (sk_sys::write_back::DROP_PAGES, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
+                let file = self.file(handle);
+                let work = async move |client: Arc<Client>| {
+                    client.kernel_cache.drop_all_pages(&file.inode).await;
+                    Ok(())
+                };
+                self.serve(caller, reply, work, done)
+            }
+            (rack_files::SAVE_ALL, _) => {
+                self.serve(caller, reply, async |client| client.files.save_all().await, done)
+            }
+            (rack_files::NOTE_MAPPING, Ok(number)) => {
+                let id = self.root.inode(INodeNo(number));
+                let work =
+                    async move |client: Arc<Client>| client.mappings.claim(&client.inodes.get(id)?).await;
+                self.serve(caller, reply, work, done)
+            }
+            _ => reply.error(Errno::ENOTTY),
+        }
     }
 
     fn fallocate(
@@ -386,7 +401,7 @@ impl Filesystem for Volume {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.serve_sync(self.changing(request), reply);
+        self.serve_empty(self.changing(request), reply, async |client| client.files.save_all().await);
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {

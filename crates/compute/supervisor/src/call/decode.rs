@@ -62,7 +62,7 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
     })
 }
 
-fn other_call(number: i64, [a, b, c, d, e, _]: [u64; 6]) -> Call {
+fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
     match number {
         libc::SYS_mlockall => Call::LockAll { flags: a as i32 },
         libc::SYS_madvise if COPYING_ADVICE.contains(&(c as i32)) => Call::Copy { bytes: b },
@@ -107,6 +107,10 @@ fn other_call(number: i64, [a, b, c, d, e, _]: [u64; 6]) -> Call {
         libc::SYS_process_vm_writev => Call::WriteRemotely,
         libc::SYS_ftruncate => Call::Resize(Some(a as i32)),
         libc::SYS_truncate => Call::Resize(None),
+        libc::SYS_sync => Call::Sync(None),
+        libc::SYS_syncfs => Call::Sync(Some(a as i32)),
+        libc::SYS_pwritev2 => Call::PlacedWrite { descriptor: a as i32, flags: f as i32 },
+        libc::SYS_io_submit => Call::Submit { count: b, pointers: c },
         libc::SYS_creat => Call::Open { flags: 0 },
         libc::SYS_open => Call::Open { flags: b as i32 },
         libc::SYS_openat => Call::Open { flags: c as i32 },

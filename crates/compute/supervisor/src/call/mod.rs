@@ -106,6 +106,18 @@ pub enum Call {
         descriptor: i32,
         flags: i32,
     },
+    /// `syncfs` with its descriptor, or `sync`.
+    Sync(Option<i32>),
+    /// A `pwritev2` whose flags say whether it appends.
+    PlacedWrite {
+        descriptor: i32,
+        flags: i32,
+    },
+    /// `io_submit`.
+    Submit {
+        count: u64,
+        pointers: u64,
+    },
     /// One that the kernel will reject or that changes nothing.
     Other,
 }

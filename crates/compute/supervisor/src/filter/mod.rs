@@ -38,6 +38,7 @@ pub fn program() -> Vec<Instruction> {
     rules.extend(shared_futex_rules());
     rules.extend(timed_wait_rules());
     rules.extend(pinning_rules());
+    rules.extend(file_rules());
     rules.extend(refusals());
     bpf::compile(&rules)
 }
@@ -189,6 +190,16 @@ fn pinning_rules() -> Rules {
         (SYS_ftruncate, always(Trap)),
         (SYS_truncate, always(Trap)),
         (SYS_fallocate, vec![(vec![argument(1).has_any(FALLOC_FL_PUNCH_HOLE)], Trap)]),
+    ]
+}
+
+/// Calls on files of which FUSE hears too little.
+fn file_rules() -> Rules {
+    vec![
+        (SYS_sync, always(Trap)),
+        (SYS_syncfs, always(Trap)),
+        (SYS_pwritev2, vec![(vec![argument(5).has_any(RWF_APPEND | RWF_NOAPPEND)], Trap)]),
+        (SYS_io_submit, always(Trap)),
     ]
 }
 

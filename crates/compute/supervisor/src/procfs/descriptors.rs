@@ -50,6 +50,12 @@ pub fn is_path_only(pid: i32, descriptor: i32) -> bool {
     std::fs::symlink_metadata(descriptor_path(pid, descriptor)).is_ok_and(|link| link.mode() & 0o600 == 0)
 }
 
+/// As `F_GETFL` gives them.
+pub fn descriptor_flags(pid: i32, descriptor: i32) -> Option<i32> {
+    let text = read(pid, &format!("fdinfo/{descriptor}")).ok()?;
+    text.lines().find_map(|line| i32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok())
+}
+
 /// The number of the task's descriptor for a seccomp filter's listener.
 pub fn seccomp_listener(pid: i32) -> io::Result<i32> {
     let is_listener =

@@ -5,7 +5,7 @@
 //! | `tracees` | The table of threads and address spaces |
 //! | `unclaimed` | New threads whose parents have yet to report them |
 //! | `charges` | The account for memory that is not paged |
-//! | `remote_writes`, `kills`, `seals` | The calls that others must wait for, and the threads that wait |
+//! | `remote_writes`, `kills`, `seals`, `file_calls` | The calls that others must wait for, and the threads that wait |
 //! | `crashes` | Core files that are being written |
 //! | `scan` | When to look next at what no stop announces |
 //!
@@ -15,6 +15,7 @@ mod adoption;
 mod charges;
 mod crashes;
 mod direct_io;
+mod file_calls;
 mod file_mappings;
 mod killed_writes;
 mod kills;
@@ -40,6 +41,7 @@ use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
 
 use self::charges::Charges;
 use self::crashes::Crashes;
+use self::file_calls::FileCalls;
 use self::kills::Kills;
 use self::remote_writes::RemoteWrites;
 use self::scan::Scan;
@@ -68,6 +70,7 @@ pub struct Tracer {
     remote_writes: RemoteWrites,
     kills: Kills,
     sealing: Sealing,
+    file_calls: FileCalls,
     crashes: Crashes,
     charges: Charges,
     scan: Scan,
@@ -87,6 +90,7 @@ impl Tracer {
             remote_writes: RemoteWrites::new(job.clone()),
             kills: Kills::default(),
             sealing: Sealing::default(),
+            file_calls: FileCalls::new(pid)?,
             crashes: Crashes::new(job.clone()),
             charges: Charges::new(job.clone()),
             scan: Scan::new(job.clone(), paging_requests),
@@ -107,6 +111,7 @@ impl Tracer {
         let mut handled = 0;
         loop {
             let looks = self.kills.next_look().into_iter().chain(self.sealing.next_look());
+            let looks = looks.chain(self.file_calls.next_look());
             let due = looks.fold(self.scan.due(), Instant::min);
             let has_more =
                 self.crashes.write_core_files(&mut self.tracees, self.remote_writes.is_under_way());
@@ -124,6 +129,9 @@ impl Tracer {
                 self.handle_overlooked()?;
             }
             self.advance_kills()?;
+            for tracee in self.file_calls.take_ended() {
+                self.handle_deferred(tracee, Stop::Trapped)?;
+            }
             self.advance_sealing()?;
             let now = Instant::now();
             if now >= self.scan.due() {
@@ -238,10 +246,33 @@ impl Tracer {
     }
 
     fn on_trap(&mut self, tracee: Tracee) -> io::Result<()> {
-        let Self { job, stops, tracees, remote_writes, sealing, crashes, charges, colocation, .. } = self;
+        let Self {
+            job,
+            stops,
+            tracees,
+            remote_writes,
+            sealing,
+            file_calls,
+            crashes,
+            charges,
+            colocation,
+            ..
+        } = self;
         let entry = traps::entry(job, tracee)?;
-        Trap { tracee, entry, job, stops, tracees, remote_writes, sealing, crashes, charges, colocation }
-            .handle()
+        Trap {
+            tracee,
+            entry,
+            job,
+            stops,
+            tracees,
+            remote_writes,
+            sealing,
+            file_calls,
+            crashes,
+            charges,
+            colocation,
+        }
+        .handle()
     }
 
     /// A thread that we follow call by call is entering or leaving one.
@@ -314,6 +345,7 @@ impl Tracer {
         self.tracees.space_of_mut(tracee).waiting.retain(|other| *other != tracee);
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
+        self.file_calls.forget(tracee);
         self.tracees.task_mut(tracee).exit_action = None;
         // A thread that is killed skips the stops that would have told us how its last call went.
         let registers = tracee.registers()?;
@@ -335,6 +367,7 @@ impl Tracer {
         let ended = layout_calls::abandon(&self.job, &mut self.tracees, &mut self.remote_writes, tracee);
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
+        self.file_calls.forget(tracee);
         self.tracees.remove(tracee);
         ended
     }

@@ -9,6 +9,7 @@ use sk_sys::seccomp::NotificationFd;
 
 use super::charges::Charges;
 use super::crashes::Crashes;
+use super::file_calls::{FileCalls, Verdict};
 use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Tracees};
@@ -32,6 +33,7 @@ pub struct Trap<'a> {
     pub tracees: &'a mut Tracees,
     pub remote_writes: &'a mut RemoteWrites,
     pub sealing: &'a mut Sealing,
+    pub file_calls: &'a mut FileCalls,
     pub crashes: &'a mut Crashes,
     pub charges: &'a Charges,
     pub colocation: &'a Colocation,
@@ -56,9 +58,20 @@ impl Trap<'_> {
     pub fn handle(mut self) -> io::Result<()> {
         let (tracee, call) = (self.tracee, Call::decode(&self.entry));
         self.colocate(&call);
+        match self.file_calls.judge(tracee, &call)? {
+            Verdict::Allow => {}
+            Verdict::Wait => return Ok(()),
+            Verdict::Refuse(errno) => {
+                self.file_calls.forget(tracee);
+                tracee.set_registers(&answered(&self.entry, failure(errno)))?;
+                return self.tracees.resume(tracee, 0);
+            }
+        }
         let may_go_on = match call {
-            // We use the caller's memory for the last two, and a fault where a stack has grown waits for any change.
-            Call::Layout(_) | Call::OpenHow(_) => self.tracees.space_of_mut(tracee).admit(tracee),
+            // We use the caller's memory for the others, and a fault where a stack has grown waits for any change.
+            Call::Layout(_) | Call::OpenHow(_) | Call::Submit { .. } => {
+                self.tracees.space_of_mut(tracee).admit(tracee)
+            }
             Call::SystemInformation(_) => {
                 self.remote_writes.admit_store(tracee) && self.tracees.space_of_mut(tracee).admit(tracee)
             }
@@ -74,6 +87,7 @@ impl Trap<'_> {
             // It stays stopped, and comes here again when the call that it waits for has ended.
             return Ok(());
         }
+        self.file_calls.forget(tracee);
         if let Some(result) = self.begin(call)? {
             tracee.set_registers(&answered(&self.entry, result))?;
         }
@@ -161,7 +175,19 @@ impl Trap<'_> {
                     None => self.run_instead(&direct_io::without_flag(&self.entry))?,
                 }
             }
+            // As on a file system that lacks these flags.
+            Call::PlacedWrite { descriptor, flags } => self
+                .file_calls
+                .would_be_misplaced(tracee, descriptor, flags)
+                .then(|| failure(libc::EOPNOTSUPP)),
+            Call::Submit { count, pointers } => {
+                let thread = self.tracees.memory_of(tracee);
+                self.file_calls
+                    .would_misplace_any(&thread, pointers, count)
+                    .then(|| failure(libc::EOPNOTSUPP))
+            }
             Call::WriteRemotely
+            | Call::Sync(_)
             | Call::Resize(_)
             | Call::AddSeals { .. }
             | Call::EndOtherThreads

@@ -40,3 +40,25 @@ fn the_unlock_of_a_shared_lock_saves_what_came_before() {
     job.run(&format!("{WARM_UP}; lockf(f, LOCK_SH)"));
     assert_waits_for_storage(&rack, &mut job, "mkdir('new'), lockf(f, LOCK_UN)");
 }
+
+#[test]
+fn sync_and_syncfs_save_open_closed_and_mapped_files() {
+    let rack = Rack::up("--compute 2");
+    for (node, call) in [("compute-0", "syncfs(f)"), ("compute-1", "sync()")] {
+        let mut job = Puppet::on(&rack, node);
+        job.run(&format!("import ctypes; mkdir('{node}'); chdir('{node}'); [mkdir(name) for name in 'abc']"));
+        job.run("f, g = (open(name, O_RDWR | O_CREAT) for name in ('open', 'mapped')); ftruncate(g, 5); m = mmap.mmap(g, 5)");
+        job.run(&format!("write(f, b'saved'); m[:] = b'saved'; Path('closed').write_text('saved'); ctypes.CDLL(None).{call}"));
+        rack.kill(node);
+    }
+    for (node, name) in ["compute-0", "compute-1"]
+        .into_iter()
+        .flat_map(|node| ["open", "closed", "mapped"].map(|name| (node, name)))
+    {
+        assert_eq!(
+            std::fs::read_to_string(rack.files().join(node).join(name)).unwrap(),
+            "saved",
+            "{node}: {name}"
+        );
+    }
+}

@@ -183,8 +183,8 @@ async fn a_fenced_node_that_has_not_heard_opens_no_path() {
     }
 }
 
-#[test]
-fn a_program_that_forbids_itself_statfs_can_still_open_a_path() {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_program_that_forbids_itself_statfs_can_open_a_path_until_its_node_is_fenced() {
     let rack = Rack::up("");
     let mut job = Puppet::on(&rack, "compute-0");
     // Load the call's number, and kill the process if it is `fstatfs`.
@@ -192,6 +192,12 @@ fn a_program_that_forbids_itself_statfs_can_still_open_a_path() {
     job.run("import ctypes; program = struct.pack('HP', 4, ctypes.cast(rules, ctypes.c_void_p).value)");
     assert_eq!(job.ask("ctypes.CDLL(None).prctl(22, 2, program) # PR_SET_SECCOMP"), "0");
     job.run("close(open('/tmp', O_PATH))");
+
+    let id = incarnation(&rack, NodeName::new(Role::Compute, 0)).await;
+    client(&rack, Peer::Node(NodeName::new(Role::Manager, 0))).fence(id).await;
+    job.begin("open('/tmp', O_PATH)");
+    let ended = job.0.finish_without_closing_input();
+    assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""));
 }
 
 async fn incarnation(rack: &Rack, name: NodeName) -> NodeId {

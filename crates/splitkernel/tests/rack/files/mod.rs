@@ -1,5 +1,6 @@
 //! What programs may expect of `/rack` and `/tmp`. docs/files.md states it in words.
 
+mod appends;
 mod cache;
 mod coherence;
 mod delegations;
@@ -9,6 +10,7 @@ mod full_rack;
 mod kernel_cache;
 mod leases;
 mod locks;
+mod mappings;
 mod permissions;
 mod remount;
 mod scratch;

@@ -25,7 +25,11 @@ impl Names {
             return Err(FileError::ChunkGone);
         }
         let mut size = inode.attributes.size;
-        let base = if mode == CommitMode::Append { size } else { 0 };
+        let appends = matches!(mode, CommitMode::Append | CommitMode::AppendPart);
+        if appends && !self.locks.may_append(id, session) {
+            return Err(FileError::Locked);
+        }
+        let base = if appends { size } else { 0 };
         extents.retain(|extent| extent.length > 0);
         for extent in &mut extents {
             extent.offset = extent.offset.saturating_add(base);
@@ -35,6 +39,9 @@ impl Names {
             return Err(FileError::TooLarge);
         }
         self.put_extents(session, id, &extents, &chunks)?;
+        if appends {
+            self.locks.note_append(id, session, mode == CommitMode::AppendPart);
+        }
         let inode = self.tree.inode_mut(id)?;
         inode.attributes.size = size;
         inode.mark_written(written_at, now);

@@ -46,6 +46,7 @@ impl Names {
         let chosen: Vec<_> = (update.wants.iter().flat_map(|want| self.candidates(want)))
             .map(|candidate| (candidate.inode.attributes.inode, candidate.mode))
             .filter(|&(inode, _)| !self.locks.has_exclusive_record(inode))
+            .filter(|&(inode, mode)| mode == LeaseMode::Shared || !self.locks.bars_delegation(inode, session))
             .collect();
         chosen.into_iter().for_each(|(inode, mode)| self.leases.grant(inode, session, mode));
         Ok(self.tree.inode(InodeId::ROOT)?.attributes)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::storage::{FileError, InodeId, Lock, LockMode, SessionId};
+use sk_protocol::storage::{APPENDING, FileError, InodeId, Lock, LockFamily, LockMode, SessionId};
 
 use super::Outcome;
 
@@ -48,6 +48,34 @@ impl Locks {
 
     pub fn has_exclusive_record(&self, inode: InodeId) -> bool {
         self.0.get(&inode).is_some_and(|locks| locks.iter().any(|(_, held)| held.is_exclusive_record()))
+    }
+
+    /// Whether there is a lock that the session's commits must heed or end, as delegated ones would not.
+    pub fn bars_delegation(&self, inode: InodeId, to: SessionId) -> bool {
+        self.of_family(inode, LockFamily::Mapping).any(|(holder, _)| *holder != to)
+            || self.of_family(inode, LockFamily::Append).next().is_some()
+    }
+
+    pub fn may_append(&self, inode: InodeId, session: SessionId) -> bool {
+        // Whoever is in the middle of an append comes before whoever is next.
+        let first = self.of_family(inode, LockFamily::Append).min_by_key(|(_, held)| held.first);
+        first.is_none_or(|(holder, _)| *holder == session)
+    }
+
+    /// This is not refused for lack of room, since a file has only one such lock.
+    pub fn note_append(&mut self, inode: InodeId, session: SessionId, is_part: bool) {
+        let (family, mode) = (LockFamily::Append, LockMode::Exclusive);
+        let locks = self.0.entry(inode).or_default();
+        locks.retain(|(holder, held)| (*holder, held.family) != (session, family));
+        if is_part {
+            locks.push((session, Lock { family, owner: 0, pid: 0, mode, first: APPENDING, last: APPENDING }));
+        } else if locks.is_empty() {
+            self.0.remove(&inode);
+        }
+    }
+
+    fn of_family(&self, inode: InodeId, family: LockFamily) -> impl Iterator<Item = &(SessionId, Lock)> {
+        self.0.get(&inode).into_iter().flatten().filter(move |(_, held)| held.family == family)
     }
 
     pub fn set(&mut self, inode: InodeId, session: SessionId, mut new: Lock) -> Outcome<()> {
@@ -104,8 +132,6 @@ impl Locks {
 
 #[cfg(test)]
 mod tests {
-    use sk_protocol::storage::LockFamily;
-
     use super::*;
 
     const SESSION: SessionId = SessionId(1);

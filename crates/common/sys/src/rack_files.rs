@@ -1,0 +1,28 @@
+//! What a supervisor asks of the file client, about calls that the kernel does not pass on to FUSE.
+//!
+//! These are `ioctl`s on any directory of the rack's files. Only root may make them.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+pub const SAVE_ALL: u32 = 0x5370;
+/// The upper half says that eight bytes are passed in.
+pub const NOTE_MAPPING: u32 = 0x4008_5371;
+
+/// Returns once all that has been written on this node is durable.
+pub fn save_all(directory: BorrowedFd<'_>) -> io::Result<()> {
+    request(directory, SAVE_ALL, 0)
+}
+
+/// Call it before a program maps the file with this inode number, shared and for writing.
+pub fn note_mapping(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
+    request(directory, NOTE_MAPPING, inode)
+}
+
+fn request(directory: BorrowedFd<'_>, command: u32, argument: u64) -> io::Result<()> {
+    // SAFETY: neither request writes to its argument, or reads more than these eight bytes.
+    match unsafe { libc::ioctl(directory.as_raw_fd(), command.into(), &raw const argument) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

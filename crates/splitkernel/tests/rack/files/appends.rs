@@ -1,0 +1,81 @@
+//! Each `write` that appends lands once and in one piece, and is never seen anywhere else.
+
+use sk_testkit::Rack;
+
+use super::Puppet;
+use super::coherence::keep_doing;
+
+/// Two nodes append lines of these lengths at once, each line with one `call`.
+fn assert_lines_stay_whole(
+    access: &str,
+    call: &str,
+    lengths: &[usize],
+    count: usize,
+    neighbour: Option<&str>,
+) {
+    let (rack, mut first, mut second) = Puppet::pair();
+    for (puppet, letter) in [(&mut first, 'a'), (&mut second, 'b')] {
+        puppet.run(&format!("f = open('log', O_CREAT | O_APPEND | {access})"));
+        puppet.run(&format!("lines = [b'{letter}' * (n - 1) + b'\\n' for n in {lengths:?}] * {count}"));
+        neighbour.inspect(|work| keep_doing(puppet, work));
+    }
+    for puppet in [&mut first, &mut second] {
+        puppet.begin(&format!("all({call} == len(line) for line in lines), close(f)"));
+    }
+    assert_eq!([first.outcome(), second.outcome()], ["(True, None)"; 2]);
+    let log = std::fs::read_to_string(rack.files().join("log")).unwrap();
+    let is_whole =
+        |line: &str| lengths.contains(&(line.len() + 1)) && !line.contains("ab") && !line.contains("ba");
+    assert_eq!(log.lines().filter(|line| !is_whole(line)).count(), 0, "torn lines");
+    assert_eq!(log.lines().count(), 2 * count * lengths.len());
+}
+
+#[test]
+fn long_appends_from_two_nodes_stay_whole() {
+    assert_lines_stay_whole("O_WRONLY", "write(f, line)", &[10, 1 << 20, 1 << 20], 40, None);
+}
+
+#[test]
+fn appends_stay_whole_beside_a_neighbour_that_keeps_closing_the_file() {
+    let neighbour = Some("close(open('log', O_WRONLY | O_APPEND))");
+    assert_lines_stay_whole("O_RDWR", "write(f, line)", &[100, 3000], 2500, neighbour);
+}
+
+#[test]
+fn appends_of_many_pieces_stay_whole_beside_a_neighbour_that_keeps_reading() {
+    let (call, neighbour) =
+        ("writev(f, [bytes([byte]) for byte in line])", "pread(r, 9, max(0, fstat(r).st_size - 9))");
+    let neighbour = format!("r = open('log', O_RDONLY); {neighbour}; close(r)");
+    assert_lines_stay_whole("O_WRONLY", call, &[1000], 500, Some(&neighbour));
+}
+
+#[test]
+fn an_append_is_never_read_where_another_nodes_came_first() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    for (name, length) in [("short", 100), ("long", 10000)] {
+        first.run(&format!(
+            "f = open('{name}', O_CREAT | O_RDWR | O_APPEND); write(f, b'.' * 10); pread(f, 10, 0)"
+        ));
+        second.run(&format!("f = open('{name}', O_WRONLY | O_APPEND); write(f, b'b' * {length}); close(f)"));
+        let seen = first.ask(&format!("write(f, b'a' * {length}); set(pread(f, {length}, 10))"));
+        assert_eq!(seen, "{98}", "{name}");
+    }
+}
+
+#[test]
+fn a_flag_that_would_misplace_an_append_is_refused() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("plain, appending = (open('log', O_CREAT | O_WRONLY | flag) for flag in (0, O_APPEND)); RWF_NOAPPEND = 32");
+    assert_eq!(job.ask("pwritev(plain, [b'x'], 0, RWF_APPEND)"), "ENOTSUP");
+    assert_eq!(job.ask("pwritev(appending, [b'x'], 0, RWF_NOAPPEND)"), "ENOTSUP");
+    assert_eq!(job.ask("pwritev(appending, [b'x'], 0, RWF_APPEND)"), "1");
+    assert_eq!(job.ask("pwritev(open('/tmp/log', O_CREAT | O_WRONLY), [b'x'], 0, RWF_APPEND)"), "1");
+
+    job.run("import ctypes as c; libc = c.CDLL(None); context = c.c_ulong(); libc.syscall(206, 8, c.byref(context))");
+    job.run("data = c.create_string_buffer(1); block = lambda flags: struct.pack('QIIHhIQQ24x', 0, 0, flags, 1, 0, plain, c.addressof(data), 1)");
+    let submit = |flags| {
+        format!("libc.syscall(209, context, c.c_long(1), c.byref(c.c_char_p(block({flags})))) # io_submit")
+    };
+    assert_eq!([job.ask(&submit("RWF_APPEND")), job.ask(&submit("0"))], ["-1", "1"]);
+}
