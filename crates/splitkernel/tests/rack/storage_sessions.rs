@@ -121,7 +121,11 @@ impl LeaseUser for NoCaches {
 }
 
 async fn lease_files(session: &Session) {
-    session.start_leasing(Box::new(NoCaches), 1 << 20);
+    lease_files_for(session, NoCaches).await;
+}
+
+async fn lease_files_for(session: &Session, user: impl LeaseUser + 'static) {
+    session.start_leasing(Box::new(user), 1 << 20);
     while session.leased(InodeId::FILES).is_none() {
         session.list(InodeId::FILES, Vec::new(), 9).await.unwrap();
     }
@@ -257,6 +261,26 @@ async fn a_mount_that_dies_loses_its_locks_after_the_grace_time() {
         }
     };
     tokio::time::timeout(TIMEOUT, take_lock).await.unwrap();
+}
+
+/// It is heard all the while, so neither a fence nor its silence ends its session.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_that_never_gives_a_recalled_lease_back_loses_its_session() {
+    struct Stuck;
+
+    impl LeaseUser for Stuck {
+        fn stop_using(&self, _: InodeId) -> Option<BoxFuture<'static, ()>> {
+            Some(Box::pin(std::future::pending()))
+        }
+
+        fn lose(&self, _: &Loss, _: Instant) {}
+    }
+
+    let rack = storage_rack(3);
+    let holder = compute_session(&rack).await;
+    lease_files_for(&holder, Stuck).await;
+    tokio::time::timeout(TIMEOUT, create(&visitor(&rack).await, InodeId::FILES)).await.unwrap();
+    assert_eq!(holder.confirm_alive().await, Err(FileError::SessionEnded));
 }
 
 /// The manager may still hear a node that is cut off from storage, and then no fence comes.

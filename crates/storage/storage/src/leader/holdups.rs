@@ -1,5 +1,7 @@
 //! Ends the session of a compute node that keeps others waiting for a lease, as soon as its outage has outlasted what
 //! it must survive. The manager's fence would come a second later, since it has to allow for late heartbeats.
+//!
+//! A node that is within reach, but keeps a recalled lease all the same, has a deadline too.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -7,17 +9,45 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sk_protocol::storage::SessionId;
+use sk_protocol::storage::{InodeId, SessionId};
 use sk_transport::ping;
 
 use super::Replica;
-use crate::names::Command;
+use crate::names::{Command, Names};
 
 const TICK: Duration = Duration::from_millis(40);
 /// A node survives 2.5 s, and others wait for at most 3.
 const OUTAGE_MAX: Duration = Duration::from_millis(2620);
 /// A longer gap between pings was this leader's own pause, and says nothing about the node.
 const GAP_MAX: Duration = Duration::from_millis(100);
+/// A recall's age is counted in rounds, each of this pause and one commit. The holder needs a few commits too, so a
+/// group that is slow or stuck itself blames nobody.
+const ROUND_PAUSE: Duration = Duration::from_millis(250);
+/// If the managers find the holder sick, and otherwise, when the fault may as well be this leader's.
+const ROUNDS_FOR_THE_SICK: u32 = 20;
+const ROUNDS_MAX: u32 = 80;
+
+/// For how many rounds a holder has kept one and the same recalled lease.
+#[derive(Default)]
+struct Delay {
+    oldest: BTreeSet<InodeId>,
+    rounds: u32,
+}
+
+impl Delay {
+    fn note_round(&mut self, recalled: BTreeSet<InodeId>) {
+        self.oldest.retain(|inode| recalled.contains(inode));
+        if self.oldest.is_empty() {
+            *self = Self { oldest: recalled, rounds: 0 };
+        } else {
+            self.rounds += 1;
+        }
+    }
+
+    fn is_too_long(&self, holder_is_sick: bool) -> bool {
+        self.rounds >= if holder_is_sick { ROUNDS_FOR_THE_SICK } else { ROUNDS_MAX }
+    }
+}
 
 /// For how long a machine has certainly been out of reach: from the first lost ping's sending to the last one's.
 #[derive(Default)]
@@ -62,27 +92,48 @@ pub async fn run(replica: &Replica) -> Infallible {
 /// Returns once the session has ended, or is no longer in the way.
 async fn watch(replica: &Replica, session: SessionId) -> Option<()> {
     let node = replica.group.read_local(|names| names.node_of(session))?;
-    let address = replica.view.borrow().as_ref()?.members.get(&node.name)?.address.clone();
-    let mut absence = Absence::default();
-    while replica
-        .group
-        .read_local(|names| names.has_session(session) && names.leases().is_in_the_way(session))
-    {
-        absence.note_ping(Instant::now(), ping(&address).await);
-        // The managers are the witnesses. And a node that is cut from this one alone is still heard, by way of others.
-        if absence.is_too_long()
-            && replica.holder_is_out_of_service(session)
-            && !replica.leadership.lapses.lock().has_heard_lately(session)
-        {
-            tracing::warn!(
-                "ending the session of {}, which is out of reach while others wait for it",
-                node.name
-            );
-            _ = replica.group.propose(&Command::EndSession(session, SystemTime::now().into())).await;
-            replica.leadership.session_ended.notify_one();
+    let address = || Some(replica.view.borrow().as_ref()?.members.get(&node.name)?.address.clone());
+    let is_in_the_way = |names: &Names| names.has_session(session) && names.leases().is_in_the_way(session);
+    let out_of_reach = async {
+        let mut absence = Absence::default();
+        while replica.group.read_local(is_in_the_way) {
+            match address() {
+                Some(address) => absence.note_ping(Instant::now(), ping(&address).await),
+                None => tokio::time::sleep(TICK).await,
+            }
+            // The managers are the witnesses. And a node that is cut from this one alone is still heard, by way of others.
+            if absence.is_too_long()
+                && replica.holder_is_out_of_service(session)
+                && !replica.leadership.lapses.lock().has_heard_lately(session)
+            {
+                return Some("is out of reach");
+            }
+        }
+        None
+    };
+    let fault = tokio::select! {
+        fault = out_of_reach => fault?,
+        () = miss_deadline(replica, session) => "keeps a recalled lease",
+    };
+    tracing::warn!("ending the session of {}, which {fault} while others wait for it", node.name);
+    _ = replica.group.propose(&Command::EndSession(session, SystemTime::now().into())).await;
+    replica.leadership.session_ended.notify_one();
+    None
+}
+
+async fn miss_deadline(replica: &Replica, session: SessionId) {
+    let mut delay = Delay::default();
+    loop {
+        delay.note_round(replica.group.read_local(|names| names.leases().recalled_from(session).collect()));
+        if delay.is_too_long(replica.holder_is_out_of_service(session)) {
+            return;
+        }
+        tokio::time::sleep(ROUND_PAUSE).await;
+        // It changes nothing, and shows that the holder's update could have been committed.
+        if replica.group.propose(&Command::DestroyOrphans(Vec::new())).await.is_err() {
+            delay = Delay::default();
         }
     }
-    None
 }
 
 #[cfg(test)]
@@ -96,6 +147,15 @@ mod tests {
             absence.note_ping(start + Duration::from_millis(ms), !is_cut(ms));
             absence.is_too_long()
         })
+    }
+
+    #[test]
+    fn a_holder_that_is_always_being_recalled_but_gives_each_lease_back_misses_no_deadline() {
+        let mut delay = Delay::default();
+        for round in 0..1000 {
+            delay.note_round([round, round + 1, round + 2].map(InodeId).into());
+            assert!(!delay.is_too_long(true));
+        }
     }
 
     #[test]
