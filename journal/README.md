@@ -133,6 +133,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Security holes
 
 - [forged-pack-records](bugs/forged-pack-records.md): a user's bytes could pass for a pack's records
+- [proc-stat-of-280-cpus](bugs/proc-stat-of-280-cpus.md): a job of 280 CPUs that read `/proc/stat` aborted its monitor
+- [messages-grew-past-their-users-allowance](bugs/messages-grew-past-their-users-allowance.md): six attach messages grew a compute monitor by 2 GB
+- [a-grant-too-large-to-send](bugs/a-grant-too-large-to-send.md): a job that looked into folders of long links hung every `fsync` on its node
 - [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root
 - [permissions-checked-only-by-an-old-view](bugs/permissions-checked-only-by-an-old-view.md): a rename replaced another user's file in a sticky folder, and a former owner took a folder back
 - [versions-of-one-slot](bugs/versions-of-one-slot.md): thousands of forked workers crashed both holders of a region, or made its repair endless
@@ -148,5 +151,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [storage-addresses](bugs/storage-addresses.md): storage nodes that had moved or been added could not be found
 - [override-votes-for-the-leader](bugs/override-votes-for-the-leader.md): `recover` without a leader that was only cut off left the group with no leader for ever
 - [execve-hangs-files](bugs/execve-hangs-files.md): a node's files hung if a thread entered `execve` while we read its `/proc/PID/stat`
+- [recalls-without-a-deadline](bugs/recalls-without-a-deadline.md): `ls` waited for as long as a sick compute node kept a folder's lease
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed
 - [view-overtakes-admission](bugs/view-overtakes-admission.md): a job failed if the rack changed as it started, and nothing was logged.

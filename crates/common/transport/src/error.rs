@@ -21,6 +21,9 @@ pub enum CallError {
     Rejected(String),
     #[error("a message was malformed: {0}")]
     Malformed(String),
+    /// Asking again will not help. If it was the answer, the request has been carried out.
+    #[error("the request or its answer is too large for one message")]
+    TooLarge,
 }
 
 impl CallError {
@@ -38,6 +41,7 @@ impl From<io::Error> for CallError {
             ConnectionReset | ConnectionAborted | BrokenPipe | UnexpectedEof | NotConnected => Self::Reset,
             TimedOut | WouldBlock => Self::TimedOut,
             InvalidData => Self::Malformed(error.to_string()),
+            FileTooLarge => Self::TooLarge,
             _ => Self::Unreachable(error.to_string()),
         }
     }
@@ -52,6 +56,7 @@ impl From<CallError> for io::Error {
             CallError::Unreachable(_) => io::ErrorKind::HostUnreachable,
             CallError::Rejected(_) => io::ErrorKind::PermissionDenied,
             CallError::Malformed(_) => io::ErrorKind::InvalidData,
+            CallError::TooLarge => io::ErrorKind::FileTooLarge,
         };
         Self::new(kind, error)
     }

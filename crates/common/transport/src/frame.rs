@@ -11,16 +11,23 @@ use tokio::sync::OwnedSemaphorePermit;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::CallError;
 use crate::allowance::Allowance;
 
 /// The largest message, payloads included.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
+/// The largest that a user may send, apart from payloads. Linux starts no program with over 6 MiB of arguments.
+const USER_MESSAGE_BYTES_MAX: usize = 8 << 20;
+/// A list of one-letter words is this much larger once it is decoded.
+const DECODING_FACTOR: usize = 24;
 /// However small a message is, handling it is reckoned to take this much memory.
 const SMALLEST_CHARGE_BYTES: usize = 16 << 10;
 /// Small frames are read ahead in one system call; larger ones go straight to their own buffer.
 const READ_AHEAD_BYTES: usize = 4096;
 /// No call has this number.
 const NUDGE: u64 = u64::MAX;
+/// Set in the number of an empty response that stands for [`CallError::TooLarge`].
+const TOO_LARGE: u64 = 1 << 63;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -38,6 +45,13 @@ impl Header {
 
     fn charge(&self) -> u32 {
         self.body_bytes().max(SMALLEST_CHARGE_BYTES) as u32
+    }
+
+    /// A user's message may be made to grow. One that is too large is read, but never decoded.
+    fn charge_to_user(&self) -> u32 {
+        let message = self.message_bytes.get() as usize;
+        let decoded = if message <= USER_MESSAGE_BYTES_MAX { message * DECODING_FACTOR } else { 0 };
+        self.charge().max((self.body_bytes() + decoded) as u32)
     }
 }
 
@@ -66,7 +80,7 @@ impl Frame {
         let (message, payloads) = Payload::detach(|| postcard::to_stdvec(message));
         let message = Bytes::from(message.map_err(invalid)?);
         let payload_bytes: usize = payloads.iter().map(Bytes::len).sum();
-        check_size(message.len() + payload_bytes)?;
+        check_size(message.len() + payload_bytes).or(Err(CallError::TooLarge))?;
         let header = Header {
             call: call.into(),
             message_bytes: (message.len() as u32).into(),
@@ -81,16 +95,27 @@ impl Frame {
     }
 
     pub fn is_nudge(&self) -> bool {
-        self.call() == NUDGE
+        self.header.call.get() == NUDGE
     }
 
-    pub fn decode<T: DeserializeOwned>(mut self) -> io::Result<T> {
-        let payloads = self.payloads.pop().unwrap_or_default();
+    /// In place of the response to a call, so that its caller does not try for ever, and the others go on.
+    pub fn too_large(call: u64) -> Self {
+        Self::encode(call | TOO_LARGE, &()).expect("it is empty")
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self) -> io::Result<T> {
+        let is_users = self.drawn.is_some();
+        if self.header.call.get() & TOO_LARGE != 0
+            || (is_users && self.message.len() > USER_MESSAGE_BYTES_MAX)
+        {
+            return Err(CallError::TooLarge.into());
+        }
+        let payloads = self.payloads.last().cloned().unwrap_or_default();
         Payload::attach(payloads, || postcard::from_bytes(&self.message)).map_err(invalid)
     }
 
     pub fn call(&self) -> u64 {
-        self.header.call.get()
+        self.header.call.get() & !TOO_LARGE
     }
 
     /// The memory that handling it is reckoned to take.
@@ -163,7 +188,7 @@ impl FrameReader {
             } else if let Ok((header, rest)) = Header::read_from_prefix(&self.ahead) {
                 check_size(header.body_bytes())?;
                 let drawn = match &self.allowance {
-                    Some(allowance) => Some(allowance.draw(header.charge()).await),
+                    Some(allowance) => Some(allowance.draw(header.charge_to_user()).await),
                     None => None,
                 };
                 let mut body = vec![0; header.body_bytes()];

@@ -31,6 +31,8 @@ use crate::tls::Tls;
 use crate::{CallError, Link, Peer};
 
 const GREETING_BYTES: usize = 1024;
+/// Far more than a handshake takes. A stranger who sends without pause would otherwise keep its thread.
+const HANDSHAKE_BYTES_MAX: usize = 32 << 10;
 /// Frees the connections of a machine that vanished, after about three times this long.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
@@ -62,6 +64,7 @@ struct Greeter {
     tls: Connection,
     version: u32,
     received: Vec<u8>,
+    bytes_read: usize,
 }
 
 impl Greeter {
@@ -72,7 +75,7 @@ impl Greeter {
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
         sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
         sockopt::set_tcp_keepcnt(&socket, 2)?;
-        Ok(Self { socket, tls, version, received: Vec::new() })
+        Ok(Self { socket, tls, version, received: Vec::new(), bytes_read: 0 })
     }
 
     fn queue(&mut self, message: &impl Serialize) -> io::Result<()> {
@@ -102,9 +105,12 @@ impl Greeter {
             {
                 return Ok(Some((u32::from_le_bytes(*version), rest.to_vec())));
             }
+            if self.bytes_read > HANDSHAKE_BYTES_MAX {
+                return Err(CallError::Rejected("the handshake is too long".into()));
+            }
             match self.tls.read_tls(&mut self.socket) {
                 Ok(0) => return Err(CallError::Reset),
-                Ok(_) => {}
+                Ok(bytes) => self.bytes_read += bytes,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
                 Err(error) => return Err(error.into()),
             }

@@ -24,19 +24,22 @@ where
     // Room for the largest request, or for the 4,096 small ones that long polls need.
     let budget = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
     let receive = async {
-        while let Some(mut frame) = reader.receive_frame().await? {
+        while let Some(frame) = reader.receive_frame().await? {
             if frame.is_nudge() {
                 continue;
             }
             // A client that does not read its responses gets no more work done.
             drop(responses.reserve().await);
             let charge = budget.clone().acquire_many_owned(frame.charge()).await;
-            let drawn = frame.drawn.take();
-            let call = frame.call();
-            let response = handler(peer.clone(), frame.decode()?);
-            let responses = responses.clone();
+            let response = unless_too_large(frame.decode())?.map(|request| handler(peer.clone(), request));
+            let (call, drawn, responses) = (frame.call(), frame.drawn, responses.clone());
             tokio::spawn(async move {
-                let frame = Frame::encode(call, &response.await).and_then(|frame| frame.in_place_of(drawn));
+                let encoded = match response {
+                    Some(response) => unless_too_large(Frame::encode(call, &response.await)),
+                    None => Ok(None),
+                };
+                let frame =
+                    encoded.and_then(|it| it.unwrap_or_else(|| Frame::too_large(call)).in_place_of(drawn));
                 let _ = responses.send(frame).await;
                 drop(charge);
             });
@@ -54,5 +57,12 @@ where
     tokio::select! {
         result = receive => result,
         result = send => result,
+    }
+}
+
+fn unless_too_large<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::FileTooLarge => Ok(None),
+        outcome => outcome.map(Some),
     }
 }

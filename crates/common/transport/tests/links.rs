@@ -188,3 +188,39 @@ async fn a_user_who_hoards_a_nodes_memory_shuts_only_themselves_out() {
     drop(hoard);
     while rack.ask(&greedy).await.is_err() {}
 }
+
+/// Answers with this many bytes.
+struct Inflate;
+
+impl Rpc for Inflate {
+    const SERVICE: &'static str = "inflate";
+    const OPEN_TO_USERS: bool = true;
+    type Request = (usize, String);
+    type Response = Payload;
+}
+
+#[tokio::test]
+async fn a_request_or_an_answer_that_is_too_large_fails_its_own_call_for_good() {
+    let rack = Fixture::new(true);
+    rack.listener.serve::<Inflate, _>(|_, (bytes, _)| async move { vec![0; bytes].into() });
+    let user = Peer::User(User { uid: 1, gid: 0, groups: vec![] });
+    let client = rack.endpoint(&user, true).client::<Inflate>(SERVER, &rack.address);
+    let over = sk_transport::MAX_FRAME_BYTES + 1;
+    for (answer, request) in [(over, 0), (0, over), (0, 9 << 20)] {
+        let (large, small) = ((answer, "x".repeat(request)), (1, String::new()));
+        let outcomes = tokio::join!(client.call(large, TIMEOUT), client.call(small, TIMEOUT));
+        assert_eq!(outcomes, (Err(CallError::TooLarge), Ok(vec![0].into())));
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_whose_handshake_goes_on_and_on_is_dropped_long_before_its_time_is_up() {
+    let rack = Fixture::new(true);
+    let mut stranger = tokio::net::TcpStream::connect(&rack.address).await.unwrap();
+    // Three records of a ClientHello that claims to have 60,000 bytes.
+    let record = [&[22, 3, 1, 0x3e, 0, 1, 0, 0xea, 0x60][..], &[0; 0x3e00 - 4]].concat();
+    let began = std::time::Instant::now();
+    _ = stranger.write_all(&record.repeat(3)).await;
+    _ = stranger.readable().await;
+    assert!(began.elapsed() < Duration::from_secs(5));
+}

@@ -58,10 +58,10 @@ impl Attachments {
     async fn attach(self: Arc<Self>, jobs: Arc<Jobs>, peer: Peer, link: Link) -> Option<()> {
         let mut link = prepare(link)?;
         let find = async {
-            let attach: Attach = link.receive().await.ok()??;
-            Some((jobs.wait_for(attach.attempt).await, attach))
+            let (attach, charge) = link.receive_charged::<Attach>().await.ok()??;
+            Some((jobs.wait_for(attach.attempt).await, attach, charge))
         };
-        let (job, attach) = tokio::time::timeout(ATTACH_TIMEOUT, find).await.ok()??;
+        let (job, attach, charge) = tokio::time::timeout(ATTACH_TIMEOUT, find).await.ok()??;
         let (attempt, uid) = (attach.attempt, job.node.user.uid);
         if !may_see(&peer, uid) {
             tracing::warn!(%peer, job = %attempt.job, "refused to attach another user's job");
@@ -73,6 +73,7 @@ impl Attachments {
         links.try_send(link).expect("it is empty");
         self.0.lock().insert(attempt, Attachment { uid, number: 0, links: links.clone() });
         _ = for_job.send((attach, taken));
+        drop(charge);
         links.closed().await;
         self.0.lock().remove(&attempt).map(drop)
     }

@@ -96,6 +96,7 @@ impl Route {
                     why.stated = reason.or(why.stated);
                     self.try_elsewhere(&mut plans, index, leader);
                 }
+                Err(error @ CallError::TooLarge) => return Err(ManagerError::Refused(error.to_string())),
                 Err(error) => {
                     why.last_error = Some(error);
                     self.try_elsewhere(&mut plans, index, None);

@@ -18,6 +18,7 @@ mod home;
 mod inspect;
 mod isolation;
 mod job_starts;
+mod large_messages;
 mod lifecycle;
 mod load_control;
 mod manager_loss;

@@ -74,12 +74,20 @@ impl AsyncLink {
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         self.reader.receive().await
     }
+
+    /// For a message that will be kept. It counts against its user's allowance until the second value is dropped.
+    pub async fn receive_charged<T: DeserializeOwned>(
+        &mut self,
+    ) -> io::Result<Option<(T, impl Send + use<T>)>> {
+        let Some(frame) = self.reader.receive_frame().await? else { return Ok(None) };
+        Ok(Some((frame.decode()?, frame.drawn)))
+    }
 }
 
 impl AsyncReader {
     /// Gives `None` when the peer has closed between messages. Safe to cancel, as in `select!`.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
-        self.receive_frame().await?.map(Frame::decode).transpose()
+        self.receive_frame().await?.map(|frame| frame.decode()).transpose()
     }
 
     pub(crate) async fn receive_frame(&mut self) -> io::Result<Option<Frame>> {

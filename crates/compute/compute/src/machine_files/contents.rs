@@ -79,7 +79,9 @@ impl Machine<'_> {
             _ = writeln!(text, "{}", line.split(' ').take(words).collect::<Vec<_>>().join(" "));
         }
         let width = text.split_whitespace().count() * WORD_BYTES;
-        format!("{:<width$}\n", text.trim_end())
+        // A format's own width cannot pass 65,535, which 280 CPUs do.
+        let text = text.trim_end();
+        format!("{text}{}\n", " ".repeat(width.saturating_sub(text.len())))
     }
 
     /// Padded with empty lines, which parsers skip more readily than spaces. Shells would read leading zeros as octal.
@@ -112,6 +114,13 @@ mod tests {
         let current = |used_bytes| Machine { used_bytes, ..MACHINE }.memory_current();
         assert_eq!([current(9999999), current(2 << 30)], ["9999999\n\n\n\n", "1073741824\n"]);
         assert_eq!(MACHINE.stat("cpu1 9\nintr 9 9\n").len(), MACHINE.stat("cpu1 10\nintr 10 9 1\n").len());
+    }
+
+    #[test]
+    fn a_job_may_have_a_thousand_cpus() {
+        let cpus: Vec<_> = (0..1000).collect();
+        let host: String = cpus.iter().map(|cpu| format!("cpu{cpu} 1 2 3 4 5 6 7 8 9 10\n")).collect();
+        assert!(Machine { cpus: &cpus, ..MACHINE }.stat(&host).contains("\ncpu999 1 2"));
     }
 
     #[test]

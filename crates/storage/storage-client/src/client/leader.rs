@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sk_protocol::storage::{Disk, FileError, NamesCall, NamesReply, NamesRequest, NamesResponse};
-use sk_transport::ping;
+use sk_transport::{CallError, ping};
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
@@ -178,7 +178,10 @@ impl StorageClient {
 
     /// Asks one node, once.
     pub async fn ask_once(&self, disk: Disk, call: NamesCall) -> Option<NamesResponse> {
-        self.node(disk)?.ask_names(call, ATTEMPT_TIMEOUT).await.ok()
+        match self.node(disk)?.ask_names(call, ATTEMPT_TIMEOUT).await {
+            Err(CallError::TooLarge) => Some(NamesResponse::Answer(Err(FileError::TooLarge))),
+            outcome => outcome.ok(),
+        }
     }
 
     /// The node that requests go to.

@@ -16,6 +16,8 @@ const EXTENTS_MAX: usize = 64;
 /// How many inodes one want may bring along: from its own directory, and with those from deeper down.
 const SIBLINGS_MAX: usize = 4096;
 const DESCENDANTS_MAX: usize = 768;
+/// The same in bytes, roughly. With the largest directory's names, a want is answered in 7 MiB.
+const COMPANY_BYTES_MAX: usize = 2 << 20;
 /// Well above what a few holders can have unsaved.
 const FREE_BYTES_MIN: u64 = 128 << 20;
 const FREE_INODES_MIN: usize = 100_000;
@@ -93,6 +95,17 @@ impl Names {
     }
 
     fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {
+        let (mut found, mut bytes) = (self.covered_by(want), 0);
+        let fitting = found.iter().skip(1).take_while(|candidate| {
+            bytes += candidate.grant_bytes();
+            bytes <= COMPANY_BYTES_MAX
+        });
+        found.truncate(1 + fitting.count());
+        found
+    }
+
+    /// The wanted inode, and then its company, the most useful first.
+    fn covered_by<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {
         let Some(top) = self.tree.inode(want.inode).ok().filter(|top| self.may_lease(top)) else {
             return Vec::new();
         };
@@ -163,6 +176,19 @@ impl Names {
 }
 
 impl<'a> Candidate<'a> {
+    /// No less than its grant takes in a message.
+    fn grant_bytes(&self) -> usize {
+        const ITEM_BYTES: usize = 128;
+        let contents = match &self.inode.body {
+            _ if !self.with_contents => 0,
+            Body::File(file) => file.extents.count() * ITEM_BYTES,
+            Body::Directory(directory) => directory.entries.keys().map(|name| name.len() + ITEM_BYTES).sum(),
+            Body::Symlink(target) => target.len(),
+            Body::Special => 0,
+        };
+        2 * ITEM_BYTES + self.place.map_or(0, |(_, name)| name.len()) + contents
+    }
+
     /// With its contents if they are small. Only then can a holder change it.
     fn whole(inode: &'a Inode, place: Option<(InodeId, &'a Name)>, mode: LeaseMode) -> Self {
         let with_contents = match &inode.body {

@@ -1,3 +1,4 @@
+mod grants;
 mod inline;
 
 use proptest::prelude::*;

@@ -310,6 +310,9 @@ impl Holder {
 
     /// After `NotDurable`, store the chunks again and repeat the update instead.
     pub fn finish_update(&mut self, update: &LeaseUpdate, outcome: Result<Grants>) -> Option<Loss> {
+        // Even if it was refused, or they would be sent again for ever.
+        self.wants.drain(..update.wants.len());
+        self.wants_served += update.wants.len() as u64;
         let Grants { grants, has_room } = match outcome {
             Ok(grants) => grants,
             Err(error) => return Some(self.lose_steps(error)),
@@ -320,8 +323,6 @@ impl Holder {
         for &inode in &update.downgraded {
             self.released.entry(inode).and_modify(|it| (it.blocks_queries, it.shown) = (false, None));
         }
-        self.wants.drain(..update.wants.len());
-        self.wants_served += update.wants.len() as u64;
         for grant in grants {
             match self.released.get_mut(&grant.attributes.inode) {
                 Some(released) => released.blocks_queries |= grant.mode == LeaseMode::Exclusive,
