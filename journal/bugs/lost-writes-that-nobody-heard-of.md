@@ -8,7 +8,8 @@
 
 **Fix.** On a rack that is short of room, each `write` to `/rack` waits for its commit, and gives `ENOSPC` itself. Any other loss is charged to the jobs
 that wrote the lost batches (`inode/losses.rs`), until a `write` or `fsync` has reported it to them. Such a job fails at its next change to `/rack`,
-its next unlock or its exit, or after 30 s. A rename first commits its job's writes, as does every change when room is short. A seek gives `EIO`.
+its next unlock or its exit, or after 30 s. A rename first commits its job's writes, as does every change when room is short. Stores to a file that is still mapped are fetched from the kernel for that: our first fix missed them.
+The failed job's calls are answered only once it has been killed, so it acts on no error. A seek gives `EIO`.
 The kernel's write-backs are never refused, since it would then fail `fsync` by itself, and we would not know that the program had heard.
 
 **Tests.** `on_a_rack_that_is_known_to_be_full_the_write_itself_fails_and_its_job_goes_on`,

@@ -56,7 +56,9 @@ impl OpenFile {
         let mut state = self.inode.state.lock();
         if self.job.set(Arc::downgrade(job)).is_ok() {
             state.owner = job.owner;
-            *state.losses.mappable_handles_of(job) += usize::from(self.is_mappable());
+            if self.is_mappable() {
+                state.losses.add_mappable_handle(job, self.inode.id);
+            }
         }
     }
 

@@ -13,20 +13,21 @@ pub fn of_thread(thread: u32, uid: u32, gid: u32) -> Option<Identity> {
     if uid == 0 || thread == 0 {
         return None;
     }
-    let read = |file| {
-        String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/{file}")).unwrap_or_default())
-            .into_owned()
-    };
-    let status = read("status");
+    let status = thread_file(thread, "status");
     // The kernel escapes a newline in the thread's name, so that cannot pass for a field.
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default();
     let groups = numbers(field("Groups:")).chain([gid]).collect();
     let capabilities = u64::from_str_radix(field("CapEff:").trim(), 16).unwrap_or(0);
     let privileged_over = match capabilities & CAPABILITIES_OVER_FILES {
         0 => Vec::new(),
-        _ => read("uid_map").lines().filter_map(mapped_users).collect(),
+        _ => thread_file(thread, "uid_map").lines().filter_map(mapped_users).collect(),
     };
     Some(Identity { uid, groups, privileged_over })
+}
+
+/// Empty if the thread is gone.
+pub fn thread_file(thread: u32, name: &str) -> String {
+    String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/{name}")).unwrap_or_default()).into_owned()
 }
 
 fn numbers(text: &str) -> impl Iterator<Item = u32> {

@@ -1,6 +1,6 @@
 //! Which job a request comes from, how long each has waited, and which are hit when unsaved changes are lost.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -8,10 +8,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_fuse::Owner;
-use sk_protocol::storage::FileError;
+use sk_protocol::storage::{FileError, InodeId};
+
+use crate::identity::thread_file;
 
 /// A job that computes for hours after a loss, or writes to a full `/tmp` for ever, is not left to it.
 const UNHEARD_LOSS_AGE_MAX: Duration = Duration::from_secs(30);
+/// A request that stayed unanswered would keep its thread from dying.
+const KILL_WAIT_MAX: Duration = Duration::from_secs(10);
+const KILL_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// One job's dealings with files.
 pub struct JobRecord {
@@ -20,6 +25,8 @@ pub struct JobRecord {
     on_loss: Box<dyn Fn(FileError) + Send + Sync>,
     activity: Mutex<Activity>,
     pub record_bytes: AtomicU64,
+    /// The shared files that it may have mapped for writing.
+    pub mappable_files: Mutex<BTreeSet<InodeId>>,
 }
 
 #[derive(Default)]
@@ -98,6 +105,7 @@ impl Jobs {
             on_loss,
             activity: Mutex::default(),
             record_bytes: 0.into(),
+            mappable_files: Mutex::default(),
         });
         let mut admitted = self.admitted.lock();
         admitted.retain(|job| job.strong_count() > 0);
@@ -166,13 +174,15 @@ pub enum Purpose {
     Saving,
     /// Any other change. It may build on the earlier ones.
     Change,
+    /// One to names. The kernel then holds back no file's write-backs.
+    Naming,
 }
 
 /// Who has sent a request. It counts as waiting until this is dropped.
 pub struct Caller {
     pub thread: u32,
     job: Option<Arc<JobRecord>>,
-    purpose: Purpose,
+    pub purpose: Purpose,
 }
 
 impl Caller {
@@ -198,15 +208,34 @@ impl Caller {
         self.purpose != Purpose::Question
     }
 
+    /// If its job is being ended for a loss, returns once the thread has been killed, so that it acts on no error.
+    pub async fn await_end_if_failed(&self) {
+        let (has_failed, since) =
+            (self.job.as_ref().is_some_and(|job| job.activity.lock().loss.is_some()), Instant::now());
+        while has_failed && !is_killed(self.thread) && since.elapsed() < KILL_WAIT_MAX {
+            tokio::time::sleep(KILL_POLL_PERIOD).await;
+        }
+    }
+
     /// A job that has lost changes is about to be killed. Until then nothing of its own succeeds, which might
     /// build on them.
     pub fn check(&self) -> Result<(), FileError> {
         match (&self.job, self.purpose) {
-            (Some(job), Purpose::Change) => job.check_losses(),
+            (Some(job), Purpose::Change | Purpose::Naming) => job.check_losses(),
             (Some(job), Purpose::Saving) => job.activity.lock().loss.map_or(Ok(()), Err),
             _ => Ok(()),
         }
     }
+}
+
+/// Or is exiting already, and has given up its memory.
+fn is_killed(thread: u32) -> bool {
+    let status = thread_file(thread, "status");
+    let masks =
+        status.lines().filter_map(|line| line.strip_prefix("SigPnd:\t").or(line.strip_prefix("ShdPnd:\t")));
+    let has_kill =
+        |mask| u64::from_str_radix(mask, 16).is_ok_and(|mask| mask & 1 << (libc::SIGKILL - 1) != 0);
+    !status.contains("\nVmSize:") || masks.into_iter().any(has_kill)
 }
 
 impl Drop for Caller {

@@ -7,7 +7,7 @@ use fuser::{OpenAccMode, OpenFlags};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, FileError, FileKind, Identity, InodeId, Layout, Name, NewInode,
+    AttributeChanges, Attributes, FileError, FileKind, Identity, InodeId, Layout, Name, NewInode, Place,
 };
 use sk_storage_client::{Hold, Session};
 use tokio::runtime::Handle;
@@ -273,8 +273,8 @@ impl OpenFiles {
         state.open_handles -= 1;
         state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
         state.mappable_handles -= usize::from(file.is_mappable());
-        if let Some(job) = file.job() {
-            *state.losses.mappable_handles_of(&job) -= usize::from(file.is_mappable());
+        if let Some(job) = file.job().filter(|_| file.is_mappable()) {
+            state.losses.remove_mappable_handle(&job, file.inode.id);
         }
         if state.mappable_handles == 0 && !state.twins.are_worth_keeping() {
             state.drop_twins();
@@ -282,6 +282,24 @@ impl OpenFiles {
         if state.open_handles == 0 {
             state.layouts.clear();
         }
+    }
+
+    /// Has the kernel send what the job has stored to its mappings of the chosen files. FUSE has no other way to ask.
+    pub async fn collect_stores_of(&self, job: &JobRecord, chosen: impl Fn(InodeId) -> bool) {
+        let files: Vec<_> = job.mappable_files.lock().iter().copied().filter(|&id| chosen(id)).collect();
+        for inode in files.into_iter().filter_map(|id| self.inodes.get(id).ok()) {
+            self.kernel_cache.drop_all_pages(&inode).await;
+        }
+    }
+
+    /// A file that is still open or mapped must not replace a good one and then lose its writes.
+    pub async fn prepare_rename(&self, job: &Arc<JobRecord>, (parent, name): &Place) -> Result<()> {
+        if !job.mappable_files.lock().is_empty() {
+            let moving = self.session.lookup(*parent, name).await?.inode;
+            self.collect_stores_of(job, |file| file == moving).await;
+        }
+        self.commit_writes_of(job).await;
+        job.check_losses()
     }
 
     /// Returns when what the job has written to shared files is committed or lost.

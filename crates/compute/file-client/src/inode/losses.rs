@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use sk_protocol::storage::FileError;
+use sk_protocol::storage::{FileError, InodeId};
 
 use crate::jobs::JobRecord;
 
@@ -71,8 +71,17 @@ impl Losses {
         mappers.for_each(|writer| writer.last_batch = batch);
     }
 
-    pub fn mappable_handles_of(&mut self, job: &Arc<JobRecord>) -> &mut usize {
-        &mut self.writer(job).mappable_handles
+    pub fn add_mappable_handle(&mut self, job: &Arc<JobRecord>, file: InodeId) {
+        self.writer(job).mappable_handles += 1;
+        job.mappable_files.lock().insert(file);
+    }
+
+    pub fn remove_mappable_handle(&mut self, job: &Arc<JobRecord>, file: InodeId) {
+        let writer = self.writer(job);
+        writer.mappable_handles -= 1;
+        if writer.mappable_handles == 0 {
+            job.mappable_files.lock().remove(&file);
+        }
     }
 
     pub fn has_written_after(&self, job: &Arc<JobRecord>, settled: u64) -> bool {

@@ -140,8 +140,8 @@ impl Volume {
                         sk_colocation::unpin()
                     };
                 }
-                Ok(None) => {}
-                Err(error) => return fail(reply, error),
+                // An error is met again below.
+                Ok(None) | Err(_) => {}
             }
         }
         let data = Parked::new(data);

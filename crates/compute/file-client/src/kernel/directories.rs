@@ -74,7 +74,7 @@ impl Volume {
     ) {
         let (parent, name) = (self.root.inode(parent), convert::name(name));
         let user = self.user(request);
-        self.serve_entry(self.changing(request), reply, async move |client| {
+        self.serve_entry(self.naming(request), reply, async move |client| {
             client.namespace.make(parent, name, inode, user.as_ref()).await
         });
     }

@@ -158,6 +158,10 @@ impl Volume {
         self.caller(request, Purpose::Change)
     }
 
+    fn naming(&self, request: &Request) -> Caller {
+        self.caller(request, Purpose::Naming)
+    }
+
     fn saving(&self, request: &Request) -> Caller {
         self.caller(request, Purpose::Saving)
     }

@@ -9,7 +9,7 @@ use sk_protocol::storage::{Attributes, FileError, NAME_BYTES_MAX, Space};
 use super::Volume;
 use crate::Result;
 use crate::client::Client;
-use crate::jobs::Caller;
+use crate::jobs::{Caller, Purpose};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// There is no fixed number of inodes, but programs want to see some free.
@@ -52,7 +52,7 @@ pub fn answer_statfs(reply: ReplyStatfs, space: Space) {
 
 impl Volume {
     /// Answers with the outcome of `work`, which moves to the runtime once it has to wait.
-    pub(super) fn serve<Reply: Refuse, T, Work: Future<Output = Result<T>> + Send + 'static>(
+    pub(super) fn serve<Reply: Refuse, T: Send, Work: Future<Output = Result<T>> + Send + 'static>(
         &self,
         caller: Caller,
         reply: Reply,
@@ -65,12 +65,18 @@ impl Volume {
                 caller.job().filter(|_| caller.is_changing() && client.session.is_short_of_room())
             {
                 // Stores to a mapping may be about to be lost.
+                if caller.purpose == Purpose::Naming {
+                    client.files.collect_stores_of(job, |_| true).await;
+                }
                 client.files.commit_writes_of(job).await;
             }
             let outcome = match caller.check() {
                 Ok(()) => work.await,
                 Err(error) => Err(error),
             };
+            if outcome.is_err() {
+                caller.await_end_if_failed().await;
+            }
             drop(caller);
             match outcome {
                 Ok(value) => answer(reply, value),

@@ -133,7 +133,7 @@ impl Filesystem for Volume {
     fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
         let user = self.user(request);
-        self.serve_entry(self.changing(request), reply, async move |client| {
+        self.serve_entry(self.naming(request), reply, async move |client| {
             let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
             client.revalidator.for_change(linked, false).await
         });
@@ -141,14 +141,14 @@ impl Filesystem for Volume {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
-        self.serve_empty(self.changing(request), reply, async move |client| {
+        self.serve_empty(self.naming(request), reply, async move |client| {
             client.namespace.unlink(parent, name, user.as_ref()).await
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
-        self.serve_empty(self.changing(request), reply, async move |client| {
+        self.serve_empty(self.naming(request), reply, async move |client| {
             client.namespace.remove_directory(parent, name, user.as_ref()).await
         });
     }
@@ -169,11 +169,9 @@ impl Filesystem for Volume {
         let to = (self.root.inode(new_parent), convert::name(new_name));
         let user = self.user(request);
         let job = self.client.jobs.of_thread(request.pid()).filter(|_| !self.root.is_scratch());
-        self.serve_empty(self.changing(request), reply, async move |client| {
-            // A file that is still open must not replace a good one and then lose its writes.
+        self.serve_empty(self.naming(request), reply, async move |client| {
             if let Some(job) = job {
-                client.files.commit_writes_of(&job).await;
-                job.check_losses()?;
+                client.files.prepare_rename(&job, &from).await?;
             }
             client.namespace.rename(from, to, mode, user.as_ref()).await
         });
@@ -209,7 +207,7 @@ impl Filesystem for Volume {
         let work = async move |client: Arc<Client>| {
             client.files.create(root.inode(parent), name, inode, flags, user.as_ref()).await
         };
-        let caller = self.changing(request);
+        let caller = self.naming(request);
         let job = caller.job().cloned();
         self.serve(caller, reply, work, move |reply, (attributes, file)| {
             let (attr, handle) = (root.attr(&attributes), handle_for(&file, job));

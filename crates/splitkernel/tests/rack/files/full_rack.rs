@@ -44,7 +44,9 @@ m = mmap.mmap(f.fileno(), 0); f.close(); m[:] = b"x" * 600000'"#;
     // The seek has the bytes sent.
     let in_tmp = r#"head -c 900000 /dev/urandom > /tmp/result
 python3 -c 'import os; os.lseek(os.open("/tmp/result", 0), 0, os.SEEK_DATA)' || rm input"#;
-    for script in [STORE, &format!("{STORE}; rm input"), &format!("{STORE}; mv mapped input"), in_tmp] {
+    let while_mapped = |call| format!("{STORE}'; import os; os.{call}'");
+    let (rename, remove) = (while_mapped(r#"rename("mapped", "input")"#), while_mapped(r#"remove("input")"#));
+    for script in [STORE, &format!("{STORE}; rm input"), &rename, &remove, in_tmp] {
         let ended = rack.run("-D /rack", &["sh", "-ec", script]);
         assert!(ended.stderr.contains("could not be saved"), "{script}: {}", ended.stderr);
         assert_eq!(std::fs::read_to_string(rack.files().join("input")).unwrap(), "good\n");
