@@ -15,8 +15,10 @@ use sk_protocol::page::SpaceId;
 use crate::cache::Cache;
 use crate::host::SpinLock;
 use crate::process::{Frame, Process};
-use crate::space::Space;
-use crate::table::{Entry, Page, REGION, Region, region_pages, runs};
+use crate::shard::Shard;
+use crate::shards::Barrier;
+use crate::space::{AddressSpace, Space};
+use crate::table::{Entry, Extent, Page, REGION, Region, region_pages, regions_of, runs};
 
 /// Any number of threads may take part at once.
 #[derive(Default)]
@@ -197,21 +199,71 @@ fn shared_frames(
     Ok(pages.clone().zip(process.frames(pages)?).map(number).collect())
 }
 
-/// Finds how many stored pages are distinct, as the memory nodes hold them. Relatives' regions are in the same shard.
+/// Finds how many stored pages are distinct, as the memory nodes hold them.
 pub fn recount(cache: &Cache) {
-    cache.shards.for_each(|locked| {
-        let mut by_address: BTreeMap<u64, Vec<&Region>> = BTreeMap::new();
-        for (&index, region) in locked.shard.parts.values().flat_map(|part| &part.table.regions) {
-            let relatives = by_address.entry(index).or_default();
-            let is_covered =
-                relatives.iter().any(|other| other.stored() == REGION && other.has_digests_of(region));
-            if region.stored() > 0 && !is_covered {
-                relatives.push(region);
+    let has_moved = |space: &AddressSpace| space.layout.extents().any(Extent::has_moved);
+    if cache.shards.with(0, |locked| locked.spaces.len() > 1 && locked.spaces.values().any(has_moved)) {
+        cache.shards.with_all(|all| {
+            for (index, moved) in moved_duplicates(all).into_iter().enumerate() {
+                recount_shard(all.shards[index], moved);
+            }
+        });
+    } else {
+        cache.shards.for_each(|locked| recount_shard(locked.shard, 0));
+    }
+}
+
+/// Relatives' regions are in the same shard, unless one of them has moved its pages.
+fn recount_shard(shard: &mut Shard, moved_duplicates: u64) {
+    let mut by_address: BTreeMap<u64, Vec<&Region>> = BTreeMap::new();
+    for (&index, region) in shard.parts.values().flat_map(|part| &part.table.regions) {
+        let relatives = by_address.entry(index).or_default();
+        let is_covered =
+            relatives.iter().any(|other| other.stored() == REGION && other.has_digests_of(region));
+        if region.stored() > 0 && !is_covered {
+            relatives.push(region);
+        }
+    }
+    let distinct: u64 = by_address.values().map(|relatives| distinct_versions(relatives)).sum();
+    shard.ledger.recounted(distinct.saturating_sub(moved_duplicates));
+}
+
+/// For each shard, its stored versions that a relative has at a lower address.
+fn moved_duplicates(all: &Barrier) -> Vec<u64> {
+    let mut by_number: BTreeMap<u64, Vec<(Extent, &Region, usize)>> = BTreeMap::new();
+    for (place, shard) in all.shards.iter().enumerate() {
+        for (id, part) in &shard.parts {
+            for (&index, region) in part.table.regions.iter().filter(|(_, region)| region.stored() > 0) {
+                for extent in all.spaces[id].layout.within(&region_pages(index)) {
+                    for numbered in regions_of(&(extent.numbers().start.0..extent.numbers().end.0)) {
+                        by_number.entry(numbered).or_default().push((extent.clone(), region, place));
+                    }
+                }
             }
         }
-        let distinct = by_address.values().map(|relatives| distinct_versions(relatives)).sum();
-        locked.shard.ledger.recounted(distinct);
-    });
+    }
+    let (mut duplicates, mut versions) = (vec![0; all.shards.len()], Vec::new());
+    let shift = |extent: &Extent| extent.pages.start.wrapping_sub(extent.numbers().start.0);
+    for (&numbered, parts) in &by_number {
+        if parts.iter().all(|(extent, ..)| shift(extent) == shift(&parts[0].0)) {
+            continue;
+        }
+        for number in region_pages(numbered) {
+            versions.clear();
+            versions.extend(parts.iter().filter_map(|(extent, region, place)| {
+                let page =
+                    Some(number.wrapping_add(shift(extent))).filter(|page| extent.pages.contains(page))?;
+                Some((region.digest(page)?.0, page, *place))
+            }));
+            versions.sort_unstable();
+            versions.dedup();
+            versions
+                .windows(2)
+                .filter(|pair| pair[0].0 == pair[1].0)
+                .for_each(|pair| duplicates[pair[1].2] += 1);
+        }
+    }
+    duplicates
 }
 
 fn distinct_versions(relatives: &[&Region]) -> u64 {

@@ -149,6 +149,10 @@ pub fn close(cache: &Cache, id: SpaceId) {
     // To start again from nothing would have every other process lose all its pages before any could go on.
     cache.budget.immovable.update(|immovable| immovable.saturating_sub(freed.max(pinned)));
     cache.stop_waiting_for_room(id, &ALL_PAGES);
+    // Nobody recounts for a lone process, whose pages may still pass for copies of this one's at other addresses.
+    if cache.budget.spaces.get() == 1 && cache.budget.counts().duplicates > 0 {
+        crate::sharing::recount(cache);
+    }
     cache.store.drop_space(id);
     cache.host.record(id, &|| Event::Closed);
     cache.host.progressed();

@@ -51,6 +51,11 @@ impl Extent {
         PageNumber(self.first)..self.number(self.pages.end)
     }
 
+    /// Whether `mremap` has taken it from where it was numbered.
+    pub fn has_moved(&self) -> bool {
+        self.first % GENERATION != self.pages.start
+    }
+
     pub fn part(&self, pages: Range<Page>) -> Extent {
         let mut origin = self.origin.clone();
         if let Origin::File { offset, .. } = &mut origin {

@@ -1,8 +1,10 @@
 //! What lies behind a mapping that a program asks for, which decides whether and how we page it.
 
 use std::fs::File;
+use std::os::fd::AsRawFd;
 
 use rustix::fs::OFlags;
+use rustix::process::{Resource, getrlimit};
 use sk_shared_memory::Seals;
 use sk_sys::ptrace::Tracee;
 
@@ -85,7 +87,14 @@ impl Backing {
 fn readable_copy(tracee: Tracee, descriptor: i32) -> Option<File> {
     let file = File::from(tracee.descriptor(descriptor).ok()?);
     let flags = rustix::fs::fcntl_getfl(&file).ok()?;
-    (is_ordinary(&file) && !flags.intersects(OFlags::WRONLY | OFlags::PATH)).then_some(file)
+    (is_ordinary(&file) && may_be_kept(&file) && !flags.intersects(OFlags::WRONLY | OFlags::PATH))
+        .then_some(file)
+}
+
+/// A paged mapping keeps a descriptor of ours, and a quarter of those are for processes and for links to memory nodes.
+/// Linux gives out the lowest free number, so all below a new one are in use.
+pub(super) fn may_be_kept(file: &File) -> bool {
+    getrlimit(Resource::Nofile).current.is_none_or(|limit| (file.as_raw_fd() as u64) < limit / 4 * 3)
 }
 
 /// We read the file as root, so it must not be one of /proc or /sys, which could tell root more than the job.

@@ -13,7 +13,7 @@ use sk_sys::agent::checked;
 use sk_sys::pagemap::Pagemap;
 use sk_sys::userfaultfd::Userfaultfd;
 
-use super::backing::is_ordinary;
+use super::backing::{is_ordinary, may_be_kept};
 use super::layout::Traits;
 use super::{MAPPINGS_NEEDED, Paged};
 use crate::addresses::{PAGE, overlap, page_start};
@@ -37,7 +37,11 @@ pub fn file_parts(pid: i32, range: &Range<u64>, least_bytes: u64) -> io::Result<
         // The job may hold a lease on the file, and an ordinary open would wait for it.
         let mut options = File::options();
         let options = options.read(true).custom_flags(libc::O_NONBLOCK);
-        let file = options.open(procfs::mapped_file_path(pid, &mapping)).ok().filter(is_ordinary)?;
+        let file = options
+            .open(procfs::mapped_file_path(pid, &mapping))
+            .ok()
+            .filter(may_be_kept)
+            .filter(is_ordinary)?;
         let settings = procfs::settings(pid, range.start).filter(|settings| !settings.is_locked)?;
         Some(FilePart { mapping, settings, range, file })
     };
