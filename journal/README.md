@@ -143,6 +143,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [crawl-at-the-mapping-limit](bugs/crawl-at-the-mapping-limit.md): at `vm.max_map_count`, each failing memory call took a third of a second
+- [file-mappings-take-all-descriptors](bugs/file-mappings-take-all-descriptors.md): a job with very many large file mappings left its shim no descriptor to reach memory nodes with
+- [moved-pages-charged-twice](bugs/moved-pages-charged-twice.md): a buffer that forked children moved with `realloc` was charged once for each
+- [lossy-memory-node](bugs/lossy-memory-node.md): a memory node that lost one packet in twenty stayed in service, and slowed every job
 - [tiny-memory-node](bugs/tiny-memory-node.md): a memory node of under about 32M exceeded its capacity
 - [read-threads-wait-for-frames](bugs/read-threads-wait-for-frames.md): all read threads of a full memory node could wait for frames that only they free
 - [write-queued-for-a-suspect](bugs/write-queued-for-a-suspect.md): a write that was queued for a suspected memory node was not done until that was fenced

@@ -17,6 +17,18 @@ pub fn limit_backoff(socket: impl AsFd, pause: Duration) -> io::Result<()> {
     set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, pause.as_millis() as i32)
 }
 
+/// How many segments a TCP connection has sent again, in all.
+pub fn retransmissions(socket: impl AsFd) -> io::Result<u32> {
+    // SAFETY: it is made of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (socket, mut length) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the kernel writes no more than `length` bytes to `info`.
+    let outcome = unsafe {
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut length)
+    };
+    if outcome == 0 { Ok(info.tcpi_total_retrans) } else { Err(io::Error::last_os_error()) }
+}
+
 fn set_option(socket: impl AsFd, level: i32, option: i32, value: i32) -> io::Result<()> {
     let (socket, value) = (socket.as_fd().as_raw_fd(), (&raw const value).cast());
     // SAFETY: the kernel reads no more than the four bytes that `value` points to.

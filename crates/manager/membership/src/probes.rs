@@ -1,6 +1,6 @@
 //! Measures the link to a peer that seems out of reach or slow, and tells the manager for as long as it is.
 //!
-//! A probe is a new connection, and some data there and back. So it fails on a link that is cut, late or narrow,
+//! A probe is a new connection, and some data there and back. So it fails on a link that is cut, late, narrow or lossy,
 //! whether or not work still goes that way, and passes on one whose ends are merely busy with their queues.
 //!
 //! On a host that is short of CPU time, only the handshake waits for it: the data is moved by urgent threads. So a
@@ -26,6 +26,10 @@ use crate::traffic::Traffic;
 /// With the default limit, a link passes from about 16 Mbit/s. Each piece waits for the one before, as in TCP's slow
 /// start, since whole probes of a few peers would fill a narrow link's queue for seconds.
 const PIECE_BYTES: [usize; 4] = [24 << 10, 48 << 10, 96 << 10, 216 << 10];
+/// Each lost packet that has none behind it stalls TCP for 0.2 s. So a link to a memory node fails if it loses this many
+/// in this many round trips of a byte, which one that loses a packet in twenty nearly always does.
+const LOSSES_MAX: u32 = 3;
+const ROUND_TRIPS: usize = 200;
 const WIDE_BYTES_PER_SECOND: u64 = 2 << 20;
 const TRAFFIC_SAMPLE: Duration = Duration::from_millis(150);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -165,7 +169,8 @@ impl Prober {
             Err(_) => return Some(Unreachable::Silent),
         };
         let Some(link) = link else { return Some(Unreachable::Slow) };
-        (!exchange(link, self.limit).await.unwrap_or(false)).then_some(Unreachable::Slow)
+        (!exchange(link, self.limit, peer.role == Role::Memory).await.unwrap_or(false))
+            .then_some(Unreachable::Slow)
     }
 
     async fn handshake_is_overdue(&self, address: &str) {
@@ -223,11 +228,15 @@ async fn echo(link: Link) -> io::Result<()> {
         let Some(piece) = received?? else { break };
         link.send(&piece).await?;
     }
+    while let Some(byte) = link.receive::<u8>().await? {
+        link.send(&byte).await?;
+    }
     Ok(())
 }
 
 /// Whether the data came back in time, or else had to share the link with much other traffic at both ends.
-async fn exchange(link: Link, limit: Duration) -> io::Result<bool> {
+async fn exchange(link: Link, limit: Duration, counts_losses: bool) -> io::Result<bool> {
+    let retransmissions = link.count_retransmissions();
     let ((mut reader, mut writer), traffic) = (link.into_async()?.split(), Traffic::from_now());
     let mut peers_rate = 0;
     let pieces = async {
@@ -244,9 +253,23 @@ async fn exchange(link: Link, limit: Duration) -> io::Result<bool> {
         Ok(true)
     };
     match timeout(limit, pieces).await {
-        Ok(outcome) => outcome,
-        Err(_) => Ok(traffic.bytes_per_second().min(peers_rate) >= WIDE_BYTES_PER_SECOND),
+        Ok(Ok(true)) if counts_losses => {}
+        Ok(outcome) => return outcome,
+        Err(_) => return Ok(traffic.bytes_per_second().min(peers_rate) >= WIDE_BYTES_PER_SECOND),
     }
+    // Only losses count here, and not time, which a busy host takes as well. A link that has had none is soon let off.
+    let (began, before) = (Instant::now(), retransmissions());
+    for _ in 0..ROUND_TRIPS {
+        let losses = retransmissions() - before;
+        if losses >= LOSSES_MAX || began.elapsed() > limit / 4 + limit * losses {
+            break;
+        }
+        writer.send(&0u8).await?;
+        if timeout(2 * limit, reader.receive::<u8>()).await.is_err() {
+            return Ok(retransmissions() - before < LOSSES_MAX - 1);
+        }
+    }
+    Ok(retransmissions() - before < LOSSES_MAX)
 }
 
 fn members(view: &RackView, role: Role, state: MemberState) -> impl Iterator<Item = NodeId> {
@@ -275,7 +298,7 @@ mod tests {
     #[tokio::test]
     async fn a_link_that_echoes_passes() {
         let (near, far) = link().await;
-        assert!(tokio::join!(exchange(near, Duration::from_secs(30)), echo(far)).0.unwrap());
+        assert!(tokio::join!(exchange(near, Duration::from_secs(30), true), echo(far)).0.unwrap());
     }
 
     #[tokio::test]
@@ -288,7 +311,7 @@ mod tests {
             }
             bytes
         };
-        let (passed, bytes) = tokio::join!(exchange(near, Duration::from_millis(400)), swallow);
+        let (passed, bytes) = tokio::join!(exchange(near, Duration::from_millis(400), true), swallow);
         assert!(!passed.unwrap());
         assert!((1..=32 << 10).contains(&bytes), "{bytes}");
     }

@@ -184,6 +184,8 @@ impl Route {
         writing: Writing,
     ) -> CallError {
         let Some(owner) = self.owner.upgrade() else { return CallError::Reset };
+        let socket = writing.readiness.clone();
+        let retransmissions = || sk_sys::socket::retransmissions(socket.get_ref()).unwrap_or(0);
         let mut writing = Some(writing);
         owner.connected(peer, &mut || link.sender.open(writing.take().expect("a link opens once")));
         let listen = async {
@@ -198,7 +200,7 @@ impl Route {
         let outcome: io::Result<()> = tokio::select! {
             outcome = listen => outcome,
             outcome = link.sender.run() => outcome,
-            outcome = link.watch_for_silence(address, is_late) => outcome,
+            outcome = link.watch_for_silence(address, is_late, retransmissions) => outcome,
             () = self.either_end_returns(peer) => Err(ErrorKind::TimedOut.into()),
         };
         outcome.err().map_or(CallError::Reset, CallError::from)
@@ -215,9 +217,15 @@ fn serves(view: &RackView, peer: NodeId) -> bool {
 
 impl Outgoing {
     /// Any answer will do as a sign of life, because a ping may wait behind many pages.
-    async fn watch_for_silence(&self, address: &str, is_late: impl Fn()) -> io::Result<()> {
+    async fn watch_for_silence(
+        &self,
+        address: &str,
+        is_late: impl Fn(),
+        retransmissions: impl Fn() -> u32,
+    ) -> io::Result<()> {
         let counts = || [&self.messages_heard, &self.pongs_heard].map(|count| count.load(Ordering::Relaxed));
         loop {
+            let retransmitted = retransmissions();
             sleep(PING_DELAY).await;
             self.has_sent.store(false, Ordering::Relaxed);
             let [mut messages, pongs] = counts();
@@ -242,6 +250,10 @@ impl Outgoing {
                 waited += POLL_INTERVAL;
                 let before = std::mem::replace(&mut messages, counts()[0]);
                 silence = if before == messages { silence + POLL_INTERVAL } else { Duration::ZERO };
+            }
+            // A lost packet stalls a link for too short a time to count above, but a lossy link does so again and again.
+            if waited > POLL_INTERVAL && retransmissions() != retransmitted {
+                is_late();
             }
             self.first_sent.notified().await;
         }

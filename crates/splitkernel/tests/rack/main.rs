@@ -29,6 +29,7 @@ mod memory_service;
 mod memory_shares;
 mod operators;
 mod outside_programs;
+mod pager_limits;
 mod runahead;
 mod security;
 mod semantics;

@@ -234,3 +234,22 @@ fn a_job_waits_for_copies_that_may_be_alive_but_only_for_the_grace_time() {
     nodes.into_iter().for_each(|node| rack.freeze(node));
     assert_killed_for(job, &nodes);
 }
+
+#[test]
+fn a_memory_node_that_loses_one_packet_in_twenty_is_taken_out_of_service() {
+    use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+    static LOSSY_PORT: AtomicU16 = AtomicU16::new(0);
+    sk_testkit::network::enter_faulty(9000, |packet| {
+        let is_to_it = packet[0] == 0x45 && packet[22..24] == LOSSY_PORT.load(Relaxed).to_be_bytes();
+        usize::from(!is_to_it || !rand::random_ratio(1, 20))
+    });
+    let rack = Rack::up("--memory 4");
+    let compute = crate::memory_room::stand_in(&rack);
+    let job = compute.open_job(1, 1 << 40);
+    LOSSY_PORT.store(rack.node("memory-0").address.rsplit(':').next().unwrap().parse().unwrap(), Relaxed);
+    let pages = sk_testkit::stand_in::Pages::new((0..16).map(|region| region * 512), 0);
+    wait_until("it is out of service", || {
+        crate::memory_room::write(&job, &[pages.clone(), pages.clone()]).unwrap();
+        compute.membership.view().is_suspected("memory-0".parse().unwrap())
+    });
+}

@@ -58,6 +58,12 @@ impl Link {
         Self { socket: Arc::new(socket), ciphers, allowance: None }
     }
 
+    /// Tells how many segments the link has sent again so far, also once it has taken another form.
+    pub fn count_retransmissions(&self) -> impl Fn() -> u32 + use<> {
+        let socket = self.socket.clone();
+        move || sk_sys::socket::retransmissions(&socket).unwrap_or(0)
+    }
+
     /// Breaks the link once bytes have gone unacknowledged for this long. After an outage a new link works at once,
     /// while TCP's backoff may keep an old one silent for as long again, or for ever if outages recur.
     pub(crate) fn break_if_stuck_for(&self, limit: Duration) {

@@ -1,0 +1,68 @@
+//! Jobs that meet a limit of the pager's, or seem to, through no fault of their own.
+
+use std::process::Command;
+
+use sk_testkit::{Rack, finish};
+
+const HEADERS: [&str; 7] = ["fcntl", "stdlib", "string", "time", "unistd", "sys/mman", "sys/wait"];
+
+fn succeeds(rack: &Rack, options: &str, main: &str) {
+    let (source, program) = (rack.dir().join("main.c"), rack.dir().join("program"));
+    let headers = HEADERS.map(|header| format!("#include <{header}.h>\n")).concat();
+    std::fs::write(&source, format!("{headers}int main(void) {{ {main} }}")).unwrap();
+    finish(Command::new("cc").args(["-O1", "-w"]).arg(source).arg("-o").arg(&program)).succeeded();
+    rack.run(options, &[&rack.install(program)]).succeeded();
+}
+
+#[test]
+fn a_buffer_that_forked_children_have_moved_is_charged_once() {
+    const MAIN: &str = "
+        size_t bytes = 48 << 20;
+        long *words = malloc(bytes), wrong = 0;
+        int moved[2], go[2];
+        char byte = 0;
+        if (pipe(moved) || pipe(go)) return 2;
+        for (size_t i = 0; i < bytes / 8; i++) words[i] = i;
+        for (int child = 1; child <= 3; child++) {
+            if (fork()) continue;
+            words = realloc(words, bytes + child * ((2 << 20) + 4096));
+            close(go[1]), write(moved[1], &byte, 1), read(go[0], &byte, 1);
+            for (size_t i = 0; i < bytes / 8; i++) wrong += words[i] != i;
+            _exit(wrong > 0);
+        }
+        for (int child = 1; child <= 3; child++) read(moved[0], &byte, 1);
+        close(go[1]);
+        for (int status; wait(&status) > 0;) wrong += status != 0;
+        return wrong > 0;";
+    succeeds(&Rack::up(""), "-c 2 --mem 128M --cache 16M", MAIN);
+}
+
+#[test]
+fn a_job_with_more_file_mappings_than_its_node_has_descriptors_still_reaches_its_memory() {
+    const MAIN: &str = r#"
+        char *volatile memory = malloc(48 << 20);
+        int file = open("/bin/sh", O_RDONLY);
+        for (int count = 0; count < 2100; count++) {
+            char *mapping = mmap(0, 2 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_NORESERVE, file, 0);
+            if (mapping == MAP_FAILED || (count % 100 == 0 && mapping[1] != 'E')) return 2;
+        }
+        memset(memory, 1, 48 << 20);
+        for (long at = 0; at < 48 << 20; at += 4096) if (memory[at] != 1) return 1;"#;
+    let rack = Rack::empty();
+    let mut up = Command::new("prlimit");
+    up.arg("--nofile=2000").arg(sk_testkit::binary()).arg("up").env("SPLITKERNEL_RACK", rack.dir());
+    finish(&mut up).succeeded();
+    succeeds(&rack, "-c 2 --cache 16M", MAIN);
+}
+
+/// It took a third of a second for each call, so the test would be out of time long before the last.
+#[test]
+fn calls_that_fail_at_the_limit_on_mappings_do_not_read_them_all() {
+    const MAIN: &str = r#"
+        enum { MOST = 1 << 17 };
+        char *memory = mmap(0, MOST * 4096L, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+        char *spare = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        for (long page = 0; page < MOST && mprotect(memory + page * 4096, 4096, PROT_READ) == 0;) page += 2;
+        for (int calls = 0; calls < 2000; calls += 2) mlock(spare + 8192, 4096), munmap(spare + 8192, 4096);"#;
+    succeeds(&Rack::up(""), "--cache 16M", MAIN);
+}
