@@ -37,8 +37,10 @@ impl Disk for Folder {
     fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
         let temporary = self.0.join(format!("{name}.new"));
         let mut file = File::create(&temporary)?;
-        file.write_all(contents)?;
-        file.sync_all()?;
+        // On a full disk, half a file would keep the next start from finding room.
+        file.write_all(contents)
+            .and_then(|()| file.sync_all())
+            .inspect_err(|_| _ = fs::remove_file(&temporary))?;
         fs::rename(temporary, self.0.join(name))?;
         File::open(&self.0)?.sync_all()
     }

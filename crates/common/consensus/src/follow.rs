@@ -15,6 +15,8 @@ use crate::{LogId, MemberId, Types};
 const TICK: Duration = Duration::from_millis(40);
 /// A member or a quorum that has been silent this long is reported as missing.
 const SILENCE: Duration = Duration::from_millis(1000);
+/// Some entries that are in the snapshot stay for followers that lag, but Raft bounds only their number.
+const KEPT_LOG_BYTES: usize = 4 << 20;
 /// Until then a missing member may simply be starting, and an override would be bad advice.
 const ORDINARY_RESTART: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 15 });
 
@@ -58,7 +60,7 @@ impl<S: StateMachine> Replica<S> {
         newest_log: Option<LogId>,
     ) -> anyhow::Result<()> {
         let metrics = raft.metrics();
-        let mut may_stand = false;
+        let (mut may_stand, mut trimmed_for) = (false, None);
         let mut applied_lately = [None; (SILENCE.as_millis() / TICK.as_millis()) as usize];
         loop {
             let metrics = metrics.borrow_watched().clone();
@@ -70,6 +72,12 @@ impl<S: StateMachine> Replica<S> {
             }
             if self.machine.snapshot_is_due() {
                 raft.trigger().snapshot().await?;
+            }
+            if let Some(end) = metrics.snapshot.filter(|&end| trimmed_for.replace(end) != Some(end))
+                && let Some(index) =
+                    self.log.excess(end, KEPT_LOG_BYTES.max(self.machine.snapshot_bytes() / 8))
+            {
+                raft.trigger().purge_log(index).await?;
             }
             applied_lately.rotate_left(1);
             let due = std::mem::replace(applied_lately.last_mut().expect("not empty"), metrics.last_applied);

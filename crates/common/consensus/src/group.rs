@@ -69,6 +69,11 @@ impl<S: StateMachine> Group<S> {
         self.0.status.borrow().clone()
     }
 
+    /// What this replica's log and snapshot take.
+    pub fn disk_bytes(&self) -> u64 {
+        (self.0.log.file_bytes() + self.0.machine.snapshot_bytes()) as u64
+    }
+
     /// Absent until a replica with an empty disk has found its group.
     pub fn id(&self) -> Option<GroupId> {
         self.0.machine.group.get().copied()

@@ -138,6 +138,21 @@ impl Log {
         contents.entries.values().next_back().map(|entry| entry.log_id).or(contents.purged)
     }
 
+    pub fn file_bytes(&self) -> usize {
+        self.writer.file_bytes()
+    }
+
+    /// The index up to which entries must go, if at most `bytes_max` of those in the snapshot may stay.
+    pub fn excess(&self, snapshot_end: LogId, bytes_max: usize) -> Option<u64> {
+        let (contents, mut bytes) = (self.contents.lock(), 0);
+        let mut newest_first = contents.entries.range(..=snapshot_end.index).rev();
+        let excess = newest_first.find(|(_, entry)| {
+            bytes += command_bytes(entry);
+            bytes > bytes_max
+        });
+        excess.map(|(&index, _)| index)
+    }
+
     pub fn last_membership(&self) -> Option<StoredMembership> {
         self.contents.lock().entries.values().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(members) => {
@@ -169,6 +184,10 @@ impl Log {
     }
 }
 
+fn command_bytes(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
+}
+
 impl RaftLogReader<Types> for Log {
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
     where
@@ -187,9 +206,7 @@ impl RaftLogReader<Types> for Log {
         let mut bytes = 0;
         entries.retain(|entry| {
             let fits = bytes < MESSAGE_BYTES_MAX;
-            if let EntryPayload::Normal(command) = &entry.payload {
-                bytes += command.0.len();
-            }
+            bytes += command_bytes(entry);
             fits
         });
         Ok(entries)

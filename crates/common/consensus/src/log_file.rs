@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use openraft::storage::IOFlushed;
 use serde::Serialize;
@@ -59,8 +60,9 @@ pub fn read_records<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Res
         None => Vec::new(),
     };
     if rest.iter().any(|&byte| byte != 0) {
-        tracing::warn!("the {name} file is torn or damaged; keeping it as {name}.damaged");
-        disk.replace(&format!("{name}.damaged"), &contents)?;
+        tracing::warn!("the {name} file is torn or damaged; keeping the rest of it as {name}.damaged");
+        // It is only evidence, and the disk may be full.
+        _ = disk.replace(&format!("{name}.damaged"), rest);
     }
     Ok(records)
 }
@@ -72,18 +74,24 @@ pub enum Write {
 
 /// Writes reach the disk in the order in which they were queued.
 #[derive(Clone)]
-pub struct Writer(mpsc::Sender<(Write, IOFlushed<Types>)>);
+pub struct Writer {
+    queue: mpsc::Sender<(Write, IOFlushed<Types>)>,
+    file_bytes: Arc<AtomicUsize>,
+}
 
 impl Writer {
     pub fn start(disk: Arc<dyn Disk>, contents: &[u8]) -> io::Result<Self> {
         disk.replace(LOG_FILE, contents)?;
         let mut file = LogFile { disk, end: contents.len(), size: contents.len() };
         let (sender, mut queue) = mpsc::channel::<(Write, IOFlushed<Types>)>(QUEUED_WRITES_MAX);
+        let file_bytes = Arc::new(AtomicUsize::new(file.size));
+        let measured = file_bytes.clone();
         std::thread::Builder::new().name("raft-log".into()).spawn(move || {
             let mut batch = Vec::new();
             while queue.blocking_recv_many(&mut batch, QUEUED_WRITES_MAX) > 0 {
                 let (writes, waiters): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
                 let result = file.write(writes).map_err(|error| error.to_string());
+                measured.store(file.size, Ordering::Relaxed);
                 for waiter in waiters {
                     waiter.io_completed(result.clone().map_err(io::Error::other));
                 }
@@ -92,11 +100,18 @@ impl Writer {
                 }
             }
         })?;
-        Ok(Self(sender))
+        Ok(Self { queue: sender, file_bytes })
+    }
+
+    pub fn file_bytes(&self) -> usize {
+        self.file_bytes.load(Ordering::Relaxed)
     }
 
     pub async fn queue(&self, write: Write, done: IOFlushed<Types>) -> io::Result<()> {
-        self.0.send((write, done)).await.map_err(|_| io::Error::other("an earlier write to the log failed"))
+        self.queue
+            .send((write, done))
+            .await
+            .map_err(|_| io::Error::other("an earlier write to the log failed"))
     }
 }
 

@@ -83,9 +83,12 @@ impl<S: StateMachine> Machine<S> {
         disk.replace(SNAPSHOT_FILE, &[])
     }
 
+    pub fn snapshot_bytes(&self) -> usize {
+        self.snapshot_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn snapshot_is_due(&self) -> bool {
-        self.log_bytes.load(Ordering::Relaxed)
-            > self.snapshot_bytes.load(Ordering::Relaxed).max(LOG_BYTES_MIN)
+        self.log_bytes.load(Ordering::Relaxed) > self.snapshot_bytes().max(LOG_BYTES_MIN)
     }
 
     fn restore(&self, snapshot: &Snapshot) -> io::Result<()> {

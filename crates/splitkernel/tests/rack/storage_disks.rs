@@ -1,6 +1,7 @@
-//! A copy counts only while its bytes are on a disk that works.
+//! A copy counts only while its bytes are on a disk that works, and a full disk stops no node.
 
 use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -99,4 +100,77 @@ fn a_member_whose_disk_is_stuck_is_named_and_replaced() {
     lose(&rack, "storage-0");
     bring_back(&rack, "storage-0");
     verify(&rack, 0..16);
+}
+
+/// Each storage node has a file system of this size.
+fn rack_on_small_disks(size: &str) -> (Rack, Vec<OwnDisk>) {
+    let rack = Rack::empty();
+    let script = format!(r#"mkdir -p "$0"; mount -t tmpfs -o size={size},mode=700 disk "$0""#);
+    let disks = (0..3).map(|index| OwnDisk::mount(rack.disk(&format!("storage-{index}")), &script)).collect();
+    rack.cli("up --memory 2 --storage 3").succeeded();
+    (rack, disks)
+}
+
+fn save_a_mebibyte(path: PathBuf) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(&[1; 1 << 20]).and_then(|()| file.sync_all())
+}
+
+/// Long links only save time.
+fn make_names_until_enospc(rack: &Rack, bytes_max: usize) {
+    const THREADS: usize = 8;
+    let folders: Vec<_> = (0..THREADS).map(|thread| rack.files().join(format!("links-{thread}"))).collect();
+    folders.iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    std::thread::scope(|scope| {
+        for folder in folders {
+            let link = move |number: usize| {
+                std::os::unix::fs::symlink("x".repeat(4000), folder.join(number.to_string())).err()
+            };
+            scope.spawn(move || {
+                let error = (0..bytes_max / THREADS / 4000).find_map(link);
+                assert_eq!(error.map(|error| error.kind()), Some(ErrorKind::StorageFull));
+            });
+        }
+    });
+}
+
+#[test]
+fn a_rack_that_is_full_of_data_and_then_of_names_stays_up_restarts_and_can_be_emptied() {
+    let (rack, _disks) = rack_on_small_disks("160M");
+    let data = |number: u32| rack.files().join(format!("data-{number}"));
+    let error = (0..).find_map(|number| save_a_mebibyte(data(number)).err()).unwrap();
+    assert_eq!(error.kind(), ErrorKind::StorageFull);
+    make_names_until_enospc(&rack, 40 << 20);
+    for node in ["storage-0", "storage-1", "storage-2"] {
+        lose(&rack, node);
+        rack.start(node);
+        rack.wait_for_state(node, "up");
+    }
+    rack.shell("", "rm -r /rack/data-* /rack/links-*");
+    wait_until("there is room again", || save_a_mebibyte(data(0)).is_ok());
+}
+
+#[test]
+fn names_take_no_more_than_the_nodes_capacity_however_large_their_disks() {
+    let rack = Rack::up("--memory 2 --node-disk 16M");
+    make_names_until_enospc(&rack, 32 << 20);
+    wait_until_status_says(&rack, "no room for more names");
+    let in_tmp = "import os\nfor number in range(8000): os.symlink('x' * 4000, f'/tmp/{number}')";
+    assert!(rack.run("", &["python3", "-c", in_tmp]).stderr.contains("No space left"));
+    rack.shell("", "rm -r /rack/links-0");
+    wait_until("there is room again", || fs::create_dir(rack.files().join("new")).is_ok());
+}
+
+#[test]
+fn space_that_is_freed_on_the_disks_is_used_without_a_restart() {
+    let (rack, disks) = rack_on_small_disks("96M");
+    let fillers = || disks.iter().map(|disk| disk.0.join("filler"));
+    for (index, filler) in fillers().enumerate() {
+        let node = format!("storage-{index}");
+        lose(&rack, &node);
+        fs::write(filler, vec![1; 70 << 20]).unwrap();
+        bring_back(&rack, &node);
+    }
+    fillers().for_each(|filler| fs::remove_file(filler).unwrap());
+    (0..16).for_each(|number| save_a_mebibyte(rack.files().join(number.to_string())).unwrap());
 }

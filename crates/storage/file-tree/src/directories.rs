@@ -13,6 +13,11 @@ use crate::{Outcome, Tree};
 
 const SET_GROUP_ID: u16 = 0o2000;
 
+/// What a name takes in memory.
+fn entry_bytes(name: &[u8]) -> u64 {
+    80 + name.len() as u64
+}
+
 pub fn first_inodes() -> impl Iterator<Item = Inode> {
     let directory = |id, mode| {
         Inode::new(id, InodeId::ROOT, NewInode::new(FileKind::Directory, mode, 0, 0), FileTime::default())
@@ -176,7 +181,10 @@ impl Tree {
         let mut doomed = vec![top];
         while let Some(id) = doomed.pop() {
             if let Body::Directory(directory) = &mut self.named(id).body {
-                doomed.extend(std::mem::take(&mut directory.entries).into_values());
+                for (name, child) in std::mem::take(&mut directory.entries) {
+                    self.text_bytes = self.text_bytes.saturating_sub(entry_bytes(&name));
+                    doomed.push(child);
+                }
             }
             self.drop_link(id);
         }
@@ -208,6 +216,7 @@ impl Tree {
         now: FileTime,
     ) -> InodeId {
         self.last_inode = self.last_inode.max(id);
+        self.text_bytes += if new.kind == FileKind::Symlink { new.target.len() as u64 } else { 0 };
         self.inodes.insert(id, Inode::new(id, parent, new, now).into());
         self.attach(parent, name, id, now);
         id
@@ -220,11 +229,13 @@ impl Tree {
             directory.parent = parent;
             self.named(parent).attributes.links += 1;
         }
+        self.text_bytes += entry_bytes(&name);
         self.entries_to_change(parent, now).insert(name, id);
     }
 
     fn detach(&mut self, parent: InodeId, name: &[u8], now: FileTime) {
         let id = self.entries_to_change(parent, now).remove(name).expect("the name was found");
+        self.text_bytes = self.text_bytes.saturating_sub(entry_bytes(name));
         let child = self.named(id);
         child.mark_changed(now);
         if child.is_directory() {

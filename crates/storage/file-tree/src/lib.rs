@@ -24,6 +24,8 @@ pub use crate::extents::{Extents, lines_up};
 use crate::inode::MODE_BITS;
 pub use crate::inode::{Body, Directory, File, Inode};
 
+const INODE_BYTES: u64 = 320;
+
 type Outcome<T> = Result<T, FileError>;
 
 /// Clones share the inodes.
@@ -34,6 +36,8 @@ pub struct Tree {
     /// Inodes without a name, which somebody may still have open, by the order in which they lost it.
     orphans: BTreeMap<u64, InodeId>,
     orphans_ever: u64,
+    /// What names and the targets of links take in memory. A part of a tree does not know.
+    text_bytes: u64,
 }
 
 impl Default for Tree {
@@ -44,6 +48,7 @@ impl Default for Tree {
             last_inode: InodeId::LOGS,
             orphans: BTreeMap::new(),
             orphans_ever: 0,
+            text_bytes: 0,
         }
     }
 }
@@ -124,6 +129,11 @@ impl Tree {
         self.inodes.iter().map(|(_, inode)| inode.as_ref())
     }
 
+    /// Roughly what a whole tree takes in memory, besides its files' extents. Its encoding takes less.
+    pub fn bytes(&self) -> u64 {
+        self.inodes.len() as u64 * INODE_BYTES + self.text_bytes
+    }
+
     pub fn orphans_ever(&self) -> u64 {
         self.orphans_ever
     }
@@ -137,7 +147,10 @@ impl Tree {
     }
 
     pub fn remove_orphan(&mut self, number: u64) {
-        self.orphans.remove(&number).and_then(|id| self.inodes.remove(&id));
+        let removed = self.orphans.remove(&number).and_then(|id| self.inodes.remove(&id));
+        if let Some(Body::Symlink(target)) = removed.as_ref().map(|inode| &inode.body) {
+            self.text_bytes = self.text_bytes.saturating_sub(target.len() as u64);
+        }
     }
 
     fn set_attributes(&mut self, id: InodeId, changes: AttributeChanges, now: FileTime) -> Outcome<InodeId> {

@@ -7,10 +7,11 @@ use sk_consensus::Succession;
 use sk_membership::Membership;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::NodeStatus;
-use sk_protocol::storage::{CHUNK_BYTES_MAX, Disk, DiskReport, NamesReply, Standing};
+use sk_protocol::storage::{CHUNK_BYTES_MAX, Disk, DiskReport, NamesReply, Receipt, Room, Standing};
 use sk_transport::NodeContext;
 
 use crate::leader::Replica;
+use crate::names::Names;
 use crate::upkeep::LocalDisk;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -18,17 +19,22 @@ const TICK_WHILE_STARTING: Duration = Duration::from_millis(50);
 /// While all is well, a change is noticed by a new view or by the leader, so this is only a safety net.
 const ASK_EVERY: Duration = Duration::from_secs(5);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+const MEASURE_EVERY: Duration = Duration::from_millis(200);
+/// An older report may have arrived late.
+const MEASURE_AT_LEAST_EVERY: Duration = Duration::from_secs(30);
+const ROOM_NOISE_BYTES: u64 = 256 << 10;
 
 pub async fn report_to_manager(
     context: &NodeContext,
     local: &LocalDisk,
     replica: &Replica,
 ) -> anyhow::Result<()> {
-    let membership = Membership::join(context, local.store.capacity_bytes(), 0).await?;
+    let membership = Membership::join(context, local.store.room().capacity_bytes, 0).await?;
     tokio::select! {
         failure = stay_a_member(&membership) => failure,
         () = follow_view(replica, &membership) => Ok(()),
         () = own_up_to_sickness(local, replica, &membership) => Ok(()),
+        () = keep_measuring(local, replica) => Ok(()),
         () = keep_reporting(local, replica, &membership) => Ok(()),
     }
 }
@@ -65,6 +71,33 @@ async fn follow_view(replica: &Replica, membership: &Membership) {
     }
 }
 
+/// Tells the names group how much room this disk has, more finely the less that is.
+async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
+    let space = &local.store.space;
+    let mut reported = None::<(Receipt, Room, Instant)>;
+    loop {
+        if replica.group.status().leader.is_some() {
+            space.set_names_bytes(replica.group.read_local(Names::bytes));
+        }
+        space.set_names_file_bytes(replica.group.disk_bytes());
+        let room = local.store.room();
+        let is_near = |old: u64, new: u64, used| {
+            old.abs_diff(new) <= ROOM_NOISE_BYTES.max(new.saturating_sub(used) / 16)
+        };
+        let is_known = |&(receipt, old, at): &(Receipt, Room, Instant)| {
+            local.receipt() == Some(receipt)
+                && at.elapsed() < MEASURE_AT_LEAST_EVERY
+                && is_near(old.capacity_bytes, room.capacity_bytes, local.store.used_bytes())
+                && is_near(old.names_bytes, room.names_bytes, space.names_bytes())
+        };
+        if let Some(receipt) = local.receipt().filter(|_| !reported.as_ref().is_some_and(is_known)) {
+            local.report(DiskReport::Measured(room)).await;
+            reported = Some((receipt, room, Instant::now()));
+        }
+        tokio::time::sleep(MEASURE_EVERY).await;
+    }
+}
+
 async fn keep_reporting(local: &LocalDisk, replica: &Replica, membership: &Membership) {
     let mut group = replica.group.watch();
     let mut standing = None;
@@ -95,6 +128,7 @@ async fn ask(local: &LocalDisk) -> Standing {
         unreachable!("the leader answers in kind")
     };
     local.client.learn_map(standing.map.clone());
+    local.store.space.set_names_bytes(standing.names_bytes);
     let Some(receipt) = receipt else { return standing };
     local.renew_if_lapsed(receipt, &standing.map);
     if standing.missed {
@@ -113,7 +147,15 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
     let ready = local.receipt().is_some_and(is_alive) && (group.caught_up || is_spare);
     let is_counted_out =
         |standing: &Standing| local.store.health.trouble().is_some() && standing.map.is_down(local.disk);
-    let is_full = ready && !local.store.has_room_for(CHUNK_BYTES_MAX as u64);
+    let fullness = match ready {
+        true if !local.store.has_room_for(CHUNK_BYTES_MAX as u64) => {
+            Some("the disk is full; delete files, free space on it, or add a storage node")
+        }
+        true if group.is_leader && !replica.group.read_local(Names::takes_new_names) => {
+            Some("the storage nodes have no room for more names; delete files")
+        }
+        _ => None,
+    };
     let shortfall = match standing {
         None => Some("the storage nodes have no leader".into()),
         Some(standing) if !ready && !is_counted_out(standing) => Some("catching up".into()),
@@ -136,9 +178,7 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
         ready,
         fully_replicated: shortfall.is_none(),
         note: group.waiting.clone().filter(|_| !is_spare).or(shortfall),
-        warning: local.warning().or_else(|| {
-            is_full.then(|| "the disk is full; delete files, free space on it, or add a storage node".into())
-        }),
+        warning: local.warning().or(fullness.map(String::from)),
         details: details.chain(roles.map(|(name, value)| (name.into(), value.into()))).collect(),
         ..NodeStatus::default()
     }

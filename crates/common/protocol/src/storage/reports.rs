@@ -11,6 +11,8 @@ pub enum DiskReport {
     Started { address: String, capacity_bytes: u64, token: u64, group: Option<GroupId> },
     /// Its disk has failed or is stuck, which ends its life. Its copies no longer count.
     Failed,
+    /// Its disk has more or less room than it last said.
+    Measured(Room),
     /// Asks which chunks it is thought to hold. Answered with `Held`.
     ListHeld { after: Option<ChunkId> },
     /// Its copies of these are missing or damaged.
@@ -23,6 +25,15 @@ pub enum DiskReport {
     Release(Vec<ChunkId>),
     /// Asks what to tell the manager.
     Standing,
+}
+
+/// What a node could hold, with what it holds already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// Of chunks.
+    pub capacity_bytes: u64,
+    /// Of the names group's state, as it is in memory.
+    pub names_bytes: u64,
 }
 
 /// The chunks that are in none of these are needed where they are.
@@ -46,5 +57,7 @@ pub struct Standing {
     pub missed: bool,
     /// It is a member of the names group.
     pub voter: bool,
+    /// What the names take in memory. A spare too keeps room for them.
+    pub names_bytes: u64,
     pub map: DiskMap,
 }

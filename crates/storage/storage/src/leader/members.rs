@@ -57,8 +57,7 @@ async fn replace_voters(replica: &Replica) {
         tokio::time::sleep(TICK).await;
         let voters = replica.group.status().voters;
         let Some(view) = replica.view.borrow().clone() else { continue };
-        let Some(better) = replica.group.read_local(|names| better_voters(names.catalog(), &view, &voters))
-        else {
+        let Some(better) = replica.group.read_local(|names| better_voters(names, &view, &voters)) else {
             continue;
         };
         tracing::info!(from = ?voters, to = ?better.keys(), "changing the members of the names group");
@@ -77,11 +76,15 @@ async fn replace_voters(replica: &Replica) {
 
 /// One step towards three members that are up. A member leaves only if three remain.
 fn better_voters(
-    catalog: &Catalog,
+    names: &Names,
     view: &RackView,
     voters: &BTreeSet<NodeName>,
 ) -> Option<BTreeMap<NodeName, String>> {
+    let catalog = names.catalog();
     let disks = &catalog.map().disks;
+    let has_room = |name: &NodeName| {
+        catalog.record(Disk(name.index)).is_some_and(|record| record.names_limit >= Some(names.bytes() / 2))
+    };
     let state = |name: &NodeName| disks.get(&Disk(name.index)).map(|info| info.state);
     let seen = |name: &NodeName| seen_as(view, Disk(name.index));
     let has_failed =
@@ -96,8 +99,12 @@ fn better_voters(
     if voters.len() > COPIES {
         better.remove(unwanted.or(voters.iter().find(|name| !is_up(name))).or(voters.last())?);
     } else {
-        better
-            .insert(disks.keys().map(|disk| disk.name()).find(|name| !voters.contains(name) && is_up(name))?);
+        better.insert(
+            disks
+                .keys()
+                .map(|disk| disk.name())
+                .find(|name| !voters.contains(name) && is_up(name) && has_room(name))?,
+        );
         if voters.len() == COPIES {
             better.remove(unwanted?);
         }
@@ -113,6 +120,7 @@ pub fn standing(replica: &Replica, names: &Names, disk: Disk) -> Standing {
         shortfall: shortfall(replica, names.catalog(), &view, disk),
         missed: map.is_down(disk) && seen_as(&view, disk) != DiskState::Down,
         voter: replica.group.status().voters.contains(&disk.name()),
+        names_bytes: names.bytes(),
         map: map.clone(),
     }
 }

@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{
     COPIES, ChunkId, ChunkLocation, Disk, DiskInfo, DiskMap, DiskState, FileError, Life, NewChunk, Receipt,
+    Room,
 };
 
 use super::Outcome;
@@ -43,6 +44,15 @@ pub struct DiskRecord {
     /// Counts the times it took back its word that it has some chunk.
     pub retractions: u64,
     pub held_bytes: u64,
+    /// As it last measured them. The map's capacity weights the placement of chunks, so it changes only seldom.
+    pub capacity_bytes: u64,
+    pub names_limit: Option<u64>,
+}
+
+impl DiskRecord {
+    pub fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.held_bytes)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,8 +77,16 @@ impl Catalog {
         self.records.get(&disk)
     }
 
+    pub fn records_of_those_up(&self) -> impl Iterator<Item = &DiskRecord> {
+        self.records.iter().filter(|(disk, _)| is_up(&self.map, **disk)).map(|(_, record)| record)
+    }
+
     pub fn inline(&self) -> &InlineChunks {
         &self.inline
+    }
+
+    pub fn chunk_count(&self) -> usize {
+        self.chunks.len()
     }
 
     pub fn losses(&self) -> u64 {
@@ -254,9 +272,19 @@ impl Catalog {
         }
         let life = Life(info.life.0 + 1);
         *info = DiskInfo { address, capacity_bytes, life, state: info.state };
+        record.capacity_bytes = capacity_bytes;
         (record.start_token, record.checked, record.has_failed) = (token, false, false);
         self.map.version += 1;
         life
+    }
+
+    pub(super) fn set_room(&mut self, disk: Disk, Room { capacity_bytes, names_bytes }: Room) {
+        let Some((info, record)) = self.disk_mut(disk) else { return };
+        (record.capacity_bytes, record.names_limit) = (capacity_bytes, Some(names_bytes));
+        if capacity_bytes / 2 > info.capacity_bytes {
+            info.capacity_bytes = capacity_bytes;
+            self.map.version += 1;
+        }
     }
 
     pub(super) fn fail_disk(&mut self, disk: Disk) {

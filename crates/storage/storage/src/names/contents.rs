@@ -175,10 +175,12 @@ impl Names {
         let inode = self.tree.inode_mut(id).expect("the caller found the inode");
         let Body::File(file) = &mut inode.body else { return };
         let stored = &mut inode.attributes.stored_bytes;
+        self.extents -= file.extents.count() as u64;
         for removed in edit(&mut file.extents) {
             *stored -= u64::from(removed.length);
             file.chunk_bytes -= self.catalog.stop_using(removed.chunk, removed.length);
         }
+        self.extents += file.extents.count() as u64;
         let fragmented = file.extents.count() as u64 > EXTENTS_ALLOWED + *stored / BYTES_PER_FURTHER_EXTENT;
         if fragmented || is_wasteful(file.chunk_bytes, *stored) {
             self.untidy.insert(id);

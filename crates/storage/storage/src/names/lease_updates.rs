@@ -8,7 +8,7 @@ use sk_protocol::storage::{
     Name, SessionId, Step, Want,
 };
 
-use super::{INODES_MAX, Names, Outcome};
+use super::{Names, Outcome};
 
 /// A larger directory, or a file in more pieces, is leased without its contents.
 const ENTRIES_MAX: usize = 16_384;
@@ -18,9 +18,6 @@ const SIBLINGS_MAX: usize = 4096;
 const DESCENDANTS_MAX: usize = 768;
 /// The same in bytes, roughly. With the largest directory's names, a want is answered in 7 MiB.
 const COMPANY_BYTES_MAX: usize = 2 << 20;
-/// Well above what a few holders can have unsaved.
-const FREE_BYTES_MIN: u64 = 128 << 20;
-const FREE_INODES_MIN: usize = 100_000;
 
 /// An inode that a want covers.
 struct Candidate<'a> {
@@ -88,10 +85,6 @@ impl Names {
         };
         let grants = wants.iter().flat_map(|want| self.candidates(want)).filter_map(grant).collect();
         Grants { grants, has_room: self.has_room() }
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.storable_bytes() >= FREE_BYTES_MIN && self.inode_count() + FREE_INODES_MIN <= INODES_MAX
     }
 
     fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {

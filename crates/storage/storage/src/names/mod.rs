@@ -8,6 +8,7 @@ mod lease_updates;
 mod leases;
 mod locks;
 mod queries;
+mod room;
 mod sessions;
 #[cfg(test)]
 mod tests;
@@ -20,7 +21,7 @@ use sk_file_tree::Tree;
 use sk_protocol::ids::NodeId;
 use sk_protocol::storage::{
     Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, Identity, InodeId,
-    LeaseUpdate, Life, NamesReply, NewChunk, Receipt, SessionHolder, SessionId, Step,
+    LeaseUpdate, Life, NamesReply, NewChunk, Receipt, Room, SessionHolder, SessionId, Step,
 };
 
 pub use self::catalog::Catalog;
@@ -28,8 +29,6 @@ use self::leases::Leases;
 pub use self::locks::Locks;
 use self::sessions::Sessions;
 
-/// Every member keeps all inodes in memory, and writes them all in each snapshot.
-const INODES_MAX: usize = 10_000_000;
 const INODES_RESERVED_AT_ONCE: u64 = 1 << 16;
 
 type Outcome<T = Attributes> = Result<T, FileError>;
@@ -38,6 +37,8 @@ type Outcome<T = Attributes> = Result<T, FileError>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Names {
     tree: Tree,
+    /// Of all files together.
+    extents: u64,
     /// Files that waste space or have too many extents.
     untidy: BTreeSet<InodeId>,
     sessions: Sessions,
@@ -74,6 +75,7 @@ pub enum Command {
     },
     DiskChecked(Disk, Life),
     DiskFailed(Disk),
+    DiskMeasured(Disk, Room),
     SetDiskState(Disk, DiskState),
     /// Void if the node has lost or released anything since `retractions` was read.
     AddCopies {
@@ -126,6 +128,7 @@ impl StateMachine for Names {
                 return Ok(NamesReply::Life(self.catalog.start_disk(disk, address, capacity_bytes, token)));
             }
             Command::DiskChecked(disk, life) => self.catalog.mark_checked(disk, life),
+            Command::DiskMeasured(disk, room) => self.catalog.set_room(disk, room),
             Command::DiskFailed(disk) => self.catalog.fail_disk(disk),
             Command::SetDiskState(disk, state) => self.catalog.set_state(disk, state),
             Command::AddCopies { receipt, retractions, chunks } => {
@@ -187,13 +190,11 @@ impl Names {
         user: Option<Identity>,
         now: FileTime,
     ) -> Outcome {
-        self.once(id, |names| match change {
-            Change::Create { .. } if names.inode_count() >= INODES_MAX => Err(FileError::NoSpace),
-            change => {
-                names.check_change(id.session, &change)?;
-                user.map_or(Ok(()), |user| names.tree.check_permission(&change, &user))?;
-                names.change(id.session, Step { change, number: None, at: now })
-            }
+        self.once(id, |names| {
+            names.check_change(id.session, &change)?;
+            user.map_or(Ok(()), |user| names.tree.check_permission(&change, &user))?;
+            names.check_room(&change)?;
+            names.change(id.session, Step { change, number: None, at: now })
         })
     }
 

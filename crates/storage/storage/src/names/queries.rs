@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use sk_protocol::storage::{
-    Attributes, CHUNK_BYTES_MAX, ChunkId, ChunkLocation, Disk, DiskState, Extent, FileError, InodeId, Layout,
+    Attributes, CHUNK_BYTES_MAX, ChunkId, ChunkLocation, Disk, Extent, FileError, InodeId, Layout,
     NamesReply, PAGE_ITEMS_MAX, Query, SessionHolder, SessionId, Space, Verdicts, WORD_BYTES,
 };
 
@@ -64,10 +64,9 @@ impl Names {
     pub(super) fn space(&self) -> Space {
         let map = self.catalog.map();
         let mut space = Space { inodes: self.inode_count() as u64, ..Space::default() };
-        for (&disk, info) in map.disks.iter().filter(|(_, info)| info.state == DiskState::Up) {
-            let held = self.catalog.record(disk).map_or(0, |record| record.held_bytes);
-            space.total_bytes += info.capacity_bytes / map.copies() as u64;
-            space.free_bytes += info.capacity_bytes.saturating_sub(held) / map.copies() as u64;
+        for record in self.catalog.records_of_those_up() {
+            space.total_bytes += record.capacity_bytes / map.copies() as u64;
+            space.free_bytes += record.free_bytes() / map.copies() as u64;
         }
         space
     }
@@ -75,10 +74,7 @@ impl Names {
     /// The free space, as far as a chunk would find it on enough disks to be committed.
     pub(super) fn storable_bytes(&self) -> u64 {
         let map = self.catalog.map();
-        let held = |disk| self.catalog.record(disk).map_or(0, |record| record.held_bytes);
-        let up = map.disks.iter().filter(|(_, info)| info.state == DiskState::Up);
-        let mut free: Vec<_> =
-            up.map(|(&disk, info)| info.capacity_bytes.saturating_sub(held(disk))).collect();
+        let mut free: Vec<_> = self.catalog.records_of_those_up().map(|record| record.free_bytes()).collect();
         free.sort_unstable();
         let beside_the_emptiest = free.iter().rev().skip(map.durable_copies() - 1).sum();
         self.space().free_bytes.min(beside_the_emptiest)

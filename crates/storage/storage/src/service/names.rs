@@ -215,6 +215,7 @@ async fn take_report(replica: &Replica, disk: Disk, report: DiskReport) -> Answe
             };
             return Ok(Ok(NamesReply::Started(id, life)));
         }
+        DiskReport::Measured(room) => Command::DiskMeasured(disk, room),
         DiskReport::Failed => Command::DiskFailed(disk),
         DiskReport::Lost(chunks) => Command::LoseCopies(disk, chunks),
         DiskReport::Checked(life) => Command::DiskChecked(disk, life),

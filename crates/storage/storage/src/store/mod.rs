@@ -6,6 +6,7 @@ mod index;
 mod own_files;
 mod packs;
 mod record;
+mod space;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use sk_protocol::storage::{Blocks, CHUNK_BYTES_MAX, ChunkError, ChunkId};
+use sk_protocol::storage::{Blocks, CHUNK_BYTES_MAX, ChunkError, ChunkId, Room};
 use tokio::sync::{MutexGuard, Semaphore};
 
 pub use self::health::Health;
@@ -26,20 +27,18 @@ use self::index::{Condition, Entry, Index, Place};
 use self::own_files::OwnFiles;
 use self::packs::Packs;
 use self::record::PackId;
+use self::space::Space;
 
 const CHUNKS_FOLDER: &str = "chunks";
 const PACKS_FOLDER: &str = "packs";
 const PACKED_BYTES_MAX: usize = 128 << 10;
-/// Left free on the file system, so that files can still be deleted when it is full: that takes a log entry.
-const RESERVED_BYTES: u64 = 256 << 20;
 const READERS: usize = 32;
 const WRITERS: usize = 16;
 const CHUNK_LOCKS: u64 = 4093;
 
 pub struct ChunkStore {
     pub health: Health,
-    folder: File,
-    capacity_bytes: u64,
+    pub space: Space,
     /// Chunks that are being written, and so are not in the index yet.
     arriving_bytes: AtomicU64,
     index: Arc<Mutex<Index>>,
@@ -72,11 +71,9 @@ impl ChunkStore {
         let health = Health::new(folder);
         let folder = File::open(folder)?;
         folder.sync_all()?;
-        let whole_disk = index.lock().used_bytes() + free_bytes(&folder)?;
         Ok(Self {
             health,
-            folder,
-            capacity_bytes: capacity_bytes.unwrap_or(whole_disk),
+            space: Space::new(folder, capacity_bytes),
             arriving_bytes: AtomicU64::new(0),
             index,
             own_files,
@@ -87,8 +84,9 @@ impl ChunkStore {
         })
     }
 
-    pub fn capacity_bytes(&self) -> u64 {
-        self.capacity_bytes
+    /// It changes as other programs fill and free the file system.
+    pub fn room(&self) -> Room {
+        self.space.measure(self.used_bytes()).unwrap_or_default()
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -139,8 +137,8 @@ impl ChunkStore {
     }
 
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.used_bytes() + bytes <= self.capacity_bytes
-            && free_bytes(&self.folder).is_ok_and(|free| free >= bytes)
+        let used = self.used_bytes();
+        self.space.measure(used).is_ok_and(|room| used + bytes <= room.capacity_bytes)
     }
 
     fn reserve(&self, bytes: u64) -> Option<Reservation<'_>> {
@@ -301,12 +299,6 @@ impl ChunkStore {
         let spread = id.session.0.wrapping_mul(0x9e37_79b9).wrapping_add(id.sequence);
         self.chunk_locks[(spread % CHUNK_LOCKS) as usize].lock().await
     }
-}
-
-fn free_bytes(folder: &File) -> io::Result<u64> {
-    let disk = rustix::fs::fstatvfs(folder)?;
-    let reserved = RESERVED_BYTES.min(disk.f_blocks * disk.f_frsize / 4);
-    Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserved))
 }
 
 pub async fn blocking<T: Send + 'static>(

@@ -166,7 +166,7 @@ async fn begin_life(local: &LocalDisk) -> anyhow::Result<Label> {
     let old = blocking(move || Label::read(&folder)).await?;
     let started = DiskReport::Started {
         address: local.address.clone(),
-        capacity_bytes: local.store.capacity_bytes(),
+        capacity_bytes: local.store.room().capacity_bytes,
         token: rand::random(),
         group: old.map(|label| label.group),
     };

@@ -67,15 +67,17 @@ impl Drafts {
         outcome
     }
 
-    fn is_too_large(&self, folder: &Folder) -> bool {
+    /// The names group cannot refuse a draft's steps, so on a rack that is short of room only small ones go on.
+    fn is_too_large(&self, folder: &Folder, is_short_of_room: bool) -> bool {
+        let max = if is_short_of_room { 0 } else { TREE_BYTES_MAX };
         let is_to_blame = |limit| {
             self.tree_bytes.load(Ordering::Relaxed) > limit
                 && folder.draft.lock().tree_bytes > TREE_BYTES_ALLOWED
         };
         // The lower limit keeps a folder that is nearly too large from being counted at every change.
-        is_to_blame(TREE_BYTES_MAX) && {
+        is_to_blame(max) && {
             self.count_bytes();
-            is_to_blame(TREE_BYTES_MAX / 4 * 3)
+            is_to_blame(max / 4 * 3)
         }
     }
 
@@ -154,7 +156,7 @@ impl Session {
             self.send_steps(&folder).await?;
         }
         drop(entered);
-        if self.drafts().is_too_large(&folder) {
+        if self.drafts().is_too_large(&folder, self.is_short_of_room()) {
             let mut has_ended = folder.has_ended.write().await;
             if !*has_ended {
                 self.send_steps(&folder).await?;

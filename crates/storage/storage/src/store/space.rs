@@ -1,0 +1,66 @@
+//! Shares a file system's free space between chunks and the names group's files, which must never find it full.
+
+use std::fs::File;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use sk_protocol::storage::Room;
+
+/// Chunks leave this much free, or a quarter of a small disk. Names may grow into one half. The other is for the log's
+/// latest entries, and for what was accepted before the group heard that room was short.
+const RESERVED_BYTES: u64 = 256 << 20;
+/// A snapshot, a log that is as long, and the next snapshot.
+const DISK_BYTES_PER_NAMES_BYTE: u64 = 3;
+/// Besides the state itself, a member has all those in memory, and the next snapshot twice.
+const MEMORY_BYTES_PER_NAMES_BYTE: u64 = 8;
+const NAMES_BYTES_MAX: u64 = 8 << 30;
+
+pub struct Space {
+    folder: File,
+    /// The operator's bound on chunks. It bounds names too, apart from them.
+    capacity_bytes: u64,
+    names_bytes: AtomicU64,
+    names_file_bytes: AtomicU64,
+}
+
+impl Space {
+    pub(super) fn new(folder: File, capacity_bytes: Option<u64>) -> Self {
+        let capacity_bytes = capacity_bytes.unwrap_or(u64::MAX);
+        Self { folder, capacity_bytes, names_bytes: 0.into(), names_file_bytes: 0.into() }
+    }
+
+    /// What the names take in memory.
+    pub fn set_names_bytes(&self, bytes: u64) {
+        self.names_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    pub fn names_bytes(&self) -> u64 {
+        self.names_bytes.load(Ordering::Relaxed)
+    }
+
+    /// What this node's replica takes on the disk.
+    pub fn set_names_file_bytes(&self, bytes: u64) {
+        self.names_file_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// With chunks of `used_bytes` on the disk.
+    pub(super) fn measure(&self, used_bytes: u64) -> io::Result<Room> {
+        let disk = rustix::fs::fstatvfs(&self.folder)?;
+        let reserved = RESERVED_BYTES.min(disk.f_blocks * disk.f_frsize / 4);
+        let (free, names_files) =
+            (disk.f_bavail * disk.f_frsize, self.names_file_bytes.load(Ordering::Relaxed));
+        let owed_to_names = (self.names_bytes() * DISK_BYTES_PER_NAMES_BYTE).saturating_sub(names_files);
+        let system = rustix::system::sysinfo();
+        let names_limits = [
+            (free + names_files).saturating_sub(reserved / 2) / DISK_BYTES_PER_NAMES_BYTE,
+            system.totalram * u64::from(system.mem_unit) / MEMORY_BYTES_PER_NAMES_BYTE,
+            self.capacity_bytes,
+        ];
+        Ok(Room {
+            capacity_bytes: self
+                .capacity_bytes
+                .min(used_bytes + free.saturating_sub(reserved + owed_to_names)),
+            names_bytes: names_limits.into_iter().fold(NAMES_BYTES_MAX, u64::min),
+        })
+    }
+}
