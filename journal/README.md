@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [sync-saves-nothing](bugs/sync-saves-nothing.md): `sync` and `syncfs` returned with nothing saved
 - [store-of-an-outdated-value](bugs/store-of-an-outdated-value.md): a store was dropped if it equalled an outdated page, and SQLite's WAL mode ran on two nodes
 - [torn-appends](bugs/torn-appends.md): another node's lines landed inside an append, and `RWF_APPEND` overwrote them
+- [scheduler-recursion](bugs/scheduler-recursion.md): queued children overflowed every manager's stack, at every start.
 - [bare-mount-point](bugs/bare-mount-point.md): files were saved on the disk below a login mount while it came back, and its binds stayed dead
 - [overwritten-output](bugs/overwritten-output.md): tasks that shared an output file wrote over each other, and some output went where it vanished
 - [cut-short-input](bugs/cut-short-input.md): a job took a failed read of its input, or the death of `run`, for the end of the input
@@ -130,6 +131,14 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [time-of-the-close](bugs/time-of-the-close.md): a file got the time of its `close`, so `make` kept a stale target
 - [lock-cycles](bugs/lock-cycles.md): cycles of `fcntl` locks, and two upgrades of a `flock`, waited for ever
 - [late-release](bugs/late-release.md): a lock outlived its `close`, or was taken from its next holder
+- [wait-for-forgotten-job](bugs/wait-for-forgotten-job.md): a job dropped out of the history while `wait` watched another.
+- [aftercorr-without-partner](bugs/aftercorr-without-partner.md): a task with no partner ran at once.
+- [manager-ignores-era](bugs/manager-ignores-era.md): after an override, jobs got old ids and nodes ignored new views.
+- [queued-job-lost-on-dead-node](bugs/queued-job-lost-on-dead-node.md): jobs were given to dead nodes and lost, as after `down` and `up`.
+- [dead-job-submits](bugs/dead-job-submits.md): submissions that a cut had held up were accepted after their job's death.
+- [lost-step-completes](bugs/lost-step-completes.md): a job went on with half of its results, and was not requeued.
+- [fenced-job-runs-on](bugs/fenced-job-runs-on.md): a cut-off node never killed its jobs, so two attempts ran at once.
+- [attempt-outlives-its-end](bugs/attempt-outlives-its-end.md): a dead job's tasks on other nodes wrote beside its next attempt.
 
 ### Security holes
 
@@ -157,5 +166,14 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [override-votes-for-the-leader](bugs/override-votes-for-the-leader.md): `recover` without a leader that was only cut off left the group with no leader for ever
 - [execve-hangs-files](bugs/execve-hangs-files.md): a node's files hung if a thread entered `execve` while we read its `/proc/PID/stat`
 - [recalls-without-a-deadline](bugs/recalls-without-a-deadline.md): `ls` waited for as long as a sick compute node kept a folder's lease
+- [no-repair-from-a-sick-node](bugs/no-repair-from-a-sick-node.md): repair asked no suspected node, so jobs stalled and none started.
+- [writer-cut-from-two-disks](bugs/writer-cut-from-two-disks.md): it could save nothing, so it never gave its leases back.
+- [logs-through-a-fenced-node](bugs/logs-through-a-fenced-node.md): a reader took one node's trouble for a refusal.
+- [cut-of-a-shared-machine](bugs/cut-of-a-shared-machine.md): two memory nodes of three were taken out, and no job started.
+- [child-on-drained-node](bugs/child-on-drained-node.md): a child of a job elsewhere was started on a drained node.
+- [steps-lack-room](bugs/steps-lack-room.md): only a job's first node was reserved, so its steps could deadlock.
+- [run-loses-flapping-link](bugs/run-loses-flapping-link.md): TCP's backoff missed every spell between outages.
+- [run-cannot-reach-its-node](bugs/run-cannot-reach-its-node.md): one failed try to attach, or one cut link, killed the job.
+- [incarnation-behind-fence](bugs/incarnation-behind-fence.md): new managers gave incarnations that storage had fenced.
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed
 - [view-overtakes-admission](bugs/view-overtakes-admission.md): a job failed if the rack changed as it started, and nothing was logged.

@@ -17,8 +17,8 @@ pub const JOB_COMMANDS_DIR: &str = "/run/splitkernel-bin";
 pub const SLURM_COMMANDS: [&str; 7] = ["sacct", "sbatch", "scancel", "scontrol", "sinfo", "squeue", "srun"];
 pub const SCRIPT_PATH: &str = "/run/splitkernel-job/script/slurm_script";
 
-/// The service of the link between `run` and its job. `run` sends an [`Attach`]. From then on the link is resumable,
-/// and it sends [`ToJob`]s and gets [`FromJob`]s. The job is cancelled when the link closes.
+/// The service of the link between `run` and its job. `run` sends an [`Attach`], and gets a receipt for nothing
+/// once the job has begun. From then on the link is resumable, and it sends [`ToJob`]s and gets [`FromJob`]s. The job is cancelled when the link closes.
 pub const ATTACH_SERVICE: Service = Service::new("attach").open_to_users();
 /// For a link that takes the place of one that has gone silent. `run` begins it with a [`Reattach`].
 pub const REATTACH_SERVICE: Service = Service::new("reattach").open_to_users();
@@ -124,6 +124,8 @@ pub enum Response {
     LiveJobs(Vec<LiveJob>),
     /// Empty at the end of the log, and if there is none yet.
     Log(Bytes),
+    /// This node cannot read the log now, for this reason. Another may.
+    LogUnreadable(String),
     Signalled,
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,11 @@ impl Default for RackConfig {
 }
 
 impl RackConfig {
+    /// How long jobs run on a node that hears neither most managers nor the names group, and so may have been fenced.
+    pub fn isolation_limit(&self) -> Duration {
+        Duration::from_millis(self.silence_ms) + Duration::from_secs(6)
+    }
+
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = (NodeName, &NodeConfig)> {
         self.nodes.iter().filter(move |(name, _)| name.role == role).map(|(name, node)| (*name, node))
     }

@@ -95,8 +95,11 @@ pub struct JobSpec {
     /// Without this, the job is one task with all its CPUs.
     pub tasks: Option<Tasks>,
     pub labels: Labels,
-    /// The job from inside which this one was started. It lends its CPUs, since it is likely to wait.
+    /// The job from inside which this one was started, which the manager fills in. An attached job ends with its
+    /// parent, and borrows its CPUs.
     pub parent: Option<JobId>,
+    /// It runs its parent's tasks on another node, in memory that the parent has reserved.
+    pub is_step: bool,
     /// An attached job has none: its `run` command gives the program to the compute node itself.
     pub batch: Option<Batch>,
 }
@@ -105,7 +108,29 @@ impl JobSpec {
     /// An attached job that waits for nothing.
     pub fn new(name: String, user: User, resources: Resources) -> Self {
         let (time_limit_seconds, warning, dependency, tasks, labels, parent, batch) = Default::default();
-        Self { name, user, resources, time_limit_seconds, warning, dependency, tasks, labels, parent, batch }
+        let is_step = false;
+        Self {
+            name,
+            user,
+            resources,
+            time_limit_seconds,
+            warning,
+            dependency,
+            tasks,
+            labels,
+            parent,
+            is_step,
+            batch,
+        }
+    }
+
+    pub fn nodes(&self) -> u32 {
+        self.tasks.map_or(1, |tasks| tasks.nodes.max(1))
+    }
+
+    /// For all its nodes.
+    pub fn reservation(&self) -> ByteSize {
+        ByteSize(self.resources.memory.0.saturating_mul(self.nodes().into()))
     }
 }
 
@@ -345,10 +370,11 @@ pub struct OutputFiles {
 /// What the manager tells a compute node to do. Each incarnation gets each of its orders once, in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
-    /// The node must answer every start with an [`Outcome`], also if no `run` command ever attaches.
+    /// The node must answer every start with an [`Outcome`], also if no `run` command ever attaches. It runs
+    /// nothing before the manager has granted its [`Begin`](crate::manager::Request::Begin).
     Start { virtual_node: VirtualNode, spec: Arc<JobSpec>, array_task: Option<ArrayTask> },
-    /// The job was cancelled or requeued, and gets `SIGTERM` first. The attempt may have ended already.
-    Stop { attempt: AttemptId, state: JobState, reason: String },
+    /// The job gets `SIGTERM` first, unless it is to die `at_once`. The attempt may have ended already.
+    Stop { attempt: AttemptId, state: JobState, reason: String, at_once: bool },
 }
 
 /// The slice of the rack that the manager assembled for one attempt.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Epoch, NodeId, NodeName};
+use crate::ids::{Epoch, Incarnation, NodeId, NodeName};
 pub use crate::member::{Member, MemberState};
 use crate::placement::PlacementMap;
 
@@ -13,15 +13,18 @@ pub struct RackView {
     pub epoch: Epoch,
     pub members: BTreeMap<NodeName, Member>,
     pub placement: PlacementMap,
+    /// All earlier ones are fenced, also of nodes that the manager has forgotten.
+    pub first_incarnation: Incarnation,
 }
 
 impl RackView {
     /// Whether this life of a node is over for good. A node newer than the view is not fenced.
     pub fn is_fenced(&self, node: NodeId) -> bool {
-        self.members.get(&node.name).is_some_and(|member| {
-            node.incarnation < member.incarnation
-                || (node.incarnation == member.incarnation && member.state == MemberState::Fenced)
-        })
+        node.incarnation < self.first_incarnation
+            || self.members.get(&node.name).is_some_and(|member| {
+                node.incarnation < member.incarnation
+                    || (node.incarnation == member.incarnation && member.state == MemberState::Fenced)
+            })
     }
 
     pub fn is_suspected(&self, name: NodeName) -> bool {

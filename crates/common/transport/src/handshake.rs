@@ -21,7 +21,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::sockopt;
 use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::ids::{AttemptId, NodeName, Role};
 use sk_protocol::job::User;
 
 use crate::link::Protection;
@@ -41,7 +41,7 @@ pub(crate) struct Hello {
     pub service: String,
     pub in_clear: bool,
     /// Set by a compute node that relays for one of its jobs.
-    pub on_behalf_of: Option<User>,
+    pub on_behalf_of: Option<(User, AttemptId)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -234,10 +234,10 @@ impl Caller {
             greeter.flush()?;
             return Err(incompatible(peer, version, our_version));
         }
-        let mut hello: Hello = decode(&hello)?;
-        let peer = match hello.on_behalf_of.take() {
+        let hello: Hello = decode(&hello)?;
+        let peer = match hello.on_behalf_of.clone() {
             None => peer,
-            Some(user) if peer.node().is_some_and(|node| node.role == Role::Compute) => Peer::User(user),
+            Some((user, _)) if peer.node().is_some_and(|node| node.role == Role::Compute) => Peer::User(user),
             Some(_) => return Err(CallError::Rejected(format!("{peer} may not speak for a user"))),
         };
         Ok(Self { greeter, peer, hello })
@@ -259,6 +259,8 @@ impl Caller {
             }
             self.greeter.readable().await?;
         }
-        Ok((self.peer, self.greeter.into_link(mode)?))
+        let mut link = self.greeter.into_link(mode)?;
+        link.job = self.hello.on_behalf_of.map(|(_, attempt)| attempt);
+        Ok((self.peer, link))
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use sk_protocol::ids::AttemptId;
 use sk_protocol::rpc::{Rpc, Service};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
@@ -72,13 +73,25 @@ impl Listener {
     where
         F: Future<Output = R::Response> + Send + 'static,
     {
+        self.serve_with_job::<R, _>(move |peer, _, request| handler(peer, request));
+    }
+
+    /// Like [`Self::serve`], and tells the handler which attempt calls, if the caller is inside a job.
+    pub fn serve_with_job<R: Rpc, F>(
+        &self,
+        handler: impl Fn(Peer, Option<AttemptId>, R::Request) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
         let mut links = self.accept(Service::of::<R>());
         let handler = Arc::new(handler);
         tokio::spawn(async move {
             let mut connections = tokio::task::JoinSet::new();
             while let Some((peer, link)) = links.recv().await {
                 while connections.try_join_next().is_some() {}
-                let calls = server::answer_calls::<R, _, _>(peer.clone(), link, handler.clone());
+                let (handler, job) = (handler.clone(), link.job);
+                let handler = Arc::new(move |peer, request| handler(peer, job, request));
+                let calls = server::answer_calls::<R, _, _>(peer.clone(), link, handler);
                 connections.spawn(async move {
                     if let Err(CallError::Malformed(cause)) = calls.await.map_err(CallError::from) {
                         tracing::warn!(%peer, service = R::SERVICE, cause, "closed a connection");

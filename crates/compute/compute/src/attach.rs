@@ -15,7 +15,7 @@ use sk_protocol::compute::{
 };
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobState, Outcome, User};
-use sk_transport::{AsyncLink, Link, Listener, Peer, Resumable};
+use sk_transport::{AsyncLink, Link, Listener, Packet, Peer, Resumable};
 use tokio::net::unix::pipe;
 use tokio::sync::{mpsc, oneshot};
 
@@ -173,7 +173,10 @@ fn own_thread(
 
 /// Returns when the latest link has ended.
 async fn use_links(conversation: &Conversation, mut links: Links) -> Option<()> {
-    let mut link = links.recv().await?.split();
+    let mut first = links.recv().await?;
+    // Only now does `run` read its input, which it could not give to another node.
+    first.send(&Packet::<FromJob>::Receipt(0)).await.ok()?;
+    let mut link = first.split();
     loop {
         link = tokio::select! {
             biased;

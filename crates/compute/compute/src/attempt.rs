@@ -24,12 +24,14 @@ use crate::process::InitProcess;
 use crate::program::{FileNaming, describe_job};
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
-use crate::{cache, logs, watch};
+use crate::{cache, logs, self_fence, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 /// `run` hears of the end after the manager, so that `jobs` agrees with it. It does not depend on that.
 const MANAGER_TIMEOUT: Duration = Duration::from_millis(250);
+/// Within this the job's children have been killed, or else their nodes fenced.
+const CHILDREN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Attempt {
     pub monitor: Arc<Monitor>,
@@ -50,7 +52,7 @@ impl Attempt {
         let wired = match &self.spec.batch {
             Some(batch) => {
                 drop(attached);
-                Ok((batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
+                self.begin().await.map(|()| (batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
             }
             None => self.attach(attached, outcome_for_run).await,
         };
@@ -69,13 +71,35 @@ impl Attempt {
         let tell_manager =
             monitor.membership.manager().ended(self.job.node.compute, attempt, outcome.clone());
         tokio::pin!(tell_manager);
-        let manager_knows = tokio::time::timeout(MANAGER_TIMEOUT, &mut tell_manager).await.is_ok();
+        let answer = tokio::time::timeout(MANAGER_TIMEOUT, &mut tell_manager).await;
+        if let Ok(Some(job)) = &answer
+            && job.state == JobState::Completing
+            && self.spec.batch.is_none()
+        {
+            _ = tokio::time::timeout(CHILDREN_TIMEOUT, monitor.membership.manager().watch(job)).await;
+        }
         _ = tell_run.send(outcome);
-        if !manager_knows {
+        if answer.is_err() {
             _ = tell_manager.await;
         }
         _ = monitor.files.remove_scratch(attempt).await;
         logs::prune_now_and_then(monitor, attempt.job).await;
+    }
+
+    /// Waits for the manager's leave to run the job, and starts its clock.
+    async fn begin(&self) -> anyhow::Result<()> {
+        let (manager, node, attempt) =
+            (self.monitor.membership.manager().clone(), self.job.node.compute, self.job.node.attempt);
+        // After a refusal comes an order to stop, or the news of a fence.
+        tokio::select! {
+            Ok(()) = manager.begin(node, attempt) => {}
+            stop = self.job.stopped() => anyhow::bail!(stop.reason),
+        }
+        if let Some(limit) = self.spec.time_limit_seconds.map(Duration::from_secs) {
+            let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);
+            self.job.limit_time(limit, kill_wait, async move { manager.overdue(node, attempt).await });
+        }
+        Ok(())
     }
 
     async fn warn_of_time_limit(&self) -> Infallible {
@@ -116,6 +140,7 @@ impl Attempt {
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
             () = tokio::time::sleep(ATTACH_TIMEOUT) => anyhow::bail!("its `run` command never attached"),
         };
+        self.begin().await?;
         let (pipes, job_ends) = Pipes::new(&self.job.node.user, attach.merge_output)?;
         tokio::spawn(attach::serve(self.job.clone(), links, pipes, outcome));
         Ok((attach.program, Wiring::Attached(job_ends, attach.terminal)))
@@ -184,6 +209,7 @@ impl Attempt {
         let exit = tokio::select! {
             exit = run => exit,
             never = shim.keep_showing(views) => match never {},
+            never = self_fence::guard(monitor, &self.job, &shim) => match never {},
         };
         let outcome = self.conclude(exit, process, &shim, bounds).await;
         monitor.cpus.lock().give_back(&cpus);

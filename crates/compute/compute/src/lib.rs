@@ -20,6 +20,7 @@ mod program;
 mod relay;
 mod restart;
 mod sandbox;
+mod self_fence;
 mod service;
 mod shim;
 mod start;

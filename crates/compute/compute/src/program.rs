@@ -40,6 +40,8 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
     let tasks = spec.tasks.unwrap_or(Tasks::one(cpus));
     let indexes = spec.batch.as_ref().and_then(|batch| batch.array.as_ref()).map(|array| &array.indexes);
     let step = |indexes: &Vec<u32>| indexes.get(1).map_or(1, |second| second.abs_diff(indexes[0]));
+    // An attached job may have been moved, but has never run before.
+    let restarts = if spec.batch.is_some() { node.attempt.attempt } else { 0 };
     let facts = [
         ("JOB_ID", text(&id)),
         ("JOB_NAME", text(&spec.name)),
@@ -49,7 +51,7 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
         ("CPUS_PER_TASK", text(&tasks.cpus_each)),
         ("CPUS_ON_NODE", text(&cpus)),
         ("MEM_PER_NODE", text(&(node.resources.memory.0 >> 20))),
-        ("RESTART_COUNT", (node.attempt.attempt > 0).then(|| node.attempt.attempt.to_string())),
+        ("RESTART_COUNT", text(&restarts).filter(|_| restarts > 0)),
         ("ARRAY_JOB_ID", task.map(|task| task.array.to_string())),
         ("ARRAY_TASK_ID", task.map(|task| task.index.to_string())),
         ("ARRAY_TASK_COUNT", indexes.map(|indexes| indexes.len().to_string())),

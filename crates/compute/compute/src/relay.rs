@@ -40,9 +40,9 @@ pub async fn serve(monitor: Arc<Monitor>, listener: UnixListener) {
         else {
             continue;
         };
-        let context = monitor.context.clone();
+        let (context, caller) = (monitor.context.clone(), (user, job.node.attempt));
         tokio::spawn(async move {
-            _ = context.endpoint.relay(socket, user, &context.config).await;
+            _ = context.endpoint.relay(socket, caller, &context.config).await;
             drop((of_user, of_node));
         });
     }

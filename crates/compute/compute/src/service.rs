@@ -63,6 +63,6 @@ async fn read_log(
             Err(format!("job {} is another user's", attempt.job))
         }
         Ok(piece) => Ok(Response::Log(piece.map(|(_, bytes)| bytes.into()).unwrap_or_default())),
-        Err(error) => Err(format!("the log of job {} cannot be read: {error}", attempt.job)),
+        Err(error) => Ok(Response::LogUnreadable(error.to_string())),
     }
 }

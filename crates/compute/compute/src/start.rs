@@ -13,7 +13,8 @@ use sk_protocol::compute::ComputeRpc;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::Order;
 use sk_protocol::size::GIB;
-use sk_protocol::storage::SessionHolder;
+use sk_protocol::storage::{FileError, SessionHolder};
+use sk_storage_client::StorageClient;
 use sk_transport::NodeContext;
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
@@ -45,9 +46,10 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let cpus = CpuPool::of_this_process()?;
     let cache_bytes = context.node().capacity.map_or(DEFAULT_CACHE_BYTES, |size| size.0);
     let membership = Membership::join(&context, cache_bytes, cpus.size() as u32).await?;
+    let files = open_files(&context, &membership).await?;
     let serve = async {
         let monitor =
-            Monitor::start(context, membership.clone(), sandbox, cgroups, cpus, cache_bytes).await?;
+            Monitor::start(context, membership.clone(), files, sandbox, cgroups, cpus, cache_bytes).await?;
         // The mounts belong to another thread's namespace and must never be dropped in ours.
         std::mem::forget(monitor.clone());
         tokio::select! {
@@ -65,10 +67,26 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     Err(restart::start_afresh())
 }
 
+/// Joins again if the storage monitors have fenced this incarnation. They may have fenced far later ones, if the managers
+/// have lost their disks and their clock has gone back.
+async fn open_files(context: &NodeContext, membership: &Membership) -> anyhow::Result<FileClient> {
+    let NodeContext { endpoint, config, name, .. } = context;
+    loop {
+        match FileClient::start(endpoint.clone(), config, SessionHolder::Node(membership.id())).await {
+            Err(error) if error.downcast_ref() == Some(&FileError::SessionEnded) => {
+                let first = StorageClient::new(endpoint.clone(), config).first_allowed(*name).await?;
+                membership.rejoin_as(first).await?;
+            }
+            opened => return opened,
+        }
+    }
+}
+
 impl Monitor {
     async fn start(
         context: NodeContext,
         membership: Membership,
+        files: FileClient,
         sandbox: Sandbox,
         cgroups: Option<Cgroups>,
         cpus: CpuPool,
@@ -76,8 +94,6 @@ impl Monitor {
     ) -> anyhow::Result<Arc<Self>> {
         let (endpoint, config) = (&context.endpoint, context.config.clone());
         let memory = MemoryClient::start(endpoint.clone(), membership.clone(), &config);
-        let files =
-            FileClient::start(endpoint.clone(), &config, SessionHolder::Node(membership.id())).await?;
         let jobs = Arc::new(Jobs::default());
 
         let (for_mount, secrets) = (files.clone(), secret_folders(&context));
@@ -132,16 +148,13 @@ impl Monitor {
                     let (attach, attached) = oneshot::channel();
                     let job = Arc::new(Job::new(virtual_node, attach));
                     if self.jobs.add(job.clone()) {
-                        if let Some(limit) = spec.time_limit_seconds.map(Duration::from_secs) {
-                            let (manager, node) = (self.membership.manager().clone(), job.node.clone());
-                            job.limit_time(limit, kill_wait, async move {
-                                manager.overdue(node.compute, node.attempt).await
-                            });
-                        }
                         tokio::spawn(Attempt { monitor: self.clone(), job, spec, array_task }.run(attached));
                     }
                 }
-                Order::Stop { attempt, state, reason } => {
+                Order::Stop { attempt, state, reason, at_once: true } => {
+                    self.jobs.get(attempt).inspect(|job| job.stop(state, reason));
+                }
+                Order::Stop { attempt, state, reason, at_once: false } => {
                     self.jobs.get(attempt).inspect(|job| job.terminate(Stop { state, reason }, kill_wait));
                 }
             }

@@ -155,6 +155,11 @@ impl FileClient {
         self.0.session.ended().await;
     }
 
+    /// When the storage monitors last took the session to be alive.
+    pub fn last_heard(&self) -> std::time::Instant {
+        self.0.session.last_heard()
+    }
+
     /// Commits what is unsaved, and ends the session, which frees its locks at once.
     pub async fn close(&self) {
         for inode in self.0.inodes.unsettled() {

@@ -13,12 +13,14 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::monitor::Monitor;
-use crate::state::{Command, MemberChange};
+use crate::state::{Command, MemberChange, RackState};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A queued job's `run` command asks after it every second.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+/// What an isolated node may take to kill its jobs, beyond its limit.
+const KILLING_TIME: Duration = Duration::from_millis(1500);
 
 impl Monitor {
     pub async fn do_duties(self: &Arc<Self>, context: &NodeContext) -> anyhow::Result<()> {
@@ -38,6 +40,7 @@ impl Monitor {
                 self.watched.lock().clear();
                 leading.spawn(self.clone().act_on_verdicts());
                 leading.spawn(self.clone().confirm_fences(storage.clone()));
+                leading.spawn(self.clone().outwait_fenced_nodes());
                 leading.spawn(self.clone().cancel_abandoned_jobs());
             }
             group.changed().await?;
@@ -45,6 +48,12 @@ impl Monitor {
     }
 
     async fn act_on_verdicts(self: Arc<Self>) {
+        // Any command begins the era.
+        while self.read(|state| state.era) < self.group.status().era() {
+            if self.propose(Command::Members(Vec::new())).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+        }
         loop {
             // The detector's lock is never held while waiting for the state's.
             let changes = self.read(|state| self.detector.lock().verdicts(&state.members));
@@ -103,6 +112,29 @@ impl Monitor {
             sleep(RETRY_PAUSE).await;
         }
         tracing::info!("the fence of {} holds, and its jobs have ended", node.name);
+    }
+
+    /// Once its fence holds, nobody tells a node that it is in the rack, so it kills its jobs within the limit.
+    async fn outwait_fenced_nodes(self: Arc<Self>) {
+        let mut held_since = BTreeMap::<NodeId, Instant>::new();
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            held_since = self.read(|RackState { members, .. }| {
+                let held = members
+                    .lingering
+                    .iter()
+                    .filter(|(name, _)| !members.unconfirmed_fences.contains_key(name));
+                let nodes = held.map(|(&name, &incarnation)| NodeId { name, incarnation });
+                nodes
+                    .map(|node| (node, held_since.get(&node).copied().unwrap_or_else(Instant::now)))
+                    .collect()
+            });
+            for (&node, since) in &held_since {
+                if since.elapsed() > self.config.isolation_limit() + KILLING_TIME {
+                    let _ = self.propose(Command::JobsGone(node)).await;
+                }
+            }
+        }
     }
 
     /// What fails here is simply found again in the next round.

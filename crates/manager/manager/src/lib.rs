@@ -24,4 +24,5 @@ pub use start::run;
 /// 2. Jobs have scripts, tasks and more kinds of dependency.
 /// 3. A placement group names the holder of its first copies.
 /// 4. Reports have miss curves, and jobs are expected to use their mean.
-pub const DISK_FORMAT: u32 = 4;
+/// 5. Attempts begin, and wait for their children. Commands name their era.
+pub const DISK_FORMAT: u32 = 5;

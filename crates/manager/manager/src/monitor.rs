@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sk_consensus::{Group, GroupError};
 use sk_membership::Heartbeats;
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::ManagerRelayRpc;
 use sk_transport::Client;
@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use crate::detector::Detector;
 use crate::replicated::{News, Replicated};
-use crate::state::{Command, RackState, Reply};
+use crate::state::{Command, Proposal, RackState, Reply};
 
 pub struct Monitor {
     pub name: NodeName,
@@ -36,7 +36,16 @@ pub struct Monitor {
 
 impl Monitor {
     pub async fn propose(&self, command: Command) -> Result<Reply, GroupError> {
-        self.group.propose(&(Timestamp::now(), command)).await
+        self.propose_for(None, command).await
+    }
+
+    /// The command is refused if the attempt that it comes from has ended.
+    pub async fn propose_for(&self, by: Option<AttemptId>, command: Command) -> Result<Reply, GroupError> {
+        let status = self.group.status();
+        if !status.is_leader {
+            return Err(GroupError::NotLeader(status.leader));
+        }
+        self.group.propose(&Proposal { now: Timestamp::now(), era: status.era(), by, command }).await
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&RackState) -> T) -> T {

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use sk_consensus::StateMachine;
 use sk_protocol::ids::{JobId, NodeName};
-use sk_protocol::job::Timestamp;
 use sk_protocol::view::RackView;
 use tokio::sync::{Notify, watch};
 
-use crate::state::{Command, RackState, Reply};
+use crate::state::{Proposal, RackState, Reply};
 
 /// Waiters share this many signals, so that a commit wakes few of them and none has to be registered.
 const SIGNALS: usize = 1024;
@@ -57,11 +56,11 @@ impl Replicated {
 }
 
 impl StateMachine for Replicated {
-    type Command = (Timestamp, Command);
+    type Command = Proposal;
     type Reply = Reply;
 
-    fn apply(&mut self, (now, command): Self::Command) -> Reply {
-        let reply = self.state.apply(now, command);
+    fn apply(&mut self, proposal: Proposal) -> Reply {
+        let reply = self.state.apply_proposal(proposal);
         self.announce();
         reply
     }

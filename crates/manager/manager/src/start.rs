@@ -37,8 +37,12 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     metrics::register(&monitor, &context.metrics);
     monitor.hear_heartbeats(&context)?;
     let served = monitor.clone();
-    context.listener.serve::<ManagerRpc, _>(move |peer, request| served.clone().answer(peer, request));
+    context
+        .listener
+        .serve_with_job::<ManagerRpc, _>(move |peer, by, request| served.clone().answer(peer, by, request));
     let served = monitor.clone();
-    context.listener.serve::<ManagerRelayRpc, _>(move |peer, request| served.clone().relay(peer, request));
+    context
+        .listener
+        .serve_with_job::<ManagerRelayRpc, _>(move |peer, by, call| served.clone().relay(peer, by, call));
     monitor.do_duties(&context).await
 }

@@ -32,7 +32,7 @@ pub struct Survey<'a> {
 
 impl Survey<'_> {
     pub fn status(&self) -> RackStatus {
-        let RackState { members, queue } = self.state;
+        let RackState { members, queue, .. } = self.state;
         let names: BTreeSet<_> =
             self.config.nodes.keys().chain(members.view.members.keys()).copied().collect();
         let nodes: Vec<_> = names.into_iter().map(|name| self.node(name)).collect();
@@ -113,7 +113,7 @@ impl Survey<'_> {
     }
 
     fn node_state(&self, name: NodeName) -> NodeState {
-        let RackState { members, queue } = self.state;
+        let RackState { members, queue, .. } = self.state;
         let Some(status) = self.heard(name) else { return NodeState::Down };
         let is_drained = || match name.role {
             Role::Compute => queue.load_of(name).0 == 0,

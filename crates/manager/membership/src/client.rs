@@ -29,9 +29,13 @@ macro_rules! ask {
     ($client:expr, $request:expr, $response:pat => $value:expr) => {
         match $client.ask($request).await? {
             $response => Ok($value),
-            _ => Err(ManagerError::Refused("the manager gave an answer of the wrong kind".into())),
+            _ => Err(wrong_kind()),
         }
     };
+}
+
+fn wrong_kind() -> ManagerError {
+    ManagerError::Refused("the manager gave an answer of the wrong kind".into())
 }
 
 impl ManagerClient {
@@ -67,12 +71,20 @@ impl ManagerClient {
         ask!(self, Request::Watch { job, seen: None, uid: self.uid }, Response::Job(job) => *job)
     }
 
-    /// Returns when the job's state, reason or attempt differs. An attached job stays queued only while watched.
+    /// Returns when the job's state, reason, attempt or node differs. An attached job stays queued only while watched.
+    ///
+    /// Of a job that has been forgotten meanwhile, only the state and exit are news. It has no time of its end.
     pub async fn watch(&self, known: &JobInfo) -> Result<JobInfo, ManagerError> {
         let seen = Seen::from(known);
         loop {
             let request = Request::Watch { job: known.attempt.job, seen: Some(seen.clone()), uid: self.uid };
-            let job = ask!(self, request, Response::Job(job) => *job)?;
+            let job = match self.ask(request).await? {
+                Response::Job(job) => *job,
+                Response::Forgotten(state, exit) => {
+                    JobInfo { state, exit: Some(exit), reason: None, hold: None, ..known.clone() }
+                }
+                _ => return Err(wrong_kind()),
+            };
             if Seen::from(&job) != seen {
                 return Ok(job);
             }
@@ -91,6 +103,16 @@ impl ManagerClient {
 
     pub async fn requeue(&self, attempt: AttemptId) -> Result<(), ManagerError> {
         ask!(self, Request::Requeue { attempt, uid: self.uid }, Response::Done => ())
+    }
+
+    /// Asks for another node for an attached job that has not begun. [`Self::watch`] shows whether there was one.
+    pub async fn move_elsewhere(&self, attempt: AttemptId) -> Result<(), ManagerError> {
+        ask!(self, Request::Move { attempt, uid: self.uid }, Response::Done => ())
+    }
+
+    /// Ends the job that the caller is in, as if its node had failed.
+    pub async fn part_lost(&self, reason: String) -> Result<(), ManagerError> {
+        ask!(self, Request::PartLost { reason }, Response::Done => ())
     }
 
     pub async fn jobs(&self, mut filter: JobFilter) -> Result<Vec<JobInfo>, ManagerError> {
@@ -131,12 +153,18 @@ impl ManagerClient {
         Orders { client, node, after: OrderNumber(0), fetched: VecDeque::new() }
     }
 
-    /// Tries for as long as it takes. A fenced node's word is ignored.
-    pub async fn ended(&self, node: NodeId, attempt: AttemptId, outcome: Outcome) {
+    /// Refused if the attempt is to be stopped, or the node is fenced.
+    pub async fn begin(&self, node: NodeId, attempt: AttemptId) -> Result<(), ManagerError> {
+        ask!(self, Request::Begin { node, attempt }, Response::Done => ())
+    }
+
+    /// Tries for as long as it takes. A fenced node's word is ignored. Gives the job if its children have yet to stop.
+    pub async fn ended(&self, node: NodeId, attempt: AttemptId, outcome: Outcome) -> Option<JobInfo> {
         let client = Self { timeout: None, ..self.clone() };
-        if let Err(error) = client.ask(Request::Ended { node, attempt, outcome }).await {
+        let response = client.ask(Request::Ended { node, attempt, outcome }).await.inspect_err(|error| {
             tracing::error!(job = %attempt.job, "the manager refused a job's outcome: {error}");
-        }
+        });
+        if let Ok(Response::Job(job)) = response { Some(*job) } else { None }
     }
 
     /// Tries for as long as it takes.

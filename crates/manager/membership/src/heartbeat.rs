@@ -1,5 +1,6 @@
 //! The heartbeat thread: a link to each replica of the manager.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,7 +39,7 @@ pub struct Heartbeats {
     thread: Handle,
     /// What the next beat will say. Receivers are woken only by what cannot wait for it.
     next: watch::Sender<Heartbeat>,
-    last_echo: Mutex<Instant>,
+    last_echoes: Mutex<BTreeMap<NodeName, Instant>>,
     pub(crate) view: watch::Sender<Arc<RackView>>,
 }
 
@@ -51,11 +52,12 @@ impl Heartbeats {
             unreachable: Vec::new(),
             unheard: Vec::new(),
         };
+        let replicas = context.config.nodes_of(Role::Manager);
         let heartbeats = Arc::new(Self {
             endpoint: context.endpoint.clone(),
             thread: spawn_urgent_thread("heartbeats")?,
             next: watch::Sender::new(next),
-            last_echo: Mutex::new(Instant::now()),
+            last_echoes: Mutex::new(replicas.map(|(replica, _)| (replica, Instant::now())).collect()),
             view: watch::Sender::new(Arc::new(view)),
         });
         for (replica, config) in context.config.nodes_of(Role::Manager) {
@@ -106,7 +108,13 @@ impl Heartbeats {
     }
 
     pub(crate) fn is_in_touch(&self) -> bool {
-        self.last_echo.lock().elapsed() < OUT_OF_TOUCH_AFTER
+        self.last_echoes.lock().values().any(|echo| echo.elapsed() < OUT_OF_TOUCH_AFTER)
+    }
+
+    pub(crate) fn last_echo_of_majority(&self) -> Instant {
+        let mut echoes: Vec<_> = self.last_echoes.lock().values().copied().collect();
+        echoes.sort_unstable();
+        echoes[(echoes.len() - 1) / 2]
     }
 
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -126,7 +134,7 @@ impl Heartbeats {
             let failure: Option<io::Error> = tokio::select! {
                 outcome = &mut current => Result::err(outcome),
                 link = replacement => {
-                    link.map(|link| current.set(self.use_link(link, &echoes).fuse())).err().map(Into::into)
+                    link.map(|link| current.set(self.use_link(replica, link, &echoes).fuse())).err().map(Into::into)
                 }
             };
             if let Some(error) = failure {
@@ -136,9 +144,9 @@ impl Heartbeats {
         }
     }
 
-    async fn use_link(&self, link: Link, echoes: &Notify) -> io::Result<()> {
+    async fn use_link(&self, replica: NodeName, link: Link, echoes: &Notify) -> io::Result<()> {
         let (reader, writer) = link.into_async()?.split();
-        tokio::try_join!(self.send_beats(writer), self.receive_echoes(reader, echoes)).map(drop)
+        tokio::try_join!(self.send_beats(writer), self.receive_echoes(replica, reader, echoes)).map(drop)
     }
 
     async fn send_beats(&self, mut link: AsyncWriter) -> io::Result<()> {
@@ -151,9 +159,14 @@ impl Heartbeats {
         }
     }
 
-    async fn receive_echoes(&self, mut link: AsyncReader, echoes: &Notify) -> io::Result<()> {
+    async fn receive_echoes(
+        &self,
+        replica: NodeName,
+        mut link: AsyncReader,
+        echoes: &Notify,
+    ) -> io::Result<()> {
         while let Some(echo) = link.receive::<Echo>().await? {
-            *self.last_echo.lock() = Instant::now();
+            self.last_echoes.lock().insert(replica, Instant::now());
             echoes.notify_one();
             if let Some(view) = echo.view {
                 self.learn(postcard::from_bytes(&view).map_err(io::Error::other)?);

@@ -1,8 +1,9 @@
 //! One node's place in the rack.
 
 use std::sync::Arc;
+use std::time::Instant;
 
-use sk_protocol::ids::NodeId;
+use sk_protocol::ids::{Incarnation, NodeId};
 use sk_protocol::manager::{NodeStatus, Request, Token};
 use sk_protocol::view::{MemberState, RackView};
 use sk_transport::{CallError, NodeContext};
@@ -18,7 +19,7 @@ pub struct Membership {
     manager: ManagerClient,
     heartbeats: Arc<Heartbeats>,
     prober: Arc<Prober>,
-    application: Arc<dyn Fn() -> Request + Send + Sync>,
+    application: Arc<dyn Fn(Incarnation) -> Request + Send + Sync>,
 }
 
 impl Membership {
@@ -26,15 +27,16 @@ impl Membership {
     pub async fn join(context: &NodeContext, capacity_bytes: u64, cpus: u32) -> anyhow::Result<Self> {
         answer_probes(context)?;
         let (name, address) = (context.name, context.node().address.clone());
-        let application = Arc::new(move || Request::Join {
+        let application = Arc::new(move |at_least| Request::Join {
             token: Token(rand::random()),
             name,
             address: address.clone(),
             capacity_bytes,
             cpus,
+            at_least,
         });
         let manager = ManagerClient::new(&context.endpoint, &context.config);
-        let (node, view) = manager.join(application()).await?;
+        let (node, view) = manager.join(application(Incarnation::default())).await?;
         tracing::info!(incarnation = %node.incarnation, "joined the rack");
         let heartbeats = Heartbeats::start(context, node, view)?;
         Ok(Self { manager, prober: Prober::start(context, heartbeats.clone()), heartbeats, application })
@@ -42,7 +44,12 @@ impl Membership {
 
     /// Becomes a new incarnation, which is not ready until it reports so.
     pub async fn rejoin(&self) -> anyhow::Result<NodeId> {
-        let (node, view) = self.manager.join((self.application)()).await?;
+        self.rejoin_as(Incarnation::default()).await
+    }
+
+    /// Like [`Self::rejoin`], as this incarnation or a later one.
+    pub async fn rejoin_as(&self, at_least: Incarnation) -> anyhow::Result<NodeId> {
+        let (node, view) = self.manager.join((self.application)(at_least)).await?;
         tracing::info!(incarnation = %node.incarnation, "joined the rack again");
         self.heartbeats.start_again_as(node, view);
         Ok(node)
@@ -84,6 +91,11 @@ impl Membership {
     pub fn is_in_good_standing(&self) -> bool {
         let state = self.view().members.get(&self.id().name).map(|member| member.state);
         self.heartbeats.is_in_touch() && matches!(state, Some(MemberState::Up | MemberState::Draining))
+    }
+
+    /// The latest time since which a majority of the replicas has been heard. Had they fenced this node, it would know.
+    pub fn last_heard(&self) -> Instant {
+        self.heartbeats.last_echo_of_majority()
     }
 
     pub fn manager(&self) -> &ManagerClient {

@@ -73,7 +73,7 @@ impl Route {
                     let relay = plans[index].relays.then(|| &self.relays[index]);
                     calls.push(async move {
                         match relay {
-                            Some(relay) => (index, relay.call(request, CALL_TIMEOUT).await),
+                            Some(relay) => (index, relay.call((request, None), CALL_TIMEOUT).await),
                             None => (index, replica.call(request, CALL_TIMEOUT).await),
                         }
                     });

@@ -120,6 +120,7 @@ impl LogReader<'_> {
     }
 
     async fn read(&mut self, attempt: AttemptId, offset: u64) -> Result<Bytes> {
+        let mut trouble = "logs are read through a compute node, and none answers".to_owned();
         for _ in 0..READ_TRIES {
             if self.node.is_none() {
                 self.node = self.any_compute_node().await?;
@@ -127,19 +128,25 @@ impl LogReader<'_> {
             if let Some(node) = &self.node
                 && let Ok(answer) = node.call(Request::ReadLog { attempt, offset }, READ_TIMEOUT).await
             {
-                let Response::Log(piece) = answer.map_err(|refusal| anyhow!(refusal))? else { break };
-                return Ok(piece);
+                match answer.map_err(|refusal| anyhow!(refusal))? {
+                    Response::Log(piece) => return Ok(piece),
+                    Response::LogUnreadable(why) => {
+                        trouble = format!("the log of job {} cannot be read: {why}", attempt.job)
+                    }
+                    _ => break,
+                }
             }
             self.node = None;
             tokio::time::sleep(FOLLOW_INTERVAL).await;
         }
-        bail!("logs are read through a compute node, and none answers; see `splitkernel status`")
+        bail!("{trouble}; see `splitkernel status`")
     }
 
     async fn any_compute_node(&self) -> Result<Option<Client<ComputeRpc>>> {
         let mut nodes: Vec<_> = self.queue.manager.view().await?.members.into_iter().collect();
         nodes.retain(|(name, node)| name.role == Role::Compute && node.state != MemberState::Fenced);
         nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_key(|(_, node)| node.state != MemberState::Suspected);
         Ok(nodes.pop().map(|(name, node)| self.queue.endpoint.client(name, node.address)))
     }
 }

@@ -6,9 +6,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, Program, kill_message};
+use sk_protocol::ids::JobId;
+use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, Outcome, Program, kill_message};
 use sk_sys::launch::die_of;
 
+use crate::job::attached::Reached;
 use crate::job::paths::Paths;
 use crate::job::signals::Signals;
 use crate::job::summary::ReportFile;
@@ -33,16 +35,19 @@ pub struct Arguments {
     /// Give the job a terminal, for a shell or another interactive program
     #[arg(long)]
     pty: bool,
+    /// For `srun`: the job is a part of the one that we are in.
+    #[arg(long, hide = true)]
+    step: bool,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
 }
 
-pub async fn execute(rack: &Rack, Arguments { options, pty, command }: Arguments) -> Result<ExitCode> {
+pub async fn execute(rack: &Rack, Arguments { options, pty, step, command }: Arguments) -> Result<ExitCode> {
     let queue = Queue::connect(rack)?;
     let spec = options.spec(&queue, &TaskOptions::default(), command[0].as_ref()).await?;
     let program = options.program(&Paths::new(rack, &queue.config), command);
-    attach(queue, spec, program, pty, options.report.as_deref()).await
+    attach(queue, JobSpec { is_step: step, ..spec }, program, pty, options.report.as_deref()).await
 }
 
 /// Runs the job, and ends as it did.
@@ -55,15 +60,35 @@ pub async fn attach(
 ) -> Result<ExitCode> {
     let mut signals = Signals::catch(program.ignored_signals)?;
     let report = report.map(ReportFile::create).transpose()?;
-    let job = wait_for_node(&queue, spec, &mut signals).await?;
-
-    let id = job.attempt.job;
-    // From here on, the manager's troubles are not the job's.
-    queue.manager = queue.manager.on_wait(|_| ());
-    let outcome = match job.state.has_ended() {
-        true => attached::outcome_of(job),
-        false => attached::follow(&queue, job, program, has_terminal, &mut signals).await?,
+    let is_step = spec.is_step;
+    let mut job = tokio::select! {
+        job = queue.submit(spec) => job?,
+        signal = signals.next_fatal() => die_of(signal),
     };
+    let id = job.attempt.job;
+    let outcome = loop {
+        job = wait_for_node(&queue, job, &mut signals).await?;
+        // From here on, the manager's troubles are not the job's.
+        queue.manager = queue.manager.on_wait(|_| ());
+        if job.state.has_ended() {
+            break attached::outcome_of(job);
+        }
+        let reached = tokio::select! {
+            biased;
+            reached = attached::reach(&queue, &job, &program, has_terminal) => reached?,
+            signal = signals.next_fatal() => cancel_and_die(&queue, id, signal).await,
+        };
+        match reached {
+            Reached::Link(link) => {
+                break attached::follow(&queue, job, link, has_terminal, &mut signals).await?;
+            }
+            Reached::Moved(news) => job = *news,
+            Reached::Ended(outcome) => break outcome,
+        }
+    };
+    if is_step && outcome.state == JobState::NodeFail {
+        return end_own_job(&queue, outcome, &mut signals).await;
+    }
     match report.map(|file| file.write(outcome.report.as_ref())) {
         Some(Err(error)) if outcome.exit == Exit::Code(0) => return Err(error),
         Some(Err(error)) => output::notice(format_args!("{error:#}")),
@@ -79,11 +104,25 @@ pub async fn attach(
     }
 }
 
-async fn wait_for_node(queue: &Queue, spec: JobSpec, signals: &mut Signals) -> Result<JobInfo> {
-    let mut job = tokio::select! {
-        job = queue.submit(spec) => job?,
-        signal = signals.next_fatal() => die_of(signal),
+/// The job that we are in must not go on without its step, so we wait to be killed along with it.
+async fn end_own_job(queue: &Queue, step: Outcome, signals: &mut Signals) -> Result<ExitCode> {
+    let reason = format!("it lost its tasks on another node: {}", step.reason.unwrap_or_default());
+    let tell_manager = async {
+        queue.manager.part_lost(reason).await?;
+        std::future::pending().await
     };
+    tokio::select! {
+        refused = tell_manager => refused,
+        signal = signals.next_fatal() => die_of(signal),
+    }
+}
+
+async fn cancel_and_die(queue: &Queue, job: JobId, signal: i32) -> ! {
+    _ = tokio::time::timeout(EXIT_TIMEOUT, queue.manager.cancel(job)).await;
+    die_of(signal)
+}
+
+async fn wait_for_node(queue: &Queue, mut job: JobInfo, signals: &mut Signals) -> Result<JobInfo> {
     let quiet = tokio::time::sleep(QUIET_WAIT);
     tokio::pin!(quiet);
     let mut has_explained = false;
@@ -94,10 +133,7 @@ async fn wait_for_node(queue: &Queue, spec: JobSpec, signals: &mut Signals) -> R
                 output::notice(format_args!("job {} is {}", job.attempt.job, summary::verdict(&job)));
                 has_explained = true;
             }
-            signal = signals.next_fatal() => {
-                _ = tokio::time::timeout(EXIT_TIMEOUT, queue.manager.cancel(job.attempt.job)).await;
-                die_of(signal)
-            }
+            signal = signals.next_fatal() => cancel_and_die(queue, job.attempt.job, signal).await,
         }
     }
     Ok(job)

@@ -10,10 +10,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use sk_protocol::compute::{
-    ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, REATTACH_SERVICE, Reattach,
+    ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, FromJob, REATTACH_SERVICE, Reattach,
 };
 use sk_protocol::job::{Exit, JobInfo, JobState, Outcome, Program};
-use sk_transport::{AsyncLink, Service};
+use sk_transport::{AsyncLink, Packet, Service};
 
 use super::conversation::{ToItsJob, converse};
 use super::signals::Signals;
@@ -24,11 +24,74 @@ const DRAIN_TICKS: u64 = 3;
 /// A dead node is fenced well within this. After it, the node lives and only our link to it is cut.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Follows a job that has been given a node to its end. Fails only if the whole rack has gone.
+/// A node that has not answered by then may be cut off from us alone, so we ask for another.
+const MOVE_AFTER: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub enum Reached {
+    /// The job has begun.
+    Link(AsyncLink),
+    /// It is back in the queue, or on another node.
+    Moved(Box<JobInfo>),
+    Ended(Outcome),
+}
+
+/// Tries to attach to a job that has been given a node, for as long as it has that node.
+pub async fn reach(queue: &Queue, job: &JobInfo, program: &Program, has_terminal: bool) -> Result<Reached> {
+    let has_answered = Cell::new(false);
+    let attach = async {
+        loop {
+            if let Ok(link) = dial(queue, job, ATTACH_SERVICE).await {
+                has_answered.set(true);
+                if let Ok(link) = introduce(link, job, program.clone(), has_terminal).await {
+                    return link;
+                }
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    };
+    let ask_to_move = async {
+        tokio::time::sleep(MOVE_AFTER).await;
+        if !has_answered.get() {
+            _ = queue.manager.move_elsewhere(job.attempt).await;
+        }
+        std::future::pending().await
+    };
+    let leaves_the_node = async {
+        let mut news = job.clone();
+        while !news.state.has_ended() && (news.attempt, &news.compute) == (job.attempt, &job.compute) {
+            news = queue.manager.watch(&news).await?;
+        }
+        if news.report.is_some() {
+            // It has run, so its node's answer is on the way.
+            for _ in 0..DRAIN_TICKS {
+                tokio::time::sleep(ALIVE_INTERVAL).await;
+            }
+        }
+        anyhow::Ok(news)
+    };
+    let news = tokio::select! {
+        biased;
+        link = attach => return Ok(Reached::Link(link)),
+        news = queue.while_rack_is_up(leaves_the_node) => news??,
+        never = ask_to_move => return never,
+    };
+    Ok(match news.state {
+        state if !state.has_ended() => Reached::Moved(news.into()),
+        _ if news.report.is_some() || news.ended.is_none() => Reached::Ended(broken_link(job)),
+        JobState::Failed if !has_answered.get() => {
+            let reason = format!("{} cannot be reached from where its `run` command is", node_of(job));
+            Reached::Ended(Outcome { exit: Exit::Code(125), ..Outcome::killed(JobState::NodeFail, reason) })
+        }
+        _ => Reached::Ended(outcome_of(news)),
+    })
+}
+
+/// Follows a job that has begun to its end. Fails only if the whole rack has gone.
 pub async fn follow(
     queue: &Queue,
     job: JobInfo,
-    program: Program,
+    link: AsyncLink,
     has_terminal: bool,
     signals: &mut Signals,
 ) -> Result<Outcome> {
@@ -36,7 +99,8 @@ pub async fn follow(
     let verdict = async {
         let ended = queue.until_ended(job.clone(), |_| ()).await;
         manager_said_ended.set(ended.is_ok());
-        ended.ok()
+        // What is left of a forgotten job does not show whether its node will tell.
+        ended.ok().filter(|job| job.ended.is_some())
     };
     let verdict = verdict.shared();
     // Without a report the verdict is not the node's, which was fenced, or else the job never ran.
@@ -47,7 +111,6 @@ pub async fn follow(
         }
     };
     let over_the_link = async {
-        let link = connect(queue, &job, program, has_terminal).await.ok()?;
         let _raw = has_terminal.then(terminal::Raw::enter);
         let silence_ticks = || {
             if manager_said_ended.get() { DRAIN_TICKS } else { queue.config.grace_seconds.max(DRAIN_TICKS) }
@@ -89,12 +152,17 @@ async fn outcome_without_link(
     };
     Ok(match ended {
         Some(ended) if ended.report.is_none() && ended.state != JobState::Cancelled => outcome_of(ended),
-        _ => {
-            let node = job.compute.as_ref().map(|(node, _)| node.name.to_string()).unwrap_or_default();
-            let reason = format!("the link to {node} broke, and output may be missing; run it again");
-            Outcome::killed(JobState::NodeFail, reason)
-        }
+        _ => broken_link(job),
     })
+}
+
+fn broken_link(job: &JobInfo) -> Outcome {
+    let reason = format!("the link to {} broke, and output may be missing; run it again", node_of(job));
+    Outcome::killed(JobState::NodeFail, reason)
+}
+
+fn node_of(job: &JobInfo) -> String {
+    job.compute.as_ref().map(|(node, _)| node.name.to_string()).unwrap_or_default()
 }
 
 pub fn outcome_of(job: JobInfo) -> Outcome {
@@ -106,16 +174,17 @@ pub fn outcome_of(job: JobInfo) -> Outcome {
     }
 }
 
-async fn connect(
-    queue: &Queue,
+/// Returns once the job has begun.
+async fn introduce(
+    mut link: AsyncLink,
     job: &JobInfo,
     program: Program,
     has_terminal: bool,
 ) -> io::Result<AsyncLink> {
-    let mut link = dial(queue, job, ATTACH_SERVICE).await?;
     let (merge_output, terminal) =
         (has_terminal || stdio::outputs_are_one(), has_terminal.then(terminal::size));
     link.send(&Attach { attempt: job.attempt, program, merge_output, terminal }).await?;
+    link.receive::<Packet<FromJob>>().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok(link)
 }
 

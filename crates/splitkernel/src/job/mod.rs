@@ -41,7 +41,6 @@ pub struct Queue {
     pub endpoint: Endpoint,
     /// Waits for a leader for as long as it takes, and says why.
     pub manager: ManagerClient,
-    is_seen_from_a_job: bool,
 }
 
 impl Queue {
@@ -50,7 +49,7 @@ impl Queue {
         let manager = ManagerClient::new(&endpoint, &config)
             .acting_as(caller()?.uid)
             .on_wait(|reason| output::notice(format_args!("waiting: {reason}")));
-        Ok(Self { config, endpoint, manager, is_seen_from_a_job: rack.is_seen_from_a_job() })
+        Ok(Self { config, endpoint, manager })
     }
 
     /// Gives up in the end, and says why only then.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use sk_protocol::ids::{JobId, NodeName, Role};
+use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::job::{DEFAULT_PARTITION, Dependency, JobSpec, Labels, Program, Resources, Tasks, Warning};
 use sk_protocol::manager::NodeInfo;
 use sk_protocol::size::{ByteSize, GIB};
@@ -111,7 +111,6 @@ impl JobOptions {
     pub async fn spec(&self, queue: &Queue, tasks: &TaskOptions, program: &Path) -> Result<JobSpec> {
         let name = || program.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let (tasks, resources) = self.resources(queue, tasks).await?;
-        let parent = std::env::var("SPLITKERNEL_JOB_ID").ok().and_then(|id| id.parse().ok()).map(JobId);
         let dependency = match &self.dependency {
             Some(written) => written.resolve(queue).await?,
             None => Dependency::default(),
@@ -131,7 +130,6 @@ impl JobOptions {
             dependency,
             tasks: Some(tasks),
             labels: Labels { partition, account, comment },
-            parent: parent.filter(|_| queue.is_seen_from_a_job),
             ..JobSpec::new(self.job_name.clone().unwrap_or_else(name), crate::users::caller()?, resources)
         })
     }

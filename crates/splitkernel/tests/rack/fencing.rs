@@ -3,6 +3,7 @@
 use std::os::unix::process::ExitStatusExt;
 use std::time::{Duration, Instant};
 
+use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{CuttableLink, Rack, Running, wait_until};
 
@@ -154,4 +155,21 @@ fn a_cut_between_two_memory_nodes_hangs_no_job() {
     link.heal();
     wait_until("every node is back", || rack.nodes().iter().all(|node| node.state == "up"));
     jobs.iter_mut().for_each(assert_intact);
+}
+
+#[test]
+fn last_copies_are_repaired_from_a_sick_memory_node() {
+    let rack = Rack::up("--compute 2 --memory 4");
+    // So that the second node is suspected before it has given its last copies away.
+    rack.reconfigure(|config| config.repair_rate = ByteSize(16 * MIB));
+    let links = [("compute-0", "memory-1"), ("compute-1", "memory-0")].map(|(from, to)| {
+        rack.wait_until_replicated();
+        CuttableLink::new(&rack, from, to)
+    });
+    rack.wait_until_replicated();
+    let mut jobs = ["compute-0", "compute-1"].map(|node| start_hoarder(&rack, node));
+    links.iter().for_each(CuttableLink::cut);
+    jobs.iter_mut().for_each(|job| job.write_line(""));
+    jobs.iter_mut().for_each(|job| assert_eq!(job.read_line(), "True"));
+    rack.shell("--mem 64M", "true");
 }

@@ -1,10 +1,13 @@
 //! A job that was accepted starts, whatever happens to the rack as it does.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 
 use sk_membership::ManagerClient;
+use sk_protocol::ids::{Incarnation, NodeId};
+use sk_storage_client::StorageClient;
 use sk_testkit::procfs::{self, Signal};
-use sk_testkit::{Rack, wait_until};
+use sk_testkit::{Rack, network, wait_until};
 use sk_transport::{Endpoint, Peer};
 
 #[test]
@@ -39,4 +42,66 @@ fn a_nodes_log_says_how_a_shim_died() {
     job.finish().refusal();
     let tells = |line: &str| line.contains("a job's shim died") && line.contains("Signal(9)");
     wait_until("the log tells", || rack.log("compute-0").lines().any(tells));
+}
+
+#[test]
+fn a_job_that_is_given_to_a_dead_node_runs_elsewhere() {
+    let rack = Rack::up("--compute 2");
+    rack.freeze("compute-0");
+    let attached = rack.spawn("", &["sh", "-c", "echo ran $SLURM_RESTART_COUNT"]);
+    rack.cli("submit --wait --mem 64M --array 1-4 -- true").succeeded();
+    assert_eq!(attached.finish().succeeded(), "ran\n");
+}
+
+/// Drops what goes to one node's port. The node's own calls still get through.
+fn cut_off_callers() -> impl Fn(&Rack, Option<&str>) {
+    let cut_port = Arc::<AtomicU16>::default();
+    let seen = cut_port.clone();
+    network::enter_faulty(u16::MAX, move |packet| {
+        usize::from(u16::from_be_bytes([packet[22], packet[23]]) != seen.load(Ordering::Relaxed))
+    });
+    move |rack, node| {
+        let port =
+            node.map_or(0, |node| rack.node(node).address.rsplit(':').next().unwrap().parse().unwrap());
+        cut_port.store(port, Ordering::Relaxed)
+    }
+}
+
+#[test]
+fn jobs_and_steps_keep_off_a_node_that_their_callers_cannot_reach() {
+    let cut = cut_off_callers();
+    let rack = Rack::up("--compute 3");
+    cut(&rack, Some("compute-0"));
+    let mut moved = rack.spawn("", &["sh", "-c", "read word; echo $word"]);
+    moved.write_line("intact");
+    assert_eq!(moved.finish().succeeded(), "intact\n");
+    let nodes = rack.cli("srun -N 2 -w compute-2 --mem 64M printenv SLURMD_NODENAME").succeeded();
+    assert!(nodes.contains("compute-1") && nodes.contains("compute-2"), "{nodes}");
+}
+
+#[test]
+fn run_tries_again_to_attach() {
+    let cut = cut_off_callers();
+    let rack = Rack::up("");
+    cut(&rack, Some("compute-0"));
+    let job = rack.spawn("", &["echo", "ran"]);
+    wait_until("it has a node", || rack.json("jobs")[0]["state"] == "RUNNING");
+    // The first try gives up after five seconds.
+    std::thread::sleep(std::time::Duration::from_millis(5500));
+    cut(&rack, None);
+    assert_eq!(job.finish().succeeded(), "ran\n");
+}
+
+/// As after managers whose clock was ahead have been replaced.
+#[test]
+fn a_compute_node_starts_though_storage_has_fenced_far_later_incarnations() {
+    let rack = Rack::up("");
+    rack.kill("compute-0");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let endpoint = Endpoint::load(rack.dir(), &Peer::Admin, false).unwrap();
+        let node = NodeId { name: "compute-0".parse().unwrap(), incarnation: Incarnation(1 << 40) };
+        StorageClient::new(endpoint, &rack.config()).fence(node).await;
+    });
+    rack.cli("start compute-0").succeeded();
+    assert_eq!(rack.shell("", "echo ran"), "ran\n");
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod attached;
+mod attempts;
 mod batch;
 mod cache_sizing;
 mod compute_faults;

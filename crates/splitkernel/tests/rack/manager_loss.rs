@@ -167,3 +167,30 @@ fn without_any_manager_run_waits_and_time_limits_still_hold() {
     assert!(admitted.stderr.contains("waiting") && !admitted.stderr.contains("recover"), "{admitted:?}");
     assert_eq!(admitted.succeeded(), "admitted\n");
 }
+
+#[test]
+fn job_ids_and_epochs_do_not_go_back_when_an_override_loses_the_end_of_the_log() {
+    let rack = Rack::up("--compute 2");
+    rack.kill("manager-2");
+    let lost = start_echo(&rack);
+    for undo in ["", "--undo"].repeat(10) {
+        rack.cli(&format!("drain --no-wait {undo} compute-1")).succeeded();
+    }
+    let epoch = || rack.json("status")["epoch"].as_u64().unwrap();
+    let before = epoch();
+    rack.kill("manager-0");
+    rack.kill("manager-1");
+    rack.wipe("manager-1");
+    rack.start("manager-1");
+    rack.start("manager-2");
+    wait_until("the override is taken", || rack.cli("recover --without manager-0").status.success());
+    wait_until("there is a leader", || {
+        rack.cli("recover --without manager-0");
+        rack.cli("status --json").stdout.contains(r#""leader": "manager"#)
+    });
+
+    let id = rack.cli("submit --parsable --wait -- echo the later job").succeeded();
+    assert!(id.trim() != "1" && epoch() > before);
+    assert_eq!(rack.cli(&format!("logs {id}")).succeeded(), "the later job\n");
+    assert!(!lost.finish_without_closing_input().status.success());
+}

@@ -165,6 +165,20 @@ fn a_client_that_is_cut_off_from_any_one_node_goes_round_it() {
 }
 
 #[test]
+fn a_client_that_reaches_only_one_node_still_saves_its_files() {
+    let rack = storage_rack(3);
+    let links = ["storage-0", "storage-1"].map(|node| {
+        rack.wait_until_replicated();
+        CuttableLink::new(&rack, "mount", node)
+    });
+    rack.wait_until_replicated();
+    links.iter().for_each(CuttableLink::cut);
+    save(&rack, 0..9);
+    links.iter().for_each(CuttableLink::heal);
+    verify(&rack, 0..9);
+}
+
+#[test]
 fn status_admits_that_copies_are_missing_while_repair_waits_on_a_cut_link() {
     let rack = storage_rack(4);
     rack.wait_until_replicated();

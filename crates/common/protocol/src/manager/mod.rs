@@ -9,8 +9,8 @@ pub use heartbeats::*;
 use serde::{Deserialize, Serialize};
 pub use status::*;
 
-use crate::ids::{AttemptId, JobId, NodeId, NodeName};
-use crate::job::{JobInfo, JobSpec, JobState, Order, Outcome};
+use crate::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName};
+use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome};
 use crate::rpc::Rpc;
 use crate::typed_number;
 use crate::view::RackView;
@@ -48,10 +48,11 @@ pub struct ManagerRelayRpc;
 impl Rpc for ManagerRelayRpc {
     const SERVICE: &'static str = "manager-relay";
     const OPEN_TO_USERS: bool = true;
-    type Request = Request;
+    /// With the attempt that asks, which is believed only from a replica.
+    type Request = (Request, Option<AttemptId>);
     type Response = Response;
 
-    fn held_for(request: &Request) -> Duration {
+    fn held_for((request, _): &Self::Request) -> Duration {
         ManagerRpc::held_for(request)
     }
 }
@@ -64,12 +65,20 @@ pub enum Request {
         address: String,
         capacity_bytes: u64,
         cpus: u32,
+        /// The storage monitors have fenced all earlier ones.
+        at_least: Incarnation,
     },
     /// Waits a moment for orders, if there are none after this one.
     Orders {
         node: NodeId,
         after: OrderNumber,
     },
+    /// Asks for leave to run the attempt. Until then it has done nothing, and goes back to the queue if its node fails.
+    Begin {
+        node: NodeId,
+        attempt: AttemptId,
+    },
+    /// Answered with the job, if that has yet to wait for its children.
     Ended {
         node: NodeId,
         attempt: AttemptId,
@@ -106,6 +115,15 @@ pub enum Request {
         attempt: AttemptId,
         uid: u32,
     },
+    /// `run` cannot reach the job's node, and would like another, if the job has not begun.
+    Move {
+        attempt: AttemptId,
+        uid: u32,
+    },
+    /// From inside a job that has lost its tasks on another node. It ends as if its own node had failed.
+    PartLost {
+        reason: String,
+    },
     Jobs {
         filter: JobFilter,
         uid: u32,
@@ -127,11 +145,13 @@ pub struct Seen {
     pub attempt: u32,
     pub state: JobState,
     pub reason: Option<String>,
+    pub node: Option<NodeId>,
 }
 
 impl From<&JobInfo> for Seen {
     fn from(job: &JobInfo) -> Self {
-        Self { attempt: job.attempt.attempt, state: job.state, reason: job.reason.clone() }
+        let node = job.compute.as_ref().map(|(node, _)| *node);
+        Self { attempt: job.attempt.attempt, state: job.state, reason: job.reason.clone(), node }
     }
 }
 
@@ -154,6 +174,8 @@ pub enum Response {
     },
     Orders(Vec<(OrderNumber, Order)>),
     Job(Box<JobInfo>),
+    /// All that is left of a watched job that has dropped out of the history.
+    Forgotten(JobState, Exit),
     Jobs {
         jobs: Vec<JobInfo>,
         more: bool,

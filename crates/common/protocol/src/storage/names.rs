@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::ids::{GroupId, NodeId};
+use crate::ids::{GroupId, Incarnation, NodeId, NodeName};
 use crate::rpc::Rpc;
 
 /// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
@@ -45,6 +45,8 @@ pub enum NamesRequest {
     Map,
     /// From a manager. Once answered, this incarnation and all before it have no session and can get none.
     Fence(NodeId),
+    /// Asks for the node's first incarnation that is not fenced.
+    FirstAllowed(NodeName),
     /// From a storage node, about its own disk.
     Disk(Disk, DiskReport),
     /// Asks for inode numbers that nobody else will get.
@@ -75,6 +77,7 @@ impl NamesRequest {
             | Self::CloseSession(_)
             | Self::Map
             | Self::Fence(_)
+            | Self::FirstAllowed(_)
             | Self::Disk(..)
             | Self::ReserveInodes
             | Self::ConfirmLeader => None,
@@ -113,6 +116,7 @@ pub enum NamesReply {
     Standing(Standing),
     Inodes(Range<u64>),
     Leader(Disk),
+    Incarnation(Incarnation),
     /// In place of a `Location`: the whole of a chunk that is still [inline](NewChunk::inline).
     Inline(Blocks),
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use sk_protocol::ids::NodeName;
+use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::User;
 use sk_protocol::rpc::Service;
 
@@ -109,12 +109,12 @@ impl Endpoint {
     /// The other end sees a connection of the user's. It believes that only of a compute node.
     pub(crate) async fn connect_for(
         &self,
-        user: User,
+        caller: (User, AttemptId),
         name: NodeName,
         address: &str,
         service: String,
     ) -> Result<Link, CallError> {
-        self.dial(name, address, Hello { service, in_clear: false, on_behalf_of: Some(user) }).await
+        self.dial(name, address, Hello { service, in_clear: false, on_behalf_of: Some(caller) }).await
     }
 
     fn hello(&self, service: Service) -> Hello {

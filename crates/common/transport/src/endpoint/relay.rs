@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::NodeName;
+use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::User;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -50,7 +50,7 @@ impl Endpoint {
     pub async fn relay(
         &self,
         mut job: tokio::net::UnixStream,
-        user: User,
+        caller: (User, AttemptId),
         config: &RackConfig,
     ) -> Result<(), CallError> {
         let mut request = [0; MESSAGE_BYTES];
@@ -59,7 +59,7 @@ impl Endpoint {
         let (name, address, service): Request = decode(&request)?;
         // A node that was added after our file was read is known only by the address that the job heard.
         let address = config.nodes.get(&name).map_or(&address, |node| &node.address);
-        let link = self.connect_for(user, name, address, service).await;
+        let link = self.connect_for(caller, name, address, service).await;
         job.write_all(&encode(&link.as_ref().map(drop))?).await?;
 
         let (mut from_rack, mut to_rack) = link?.into_async()?.split();

@@ -40,6 +40,8 @@ pub struct Link {
     ciphers: Option<(ReadCipher, WriteCipher)>,
     /// Set on links that a user has made to this node.
     pub(crate) allowance: Option<Allowance>,
+    /// The attempt for which a compute node made this link.
+    pub(crate) job: Option<sk_protocol::ids::AttemptId>,
 }
 
 impl Link {
@@ -55,7 +57,7 @@ impl Link {
                 Some((ReadCipher::Records(reader.into()), WriteCipher::Records(writer.into())))
             }
         };
-        Self { socket: Arc::new(socket), ciphers, allowance: None }
+        Self { socket: Arc::new(socket), ciphers, allowance: None, job: None }
     }
 
     /// Tells how many segments the link has sent again so far, also once it has taken another form.

@@ -107,6 +107,10 @@ impl Shim {
         _ = self.outbox.send(Outgoing::Tell(ToShim::CacheBytes(bytes))).await;
     }
 
+    pub async fn run_for(&self, time: Duration) {
+        _ = self.outbox.send(Outgoing::Tell(ToShim::RunFor(time))).await;
+    }
+
     async fn ask(&self, question: Question) -> anyhow::Result<Answer> {
         let (reply, answer) = oneshot::channel();
         _ = self.outbox.send(Outgoing::Ask(question, reply)).await;

@@ -26,6 +26,8 @@ pub enum ToShim {
     Ask(u64, Question),
     View(Arc<RackView>),
     CacheBytes(u64),
+    /// The shim kills its job after this long, unless it hears this again.
+    RunFor(std::time::Duration),
 }
 
 #[derive(Serialize, Deserialize)]

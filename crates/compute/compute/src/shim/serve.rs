@@ -23,10 +23,10 @@ use tokio::sync::{mpsc, watch};
 
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
 use crate::bounds::sampler::Sampler;
-use crate::control;
 use crate::curve::{Curve, Mean};
 use crate::sandbox::pid_namespace_of;
 use crate::stop::Stop;
+use crate::{control, self_fence};
 
 /// The private memory of a job's pid 1, nearly all of it the relocated data of this binary.
 const INIT_BYTES: u64 = 768 << 10;
@@ -53,6 +53,7 @@ struct Tenant {
     views: watch::Sender<Arc<RackView>>,
     supervisor: Option<Arc<Supervisor>>,
     sampler: Arc<Sampler>,
+    deadline: Arc<Mutex<Instant>>,
     statuses_given: u64,
     delays: Curve,
     largest_cache_bytes: u64,
@@ -103,6 +104,10 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
                 tenant.views.send_replace(view);
                 continue;
             }
+            ToShim::RunFor(time) => {
+                *tenant.deadline.lock() = Instant::now() + time;
+                continue;
+            }
             ToShim::CacheBytes(bytes) => {
                 tenant.memory.set_cache_bytes(bytes);
                 continue;
@@ -147,6 +152,8 @@ impl Tenant {
         };
         let client = MemoryClient::start(prepared.endpoint.clone(), observer, &prepared.config);
         let stop = Arc::new(stopper(outbox)?);
+        let deadline = Arc::new(Mutex::new(Instant::now() + prepared.config.isolation_limit()));
+        tokio::spawn(kill_job_at(deadline.clone(), stop.clone()));
         let stop_for_pager = stop.clone();
         let kill = Box::new(move |reason| stop_for_pager(stop_for(&reason)));
         let memory = Pager::start(client).admit(&node, cache_bytes, kill);
@@ -163,6 +170,7 @@ impl Tenant {
             views,
             supervisor: None,
             sampler,
+            deadline,
             statuses_given: 0,
             delays: Curve::default(),
             largest_cache_bytes: 0,
@@ -220,6 +228,13 @@ impl Tenant {
 fn stopper(outbox: &Outbox) -> anyhow::Result<impl Fn(Stop) + Send + Sync + use<>> {
     let place = Mutex::new(Some(outbox.clone().try_reserve_owned().ok().context("the outbox is full")?));
     Ok(move |stop| _ = place.lock().take().map(|place| place.send(FromShim::Notice(Notice::Stop(stop)))))
+}
+
+async fn kill_job_at(deadline: Arc<Mutex<Instant>>, stop: Arc<impl Fn(Stop)>) {
+    self_fence::expiry(|| *deadline.lock()).await;
+    stop(self_fence::stop());
+    assert!(rustix::process::getpid().is_init(), "our namespace holds only the job");
+    _ = sk_sys::launch::send_signal(-1, libc::SIGKILL);
 }
 
 fn stop_for(reason: &KillReason) -> Stop {

@@ -78,8 +78,14 @@ impl Manager {
     pub fn join(&mut self, name: NodeName) -> (NodeId, Arc<RackView>) {
         self.joins += 1;
         let token = Token(self.joins.into());
-        let application =
-            Application { token, name, address: String::new(), capacity_bytes: 1 << 30, cpus: 1 };
+        let application = Application {
+            token,
+            name,
+            address: String::new(),
+            capacity_bytes: 1 << 30,
+            cpus: 1,
+            at_least: Incarnation(0),
+        };
         let Reply::Joined(node) = self.apply(Command::Join(application)) else {
             panic!("{name} was refused")
         };

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::placement::COPIES;
 use sk_protocol::view::{MemberState, RackView};
 
 /// If it takes more nodes of one role to explain the bad links, the network is at fault, and none is blamed.
@@ -38,10 +39,14 @@ pub fn assign(links: &[BadLink], view: &RackView) -> Blame {
     for role in [Role::Memory, Role::Storage] {
         let left =
             links.iter().filter(|link| link.accused.role == role && !blame.contains_key(&link.reporter));
-        let cover = cover(left.copied().collect(), role, view);
+        let left: Vec<_> = left.copied().collect();
+        let cover = cover(left.clone(), role, view);
         let members = view.members.iter().filter(|(name, _)| name.role == role);
         let count = members.filter(|(_, member)| member.state != MemberState::Fenced).count();
-        if cover.len() <= count.div_ceil(2).min(BLAMED_MAX) && cover.len() < count {
+        let leaves_too_few = role == Role::Memory && cover.len() > 1 && count < cover.len() + COPIES;
+        if let Some(machine) = leaves_too_few.then(|| one_machine_at_fault(&left)).flatten() {
+            blame.extend(machine);
+        } else if cover.len() <= count.div_ceil(2).min(BLAMED_MAX) && cover.len() < count {
             blame.extend(cover);
         }
     }
@@ -65,6 +70,19 @@ fn compute_nodes_at_fault(links: &[BadLink]) -> Blame {
         blame.entry(node).or_default().extend(links);
     }
     blame
+}
+
+/// A memory node and a compute node that explain all the links, as they would if they shared a sick machine.
+///
+/// A cut between two such machines looks the same from both. The lower name then goes, whichever was noticed first, so
+/// that every replica makes the same choice.
+fn one_machine_at_fault(links: &[BadLink]) -> Option<Blame> {
+    let accused: BTreeSet<_> = links.iter().map(|link| link.accused).collect();
+    accused.into_iter().find_map(|memory| {
+        let (own, rest): (Vec<_>, Vec<_>) = links.iter().partition(|link| link.other_end(memory).is_some());
+        let compute = rest.first().map(|link: &BadLink| link.reporter).filter(|name| name.role == Role::Compute)?;
+        rest.iter().all(|link| link.reporter == compute).then(|| [(memory, own), (compute, rest)].into())
+    })
 }
 
 fn cover(mut links: Vec<BadLink>, role: Role, view: &RackView) -> Blame {

@@ -209,7 +209,7 @@ impl Detector {
                 return Some(MemberChange::Fence { node, why: format!("is cut off from the {role} nodes") });
             }
             let lasting = links.iter().filter(|link| self.is_lasting(link)).count();
-            let is_proven = lasting >= if node.name.role == Role::Memory { 1 } else { 2 };
+            let is_proven = lasting >= if node.name.role == Role::Memory { 1 } else { links.len().min(2) };
             return (is_proven && !is_out).then_some(MemberChange::Suspect(node));
         }
         // Holding out a node with a last copy would only hold up new jobs.
@@ -232,7 +232,9 @@ impl Detector {
         let lost = |role| links.iter().filter(is_lost).filter(|link| link.accused.role == role).count();
         // Any one member of the names group passes requests on.
         let names_group = members.of_role(Role::Storage).count().clamp(2, storage::COPIES);
-        let limits = [(Role::Memory, COPIES), (Role::Storage, names_group)];
+        // It is blamed for one memory node only if the rack cannot do without that.
+        let memory = links.iter().filter(|link| link.accused.role == Role::Memory).count().clamp(1, COPIES);
+        let limits = [(Role::Memory, memory), (Role::Storage, names_group)];
         limits.into_iter().find(|&(role, limit)| lost(role) >= limit).map(|(role, _)| role)
     }
 

@@ -1,19 +1,26 @@
 //! Who may ask the manager for what.
 
-use sk_protocol::ids::NodeName;
+use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::manager::Request;
 use sk_transport::Peer;
 
-/// A user's credential decides who they are, whatever their request says.
-pub fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str> {
+/// A user's credential decides who they are, whatever their request says. `by` is the attempt that they ask from.
+pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Result<Request, &'static str> {
+    if let Request::Submit { spec, .. } = &mut request {
+        spec.parent = by.map(|attempt| attempt.job);
+    }
     let is = |name: NodeName| peer.node() == Some(name);
     match (&mut request, peer) {
         (Request::Join { name, .. }, _) if !is(*name) => {
             return Err("a node joins only with its own credential");
         }
-        (Request::Orders { node, .. } | Request::Ended { node, .. } | Request::Overdue { node, .. }, _)
-            if !is(node.name) =>
-        {
+        (
+            Request::Orders { node, .. }
+            | Request::Begin { node, .. }
+            | Request::Ended { node, .. }
+            | Request::Overdue { node, .. },
+            _,
+        ) if !is(node.name) => {
             return Err("only a compute node itself may speak for its jobs");
         }
         (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
@@ -23,7 +30,8 @@ pub fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static 
             Request::Submit { .. }
             | Request::Cancel { .. }
             | Request::CancelTask { .. }
-            | Request::Requeue { .. },
+            | Request::Requeue { .. }
+            | Request::Move { .. },
             Peer::Node(_),
         ) => {
             return Err("a node's credential cannot submit or cancel jobs");
@@ -34,6 +42,7 @@ pub fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static 
             | Request::Cancel { uid, .. }
             | Request::CancelTask { uid, .. }
             | Request::Requeue { uid, .. }
+            | Request::Move { uid, .. }
             | Request::Jobs { uid, .. },
             Peer::User(user),
         ) => *uid = user.uid,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_consensus::GroupError;
-use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
 use sk_transport::Peer;
@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 
 use self::authorize::authorize;
 use crate::monitor::Monitor;
-use crate::state::{Application, Command, ROOT, RackState, Reply, check_spec};
+use crate::state::{Application, Command, ROOT, RackState, Reply, check_spec, shortened};
 
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);
@@ -24,19 +24,25 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
 type Answer = Result<Response, GroupError>;
 
 impl Monitor {
-    pub async fn answer(self: Arc<Self>, peer: Peer, request: Request) -> Response {
-        match authorize(&peer, request) {
-            Ok(request) => self.respond(request).await,
+    /// `by` is the attempt from inside which the request comes.
+    pub async fn answer(self: Arc<Self>, peer: Peer, by: Option<AttemptId>, request: Request) -> Response {
+        match authorize(&peer, by, request) {
+            Ok(request) => self.respond(by, request).await,
             Err(refusal) => Response::Refused(refusal.into()),
         }
     }
 
     /// The leader takes a replica's word for who asks.
-    pub async fn relay(self: Arc<Self>, peer: Peer, request: Request) -> Response {
+    pub async fn relay(
+        self: Arc<Self>,
+        peer: Peer,
+        by: Option<AttemptId>,
+        (request, said_to_be_by): (Request, Option<AttemptId>),
+    ) -> Response {
         if peer.node().is_some_and(|node| node.role == Role::Manager) {
-            return self.respond(request).await;
+            return self.respond(said_to_be_by, request).await;
         }
-        let request = match authorize(&peer, request) {
+        let request = match authorize(&peer, by, request) {
             Ok(request) => request,
             Err(refusal) => return Response::Refused(refusal.into()),
         };
@@ -45,21 +51,22 @@ impl Monitor {
             leader.filter(|&leader| leader != self.name).and_then(|leader| self.relays.get(&leader))
         {
             tokio::select! {
-                response = relay.call(request.clone(), RELAY_TIMEOUT) => if let Ok(response) = response { return response },
+                response = relay.call((request.clone(), by), RELAY_TIMEOUT) => if let Ok(response) = response { return response },
                 _ = group.wait_for(|status| status.leader != leader) => {}
             }
         }
-        self.respond(request).await
+        self.respond(by, request).await
     }
 
-    async fn respond(&self, request: Request) -> Response {
-        self.carry_out(request).await.unwrap_or_else(|_| {
+    async fn respond(&self, by: Option<AttemptId>, request: Request) -> Response {
+        self.carry_out(by, request).await.unwrap_or_else(|_| {
             let status = self.group.status();
             Response::NotLeader { leader: status.leader, reason: status.waiting }
         })
     }
 
-    async fn carry_out(&self, request: Request) -> Answer {
+    async fn carry_out(&self, by: Option<AttemptId>, request: Request) -> Answer {
+        let command = |command, uid| self.command(by, command, uid);
         let status = self.group.status();
         match request {
             Request::Status { from_any_replica: true } => Ok(Response::Status(self.status())),
@@ -69,42 +76,53 @@ impl Monitor {
             _ if !status.is_leader => Err(GroupError::NotLeader(status.leader)),
             Request::View => Err(GroupError::Uncertain),
             Request::Status { .. } => self.group.read(|_| ()).await.map(|()| Response::Status(self.status())),
-            Request::Join { token, name, address, capacity_bytes, cpus } => {
-                self.command(Command::Join(Application { token, name, address, capacity_bytes, cpus }), ROOT)
-                    .await
+            Request::Join { token, name, address, capacity_bytes, cpus, at_least } => {
+                command(
+                    Command::Join(Application { token, name, address, capacity_bytes, cpus, at_least }),
+                    ROOT,
+                )
+                .await
             }
             Request::Orders { node, after } => self.orders(node, after).await,
+            Request::Begin { node, attempt } => command(Command::Begin { node, attempt }, ROOT).await,
             Request::Ended { node, attempt, outcome } => {
-                self.command(Command::Ended { node, attempt, outcome }, ROOT).await
+                command(Command::Ended { node, attempt, outcome }, ROOT).await
             }
-            Request::Overdue { node, attempt } => {
-                self.command(Command::Overdue { node, attempt }, ROOT).await
-            }
+            Request::Overdue { node, attempt } => command(Command::Overdue { node, attempt }, ROOT).await,
             Request::Submit { token, age, spec } => {
                 // Checked here too, to keep what is oversized out of the log.
                 if let Err(refusal) = check_spec(&spec) {
                     return Ok(Response::Refused(refusal));
                 }
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
-                self.command(Command::Submit { token, age, spec, all_nodes_known }, uid).await
+                command(Command::Submit { token, age, spec, all_nodes_known }, uid).await
             }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
-            Request::Cancel { job, uid } => self.command(Command::Cancel { job, uid }, uid).await,
-            Request::CancelTask { job, uid } => self.command(Command::CancelTask { job, uid }, uid).await,
-            Request::Requeue { attempt, uid } => self.command(Command::Requeue { attempt, uid }, uid).await,
+            Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
+            Request::CancelTask { job, uid } => command(Command::CancelTask { job, uid }, uid).await,
+            Request::Requeue { attempt, uid } => command(Command::Requeue { attempt, uid }, uid).await,
+            Request::Move { attempt, uid } => command(Command::Move { attempt, uid }, uid).await,
+            Request::PartLost { reason } => match by {
+                Some(attempt) => {
+                    command(Command::PartLost { attempt, reason: shortened(reason) }, ROOT).await
+                }
+                None => Ok(Response::Refused("only a job can have lost a part".into())),
+            },
             Request::Jobs { filter, uid } => {
                 let page = self.group.read(|replicated| replicated.state.jobs(&filter, uid)).await?;
                 Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))
             }
-            Request::Drain { node, draining } => self.command(Command::Drain { node, draining }, ROOT).await,
+            Request::Drain { node, draining } => command(Command::Drain { node, draining }, ROOT).await,
         }
     }
 
-    async fn command(&self, command: Command, uid: u32) -> Answer {
-        Ok(match self.propose(command).await? {
+    async fn command(&self, by: Option<AttemptId>, command: Command, uid: u32) -> Answer {
+        Ok(match self.propose_for(by, command).await? {
             Reply::Done => Response::Done,
             Reply::Refused(reason) => Response::Refused(reason),
-            Reply::Submitted(job) => job_response(self.read(|state| state.job(job, uid))),
+            Reply::Submitted(job) | Reply::AwaitsChildren(job) => {
+                job_response(self.read(|state| state.job(job, uid)))
+            }
             Reply::Joined(node) => {
                 Response::Joined { node, view: self.read(|state| (*state.members.view).clone()) }
             }
@@ -134,6 +152,12 @@ impl Monitor {
 
     async fn watch(&self, id: JobId, seen: Option<Seen>, uid: u32) -> Answer {
         self.watched.lock().entry(id).and_modify(|asked| *asked = Instant::now());
+        let is_waiting = seen.is_some();
+        let answer = |state: &RackState| {
+            let job = state.job(id, uid);
+            let end = (is_waiting && job.is_err()).then(|| state.queue.end_of_forgotten(id, uid)).flatten();
+            end.map_or_else(|| job_response(job), |(state, exit)| Response::Forgotten(state, exit))
+        };
         if let Some(seen) = seen {
             let news = |state: &RackState| {
                 Some(state.job(id, uid)).filter(|job| !job.as_ref().is_ok_and(|job| Seen::from(job) == seen))
@@ -141,11 +165,11 @@ impl Monitor {
             match self.long_poll(self.news.of_job(id), news).await? {
                 // A deposed leader may be behind what the asker has seen, so only progress is passed on unconfirmed.
                 Some(Ok(job)) if has_advanced(&job, &seen) => return Ok(Response::Job(job.into())),
-                None => return Ok(job_response(self.read(|state| state.job(id, uid)))),
+                None => return Ok(self.read(answer)),
                 Some(_) => {}
             }
         }
-        self.group.read(|replicated| job_response(replicated.state.job(id, uid))).await
+        self.group.read(|replicated| answer(&replicated.state)).await
     }
 
     async fn long_poll<T>(

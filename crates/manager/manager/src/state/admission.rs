@@ -1,7 +1,7 @@
 //! What the rack refuses outright, and when it holds all new work back.
 
 use sk_protocol::ids::{NodeId, Role};
-use sk_protocol::job::{Dependency, JobSpec, Resources};
+use sk_protocol::job::{Dependency, JobSpec, Program, Resources};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::DURABLE_COPIES;
@@ -15,9 +15,26 @@ const SPEC_BYTES_MAX: usize = MIB as usize;
 /// What stays in the history, which is all but the program's arguments and environment.
 const SUMMARY_BYTES_MAX: usize = 16 << 10;
 const ARRAY_TASKS_MAX: usize = 10_000;
+const REASON_BYTES_MAX: usize = 1024;
+/// An item of a list may be encoded in two bytes, and takes a few times this in memory.
+const ITEM_BYTES: usize = 16;
 
-pub fn encoded_bytes(spec: &JobSpec) -> usize {
+fn encoded_bytes(spec: &JobSpec) -> usize {
     postcard::serialize_with_flavor(spec, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
+}
+
+/// What a spec counts for against the bounds of the queue and the history.
+pub fn charged_bytes(spec: &JobSpec) -> usize {
+    let words =
+        |program: &Program| program.arguments.len() + program.environment.len() + program.limits.len();
+    let items =
+        2 * spec.dependency.conditions.len() + spec.batch.as_ref().map_or(0, |batch| words(&batch.program));
+    encoded_bytes(spec).max(items * ITEM_BYTES)
+}
+
+pub fn shortened(mut reason: String) -> String {
+    reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
+    reason
 }
 
 /// The part of a spec that is worth keeping once its jobs have ended.
@@ -55,23 +72,25 @@ pub fn check_spec(spec: &JobSpec) -> Result<(), String> {
 }
 
 /// Counts the nodes that are down too, since they may come back.
-pub fn check_could_ever_fit(resources: &Resources, members: &Members) -> Result<(), String> {
-    check_fits_memory_nodes(resources, members)?;
-    check_fits_a_compute_node(resources, members)
+pub fn check_could_ever_fit(spec: &JobSpec, members: &Members) -> Result<(), String> {
+    check_fits_memory_nodes(spec, members)?;
+    check_fits_a_compute_node(&spec.resources, members)
 }
 
-fn check_fits_memory_nodes(resources: &Resources, members: &Members) -> Result<(), String> {
+fn check_fits_memory_nodes(spec: &JobSpec, members: &Members) -> Result<(), String> {
     let capacities: Vec<_> =
         members.of_role(Role::Memory).map(|(node, member)| members.room(node, member).space_bytes).collect();
     let most = match capacities[..] {
         [only] => only,
         _ => reservable_bytes(capacities.into_iter()),
     };
-    if resources.memory.0 > most {
+    if spec.reservation().0 > most {
+        let on_each =
+            if spec.nodes() > 1 { format!(" on each of {} nodes", spec.nodes()) } else { String::new() };
         return Err(format!(
-            "--mem {} can never fit: with two copies of every page and room to rebuild a lost memory node, this rack \
+            "--mem {}{on_each} can never fit: with two copies of every page and room to rebuild a lost memory node, this rack \
              holds {}; ask for less, or add memory nodes",
-            resources.memory,
+            spec.resources.memory,
             ByteSize(most / MIB * MIB),
         ));
     }

@@ -53,7 +53,12 @@ impl Queue {
             if let Some(stop) = job.stop.as_ref().filter(|stop| stop.order > after) {
                 orders.push((
                     stop.order,
-                    Order::Stop { attempt, state: stop.state, reason: stop.reason.clone() },
+                    Order::Stop {
+                        attempt,
+                        state: stop.state,
+                        reason: stop.reason.clone(),
+                        at_once: stop.at_once,
+                    },
                 ));
             }
         }
@@ -75,7 +80,10 @@ impl RackState {
         let end = job.end.as_ref().filter(|_| job.state.has_ended());
         let reason = match job.state {
             JobState::Pending => Some(self.why_waiting(id, job)),
-            JobState::Completing => job.stop.as_ref().map(|stop| stop.reason.clone()),
+            JobState::Completing => Some(match &job.stop {
+                Some(stop) => stop.reason.clone(),
+                None => "the jobs that it started have yet to stop".into(),
+            }),
             _ => end.and_then(|(_, outcome)| outcome.reason.clone()),
         };
         let address = |node: NodeId| self.members.view.members[&node.name].address.clone();
@@ -128,7 +136,7 @@ impl RackState {
 
     /// The words change only when the cause does, since every change wakes whoever watches the job.
     fn why_waiting(&self, id: JobId, job: &Job) -> String {
-        let Self { members, queue } = self;
+        let Self { members, queue, .. } = self;
         let submission = &queue.submissions[&job.submission];
         let resources = &submission.spec.resources;
         if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
@@ -140,19 +148,29 @@ impl RackState {
         if let Some(hold) = members.admission_hold() {
             return hold.into();
         }
-        let priority = submission.priority();
+        if let Some(node) = job.lingers_on(members) {
+            return format!("it waits until its last attempt must have stopped on {node}");
+        }
+        let (priority, memory) = (submission.priority(), submission.spec.reservation());
+        let needs_memory = memory.0 > queue.borrowable_bytes(job);
         let mut rooms = queue.rooms(members);
-        rooms.retain(|room| room.suits(resources, priority));
+        if !queue.has_its_other_nodes(&rooms, job) {
+            return format!(
+                "it waits for {} compute nodes to be up and taking jobs",
+                submission.spec.nodes()
+            );
+        }
+        rooms.retain(|room| queue.suits(room, job));
         let (reservable, expected) = (members.reservable_bytes(), queue.expectation(job));
         let fitting = || rooms.iter().filter(|room| room.fits(resources, priority));
         let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
         if rooms.is_empty() {
             let node = resources.node.map_or("a suitable compute node".into(), |node| node.to_string());
             format!("it waits for {node} to be up and taking jobs")
-        } else if resources.memory.0 > reservable {
-            format!("too few memory nodes are up to protect {} of memory", resources.memory)
-        } else if resources.memory.0 > reservable.saturating_sub(queue.reserved_bytes) {
-            format!("it waits for other jobs to free {} of memory", resources.memory)
+        } else if needs_memory && memory.0 > reservable {
+            format!("too few memory nodes are up to protect {memory} of memory")
+        } else if needs_memory && memory.0 > reservable.saturating_sub(queue.reserved_bytes) {
+            format!("it waits for other jobs to free {memory} of memory")
         } else if priority != Priority::Child && expected.memory_bytes > queue.unexpected_dram(members) {
             "it waits for other jobs to free DRAM, so that its memory need not be on disk".into()
         } else if fitting().any(|room| room.has_cache_for(resources, expected, priority)) {

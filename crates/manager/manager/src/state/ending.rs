@@ -1,155 +1,168 @@
-//! How jobs are stopped, requeued, ended and at last forgotten.
+//! How attempts end, and jobs with them unless they are requeued.
+//!
+//! An attempt is over once its own program and all its attached children have ended. Only then are its resources
+//! free, its dependents told, and its next attempt queued.
 
 use std::sync::Arc;
 
-use sk_protocol::ids::{AttemptId, JobId, NodeId};
-use sk_protocol::job::{JobState, OVER_ITS_TIME, Outcome, Timestamp};
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::job::{JobState, Outcome, Timestamp};
+use sk_protocol::view::MemberState;
 
-use super::admission::{encoded_bytes, summary};
-use super::queue::{Job, Queue, Stop};
+use super::Members;
+use super::admission::{charged_bytes, shortened, summary};
+use super::queue::{Ending, Job, Priority, Queue};
 
-const HISTORY_JOBS_MAX: usize = 20_000;
 const REQUEUES_MAX: u32 = 3;
-const REASON_BYTES_MAX: usize = 1024;
 
 impl Queue {
-    pub(super) fn cancel(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
-        self.find(id, uid)?;
-        self.tasks_of(id).for_each(|task| _ = self.cancel_task(now, task, uid));
-        Ok(())
-    }
-
-    pub(super) fn cancel_task(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
-        self.find(id, uid)?;
-        let reason = format!("it was cancelled by user {uid}");
-        match self.jobs[&id] {
-            Job { state: JobState::Pending, .. } => {
-                self.finish(now, id, Outcome::killed(JobState::Cancelled, &reason))
-            }
-            Job { stop: Some(Stop { requeue: true, .. }), .. } => {
-                let stop =
-                    self.jobs.get_mut(&id).and_then(|job| job.stop.as_mut()).expect("it was just seen");
-                (stop.requeue, stop.reason) = (false, reason);
-            }
-            Job { attempt, .. } => {
-                self.stop_attempt(AttemptId { job: id, attempt }, JobState::Cancelled, &reason)
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn requeue(&mut self, attempt: AttemptId, uid: u32) -> Result<(), String> {
-        let job = self.find(attempt.job, uid)?;
-        let is_done = job.attempt > attempt.attempt || job.stop.as_ref().is_some_and(|stop| stop.requeue);
-        if is_done || job.state == JobState::Pending {
-            return Ok(());
-        }
-        let is_running = job.state == JobState::Running && job.attempt == attempt.attempt;
-        if !is_running || self.spec_of(job).batch.is_none() {
-            return Err(format!("job {} is not a running batch job; submit it again", attempt.job));
-        }
-        self.stop_attempt(attempt, JobState::Cancelled, &format!("it was requeued by user {uid}"));
-        self.jobs.get_mut(&attempt.job).and_then(|job| job.stop.as_mut()).expect("it ran").requeue = true;
-        Ok(())
-    }
-
-    pub(super) fn abandon(&mut self, now: Timestamp, id: JobId) {
-        if self.jobs.get(&id).is_some_and(|job| job.state == JobState::Pending) {
-            self.finish(
-                now,
-                id,
-                Outcome::killed(JobState::Cancelled, "its `run` command stopped waiting for it"),
-            );
-        }
-    }
-
-    pub(super) fn note_overdue(&mut self, node: NodeId, attempt: AttemptId) {
-        let start = self.jobs.get(&attempt.job).and_then(|job| job.start.as_ref());
-        if start.is_some_and(|start| start.node == node) {
-            self.stop_attempt(attempt, JobState::Timeout, OVER_ITS_TIME);
-        }
-    }
-
-    fn stop_attempt(&mut self, attempt: AttemptId, state: JobState, reason: &str) {
-        let job = self.jobs.get_mut(&attempt.job);
-        let Some(job) = job.filter(|job| job.attempt == attempt.attempt && job.state == JobState::Running)
-        else {
-            return;
-        };
-        self.last_order.0 += 1;
-        job.state = JobState::Completing;
-        job.stop = Some(Stop { order: self.last_order, state, reason: reason.into(), requeue: false });
-        self.touched.jobs.push(attempt.job);
-        self.touched.nodes.extend(job.start.as_ref().map(|start| start.node.name));
-    }
-
     pub(super) fn fail_jobs_on(&mut self, now: Timestamp, fenced: NodeId) {
-        for id in self.loads.get(&fenced.name).map(|load| load.jobs.clone()).unwrap_or_default() {
-            let job = &self.jobs[&id];
-            let node = job.start.as_ref().expect("it runs").node;
+        let jobs = self.loads.get(&fenced.name).map(|load| load.jobs.clone()).unwrap_or_default();
+        // Children come first, so that they end for their node's failure and not for their parent's.
+        for id in jobs.into_iter().rev() {
+            let attempt = AttemptId { job: id, attempt: self.jobs[&id].attempt };
+            let Some(node) = self.node_of(attempt).filter(|&node| node <= fenced) else { continue };
+            let job = self.job_mut(id);
+            let has_begun = job.start.as_ref().is_some_and(|start| start.has_begun);
+            job.lost_on.extend(has_begun.then_some(node));
             let outcome = match &job.stop {
                 Some(stop) => Outcome::killed(stop.state, &stop.reason),
-                None => Outcome::killed(
-                    JobState::NodeFail,
-                    format!(
-                        "its compute node, {}, crashed, froze or was cut off; run it again, or submit it with --requeue",
-                        node.name
-                    ),
-                ),
+                None if has_begun => node_failure(node.name),
+                None => {
+                    self.vacate(id);
+                    self.return_to_queue(id);
+                    continue;
+                }
             };
-            if node.incarnation <= fenced.incarnation {
-                self.attempt_ended(now, node, AttemptId { job: id, attempt: job.attempt }, outcome);
-            }
+            self.program_ended(now, node, attempt, outcome);
         }
     }
 
-    pub(super) fn attempt_ended(
+    pub(super) fn fail_stranded_steps(&mut self, now: Timestamp, members: &Members) {
+        for id in self.queued_children() {
+            self.fail_if_stranded(now, id, members);
+        }
+    }
+
+    pub(super) fn queued_children(&self) -> Vec<JobId> {
+        self.runnable
+            .iter()
+            .take_while(|(priority, _)| *priority == Priority::Child)
+            .map(|&(_, id)| id)
+            .collect()
+    }
+
+    /// A step does not wait for a node that has failed, since the rest of its job is running.
+    pub(super) fn fail_if_stranded(&mut self, now: Timestamp, id: JobId, members: &Members) {
+        let spec = self.spec_of(&self.jobs[&id]);
+        if let Some(node) = spec.resources.node.filter(|_| spec.is_step)
+            && members.view.members.get(&node).is_some_and(|member| member.state == MemberState::Fenced)
+        {
+            self.finish(now, id, node_failure(node));
+        }
+    }
+
+    /// Whether the job would be requeued if a node of its present attempt failed.
+    pub(super) fn survives_a_failure(&self, job: &Job) -> bool {
+        self.spec_of(job).batch.as_ref().is_some_and(|batch| batch.requeue)
+            && job.node_failures < REQUEUES_MAX
+    }
+
+    pub(super) fn awaits_children(&self, attempt: AttemptId) -> bool {
+        let job = self.jobs.get(&attempt.job).filter(|job| job.attempt == attempt.attempt);
+        job.and_then(|job| job.start.as_ref()).is_some_and(|start| start.ending.is_some())
+    }
+
+    /// Nothing of the attempt is left on its own node.
+    pub(super) fn program_ended(
         &mut self,
         now: Timestamp,
         node: NodeId,
         attempt: AttemptId,
         mut outcome: Outcome,
     ) {
-        let id = attempt.job;
-        let Some(job) =
-            self.jobs.get_mut(&id).filter(|job| job.attempt == attempt.attempt && !job.state.has_ended())
-        else {
+        if self.node_of(attempt) != Some(node) {
             return;
-        };
-        let Some(start) = job.start.as_ref().filter(|start| start.node == node) else { return };
-        let submission = &self.submissions[&job.submission];
-        let load = self.loads.get_mut(&node.name).expect("it runs there");
-        load.jobs.remove(&id);
-        load.taken = load.taken.minus(start.share);
-        load.expected = load.expected.minus(start.expected);
+        }
+        let id = attempt.job;
+        let survives_a_failure = self.survives_a_failure(&self.jobs[&id]);
         // One that ran out of time may have thrashed, and should have room next time.
         if let (JobState::Completed | JobState::Timeout, Some(kind), Some(report)) =
-            (outcome.state, submission.kind, &outcome.report)
+            (outcome.state, self.submissions[&self.jobs[&id].submission].kind, &outcome.report)
         {
             self.experience.learn(kind, report);
         }
-        self.reserved_bytes -= submission.spec.resources.memory.0;
-
         if !outcome.state.has_ended() {
             outcome.state = JobState::Failed;
         }
-        if let Some(reason) = &mut outcome.reason {
-            reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
-        }
-        let may_requeue = submission.spec.batch.as_ref().is_some_and(|batch| batch.requeue);
-        job.node_failures += u32::from(outcome.state == JobState::NodeFail);
-        let goes_again = match job.stop.take() {
+        outcome.reason = outcome.reason.map(shortened);
+
+        let job = self.job_mut(id);
+        let requeue = match job.stop.take() {
+            // It has lost a part, whatever its program made of that.
+            Some(stop) if stop.state == JobState::NodeFail => {
+                outcome = Outcome { report: outcome.report, ..Outcome::killed(stop.state, stop.reason) };
+                stop.requeue
+            }
             Some(stop) => stop.requeue,
-            None => outcome.state == JobState::NodeFail && may_requeue && job.node_failures <= REQUEUES_MAX,
+            None => outcome.state == JobState::NodeFail && survives_a_failure,
         };
-        if goes_again {
-            (job.state, job.start, job.end) = (JobState::Pending, None, Some((now, outcome)));
-            job.attempt += 1;
-            self.runnable.insert((submission.priority(), id));
-            self.touched.jobs.push(id);
-        } else {
-            self.finish(now, id, outcome);
+        job.node_failures += u32::from(outcome.state == JobState::NodeFail);
+        job.state = JobState::Completing;
+        job.start.as_mut().expect("it has a node").ending = Some(Ending { outcome, requeue });
+
+        let (reason, mut ending) = (format!("job {id}, which started it, has ended"), Vec::new());
+        for child in job.children.clone() {
+            match self.jobs[&child].state {
+                JobState::Pending => ending.push((child, Outcome::killed(JobState::Cancelled, &reason))),
+                _ => self.stop_for_good(child, &reason, true),
+            }
         }
+        self.touched.jobs.push(id);
+        ending.extend(self.conclude_if_over(now, id));
+        self.finish_all(now, ending);
+    }
+
+    /// Gives the job's end, for the caller to record, if its attempt is over and no other follows.
+    fn conclude_if_over(&mut self, now: Timestamp, id: JobId) -> Option<(JobId, Outcome)> {
+        let job = self.jobs.get_mut(&id).filter(|job| job.children.is_empty())?;
+        let Ending { outcome, requeue } = job.start.as_mut()?.ending.take()?;
+        self.vacate(id);
+        if !requeue {
+            return Some((id, outcome));
+        }
+        let job = self.job_mut(id);
+        (job.attempt, job.end) = (job.attempt + 1, Some((now, outcome)));
+        self.return_to_queue(id);
+        None
+    }
+
+    /// Gives back what a job took when it was started.
+    fn vacate(&mut self, id: JobId) {
+        let job = &self.jobs[&id];
+        let (start, spec) = (job.start.as_ref().expect("it was started"), self.spec_of(job).clone());
+        let load = self.loads.get_mut(&start.node.name).expect("it runs there");
+        load.jobs.remove(&id);
+        load.taken = load.taken.minus(start.share);
+        load.expected = load.expected.minus(start.expected);
+        match spec.parent.filter(|_| start.is_borrowed) {
+            Some(parent) => *self.spare_bytes_of(parent) += spec.reservation().0,
+            None => self.reserved_bytes -= spec.reservation().0,
+        }
+    }
+
+    pub(super) fn spare_bytes_of(&mut self, parent: JobId) -> &mut u64 {
+        &mut self.job_mut(parent).start.as_mut().expect("an attempt outlasts its children").spare_bytes
+    }
+
+    fn return_to_queue(&mut self, id: JobId) {
+        let job = self.job_mut(id);
+        (job.state, job.start) = (JobState::Pending, None);
+        let array = job.submission;
+        let submission = self.submissions.get_mut(&array).expect("it has not ended");
+        submission.told[0] = false;
+        self.runnable.insert((submission.priority(), id));
+        self.touched.jobs.push(id);
     }
 
     /// Ends a job that holds no resources, and with it all that can now never start.
@@ -157,13 +170,26 @@ impl Queue {
         self.finish_all(now, vec![(id, outcome)]);
     }
 
-    /// Works through a list, since a chain of dependencies may be longer than the stack is deep.
+    /// Works through a list, since a chain of dependencies or of children may be longer than the stack is deep.
     pub(super) fn finish_all(&mut self, now: Timestamp, mut ending: Vec<(JobId, Outcome)>) {
         while let Some((id, outcome)) = ending.pop() {
             if self.record_end(now, id, outcome).is_some() {
                 ending.extend(self.tell_dependents(id));
+                ending.extend(self.leave_parent(now, id));
             }
         }
+    }
+
+    /// Gives the parent's end, if this child was all that it waited for.
+    fn leave_parent(&mut self, now: Timestamp, id: JobId) -> Option<(JobId, Outcome)> {
+        let parent = self.spec_of(&self.jobs[&id]).parent?;
+        let lost_on = std::mem::take(&mut self.job_mut(id).lost_on);
+        let job = self.job_mut(parent);
+        job.children.remove(&id);
+        // A node's later incarnation shows that the earlier ones' jobs are gone.
+        job.lost_on.retain(|earlier| !lost_on.iter().any(|node| node.name == earlier.name && node > earlier));
+        job.lost_on.extend(lost_on);
+        self.conclude_if_over(now, parent)
     }
 
     /// `None` if the job had ended already.
@@ -176,7 +202,7 @@ impl Queue {
         submission.any_failed |= outcome.state != JobState::Completed;
         submission.held.remove(&id);
         if let Some(followed) = submission.following.remove(&id) {
-            self.followers.remove(&(followed, id));
+            self.followers.remove(&(followed.job, id));
         }
         self.runnable.remove(&(submission.priority(), id));
         (job.state, job.stop, job.end) = (outcome.state, None, Some((now, outcome)));
@@ -186,27 +212,23 @@ impl Queue {
             let uid = submission.spec.user.uid;
             let usage = self.usage.get_mut(&uid).expect("the job was charged");
             usage.jobs -= submission.tasks;
-            usage.bytes -= encoded_bytes(&submission.spec);
+            usage.bytes -= charged_bytes(&submission.spec);
             if usage.jobs == 0 {
                 self.usage.remove(&uid);
             }
             submission.spec = Arc::new(summary(&submission.spec));
-            self.history.push_back(first);
-            self.history_jobs += submission.tasks;
+            self.names.remove(&(uid, submission.spec.name.clone(), first));
+            self.history.add(first, submission);
             self.stop_waiting(first);
         }
         self.release(first);
         Some(())
     }
+}
 
-    pub(super) fn forget_old_jobs(&mut self) {
-        while self.history_jobs > HISTORY_JOBS_MAX {
-            let id = self.history.pop_front().expect("it has jobs");
-            self.tasks_of(id).for_each(|task| drop(self.jobs.remove(&task)));
-            let submission = self.submissions.remove(&id).expect("forgotten only here");
-            self.tokens.remove(&submission.token);
-            self.history_jobs -= submission.tasks;
-            self.newest_forgotten = self.newest_forgotten.max(submission.submitted);
-        }
-    }
+fn node_failure(node: NodeName) -> Outcome {
+    let reason = format!(
+        "its compute node, {node}, crashed, froze or was cut off; run it again, or submit it with --requeue"
+    );
+    Outcome::killed(JobState::NodeFail, reason)
 }

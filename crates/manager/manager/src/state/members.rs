@@ -12,12 +12,15 @@ use sk_protocol::storage;
 use sk_protocol::view::{Member, MemberState, RackView};
 
 use super::capacity::two_copy_bytes;
+use super::leap;
 
 /// Enough that a delayed copy of an old application cannot fence the incarnation that came after it.
 const TOKENS_PER_NODE: usize = 8;
 /// Sums over all nodes must not overflow: a command that stopped one replica would stop them all, at every start.
 const CAPACITY_BYTES_MAX: u64 = 1 << 54;
 const CPUS_MAX: u32 = 1 << 14;
+const INCARNATION_MAX: Incarnation = Incarnation(1 << 60);
+const ADDRESS_BYTES_MAX: usize = 512;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Application {
@@ -26,6 +29,7 @@ pub struct Application {
     pub address: String,
     pub capacity_bytes: u64,
     pub cpus: u32,
+    pub at_least: Incarnation,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +56,8 @@ pub struct Members {
     pub storage_changed: Epoch,
     /// The fenced compute nodes that the storage monitors have yet to confirm.
     pub unconfirmed_fences: BTreeMap<NodeName, Incarnation>,
+    /// The fenced compute nodes that may not know it, and whose jobs may so still act on the world outside.
+    pub lingering: BTreeMap<NodeName, Incarnation>,
     ready: BTreeSet<NodeName>,
     draining: BTreeSet<NodeName>,
     tokens: BTreeMap<NodeName, VecDeque<(Token, Incarnation)>>,
@@ -80,7 +86,7 @@ impl Members {
     }
 
     pub(super) fn join(&mut self, now: Timestamp, application: Application) -> Result<NodeId, String> {
-        let Application { token, name, address, capacity_bytes, cpus } = application;
+        let Application { token, name, address, capacity_bytes, cpus, at_least } = application;
         if name.role == Role::Manager {
             return Err("the manager's replicas are fixed by the rack's file, and do not join".into());
         }
@@ -89,20 +95,26 @@ impl Members {
                 "{name} claims more capacity than any machine has; correct it in the rack's file"
             ));
         }
+        if at_least > INCARNATION_MAX || address.len() > ADDRESS_BYTES_MAX {
+            return Err(format!("{name} asks for an incarnation or an address that makes no sense"));
+        }
         let tokens = self.tokens.entry(name).or_default();
         if let Some(&(_, incarnation)) = tokens.iter().find(|(known, _)| *known == token) {
             return Ok(NodeId { name, incarnation });
         }
-        // Counting from the clock keeps new incarnations above the storage monitors' fences, even if every
-        // replica of the manager has lost its disk.
+        // The storage monitors' fences outlast the loss of every replica's disk. Counting from the clock usually passes
+        // them, and otherwise the node asks again.
         let previous = tokens.back().map(|&(_, incarnation)| incarnation);
-        let incarnation = Incarnation(previous.map_or(0, |previous| previous.0 + 1).max(now.0 / 1000));
+        let next = Incarnation(previous.map_or(0, |previous| previous.0 + 1).max(now.0 / 1000));
+        let incarnation = next.max(at_least).max(self.view.first_incarnation);
         tokens.push_back((token, incarnation));
         tokens.drain(..tokens.len().saturating_sub(TOKENS_PER_NODE));
 
         if let Some(incarnation) = previous {
             self.set_state(NodeId { name, incarnation }, MemberState::Fenced);
         }
+        // A monitor's jobs do not outlive it.
+        self.lingering.remove(&name);
         let member = Member {
             incarnation,
             address,
@@ -152,6 +164,29 @@ impl Members {
 
     pub(super) fn fence_holds(&mut self, node: NodeId) {
         self.unconfirmed_fences.retain(|&name, &mut fenced| name != node.name || fenced > node.incarnation);
+    }
+
+    pub(super) fn jobs_gone(&mut self, node: NodeId) {
+        self.lingering.retain(|&name, &mut fenced| name != node.name || fenced > node.incarnation);
+    }
+
+    /// Fences every node, also as the incarnations that the lost part of the log may have made.
+    pub(super) fn begin_era(&mut self, era: u64, now: Timestamp) {
+        let members = self.view.members.iter();
+        let nodes: Vec<_> =
+            members.map(|(&name, member)| NodeId { name, incarnation: member.incarnation }).collect();
+        let known = nodes.iter().map(|node| node.incarnation).chain([self.view.first_incarnation]);
+        let last = Incarnation(leap(known.fold(now.0 / 1000, |most, known| most.max(known.0)), era));
+        for node in nodes {
+            self.set_state(node, MemberState::Fenced);
+            if node.name.role == Role::Compute {
+                self.unconfirmed_fences.insert(node.name, last);
+                self.lingering.insert(node.name, last);
+            }
+        }
+        let view = Arc::make_mut(&mut self.view);
+        (view.epoch.0, view.first_incarnation.0) = (leap(view.epoch.0, era), last.0 + 1);
+        self.publish(Role::ALL.into());
     }
 
     pub(super) fn drain(
@@ -233,6 +268,7 @@ impl Members {
             self.draining.remove(&node.name);
             if node.name.role == Role::Compute {
                 self.unconfirmed_fences.insert(node.name, node.incarnation);
+                self.lingering.insert(node.name, node.incarnation);
             }
         }
         true

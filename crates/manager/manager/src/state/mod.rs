@@ -5,9 +5,11 @@ mod capacity;
 mod describe;
 mod ending;
 mod expectation;
+mod history;
 mod members;
 mod queue;
 mod schedule;
+mod stopping;
 
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{JobSpec, Outcome, Timestamp};
 use sk_protocol::manager::Token;
 
-pub use admission::check_spec;
+pub use admission::{check_spec, shortened};
 pub use members::{Application, MemberChange, Members};
 pub use queue::{Queue, ROOT};
 
@@ -27,6 +29,8 @@ pub enum Command {
     Members(Vec<MemberChange>),
     /// The storage monitors now refuse this incarnation and all before it, so its jobs may be declared dead.
     FenceHolds(NodeId),
+    /// That was so long ago that the node has killed its jobs, even if it is cut off. They may run again.
+    JobsGone(NodeId),
     Drain {
         node: NodeName,
         draining: bool,
@@ -37,6 +41,10 @@ pub enum Command {
         age: Duration,
         spec: Box<JobSpec>,
         all_nodes_known: bool,
+    },
+    Begin {
+        node: NodeId,
+        attempt: AttemptId,
     },
     Ended {
         node: NodeId,
@@ -55,6 +63,14 @@ pub enum Command {
         attempt: AttemptId,
         uid: u32,
     },
+    Move {
+        attempt: AttemptId,
+        uid: u32,
+    },
+    PartLost {
+        attempt: AttemptId,
+        reason: String,
+    },
     /// Queued attached jobs whose `run` command has gone.
     Abandoned(Vec<JobId>),
     /// Its node is ending it, for its time limit.
@@ -64,11 +80,23 @@ pub enum Command {
     },
 }
 
+/// An entry of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub now: Timestamp,
+    /// The leader's. It rises when an operator's override may have lost the end of the log.
+    pub era: u64,
+    /// The attempt from inside which the command came.
+    pub by: Option<AttemptId>,
+    pub command: Command,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     Done,
     Joined(NodeId),
     Submitted(JobId),
+    AwaitsChildren(JobId),
     Refused(String),
 }
 
@@ -76,9 +104,34 @@ pub enum Reply {
 pub struct RackState {
     pub members: Members,
     pub queue: Queue,
+    pub era: u64,
+}
+
+/// A number above all that a lost part of the log can have given out after `last`.
+///
+/// Eras follow the clock, so this also passes the numbers of an era that was lost whole.
+fn leap(last: u64, era: u64) -> u64 {
+    last.saturating_add(1_000_000_000).max(era.saturating_mul(1000))
 }
 
 impl RackState {
+    pub fn apply_proposal(&mut self, Proposal { now, era, by, command }: Proposal) -> Reply {
+        if era > self.era {
+            // Nodes may hold jobs and views of which we know nothing, so all start afresh.
+            self.era = era;
+            self.members.begin_era(era, now);
+            self.queue.begin_era(era);
+        }
+        match by {
+            Some(attempt)
+                if self.queue.node_of(attempt).is_none_or(|node| self.members.view.is_fenced(node)) =>
+            {
+                Reply::Refused(format!("job {}, which asks for this, has ended", attempt.job))
+            }
+            _ => self.apply(now, command),
+        }
+    }
+
     /// `now` is the proposer's time. Every command may be applied twice without harm.
     pub fn apply(&mut self, now: Timestamp, command: Command) -> Reply {
         let reply = self.change(now, command).unwrap_or_else(Reply::Refused);
@@ -88,14 +141,16 @@ impl RackState {
     }
 
     fn change(&mut self, now: Timestamp, command: Command) -> Result<Reply, String> {
-        let Self { members, queue } = self;
+        let Self { members, queue, .. } = self;
         match command {
             Command::Join(application) => return members.join(now, application).map(Reply::Joined),
             Command::Members(changes) => members.change(changes),
             Command::FenceHolds(node) => {
                 members.fence_holds(node);
                 queue.fail_jobs_on(now, node);
+                queue.fail_stranded_steps(now, members);
             }
+            Command::JobsGone(node) => members.jobs_gone(node),
             Command::Drain { node, draining } => members.drain(node, draining, queue.reserved_bytes())?,
             Command::Submit { token, age, spec, all_nodes_known } => {
                 if let Some(job) = queue.earlier_submission(now, token, age)? {
@@ -103,17 +158,28 @@ impl RackState {
                 }
                 admission::check_spec(&spec)?;
                 if all_nodes_known {
-                    admission::check_could_ever_fit(&spec.resources, members)?;
+                    admission::check_could_ever_fit(&spec, members)?;
                 }
-                return queue.submit(now, token, *spec).map(Reply::Submitted);
+                let job = queue.submit(now, token, *spec)?;
+                queue.fail_if_stranded(now, job, members);
+                return Ok(Reply::Submitted(job));
             }
+            Command::Begin { node, .. } if members.view.is_fenced(node) => return Err("it is fenced".into()),
+            Command::Begin { node, attempt } => queue.begin(node, attempt)?,
             // What a fenced node's job wrote may not have been saved, so its word on how the job ended is void.
             Command::Ended { node, .. } if members.view.is_fenced(node) => {}
-            Command::Ended { node, attempt, outcome } => queue.attempt_ended(now, node, attempt, outcome),
+            Command::Ended { node, attempt, outcome } => {
+                queue.program_ended(now, node, attempt, outcome);
+                if queue.awaits_children(attempt) {
+                    return Ok(Reply::AwaitsChildren(attempt.job));
+                }
+            }
             Command::Overdue { node, attempt } => queue.note_overdue(node, attempt),
             Command::Cancel { job, uid } => queue.cancel(now, job, uid)?,
             Command::CancelTask { job, uid } => queue.cancel_task(now, job, uid)?,
             Command::Requeue { attempt, uid } => queue.requeue(attempt, uid)?,
+            Command::Move { attempt, uid } => queue.move_elsewhere(attempt, uid, members)?,
+            Command::PartLost { attempt, reason } => queue.part_lost(attempt, &reason),
             Command::Abandoned(jobs) => jobs.into_iter().for_each(|job| queue.abandon(now, job)),
         }
         Ok(Reply::Done)

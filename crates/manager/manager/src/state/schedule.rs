@@ -4,9 +4,9 @@
 //! is left. So small jobs fill gaps, but cannot keep a large one waiting for ever.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use sk_protocol::ids::{JobId, NodeId, Role};
+use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{Exit, JobState, Outcome, Resources, Timestamp};
 use sk_protocol::view::{Member, MemberState};
 
@@ -32,11 +32,6 @@ pub(super) struct Room<'a> {
 }
 
 impl Room<'_> {
-    /// A draining node still takes children, or their parents might never finish.
-    pub fn suits(&self, resources: &Resources, priority: Priority) -> bool {
-        (self.is_up() || priority == Priority::Child) && suits(resources, self.node.name, self.member)
-    }
-
     fn is_up(&self) -> bool {
         self.member.state == MemberState::Up
     }
@@ -74,9 +69,17 @@ impl Room<'_> {
     }
 }
 
+struct Chosen {
+    id: JobId,
+    node: NodeId,
+    share: Share,
+    expected: Expectation,
+    is_borrowed: bool,
+}
+
 /// The outcome of one pass.
 struct Choice {
-    chosen: Vec<(JobId, NodeId, Share, Expectation)>,
+    chosen: Vec<Chosen>,
     /// Jobs that wait for cache or DRAM, and claim none yet.
     deferred: Vec<JobId>,
 }
@@ -89,6 +92,30 @@ impl Queue {
             Room { node, member, free: Share::whole(member).minus(taken), jobs, expected }
         };
         members.serving(Role::Compute).map(room).collect()
+    }
+
+    /// A draining node still takes the children of its own jobs, which might never finish otherwise.
+    pub(super) fn suits(&self, room: &Room, job: &Job) -> bool {
+        let spec = self.spec_of(job);
+        let has_its_parent = || self.parents_start(job).is_some_and(|start| start.node == room.node);
+        (room.is_up() || has_its_parent()) && suits(&spec.resources, room.node.name, room.member)
+    }
+
+    fn parents_start(&self, job: &Job) -> Option<&Start> {
+        self.jobs[&self.spec_of(job).parent?].start.as_ref()
+    }
+
+    /// What the job may take of its parent's reservation.
+    pub(super) fn borrowable_bytes(&self, job: &Job) -> u64 {
+        self.parents_start(job).filter(|_| self.spec_of(job).is_step).map_or(0, |start| start.spare_bytes)
+    }
+
+    /// Whether enough nodes are up for the steps of a job that asks for several.
+    pub(super) fn has_its_other_nodes(&self, rooms: &[Room], job: &Job) -> bool {
+        let spec = self.spec_of(job);
+        let usable =
+            rooms.iter().filter(|room| room.is_up() && !spec.resources.excluded.contains(&room.node.name));
+        spec.nodes() == 1 || usable.count() >= spec.nodes() as usize
     }
 
     pub(super) fn expectation(&self, job: &Job) -> Expectation {
@@ -109,31 +136,23 @@ impl Queue {
         if self.runnable.is_empty() || members.admission_hold().is_some() {
             return;
         }
-        // A job's start may be what another waits for.
-        loop {
-            let Choice { chosen, deferred } = self.choose(members);
-            for id in deferred {
-                let later = chosen.iter().filter(|(other, ..)| *other > id).count();
-                self.jobs.get_mut(&id).expect("it is runnable").overtaken += later as u32;
-            }
-            chosen.iter().for_each(|&(id, node, share, expected)| self.start(id, node, share, expected, now));
-            let runnable = self.runnable.len();
-            let hopeless = chosen.iter().flat_map(|&(id, ..)| self.tell_dependents(id)).collect();
-            let has_released = self.runnable.len() > runnable;
-            self.finish_all(now, hopeless);
-            if !has_released {
-                break;
-            }
+        // Each round but the last starts or fails a job.
+        while self.start_what_fits(now, members) || self.break_deadlock(now, members) {}
+    }
+
+    /// Returns whether a job's start was what another waited for.
+    fn start_what_fits(&mut self, now: Timestamp, members: &Members) -> bool {
+        let Choice { chosen, deferred } = self.choose(members);
+        for id in deferred {
+            let later = chosen.iter().filter(|other| other.id > id).count();
+            self.job_mut(id).overtaken += later as u32;
         }
-        if let Some(child) = self.deadlocked_child(members) {
-            let reason = "it cannot fit beside the jobs that are waiting for it; lower --mem or --cache, here or for its parent";
-            self.finish(
-                now,
-                child,
-                Outcome { exit: Exit::Code(125), ..Outcome::killed(JobState::Failed, reason) },
-            );
-            self.schedule(now, members);
-        }
+        chosen.iter().for_each(|chosen| self.start(chosen, now));
+        let runnable = self.runnable.len();
+        let hopeless = chosen.iter().flat_map(|chosen| self.tell_dependents(chosen.id)).collect();
+        let has_released = self.runnable.len() > runnable;
+        self.finish_all(now, hopeless);
+        has_released
     }
 
     fn choose(&self, members: &Members) -> Choice {
@@ -143,17 +162,28 @@ impl Queue {
         let (mut free_dram, mut is_idle) = (self.unexpected_dram(members), self.running_jobs() == 0);
         let (mut chosen, mut claims) = (Vec::new(), 0);
         let (mut hopeless, mut deferred) = (None, Vec::new());
+        let mut lent = BTreeMap::<Option<JobId>, u64>::new();
         let overtakes_max = self.running_jobs().max(4) * OVERTAKING_ROUNDS;
         for &(priority, id) in &self.runnable {
             let job = &self.jobs[&id];
-            if hopeless == Some(job.submission) {
+            // Only steps, which come first, can do without free memory.
+            if claims == CLAIMS_MAX || (free_memory == 0 && priority != Priority::Child) {
+                break;
+            }
+            if hopeless == Some(job.submission) || job.lingers_on(members).is_some() {
                 continue;
             }
-            let resources = &self.spec_of(job).resources;
-            let expected = self.expectation(job);
-            let suitable = rooms.iter_mut().filter(|room| room.suits(resources, priority));
+            let spec = self.spec_of(job);
+            let (resources, reservation) = (&spec.resources, spec.reservation().0);
+            let lent = lent.entry(spec.parent).or_default();
+            let is_borrowed = reservation <= self.borrowable_bytes(job).saturating_sub(*lent);
+            let memory = if is_borrowed { 0 } else { reservation };
+            let (expected, has_its_other_nodes) =
+                (self.expectation(job), self.has_its_other_nodes(&rooms, job));
+            let suitable = rooms.iter_mut().filter(|room| self.suits(room, job));
             let best = suitable.max_by_key(|room| {
                 (
+                    !job.out_of_reach.contains(&room.node.name),
                     room.fits(resources, priority),
                     room.is_up(),
                     room.fits(resources, priority).then(|| {
@@ -165,12 +195,12 @@ impl Queue {
                 )
             });
             // A job that needs nodes which are down claims nothing: no amount of waiting by others would help it.
-            let Some(room) = best.filter(|_| resources.memory.0 <= reservable) else {
+            let Some(room) = best.filter(|_| memory <= reservable && has_its_other_nodes) else {
                 hopeless = Some(job.submission);
                 continue;
             };
             let share = Share::needed(resources, room.member);
-            let has_room = room.fits(resources, priority) && resources.memory.0 <= free_memory;
+            let has_room = room.fits(resources, priority) && memory <= free_memory;
             let has_dram = is_idle || priority == Priority::Child || expected.memory_bytes <= free_dram;
             let starts = has_room && has_dram && room.has_cache_for(resources, expected, priority);
             if has_room && !starts && (job.overtaken as usize) < overtakes_max && deferred.len() < CLAIMS_MAX
@@ -179,7 +209,14 @@ impl Queue {
                 continue;
             }
             if starts {
-                chosen.push((id, room.node, share, room.share_of(expected)));
+                chosen.push(Chosen {
+                    id,
+                    node: room.node,
+                    share,
+                    expected: room.share_of(expected),
+                    is_borrowed,
+                });
+                *lent += reservation - memory;
             } else {
                 claims += 1;
             }
@@ -187,19 +224,20 @@ impl Queue {
             if starts || !has_room {
                 room.free = room.free.minus(share);
                 room.jobs += 1;
-                free_memory = free_memory.saturating_sub(resources.memory.0);
+                free_memory = free_memory.saturating_sub(memory);
             }
             room.expected = room.expected.plus(room.share_of(expected));
             (free_dram, is_idle) = (free_dram.saturating_sub(expected.memory_bytes), false);
-            if free_memory == 0 || claims == CLAIMS_MAX {
-                break;
-            }
         }
         Choice { chosen, deferred }
     }
 
-    fn start(&mut self, id: JobId, node: NodeId, share: Share, expected: Expectation, at: Timestamp) {
-        self.reserved_bytes += self.spec_of(&self.jobs[&id]).resources.memory.0;
+    fn start(&mut self, &Chosen { id, node, share, expected, is_borrowed }: &Chosen, at: Timestamp) {
+        let spec = self.spec_of(&self.jobs[&id]).clone();
+        match spec.parent.filter(|_| is_borrowed) {
+            Some(parent) => *self.spare_bytes_of(parent) -= spec.reservation().0,
+            None => self.reserved_bytes += spec.reservation().0,
+        }
         self.runnable.remove(&(Priority::Child, id));
         self.runnable.remove(&(Priority::Ordinary, id));
         let load = self.loads.entry(node.name).or_default();
@@ -207,29 +245,76 @@ impl Queue {
         load.taken = load.taken.plus(share);
         load.expected = load.expected.plus(expected);
         self.last_order.0 += 1;
-        let job = self.jobs.get_mut(&id).expect("it was runnable");
-        (job.state, job.start) =
-            (JobState::Running, Some(Start { order: self.last_order, at, node, share, expected }));
+        let (order, spare_bytes) = (self.last_order, spec.reservation().0 - spec.resources.memory.0);
+        let start = Start {
+            order,
+            at,
+            node,
+            share,
+            expected,
+            is_borrowed,
+            spare_bytes,
+            has_begun: false,
+            ending: None,
+        };
+        let job = self.job_mut(id);
+        (job.state, job.start) = (JobState::Running, Some(start));
+        job.lost_on.clear();
         self.touched.jobs.push(id);
         self.touched.nodes.push(node.name);
     }
 
-    /// The oldest queued child, if every running job is waiting for a child and no missing node could make room.
-    fn deadlocked_child(&self, members: &Members) -> Option<JobId> {
-        let queued =
-            self.runnable.iter().take_while(|(priority, _)| *priority == Priority::Child).map(|&(_, id)| id);
-        let oldest = queued.clone().next()?;
-        let running = || self.loads.values().flat_map(|load| &load.jobs).copied();
-        let parents: BTreeSet<_> =
-            queued.chain(running()).filter_map(|id| self.spec_of(&self.jobs[&id]).parent).collect();
-        let stuck = running().all(|id| parents.contains(&id) && self.jobs[&id].state == JobState::Running);
+    /// If every running job is waiting for a child and no missing node could make room, fails the oldest queued children
+    /// until one fits or a parent is free to go on. Returns whether it failed any.
+    fn break_deadlock(&mut self, now: Timestamp, members: &Members) -> bool {
+        let mut running = self.loads.values().flat_map(|load| &load.jobs).map(|id| &self.jobs[id]);
         let mut nodes = members.of_role(Role::Compute).chain(members.of_role(Role::Memory));
         let is_returning = |(node, member): (NodeId, &Member)| {
             member.state == MemberState::Suspected
                 || (member.state == MemberState::Up && !members.is_ready(node.name))
         };
-        let resources = &self.spec_of(&self.jobs[&oldest]).resources;
-        let has_a_node = self.rooms(members).iter().any(|room| room.suits(resources, Priority::Child));
-        (stuck && has_a_node && !nodes.any(is_returning)).then_some(oldest)
+        if !running.all(|job| self.waits_for_a_child(job)) || nodes.any(is_returning) {
+            return false;
+        }
+        let (rooms, mut has_failed_any) = (self.rooms(members), false);
+        let free_memory = members.reservable_bytes().saturating_sub(self.reserved_bytes);
+        for id in self.queued_children() {
+            let job = &self.jobs[&id];
+            if job.state != JobState::Pending {
+                continue;
+            }
+            let spec = self.spec_of(job).clone();
+            let mut suitable = rooms.iter().filter(|room| self.suits(room, job)).peekable();
+            let has_memory = spec.reservation().0 <= free_memory.max(self.borrowable_bytes(job));
+            if suitable.peek().is_none()
+                || (has_memory && suitable.any(|room| room.fits(&spec.resources, Priority::Child)))
+            {
+                break;
+            }
+            let reason = "it cannot fit beside the jobs that are waiting for it; lower --mem or --cache, here or for its parent";
+            self.finish(
+                now,
+                id,
+                Outcome { exit: Exit::Code(125), ..Outcome::killed(JobState::Failed, reason) },
+            );
+            has_failed_any = true;
+            if spec.parent.is_some_and(|parent| !self.waits_for_a_child(&self.jobs[&parent])) {
+                break;
+            }
+        }
+        has_failed_any
+    }
+
+    fn waits_for_a_child(&self, job: &Job) -> bool {
+        job.state == JobState::Running && !job.children.is_empty()
+    }
+}
+
+impl Job {
+    /// A fenced node on which a part of its last attempt may still run.
+    pub(super) fn lingers_on(&self, members: &Members) -> Option<NodeName> {
+        let lingers =
+            |node: &&NodeId| members.lingering.get(&node.name).is_some_and(|&last| node.incarnation <= last);
+        self.lost_on.iter().find(lingers).map(|node| node.name)
     }
 }

@@ -135,6 +135,7 @@ fn a_repeated_application_does_not_fence_its_own_node() {
     let join = |token| {
         let name = name("compute-0");
         Command::Join(Application {
+            at_least: Incarnation(0),
             token: Token(token),
             name,
             address: String::new(),

@@ -1,6 +1,8 @@
 //! The manager's logic, on a rack that is only a value.
 
 mod admission;
+mod attempts;
+mod bounds;
 mod dependencies;
 mod expectations;
 mod failures;
@@ -10,7 +12,7 @@ mod watched;
 
 use std::time::Duration;
 
-use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::{
     Array, Batch, Condition, Dependency, Exit, JobInfo, JobSpec, JobState, Milestone, Outcome, Program,
     Resources, Timestamp, User,
@@ -27,6 +29,8 @@ const UID: u32 = 1000;
 struct Rack {
     state: RackState,
     now: Timestamp,
+    /// Otherwise every job begins as soon as it has a node.
+    nodes_are_deaf: bool,
 }
 
 fn name(text: &str) -> NodeName {
@@ -70,7 +74,19 @@ impl Rack {
 
     fn apply(&mut self, command: Command) -> Reply {
         let reply = self.state.apply(self.now, command);
-        self.state.queue.touched = Default::default();
+        loop {
+            let touched = std::mem::take(&mut self.state.queue.touched).jobs;
+            if touched.is_empty() || self.nodes_are_deaf {
+                break;
+            }
+            for job in touched {
+                if let Ok(JobInfo { state: JobState::Running, attempt, compute: Some((node, _)), .. }) =
+                    self.state.job(job, 0)
+                {
+                    self.state.apply(self.now, Command::Begin { node, attempt });
+                }
+            }
+        }
         reply
     }
 
@@ -80,8 +96,14 @@ impl Rack {
 
     fn join(&mut self, node: &str, gib: u64) -> NodeId {
         let token = Token(rand::random());
-        let application =
-            Application { token, name: name(node), address: node.into(), capacity_bytes: gib * GIB, cpus: 4 };
+        let application = Application {
+            token,
+            name: name(node),
+            address: node.into(),
+            capacity_bytes: gib * GIB,
+            cpus: 4,
+            at_least: Incarnation(0),
+        };
         let Reply::Joined(node) = self.apply(Command::Join(application)) else {
             panic!("{node} was refused")
         };
@@ -96,6 +118,13 @@ impl Rack {
     fn fence(&mut self, node: &str) -> NodeId {
         let node = self.id(node);
         self.change(MemberChange::Fence { node, why: String::new() });
+        node
+    }
+
+    /// Fences the node for long enough that its jobs have been reported dead.
+    fn lose(&mut self, node: &str) -> NodeId {
+        let node = self.fence(node);
+        self.apply(Command::FenceHolds(node));
         node
     }
 

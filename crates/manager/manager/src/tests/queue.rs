@@ -185,6 +185,7 @@ fn random_histories_leak_nothing_and_survive_snapshots() {
                 (2, _) => _ = rack.submit(batch(|batch| batch.requeue = true)),
                 (3, Some(job)) => _ = rack.apply(Command::Cancel { job: job.attempt.job, uid: UID }),
                 (4, Some(JobInfo { compute: Some((node, _)), .. })) => {
+                    let node = rack.id(&node.name.to_string());
                     rack.join(&node.name.to_string(), 1);
                     rack.apply(Command::FenceHolds(node));
                 }
@@ -199,7 +200,7 @@ fn random_histories_leak_nothing_and_survive_snapshots() {
             postcard::from_bytes::<RackState>(&postcard::to_stdvec(&rack.state).unwrap()).unwrap(),
             rack.state
         );
-        while let Some(job) = active(&rack).iter().find(|job| job.state != Pending) {
+        while let Some(job) = active(&rack).iter().rfind(|job| job.state != Pending) {
             rack.end(job.attempt.job, Completed);
         }
         let queue = &rack.state.queue;

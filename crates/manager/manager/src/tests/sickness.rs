@@ -181,6 +181,7 @@ fn a_node_that_is_fenced_and_joins_again_between_two_ticks_must_still_prove_itse
     watched.cuts.clear();
     let (token, name) = (Token(1), name("compute-0"));
     watched.rack.apply(Command::Join(Application {
+        at_least: Incarnation(0),
         token,
         name,
         address: String::new(),
@@ -219,4 +220,22 @@ fn a_node_with_a_last_copy_is_not_held_out() {
     watched.silent.clear();
     watched.run(200);
     assert_eq!(watched.state("memory-0"), Up);
+}
+
+#[test]
+fn a_cut_between_two_shared_machines_costs_only_one_of_them() {
+    let mut watched = Watched::of(Rack::new(3, &[4, 4, 4]), 3);
+    for (from, to) in [("compute-0", "memory-1"), ("memory-0", "memory-1"), ("compute-1", "memory-0")] {
+        watched.cut(from, to);
+        watched.run(300);
+    }
+    watched.run(4000);
+    assert_eq!(watched.out(), [("compute-0".into(), Fenced), ("memory-0".into(), Suspected)]);
+
+    watched.rack.join("compute-0", 1);
+    watched.rack.change(MemberChange::Ready(watched.rack.id("compute-0"), false));
+    watched.run(60_000);
+    watched.rack.finish_copying();
+    assert_eq!(watched.out(), [("compute-0".into(), Suspected), ("memory-0".into(), Suspected)]);
+    assert_eq!(watched.rack.state.members.admission_hold(), None);
 }

@@ -16,7 +16,7 @@ const PLANNED_PAGES: usize = 1 << 16;
 pub struct Pull {
     pub job: JobKey,
     pub pages: Vec<PageVersion>,
-    group: GroupId,
+    pub group: GroupId,
     view_epoch: Epoch,
     digest_key: DigestKey,
     /// Those not yet asked, the next one last.

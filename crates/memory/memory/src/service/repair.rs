@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use sk_protocol::ids::{NodeId, NodeName};
 use sk_protocol::memory::{Answer, Found, JobKey, MemoryRpc, Query};
 use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::placement::GroupId;
 use sk_protocol::size::ByteSize;
 use sk_protocol::view::MemberState;
 use sk_sys::frames::Frame;
@@ -111,7 +112,7 @@ impl Repair {
         pull: &Pull,
         frames: Vec<Frame>,
     ) -> Option<Vec<Result<SharedFrame, Found>>> {
-        let client = self.client(source)?;
+        let client = self.client(source, pull.group)?;
         sleep_until(self.pay_for(pull.pages.len() * PAGE_BYTES)).await;
         let query = Query::Pull { job: pull.job, pages: pull.pages.clone() };
         let (found, contents) = match client.call(query, PULL_TIMEOUT).await {
@@ -132,10 +133,11 @@ impl Repair {
         found.into_iter().map(entry).collect()
     }
 
-    /// A suspected node is not asked: waiting for it would hold up the pages that others have.
-    fn client(&self, node: NodeId) -> Option<Client<MemoryRpc>> {
+    /// A suspected node is asked only if it has the last copy: waiting for it would hold up the pages that others have.
+    fn client(&self, node: NodeId, group: GroupId) -> Option<Client<MemoryRpc>> {
         let view = self.monitor.membership.view();
-        let member = view.members.get(&node.name).filter(|member| member.state != MemberState::Suspected)?;
+        let is_holder = view.placement.group(group).holders.contains(&node);
+        let member = view.members.get(&node.name).filter(|member| is_holder || member.state != MemberState::Suspected)?;
         let connect = || self.monitor.endpoint.client(node.name, &member.address);
         (!view.is_fenced(node)).then(|| self.clients.lock().entry(node.name).or_insert_with(connect).clone())
     }

@@ -53,11 +53,11 @@ fn tasks_run_on_several_compute_nodes_inside_a_job_and_outside() {
 fn a_step_fails_when_one_of_its_nodes_dies_and_leaves_nothing_when_its_job_dies() {
     let login = Login::on(Rack::up("--compute 2"));
     let script = "srun sh -c 'touch $SLURM_JOB_ID-$SLURM_PROCID; sleep 1000'";
-    for (victim, state) in [("compute-1", "FAILED"), ("compute-0", "NODE_FAIL")] {
+    for victim in ["compute-1", "compute-0"] {
         let id = login.sbatch("-N 2 -w compute-0 --no-requeue", script);
         (0..2).for_each(|rank| login.wait_for_file(&format!("{id}-{rank}")));
         login.rack.kill(victim);
-        assert_eq!(login.end_of(&id), state);
+        assert_eq!(login.end_of(&id), "NODE_FAIL");
         wait_until("no job is left", || login.shell("squeue -h").is_empty());
         login.rack.cli(&format!("start {victim}")).succeeded();
     }

@@ -12,14 +12,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{NodeId, Role};
-use sk_protocol::storage::{ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, NamesRequest};
+use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
+use sk_protocol::storage::{ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, FileError, NamesReply, NamesRequest};
 use sk_transport::Endpoint;
 
 pub use self::fetch::FetchError;
 use self::leader::Router;
 use self::node::Node;
 pub use self::store::StoredChunk;
+use crate::session::expect_reply;
 
 #[derive(Clone)]
 pub struct StorageClient(pub(crate) Arc<Shared>);
@@ -59,6 +60,11 @@ impl StorageClient {
     /// Returns once this incarnation can commit nothing, and its locks and scratch folders are gone.
     pub async fn fence(&self, node: NodeId) {
         self.ask(NamesRequest::Fence(node)).await.expect("a fence is never refused to a manager");
+    }
+
+    /// The first incarnation of a compute node that may open a session.
+    pub async fn first_allowed(&self, node: NodeName) -> Result<Incarnation, FileError> {
+        expect_reply!(self.ask(NamesRequest::FirstAllowed(node)).await?, NamesReply::Incarnation(first) => first)
     }
 
     pub fn map(&self) -> Arc<DiskMap> {

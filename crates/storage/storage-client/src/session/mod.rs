@@ -8,7 +8,7 @@ mod read;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -56,6 +56,7 @@ struct Shared {
     is_renewing: AtomicBool,
     /// As the names group last said.
     has_room: AtomicBool,
+    last_heard: Mutex<Instant>,
     prefetched: Mutex<Prefetched>,
     /// Reserved for the inodes that are made here first.
     numbers: tokio::sync::Mutex<Range<u64>>,
@@ -77,6 +78,7 @@ impl Session {
             term: Mutex::default(),
             is_renewing: AtomicBool::new(false),
             has_room: AtomicBool::new(false),
+            last_heard: Mutex::new(Instant::now()),
             prefetched: Mutex::default(),
             numbers: Default::default(),
             ended: watch::Sender::new(false),
@@ -98,6 +100,11 @@ impl Session {
     /// Makes every call, present and future, fail with `SessionEnded`. Tells nobody.
     pub fn abort(&self) {
         self.0.ended.send_replace(true);
+    }
+
+    /// When the names group's leader last took the session to be alive.
+    pub fn last_heard(&self) -> Instant {
+        *self.0.last_heard.lock()
     }
 
     pub async fn ended(&self) {
@@ -425,9 +432,11 @@ impl Session {
     async fn keep_alive(shared: Weak<Shared>) -> Result<(), FileError> {
         while let Some(session) = shared.upgrade().map(Self) {
             let heartbeat = session.0.ledger.heartbeat(session.0.client.map().version);
+            let sent_at = Instant::now();
             let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
             let (orphans, map, has_room) = expect_reply!(reply, NamesReply::Alive { orphans, map, has_room } => (orphans, map, has_room))?;
             session.0.has_room.store(has_room, Ordering::Relaxed);
+            *session.0.last_heard.lock() = sent_at;
             map.into_iter().for_each(|map| session.0.client.learn_map(map));
             let news = session.0.ledger.hear_of_orphans(orphans);
             drop(session);

@@ -125,6 +125,10 @@ impl Names {
         Some(node)
     }
 
+    pub fn first_allowed(&self, node: NodeName) -> Incarnation {
+        self.sessions.first_allowed.get(&node).copied().unwrap_or_default()
+    }
+
     pub fn has_locks(&self, session: SessionId) -> bool {
         self.locks.any_held_by(session)
     }

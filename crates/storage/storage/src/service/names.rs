@@ -86,6 +86,9 @@ async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
         NamesRequest::Query(session, query) => {
             return replica.group.read(|names| names.query(session, query)).await;
         }
+        NamesRequest::FirstAllowed(node) => {
+            return replica.group.read(|names| Ok(NamesReply::Incarnation(names.first_allowed(node)))).await;
+        }
         NamesRequest::ConfirmLeader => {
             return replica.group.read(|_| Ok(NamesReply::Leader(replica.disk))).await;
         }

@@ -181,7 +181,14 @@ impl Manager {
 
     fn join(&mut self, role: Role, index: usize, capacity_bytes: u64, cpus: usize) -> Result<NodeId> {
         let (token, name, cpus) = (self.token(), NodeName::new(role, index as u16), cpus as u32);
-        let application = Application { token, name, address: String::new(), capacity_bytes, cpus };
+        let application = Application {
+            token,
+            name,
+            address: String::new(),
+            capacity_bytes,
+            cpus,
+            at_least: Default::default(),
+        };
         let Reply::Joined(node) = self.apply(Command::Join(application)) else { bail!("{name} was refused") };
         self.apply(Command::Members(vec![MemberChange::Ready(node, true)]));
         Ok(node)

@@ -35,7 +35,7 @@ impl Awaited {
 impl Submission {
     pub fn first_awaited_by(&self, task: JobId) -> Option<Condition> {
         let namesake = self.awaited.namesake.map(end_of);
-        let followed = self.following.get(&task).copied().map(success_of_task);
+        let followed = self.following.get(&task).copied();
         self.awaited.undecided.first().copied().or(namesake).or(followed)
     }
 
@@ -89,27 +89,45 @@ impl Queue {
 
     /// Call this when a job has started or ended.
     pub(in crate::state) fn tell_dependents(&mut self, id: JobId) -> Hopeless {
-        let mut hopeless = Vec::new();
-        for job in BTreeSet::from([id, self.jobs[&id].submission]) {
+        let (mut hopeless, array) = (Vec::new(), self.jobs[&id].submission);
+        // Every task of an array would otherwise cost a look at all its dependents.
+        let Submission { unfinished, any_failed, .. } = self.submissions[&array];
+        let news = [!self.has_pending_tasks(array), unfinished == 0, any_failed];
+        let has_news = std::mem::replace(&mut self.submission(array).told, news) != news;
+        for job in BTreeSet::from([id, if has_news { array } else { id }]) {
             for dependent in paired_with(&self.dependents, job) {
                 if self.judge(dependent, job, &mut hopeless) {
                     self.release(dependent);
                 }
             }
-        }
-        let Some(succeeded) = self.verdict(success_of_task(id)) else { return hopeless };
-        for task in paired_with(&self.followers, id) {
-            if succeeded {
-                let submission = self.jobs[&task].submission;
-                self.followers.remove(&(id, task));
-                self.submission(submission).following.remove(&task);
-                self.submission(submission).held.insert(task);
-                self.release(submission);
-            } else {
-                hopeless.push((task, never_starts(success_of_task(id))));
+            for task in paired_with(&self.followers, job) {
+                self.judge_follower(task, &mut hopeless);
             }
         }
         hopeless
+    }
+
+    fn judge_follower(&mut self, task: JobId, hopeless: &mut Hopeless) {
+        let submission = self.jobs[&task].submission;
+        let condition = self.submissions[&submission].following[&task];
+        match self.verdict(condition) {
+            Some(true) => {
+                self.followers.remove(&(condition.job, task));
+                self.submission(submission).following.remove(&task);
+                self.submission(submission).held.insert(task);
+                self.release(submission);
+            }
+            Some(false) => hopeless.push((task, never_starts(condition))),
+            None => {}
+        }
+    }
+
+    fn has_pending_tasks(&self, id: JobId) -> bool {
+        let submission = &self.submissions[&id];
+        let (priority, end) = (submission.priority(), JobId(id.0 + submission.tasks as u64));
+        !submission.held.is_empty()
+            || !submission.following.is_empty()
+            || self.runnable.range((priority, id)..(priority, end)).next().is_some()
     }
 
     /// Drops what has been decided about `job`. Returns whether the submission may still start.
@@ -154,11 +172,8 @@ impl Queue {
             None => (state.has_ended(), state.has_ended() && state != JobState::Completed),
         };
         match must {
-            Milestone::Start => {
-                let tasks = job..JobId(job.0 + array.map_or(1, |array| array.tasks as u64));
-                // The last task is the likeliest to be waiting still.
-                self.jobs.range(tasks).rev().all(|(_, task)| task.state != JobState::Pending).then_some(true)
-            }
+            Milestone::Start if array.is_some() => (!self.has_pending_tasks(job)).then_some(true),
+            Milestone::Start => (state != JobState::Pending).then_some(true),
             Milestone::End => has_ended.then_some(true),
             Milestone::Succeed => (has_ended || has_failed).then_some(!has_failed),
             Milestone::Fail => has_ended.then_some(has_failed),
@@ -167,29 +182,32 @@ impl Queue {
 
     fn await_namesake(&mut self, id: JobId) {
         let own = &self.submissions[&id].spec;
-        let namesake = self.submissions.range(..id).rfind(|(_, other)| {
-            other.unfinished > 0 && other.spec.name == own.name && other.spec.user.uid == own.user.uid
-        });
-        let namesake = namesake.map(|(&namesake, _)| namesake);
+        let key = |id| (own.user.uid, own.name.clone(), id);
+        let namesake = self.names.range(key(JobId(0))..key(id)).next_back().map(|&(.., namesake)| namesake);
         self.submission(id).awaited.namesake = namesake;
         self.dependents.extend(namesake.map(|namesake| (namesake, id)));
     }
 
-    /// Makes each task wait for the one with its index in `array`. One that has no such partner does not wait.
+    /// Makes each task wait for the one with its index in `array`. One that has no such partner waits for all of it.
     fn follow(&mut self, id: JobId, array: JobId) -> Hopeless {
         let partners: BTreeMap<_, _> =
             self.tasks_of(array).map(|task| (self.jobs[&task].array_index, task)).collect();
         let mut hopeless = Vec::new();
         for task in self.tasks_of(id) {
-            let Some(&partner) = partners.get(&self.jobs[&task].array_index) else { continue };
-            match self.verdict(success_of_task(partner)) {
+            let partner = partners.get(&self.jobs[&task].array_index).copied();
+            let condition = Condition {
+                job: partner.unwrap_or(array),
+                task_only: partner.is_some(),
+                must: Milestone::Succeed,
+            };
+            match self.verdict(condition) {
                 Some(true) => continue,
-                Some(false) => hopeless.push((task, never_starts(success_of_task(partner)))),
+                Some(false) => hopeless.push((task, never_starts(condition))),
                 None => {}
             }
             self.submission(id).held.remove(&task);
-            self.submission(id).following.insert(task, partner);
-            self.followers.insert((partner, task));
+            self.submission(id).following.insert(task, condition);
+            self.followers.insert((condition.job, task));
         }
         hopeless
     }
@@ -205,10 +223,6 @@ fn paired_with(pairs: &BTreeSet<(JobId, JobId)>, first: JobId) -> Vec<JobId> {
 
 fn end_of(job: JobId) -> Condition {
     Condition { job, task_only: false, must: Milestone::End }
-}
-
-fn success_of_task(job: JobId) -> Condition {
-    Condition { job, task_only: true, must: Milestone::Succeed }
 }
 
 fn never_starts(Condition { job, must, .. }: Condition) -> Outcome {

@@ -2,19 +2,21 @@
 
 mod dependencies;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{JobId, NodeId, NodeName};
-use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp};
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::job::{Condition, JobSpec, JobState, Outcome, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
 
 use self::dependencies::Awaited;
-use super::admission::encoded_bytes;
+use super::admission::charged_bytes;
 use super::capacity::Share;
 use super::expectation::{Expectation, Experience, Kind};
+use super::history::History;
+use super::leap;
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -41,12 +43,11 @@ pub struct Queue {
     pub(super) tokens: BTreeMap<Token, JobId>,
     /// Pairs of a job or array, and a submission that waits for it.
     pub(super) dependents: BTreeSet<(JobId, JobId)>,
-    /// Pairs of a task, and the task with its index in a later array that waits for it.
+    /// Pairs of a task or array, and a single task of a later array that waits for it.
     pub(super) followers: BTreeSet<(JobId, JobId)>,
-    /// The submissions whose jobs have all ended, oldest first.
-    pub(super) history: VecDeque<JobId>,
-    pub(super) history_jobs: usize,
-    pub(super) newest_forgotten: Timestamp,
+    /// The submissions that have not ended, by their user and name.
+    pub(super) names: BTreeSet<(u32, String, JobId)>,
+    pub(super) history: History,
     #[serde(skip)]
     pub touched: Touched,
 }
@@ -75,8 +76,10 @@ pub(super) struct Submission {
     pub awaited: Awaited,
     /// The tasks that dependencies or the array's limit keep from being runnable.
     pub held: BTreeSet<JobId>,
-    /// The tasks that each wait for one task of another array. They are held only after that.
-    pub following: BTreeMap<JobId, JobId>,
+    /// The tasks that each wait for their partner in another array. They are held only after that.
+    pub following: BTreeMap<JobId, Condition>,
+    /// What its dependents last heard: whether all tasks have started, all have ended, and any has failed.
+    pub told: [bool; 3],
     pub token: Token,
     pub unfinished: usize,
     pub any_failed: bool,
@@ -95,6 +98,12 @@ pub(super) struct Job {
     pub stop: Option<Stop>,
     /// Of a requeued job, this is how its last attempt ended.
     pub end: Option<(Timestamp, Outcome)>,
+    /// The attached jobs that its present attempt has started, and that have not ended.
+    pub children: BTreeSet<JobId>,
+    /// The fenced nodes that had parts of its last attempt. The next does not start while those may run.
+    pub lost_on: BTreeSet<NodeId>,
+    /// The nodes that its `run` command could not reach.
+    pub out_of_reach: BTreeSet<NodeName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,6 +113,20 @@ pub(super) struct Start {
     pub node: NodeId,
     pub share: Share,
     pub expected: Expectation,
+    /// Its memory is out of its parent's `spare_bytes`.
+    pub is_borrowed: bool,
+    /// What it has reserved for its other nodes, and no step uses now.
+    pub spare_bytes: u64,
+    /// Its node has had leave to run it.
+    pub has_begun: bool,
+    /// Its own program has ended. The attempt is over once its children have too.
+    pub ending: Option<Ending>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Ending {
+    pub outcome: Outcome,
+    pub requeue: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,6 +136,7 @@ pub(super) struct Stop {
     pub reason: String,
     /// Another attempt is to follow.
     pub requeue: bool,
+    pub at_once: bool,
 }
 
 /// What runs on one compute node.
@@ -146,7 +170,7 @@ impl Queue {
     ) -> Result<Option<JobId>, String> {
         let known = self.tokens.get(&token).copied();
         let first_try = now.0.saturating_sub(age.saturating_add(TOKEN_SLACK).as_millis() as u64);
-        if known.is_none() && age > TOKEN_SLACK && first_try < self.newest_forgotten.0 {
+        if known.is_none() && age > TOKEN_SLACK && first_try < self.history.newest_forgotten.0 {
             return Err(
                 "this submission was interrupted for so long that the rack cannot tell whether it already \
                         ran; check for its results before you submit it again"
@@ -166,19 +190,24 @@ impl Queue {
         // A job that submitted this one may wait for it, and would never give up the cache that it waited for.
         let kind = Kind::of(&spec).filter(|_| spec.parent.is_none());
         // A batch job's parent does not wait for it, and so has nothing to lend.
-        spec.parent = spec.parent.filter(|&parent| {
-            spec.batch.is_none()
-                && self.find(parent, uid).is_ok_and(|parent| parent.state == JobState::Running)
-        });
+        let runs = |&job: &JobId| {
+            self.jobs.get(&job).and_then(|it| self.node_of(AttemptId { job, attempt: it.attempt })).is_some()
+        };
+        spec.parent = spec.parent.filter(|parent| spec.batch.is_none() && runs(parent));
+        spec.is_step &= spec.parent.is_some();
         self.check_dependency(&spec.dependency, uid)?;
         let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
         let indexes: Vec<_> =
             array.map_or(vec![None], |array| array.indexes.iter().copied().map(Some).collect());
-        self.charge(uid, Usage { jobs: indexes.len(), bytes: encoded_bytes(&spec) })?;
+        self.charge(uid, Usage { jobs: indexes.len(), bytes: charged_bytes(&spec) })?;
 
         let (id, tasks) = (JobId(self.last_job.0 + 1), indexes.len());
         let held = indexes.into_iter().map(|array_index| self.add_job(id, array_index)).collect();
         self.tokens.insert(token, id);
+        self.names.insert((uid, spec.name.clone(), id));
+        if let Some(parent) = spec.parent {
+            self.job_mut(parent).children.insert(id);
+        }
         let spec = Arc::new(spec);
         let submission = Submission {
             kind,
@@ -188,6 +217,7 @@ impl Queue {
             awaited: Awaited::default(),
             held,
             following: BTreeMap::new(),
+            told: [false; 3],
             token,
             unfinished: tasks,
             any_failed: false,
@@ -210,6 +240,9 @@ impl Queue {
             start: None,
             stop: None,
             end: None,
+            children: BTreeSet::new(),
+            lost_on: BTreeSet::new(),
+            out_of_reach: BTreeSet::new(),
         };
         self.last_job.0 += 1;
         self.jobs.insert(self.last_job, job);
@@ -237,6 +270,36 @@ impl Queue {
         job.ok_or_else(|| {
             format!("you have no job {id}, or it ended long ago; `splitkernel jobs` lists yours")
         })
+    }
+
+    pub(super) fn job_mut(&mut self, id: JobId) -> &mut Job {
+        self.jobs.get_mut(&id).expect("only ended jobs are forgotten")
+    }
+
+    /// `None` unless the attempt has a node, and has not been reported to have ended there.
+    pub(super) fn node_of(&self, attempt: AttemptId) -> Option<NodeId> {
+        let job = self
+            .jobs
+            .get(&attempt.job)
+            .filter(|job| job.attempt == attempt.attempt && !job.state.has_ended())?;
+        job.start.as_ref().filter(|start| start.ending.is_none()).map(|start| start.node)
+    }
+
+    pub(super) fn begin(&mut self, node: NodeId, attempt: AttemptId) -> Result<(), String> {
+        if self.node_of(attempt) == Some(node)
+            && let Job { start: Some(start), stop, .. } = self.job_mut(attempt.job)
+            && (start.has_begun || stop.is_none())
+        {
+            start.has_begun = true;
+            return Ok(());
+        }
+        Err("it is no longer to run there".into())
+    }
+
+    /// The lost part of the log may have given out ids, and let jobs begin.
+    pub(super) fn begin_era(&mut self, era: u64) {
+        self.last_job.0 = leap(self.last_job.0, era);
+        self.jobs.values_mut().filter_map(|job| job.start.as_mut()).for_each(|start| start.has_begun = true);
     }
 
     pub(super) fn spec_of(&self, job: &Job) -> &Arc<JobSpec> {

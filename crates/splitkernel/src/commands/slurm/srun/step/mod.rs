@@ -10,20 +10,27 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use sk_compute::FileNaming;
-use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_protocol::compute::{ComputeRpc, JOB_COMMANDS_DIR};
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{ArrayTask, Program, Tasks};
-use sk_protocol::manager::NodeState;
+use sk_protocol::manager::{NodeInfo, NodeState};
 use sk_protocol::size::{ByteSize, MIB};
+use sk_transport::Service;
+use tokio::time::timeout;
 
 use self::streams::Streams;
 use self::tasks::Children;
 use super::cpus::{self, Claim};
 use crate::job::Queue;
 use crate::job::syntax::NodeList;
+use crate::output;
 use crate::rack::Rack;
+
+const NODES_POLL: Duration = Duration::from_millis(500);
+const REACH_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Step {
@@ -149,33 +156,41 @@ impl Step {
         Ok(Part { number, nodes, variables })
     }
 
-    /// Those that were named, then this one, then those with the most CPUs to spare.
+    /// Those that were named, then this one, then those within reach that have the most CPUs to spare.
     async fn choose_nodes(&self, rack: &Rack, job: &ThisJob) -> Result<Vec<NodeName>> {
         let wanted = self.tasks.nodes as usize;
         let mut nodes = Vec::new();
-        let mut add = |more: &[NodeName], excluded: &[NodeName]| {
-            for node in more.iter().filter(|node| !excluded.contains(node)) {
-                if nodes.len() < wanted && !nodes.contains(node) {
-                    nodes.push(*node);
-                }
+        for &node in self.listed_nodes.iter().chain([&job.node]) {
+            if nodes.len() < wanted && !nodes.contains(&node) && !self.excluded_nodes.contains(&node) {
+                nodes.push(node);
             }
-            nodes.len() == wanted
-        };
-        if !add(&[&self.listed_nodes[..], &[job.node]].concat(), &self.excluded_nodes) {
-            let queue = Queue::connect(rack)?;
-            let excluded =
-                [queue.manager.job(job.id).await?.resources.excluded, self.excluded_nodes.clone()].concat();
-            let mut others = queue.compute_nodes().await?;
-            others.retain(|node| node.state == NodeState::Up);
-            others.sort_by_key(|node| i64::from(node.allocated_cpus) - i64::from(node.cpus));
-            let is_complete = add(&others.iter().map(|node| node.name).collect::<Vec<_>>(), &excluded);
-            let found = nodes.len();
-            ensure!(
-                is_complete || (self.may_crowd && found > 0),
-                "the step needs {wanted} compute nodes, and {found} are up"
-            );
         }
-        Ok(nodes)
+        if nodes.len() == wanted {
+            return Ok(nodes);
+        }
+        let queue = Queue::connect(rack)?;
+        let excluded =
+            [queue.manager.job(job.id).await?.resources.excluded, self.excluded_nodes.clone()].concat();
+        let mut has_explained = false;
+        loop {
+            let mut others = queue.compute_nodes().await?;
+            others.retain(|node| !excluded.contains(&node.name) && !nodes.contains(&node.name));
+            // The job was promised its own number of nodes, and must not go on as if a step had merely failed.
+            let may_wait = wanted <= (job.tasks.nodes as usize).min(nodes.len() + others.len());
+            others.retain(|node| node.state == NodeState::Up);
+            let found = nodes.len() + others.len();
+            if found >= wanted || (self.may_crowd && found > 0) {
+                others.sort_by_key(|node| i64::from(node.allocated_cpus) - i64::from(node.cpus));
+                nodes.extend(first_in_reach(&queue, &others, wanted - nodes.len()).await);
+                return Ok(nodes);
+            }
+            let shortage = format!("the step needs {wanted} compute nodes, and {found} are up");
+            ensure!(may_wait, shortage);
+            if !std::mem::replace(&mut has_explained, true) {
+                output::notice(format_args!("waiting: {shortage}"));
+            }
+            tokio::time::sleep(NODES_POLL).await;
+        }
     }
 
     /// The command line that runs one other node's tasks.
@@ -192,6 +207,7 @@ impl Step {
         let options = [
             format!("{JOB_COMMANDS_DIR}/splitkernel"),
             "run".into(),
+            "--step".into(),
             format!("--nodelist={node}"),
             format!("--cpus-per-task={cpus}"),
             format!("--mem={}K", self.memory.unwrap_or(job.memory).0 >> 10),
@@ -205,6 +221,23 @@ impl Step {
             .chain(super::command_for(&step, &program.arguments)?)
             .collect())
     }
+}
+
+/// Makes up the count with nodes that do not answer, if too few do.
+async fn first_in_reach(queue: &Queue, nodes: &[NodeInfo], count: usize) -> Vec<NodeName> {
+    let (mut reached, mut silent) = (Vec::new(), Vec::new());
+    let mut answers = stream::iter(nodes)
+        .map(async |node| {
+            let link = queue.endpoint.connect(node.name, &node.address, Service::of::<ComputeRpc>());
+            (node.name, nodes.len() <= count || matches!(timeout(REACH_TIMEOUT, link).await, Ok(Ok(_))))
+        })
+        .buffered(count + 1);
+    while reached.len() < count
+        && let Some((node, has_answered)) = answers.next().await
+    {
+        if has_answered { reached.push(node) } else { silent.push(node) }
+    }
+    reached.into_iter().chain(silent).take(count).collect()
 }
 
 /// Consecutive tasks share a node, and the first nodes take what is left over.

@@ -1,0 +1,62 @@
+//! Kills the jobs of a node that may have been fenced, and cannot be told.
+//!
+//! A fence keeps a job from the rack's files, but not from the world outside. So a job runs only for the
+//! [limit](sk_protocol::config::RackConfig::isolation_limit) after its node last heard from most managers or from the
+//! names group, and the manager lets that time pass before the job runs again. The monitor keeps the limit, and so does
+//! the job's shim, since the monitor alone may be frozen.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use sk_protocol::job::JobState;
+
+use crate::jobs::Job;
+use crate::monitor::Monitor;
+use crate::shim::Shim;
+use crate::stop::Stop;
+
+const TICK: Duration = Duration::from_millis(250);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// The monitor goes first, since it can tell the job's log why.
+const SHIMS_DELAY: Duration = Duration::from_millis(500);
+/// A process that has not run for this long has had no chance to hear anything, and gets some time for that.
+const PAUSE: Duration = Duration::from_secs(1);
+const TIME_TO_HEAR: Duration = Duration::from_secs(3);
+
+pub fn stop() -> Stop {
+    let reason = "its compute node lost touch with the managers and the storage nodes; run it again, or submit it with --requeue";
+    Stop { state: JobState::NodeFail, reason: reason.into() }
+}
+
+/// Returns once the deadline, which may move, has passed.
+pub async fn expiry(deadline: impl Fn() -> Instant) {
+    let (mut now, mut earliest) = (Instant::now(), Instant::now());
+    while now < deadline().max(earliest) {
+        tokio::time::sleep(TICK).await;
+        if std::mem::replace(&mut now, Instant::now()).elapsed() > PAUSE {
+            earliest = now + TIME_TO_HEAR;
+        }
+    }
+}
+
+/// For a job that the manager has just allowed to begin.
+pub async fn guard(monitor: &Monitor, job: &Job, shim: &Shim) -> Infallible {
+    let (began, limit) = (Instant::now(), monitor.context.config.isolation_limit());
+    let deadline = || began.max(monitor.membership.last_heard()).max(monitor.files.last_heard()) + limit;
+    let renew = async {
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            // If it has passed, the shim's has too, unless both were paused.
+            if let Some(left) = deadline().checked_duration_since(Instant::now()) {
+                shim.run_for(left + SHIMS_DELAY).await;
+            }
+        }
+    };
+    tokio::select! {
+        () = expiry(deadline) => {}
+        () = renew => {}
+    }
+    let Stop { state, reason } = stop();
+    job.stop(state, reason);
+    std::future::pending().await
+}

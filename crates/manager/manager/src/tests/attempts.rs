@@ -1,0 +1,214 @@
+//! When an attempt has begun, and when it is over.
+
+use sk_protocol::ids::Role;
+use sk_protocol::job::JobState::{Cancelled, Completed, Completing, Failed, NodeFail, Pending, Running};
+use sk_protocol::job::{Order, Tasks};
+use sk_protocol::manager::OrderNumber;
+
+use super::*;
+use crate::state::Proposal;
+
+fn on(node: &str, mut spec: JobSpec) -> JobSpec {
+    spec.resources.node = Some(name(node));
+    spec
+}
+
+fn child_of(parent: JobId) -> JobSpec {
+    JobSpec { parent: Some(parent), ..attached(1, 1) }
+}
+
+fn step_of(parent: JobId, node: &str) -> JobSpec {
+    JobSpec { is_step: true, ..on(node, child_of(parent)) }
+}
+
+fn on_two_nodes() -> JobSpec {
+    JobSpec { tasks: Some(Tasks { count: 2, nodes: 2, cpus_each: 1 }), ..batch(|batch| batch.requeue = true) }
+}
+
+impl Rack {
+    fn submit_from(&mut self, era: u64, by: Option<AttemptId>) -> Reply {
+        let (token, spec) = (Token(rand::random()), batch(|_| ()).into());
+        let command = Command::Submit { token, age: Duration::ZERO, spec, all_nodes_known: true };
+        self.state.apply_proposal(Proposal { now: self.now, era, by, command })
+    }
+
+    fn node_of(&self, job: JobId) -> String {
+        self.job(job).compute.unwrap().0.name.to_string()
+    }
+}
+
+#[test]
+fn a_job_that_never_began_goes_back_to_the_queue_and_cannot_begin_on_its_old_node() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    rack.nodes_are_deaf = true;
+    let jobs = [batch(|_| ()), attached(1, 1)].map(|spec| rack.submit(spec));
+    let node = rack.lose("compute-0");
+    assert_eq!(jobs.map(|job| rack.state_of(job)), [Pending; 2]);
+    rack.join("compute-0", 1);
+    let attempt = AttemptId { job: jobs[0], attempt: 0 };
+    assert_eq!((rack.state_of(jobs[0]), rack.job(jobs[0]).attempt), (Running, attempt));
+    assert!(matches!(rack.apply(Command::Begin { node, attempt }), Reply::Refused(_)));
+}
+
+#[test]
+fn an_attempt_is_over_only_when_its_children_and_theirs_are() {
+    let mut rack = Rack::new(2, &[8, 8, 8]);
+    let parent = rack.submit(batch(|_| ()));
+    let child = rack.submit(on("compute-1", child_of(parent)));
+    let grandchild = rack.submit(child_of(child));
+    let waiting = rack.submit(JobSpec { dependency: after(Milestone::End, [child]), ..child_of(parent) });
+    let dependent = rack.submit(JobSpec { dependency: after(Milestone::Succeed, [parent]), ..batch(|_| ()) });
+    rack.end(parent, Completed);
+    let orders = rack.state.queue.orders(rack.id("compute-1"), OrderNumber(0));
+    assert!(matches!(orders.last(), Some((_, Order::Stop { at_once: true, .. }))), "{orders:?}");
+    rack.end(child, Cancelled);
+    let all = [parent, child, grandchild, waiting, dependent];
+    assert_eq!(all.map(|job| rack.state_of(job)), [Completing, Completing, Completing, Cancelled, Pending]);
+    rack.end(grandchild, Cancelled);
+    assert_eq!(all.map(|job| rack.state_of(job)), [Completed, Cancelled, Cancelled, Cancelled, Running]);
+}
+
+#[test]
+fn the_next_attempt_waits_for_the_steps_of_the_last_and_for_its_fenced_node() {
+    let mut rack = Rack::new(3, &[8, 8, 8]);
+    let job = rack.submit(on_two_nodes());
+    let step = rack.submit(step_of(job, "compute-1"));
+    let node = rack.lose("compute-0");
+    assert_eq!(rack.state_of(job), Completing);
+    rack.end(step, Cancelled);
+    rack.assert_waits(job, "stopped on compute-0");
+    rack.apply(Command::JobsGone(node));
+    assert_eq!((rack.state_of(job), rack.job(job).attempt.attempt), (Running, 1));
+}
+
+#[test]
+fn a_job_that_is_cancelled_while_its_steps_stop_is_not_requeued() {
+    let mut rack = Rack::new(3, &[8, 8, 8]);
+    let job = rack.submit(on_two_nodes());
+    let step = rack.submit(step_of(job, "compute-1"));
+    rack.lose("compute-0");
+    rack.apply(Command::Cancel { job, uid: UID });
+    rack.end(step, Cancelled);
+    assert_eq!(rack.state_of(job), Cancelled);
+}
+
+#[test]
+fn a_job_that_has_lost_a_part_is_requeued_whatever_its_program_says() {
+    let mut rack = Rack::new(3, &[8, 8, 8]);
+    let job = rack.submit(on_two_nodes());
+    let step = rack.submit(step_of(job, "compute-1"));
+    rack.lose("compute-1");
+    let late = rack.submit(step_of(job, "compute-1"));
+    assert_eq!([step, late].map(|job| rack.state_of(job)), [NodeFail; 2]);
+    rack.apply(Command::PartLost { attempt: rack.job(job).attempt, reason: String::new() });
+    rack.end(job, Completed);
+    rack.assert_waits(job, "stopped on compute-1");
+    rack.join("compute-1", 1);
+    assert_eq!((rack.state_of(job), rack.job(job).attempt.attempt), (Running, 1));
+}
+
+#[test]
+fn a_job_can_ask_for_nothing_once_its_node_is_fenced_or_it_has_ended() {
+    let mut rack = Rack::new(2, &[8, 8, 8]);
+    let [fenced, ended] = ["compute-0", "compute-1"].map(|node| {
+        let job = rack.submit(on(node, batch(|_| ())));
+        rack.job(job).attempt
+    });
+    assert!(matches!(rack.submit_from(0, Some(fenced)), Reply::Submitted(_)));
+    rack.fence("compute-0");
+    rack.end(ended.job, Failed);
+    for attempt in [fenced, ended] {
+        assert!(matches!(rack.submit_from(0, Some(attempt)), Reply::Refused(_)));
+    }
+}
+
+#[test]
+fn a_job_on_two_nodes_starts_only_with_room_for_its_steps() {
+    let mut rack = Rack::new(2, &[5, 5, 5]);
+    let jobs = [(); 4].map(|()| rack.submit(on_two_nodes()));
+    assert_eq!(jobs.map(|job| rack.state_of(job)), [Running, Running, Pending, Pending]);
+    for job in [jobs[0], jobs[0], jobs[1]] {
+        let step = rack.submit(step_of(job, "compute-1"));
+        assert_eq!(rack.state_of(step), Running);
+        rack.end(step, Completed);
+    }
+    rack.apply(Command::Drain { node: name("compute-1"), draining: true });
+    rack.end(jobs[0], Completed);
+    rack.assert_waits(jobs[2], "2 compute nodes");
+}
+
+#[test]
+fn a_drained_node_gets_no_child_of_a_job_elsewhere() {
+    let mut rack = Rack::new(2, &[8, 8, 8]);
+    rack.apply(Command::Drain { node: name("compute-1"), draining: true });
+    let greedy = |mut spec: JobSpec| {
+        spec.resources.cache = Some(ByteSize(GIB / 3 * 2));
+        spec
+    };
+    let parent = rack.submit(greedy(attached(1, 1)));
+    let child = rack.submit(greedy(child_of(parent)));
+    assert_eq!(rack.job(child).compute, None);
+}
+
+#[test]
+fn a_job_is_moved_only_before_it_has_begun_and_to_a_node_that_it_has_not_tried() {
+    let mut rack = Rack::new(2, &[8, 8, 8]);
+    let begun = rack.submit(attached(1, 1));
+    rack.nodes_are_deaf = true;
+    let job = rack.submit(attached(1, 1));
+    let ask = |rack: &mut Rack, job| {
+        rack.apply(Command::Move { attempt: rack.job(job).attempt, uid: UID });
+        rack.state_of(job)
+    };
+    assert_eq!((ask(&mut rack, begun), ask(&mut rack, job)), (Running, Completing));
+    let first = rack.node_of(job);
+    rack.end(job, Cancelled);
+    assert_ne!(rack.node_of(job), first);
+    assert_eq!(ask(&mut rack, job), Running);
+}
+
+#[test]
+fn no_number_goes_back_when_the_end_of_the_log_is_lost() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let running = rack.submit(attached(1, 1));
+    let old = rack.state.clone();
+    // The second override loses all that the first led to.
+    for era in [1_800_000_000, 1_800_000_100] {
+        let (last_job, last_node) = (rack.submit(array(100, None)), rack.join("compute-1", 1));
+        let last_epoch = rack.state.members.view.epoch;
+        rack.state = old.clone();
+        let Reply::Submitted(job) = rack.submit_from(era, None) else { panic!() };
+        let members = rack.state.members.clone();
+        assert!(job.0 >= last_job.0 + 100 && members.view.epoch > last_epoch);
+        assert!(members.view.is_fenced(last_node) && members.serving(Role::Memory).next().is_none());
+        assert!(rack.join("compute-1", 1) > last_node);
+        for (name, incarnation) in members.unconfirmed_fences {
+            rack.apply(Command::FenceHolds(NodeId { name, incarnation }));
+        }
+        assert_eq!(rack.state_of(running), NodeFail);
+    }
+}
+
+#[test]
+fn a_task_with_no_partner_waits_for_the_whole_of_the_other_job() {
+    for (end, then) in [(Completed, Running), (Failed, Cancelled)] {
+        let mut rack = Rack::new(4, &[32, 32, 32]);
+        let (plain, pair) = (rack.submit(batch(|_| ())), rack.submit(array(2, None)));
+        let mut follow = |job, spec| {
+            rack.submit(JobSpec {
+                dependency: Dependency { corresponding: Some(job), ..Dependency::default() },
+                ..spec
+            })
+        };
+        let later = [
+            follow(plain, array(2, None)),
+            follow(pair, batch(|_| ())),
+            JobId(follow(pair, array(3, None)).0 + 2),
+        ];
+        rack.end(pair, Completed);
+        assert_eq!(later.map(|job| rack.state_of(job)), [Pending; 3]);
+        rack.end(plain, end);
+        rack.end(JobId(pair.0 + 1), end);
+        assert_eq!(later.map(|job| rack.state_of(job)), [then; 3]);
+    }
+}

@@ -1,0 +1,15 @@
+# A job that was reported dead ran on beside its next attempt
+
+**How it showed.** A node was cut from the rack but not from the outside. Its job was requeued, and both attempts acted on the outside for as long as the cut lasted.
+
+**Cause.** A node killed its jobs only when it was told of its fence.
+
+**Fix.** A job runs only for 7 s after its node last heard from most managers or from the names group. Either is enough, so jobs outlive the loss of one
+group. The shim keeps the same deadline, for a monitor that is frozen. A requeue waits until the node has joined again, or for 8.5 s after its fence holds.
+
+**Test.** `no_task_of_a_frozen_nodes_job_runs_beside_its_next_attempt`, `a_node_kills_its_jobs_only_if_it_hears_neither_the_managers_nor_the_names_group`.
+
+**Cost.** A requeue comes up to 8.5 s later. An outage of the whole network, or of both groups, that lasts over 7 s now kills running jobs.
+
+**Not taken.** A refused connection does not shorten the wait, since a firewall can refuse for a node that lives. Stopping the jobs with `SIGSTOP` would
+spare them in an outage, but programs can see that. A process that was itself paused gets 3 s to hear, or a stalled host would lose all its jobs.
