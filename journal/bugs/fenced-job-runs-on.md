@@ -5,7 +5,7 @@
 **Cause.** A node killed its jobs only when it was told of its fence.
 
 **Fix.** A job runs only for 7 s after its node last heard from most managers or from the names group. Either is enough, so jobs outlive the loss of one
-group. The shim keeps the same deadline, for a monitor that is frozen. A requeue waits until the node has joined again, or for 8.5 s after its fence holds.
+group. The shim keeps the same deadline, for a monitor that is frozen. A requeue, and any job that depends on the dead one, waits until the node has joined again, or for 8.5 s after its fence holds.
 
 **Test.** `no_task_of_a_frozen_nodes_job_runs_beside_its_next_attempt`, `a_node_kills_its_jobs_only_if_it_hears_neither_the_managers_nor_the_names_group`.
 

@@ -130,7 +130,8 @@ fn wait_succeeds_for_a_job_that_is_forgotten_meanwhile() {
 fn a_log_is_followed_through_the_fence_of_the_node_that_reads_it() {
     let rack = Rack::up("--compute 2");
     let script = "echo first; until [ -e /rack/go ]; do sleep 0.1; done; echo last";
-    let job = sk_testkit::finish(rack.command("submit --parsable -w compute-1 --wrap").arg(script)).succeeded();
+    let job =
+        sk_testkit::finish(rack.command("submit --parsable -w compute-1 --wrap").arg(script)).succeeded();
     let follow = |_| sk_testkit::start(&mut rack.command(&format!("logs -f {job}")));
     let mut readers: Vec<_> = (0..40).map(follow).collect();
     readers.iter_mut().for_each(|reader| assert_eq!(reader.read_line(), "first"));

@@ -80,7 +80,8 @@ fn one_machine_at_fault(links: &[BadLink]) -> Option<Blame> {
     let accused: BTreeSet<_> = links.iter().map(|link| link.accused).collect();
     accused.into_iter().find_map(|memory| {
         let (own, rest): (Vec<_>, Vec<_>) = links.iter().partition(|link| link.other_end(memory).is_some());
-        let compute = rest.first().map(|link: &BadLink| link.reporter).filter(|name| name.role == Role::Compute)?;
+        let compute =
+            rest.first().map(|link: &BadLink| link.reporter).filter(|name| name.role == Role::Compute)?;
         rest.iter().all(|link| link.reporter == compute).then(|| [(memory, own), (compute, rest)].into())
     })
 }

@@ -148,8 +148,8 @@ impl RackState {
         if let Some(hold) = members.admission_hold() {
             return hold.into();
         }
-        if let Some(node) = job.lingers_on(members) {
-            return format!("it waits until its last attempt must have stopped on {node}");
+        if let Some(node) = queue.awaited_fence(job, members) {
+            return format!("it waits until what came before it must have stopped on {node}");
         }
         let (priority, memory) = (submission.priority(), submission.spec.reservation());
         let needs_memory = memory.0 > queue.borrowable_bytes(job);

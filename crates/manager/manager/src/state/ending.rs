@@ -24,7 +24,9 @@ impl Queue {
             let Some(node) = self.node_of(attempt).filter(|&node| node <= fenced) else { continue };
             let job = self.job_mut(id);
             let has_begun = job.start.as_ref().is_some_and(|start| start.has_begun);
-            job.lost_on.extend(has_begun.then_some(node));
+            if has_begun {
+                job.lost_on.add(node);
+            }
             let outcome = match &job.stop {
                 Some(stop) => Outcome::killed(stop.state, &stop.reason),
                 None if has_begun => node_failure(node.name),
@@ -186,9 +188,7 @@ impl Queue {
         let lost_on = std::mem::take(&mut self.job_mut(id).lost_on);
         let job = self.job_mut(parent);
         job.children.remove(&id);
-        // A node's later incarnation shows that the earlier ones' jobs are gone.
-        job.lost_on.retain(|earlier| !lost_on.iter().any(|node| node.name == earlier.name && node > earlier));
-        job.lost_on.extend(lost_on);
+        job.lost_on.merge(&lost_on);
         self.conclude_if_over(now, parent)
     }
 
@@ -201,6 +201,7 @@ impl Queue {
         submission.unfinished -= 1;
         submission.any_failed |= outcome.state != JobState::Completed;
         submission.held.remove(&id);
+        submission.lost_on.merge(&job.lost_on);
         if let Some(followed) = submission.following.remove(&id) {
             self.followers.remove(&(followed.job, id));
         }
@@ -217,7 +218,9 @@ impl Queue {
                 self.usage.remove(&uid);
             }
             submission.spec = Arc::new(summary(&submission.spec));
-            self.names.remove(&(uid, submission.spec.name.clone(), first));
+            if submission.lost_on.is_empty() {
+                self.names.remove(&(uid, submission.spec.name.clone(), first));
+            }
             self.history.add(first, submission);
             self.stop_waiting(first);
         }

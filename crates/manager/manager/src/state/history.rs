@@ -61,6 +61,7 @@ impl Queue {
                     self.history.keep_end(task, submission.spec.user.uid, (outcome.state, outcome.exit));
                 }
             }
+            self.names.remove(&(submission.spec.user.uid, submission.spec.name.clone(), id));
             self.tokens.remove(&submission.token);
             self.history.jobs -= submission.tasks;
             self.history.bytes -= charged_bytes(&submission.spec);

@@ -6,6 +6,7 @@ mod describe;
 mod ending;
 mod expectation;
 mod history;
+mod lost_on;
 mod members;
 mod queue;
 mod schedule;

@@ -170,7 +170,7 @@ impl Queue {
             if claims == CLAIMS_MAX || (free_memory == 0 && priority != Priority::Child) {
                 break;
             }
-            if hopeless == Some(job.submission) || job.lingers_on(members).is_some() {
+            if hopeless == Some(job.submission) || self.awaited_fence(job, members).is_some() {
                 continue;
             }
             let spec = self.spec_of(job);
@@ -259,7 +259,7 @@ impl Queue {
         };
         let job = self.job_mut(id);
         (job.state, job.start) = (JobState::Running, Some(start));
-        job.lost_on.clear();
+        job.lost_on = Default::default();
         self.touched.jobs.push(id);
         self.touched.nodes.push(node.name);
     }
@@ -308,13 +308,14 @@ impl Queue {
     fn waits_for_a_child(&self, job: &Job) -> bool {
         job.state == JobState::Running && !job.children.is_empty()
     }
-}
 
-impl Job {
-    /// A fenced node on which a part of its last attempt may still run.
-    pub(super) fn lingers_on(&self, members: &Members) -> Option<NodeName> {
-        let lingers =
-            |node: &&NodeId| members.lingering.get(&node.name).is_some_and(|&last| node.incarnation <= last);
-        self.lost_on.iter().find(lingers).map(|node| node.name)
+    /// A fenced node that may still run what must end before this job starts: its last attempt, a job that it depends
+    /// on, or a task that counts against its array's limit.
+    pub(super) fn awaited_fence(&self, job: &Job, members: &Members) -> Option<NodeName> {
+        let submission = &self.submissions[&job.submission];
+        let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
+        let siblings = array.and_then(|array| array.running_max).map(|_| &submission.lost_on);
+        let mut all = [&job.lost_on, &submission.awaited_lost_on].into_iter().chain(siblings);
+        all.find_map(|lost_on| lost_on.lingering(members))
     }
 }

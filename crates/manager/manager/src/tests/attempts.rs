@@ -82,6 +82,25 @@ fn the_next_attempt_waits_for_the_steps_of_the_last_and_for_its_fenced_node() {
 }
 
 #[test]
+fn what_must_follow_a_job_waits_for_its_fenced_node() {
+    let mut rack = Rack::new(2, &[8, 8, 8]);
+    let first = rack.submit(array(2, Some(1)));
+    let early = rack.submit(JobSpec { dependency: after(Milestone::End, [first]), ..batch(|_| ()) });
+    let node = rack.lose("compute-0");
+    rack.assert_waits(JobId(first.0 + 1), "stopped on compute-0");
+    rack.apply(Command::Cancel { job: first, uid: UID });
+    rack.assert_waits(early, "stopped on compute-0");
+    rack.apply(Command::Cancel { job: early, uid: UID });
+
+    let singleton = Dependency { singleton: true, ..Dependency::default() };
+    let late = [singleton, after(Milestone::Fail, [first]), Dependency::default()]
+        .map(|dependency| rack.submit(JobSpec { dependency, ..batch(|_| ()) }));
+    assert_eq!(late.map(|job| rack.state_of(job)), [Pending, Pending, Running]);
+    rack.apply(Command::JobsGone(node));
+    assert_eq!(late.map(|job| rack.state_of(job)), [Running; 3]);
+}
+
+#[test]
 fn a_job_that_is_cancelled_while_its_steps_stop_is_not_requeued() {
     let mut rack = Rack::new(3, &[8, 8, 8]);
     let job = rack.submit(on_two_nodes());

@@ -137,7 +137,10 @@ impl Repair {
     fn client(&self, node: NodeId, group: GroupId) -> Option<Client<MemoryRpc>> {
         let view = self.monitor.membership.view();
         let is_holder = view.placement.group(group).holders.contains(&node);
-        let member = view.members.get(&node.name).filter(|member| is_holder || member.state != MemberState::Suspected)?;
+        let member = view
+            .members
+            .get(&node.name)
+            .filter(|member| is_holder || member.state != MemberState::Suspected)?;
         let connect = || self.monitor.endpoint.client(node.name, &member.address);
         (!view.is_fenced(node)).then(|| self.clients.lock().entry(node.name).or_insert_with(connect).clone())
     }

@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
-use sk_protocol::storage::{ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, FileError, NamesReply, NamesRequest};
+use sk_protocol::storage::{
+    ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, FileError, NamesReply, NamesRequest,
+};
 use sk_transport::Endpoint;
 
 pub use self::fetch::FetchError;

@@ -132,6 +132,7 @@ impl Queue {
 
     /// Drops what has been decided about `job`. Returns whether the submission may still start.
     fn judge(&mut self, id: JobId, job: JobId, hopeless: &mut Hopeless) -> bool {
+        self.note_losses(id, job);
         let any = self.submissions[&id].spec.dependency.any;
         for condition in self.submissions[&id].awaited.about(job).collect::<Vec<_>>() {
             let Some(holds) = self.verdict(condition) else { continue };
@@ -154,6 +155,12 @@ impl Queue {
         }
         self.unlink_if_unused(job, id);
         true
+    }
+
+    /// The submission is not to start while `job` may still run on a fenced node.
+    fn note_losses(&mut self, id: JobId, job: JobId) {
+        let lost_on = self.submissions[&self.jobs[&job].submission].lost_on.clone();
+        self.submission(id).awaited_lost_on.merge(&lost_on);
     }
 
     fn unlink_if_unused(&mut self, job: JobId, dependent: JobId) {
@@ -183,7 +190,11 @@ impl Queue {
     fn await_namesake(&mut self, id: JobId) {
         let own = &self.submissions[&id].spec;
         let key = |id| (own.user.uid, own.name.clone(), id);
-        let namesake = self.names.range(key(JobId(0))..key(id)).next_back().map(|&(.., namesake)| namesake);
+        let earlier = || self.names.range(key(JobId(0))..key(id)).rev().map(|&(.., namesake)| namesake);
+        let has_ended = |namesake: &JobId| self.submissions[namesake].unfinished == 0;
+        let (lost, namesake) =
+            (Vec::from_iter(earlier().take_while(has_ended)), earlier().find(|it| !has_ended(it)));
+        lost.into_iter().for_each(|lost| self.note_losses(id, lost));
         self.submission(id).awaited.namesake = namesake;
         self.dependents.extend(namesake.map(|namesake| (namesake, id)));
     }

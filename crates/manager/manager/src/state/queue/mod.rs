@@ -17,6 +17,7 @@ use super::capacity::Share;
 use super::expectation::{Expectation, Experience, Kind};
 use super::history::History;
 use super::leap;
+use super::lost_on::LostOn;
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -45,7 +46,7 @@ pub struct Queue {
     pub(super) dependents: BTreeSet<(JobId, JobId)>,
     /// Pairs of a task or array, and a single task of a later array that waits for it.
     pub(super) followers: BTreeSet<(JobId, JobId)>,
-    /// The submissions that have not ended, by their user and name.
+    /// The submissions that have not ended, or were lost with a node, by their user and name.
     pub(super) names: BTreeSet<(u32, String, JobId)>,
     pub(super) history: History,
     #[serde(skip)]
@@ -80,6 +81,9 @@ pub(super) struct Submission {
     pub following: BTreeMap<JobId, Condition>,
     /// What its dependents last heard: whether all tasks have started, all have ended, and any has failed.
     pub told: [bool; 3],
+    /// Where its tasks that have ended were lost, and where those that it depends on were.
+    pub lost_on: LostOn,
+    pub awaited_lost_on: LostOn,
     pub token: Token,
     pub unfinished: usize,
     pub any_failed: bool,
@@ -101,7 +105,7 @@ pub(super) struct Job {
     /// The attached jobs that its present attempt has started, and that have not ended.
     pub children: BTreeSet<JobId>,
     /// The fenced nodes that had parts of its last attempt. The next does not start while those may run.
-    pub lost_on: BTreeSet<NodeId>,
+    pub lost_on: LostOn,
     /// The nodes that its `run` command could not reach.
     pub out_of_reach: BTreeSet<NodeName>,
 }
@@ -218,6 +222,8 @@ impl Queue {
             held,
             following: BTreeMap::new(),
             told: [false; 3],
+            lost_on: LostOn::default(),
+            awaited_lost_on: LostOn::default(),
             token,
             unfinished: tasks,
             any_failed: false,
@@ -241,7 +247,7 @@ impl Queue {
             stop: None,
             end: None,
             children: BTreeSet::new(),
-            lost_on: BTreeSet::new(),
+            lost_on: LostOn::default(),
             out_of_reach: BTreeSet::new(),
         };
         self.last_job.0 += 1;
