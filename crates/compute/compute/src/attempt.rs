@@ -102,6 +102,15 @@ impl Attempt {
         Ok(())
     }
 
+    async fn stop_if_isolated(&self, shim: &Shim) -> Infallible {
+        let Monitor { context, membership, files, .. } = &*self.monitor;
+        let last_heard = || membership.last_heard().max(files.last_heard());
+        let Stop { state, reason } =
+            self_fence::guard(context.config.isolation_limit(), last_heard, |left| shim.run_for(left)).await;
+        self.job.stop(state, reason);
+        std::future::pending().await
+    }
+
     async fn warn_of_time_limit(&self) -> Infallible {
         if let Some((warning, limit)) = self.spec.warning.zip(self.spec.time_limit_seconds) {
             // Sent at the very start, it would come before the program could catch it.
@@ -209,7 +218,7 @@ impl Attempt {
         let exit = tokio::select! {
             exit = run => exit,
             never = shim.keep_showing(views) => match never {},
-            never = self_fence::guard(monitor, &self.job, &shim) => match never {},
+            never = self.stop_if_isolated(&shim) => match never {},
         };
         let outcome = self.conclude(exit, process, &shim, bounds).await;
         monitor.cpus.lock().give_back(&cpus);

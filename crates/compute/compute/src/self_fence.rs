@@ -5,14 +5,10 @@
 //! names group, and the manager lets that time pass before the job runs again. The monitor keeps the limit, and so does
 //! the job's shim, since the monitor alone may be frozen.
 
-use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use sk_protocol::job::JobState;
 
-use crate::jobs::Job;
-use crate::monitor::Monitor;
-use crate::shim::Shim;
 use crate::stop::Stop;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -39,24 +35,26 @@ pub async fn expiry(deadline: impl Fn() -> Instant) {
     }
 }
 
-/// For a job that the manager has just allowed to begin.
-pub async fn guard(monitor: &Monitor, job: &Job, shim: &Shim) -> Infallible {
-    let (began, limit) = (Instant::now(), monitor.context.config.isolation_limit());
-    let deadline = || began.max(monitor.membership.last_heard()).max(monitor.files.last_heard()) + limit;
-    let renew = async {
+/// Returns when a job that the manager has just allowed to begin must be killed. `renew` tells its shim the time left.
+pub async fn guard<F: Future>(
+    limit: Duration,
+    last_heard: impl Fn() -> Instant,
+    renew: impl Fn(Duration) -> F,
+) -> Stop {
+    let began = Instant::now();
+    let deadline = || began.max(last_heard()) + limit;
+    let keep_renewing = async {
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
             // If it has passed, the shim's has too, unless both were paused.
             if let Some(left) = deadline().checked_duration_since(Instant::now()) {
-                shim.run_for(left + SHIMS_DELAY).await;
+                renew(left + SHIMS_DELAY).await;
             }
         }
     };
     tokio::select! {
         () = expiry(deadline) => {}
-        () = renew => {}
+        () = keep_renewing => {}
     }
-    let Stop { state, reason } = stop();
-    job.stop(state, reason);
-    std::future::pending().await
+    stop()
 }

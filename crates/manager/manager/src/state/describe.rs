@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{ArrayTask, Condition, JobInfo, JobState, Order, OutputFiles, VirtualNode};
+use sk_protocol::job::{ArrayTask, Condition, Exit, JobInfo, JobState, Order, OutputFiles, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use super::RackState;
@@ -65,6 +65,10 @@ impl Queue {
         orders.sort_by_key(|(number, _)| *number);
         orders.truncate(PAGE_ORDERS);
         orders
+    }
+
+    pub fn end_of_forgotten(&self, job: JobId, uid: u32) -> Option<(JobState, Exit)> {
+        self.history.end_of(job).filter(|&(owner, _)| uid == ROOT || uid == owner).map(|(_, end)| end)
     }
 
     pub fn queued_attached_jobs(&self) -> impl Iterator<Item = JobId> {

@@ -221,11 +221,27 @@ impl Queue {
             if submission.lost_on.is_empty() {
                 self.names.remove(&(uid, submission.spec.name.clone(), first));
             }
-            self.history.add(first, submission);
+            self.history.add(first, submission.tasks, charged_bytes(&submission.spec));
             self.stop_waiting(first);
         }
         self.release(first);
         Some(())
+    }
+
+    pub(super) fn forget_old_jobs(&mut self) {
+        while let Some(id) = self.history.pop_excess() {
+            let tasks = self.tasks_of(id);
+            let submission = self.submissions.remove(&id).expect("forgotten only here");
+            let uid = submission.spec.user.uid;
+            for task in tasks {
+                if let Some((_, outcome)) = self.jobs.remove(&task).and_then(|job| job.end) {
+                    self.history.keep_end(task, uid, (outcome.state, outcome.exit));
+                }
+            }
+            self.names.remove(&(uid, submission.spec.name.clone(), id));
+            self.tokens.remove(&submission.token);
+            self.history.newest_forgotten = self.history.newest_forgotten.max(submission.submitted);
+        }
     }
 }
 

@@ -22,7 +22,6 @@ pub use self::fetch::FetchError;
 use self::leader::Router;
 use self::node::Node;
 pub use self::store::StoredChunk;
-use crate::session::expect_reply;
 
 #[derive(Clone)]
 pub struct StorageClient(pub(crate) Arc<Shared>);
@@ -66,7 +65,8 @@ impl StorageClient {
 
     /// The first incarnation of a compute node that may open a session.
     pub async fn first_allowed(&self, node: NodeName) -> Result<Incarnation, FileError> {
-        expect_reply!(self.ask(NamesRequest::FirstAllowed(node)).await?, NamesReply::Incarnation(first) => first)
+        let reply = self.ask(NamesRequest::FirstAllowed(node)).await?;
+        if let NamesReply::Incarnation(first) = reply { Ok(first) } else { Err(FileError::Invalid) }
     }
 
     pub fn map(&self) -> Arc<DiskMap> {
