@@ -122,6 +122,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Wrong answers
 
 - [path-opened-on-a-fenced-node](bugs/path-opened-on-a-fenced-node.md): a program with its own seccomp filter could open a path on a fenced node
+- [shmdt-and-growing-stacks](bugs/shmdt-and-growing-stacks.md): `shmdt` took another attachment's pages, and a stack did not grow where Linux's does
+- [pinned-write-lost](bugs/pinned-write-lost.md): a write behind the page tables was lost to an eviction, a resize or a write-back
+- [ignored-signal-cuts-transfers](bugs/ignored-signal-cuts-transfers.md): an ignored signal cut `pread`, `readv`, `sendfile` and `splice` short
+- [subreaper-reaps-agents](bugs/subreaper-reaps-agents.md): a subreaper was told of killed children that it never had
 - [store-revived-by-a-hole](bugs/store-revived-by-a-hole.md): punching a hole in shared memory brought an earlier store back
 - [shared-write-and-store-unordered](bugs/shared-write-and-store-unordered.md): a `write` to shared memory undid a later store, or vanished with its killed thread
 - [stale-working-folder](bugs/stale-working-folder.md): `stat` of `.` or `/rack` was up to a second old
@@ -146,6 +150,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [proc-stat-of-280-cpus](bugs/proc-stat-of-280-cpus.md): a job of 280 CPUs that read `/proc/stat` aborted its monitor
 - [messages-grew-past-their-users-allowance](bugs/messages-grew-past-their-users-allowance.md): six attach messages grew a compute monitor by 2 GB
 - [a-grant-too-large-to-send](bugs/a-grant-too-large-to-send.md): a job that looked into folders of long links hung every `fsync` on its node
+- [privileges-back-through-the-agent](bugs/privileges-back-through-the-agent.md): a process that had dropped root got it back by taking over its agent
 - [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root
 - [permissions-checked-only-by-an-old-view](bugs/permissions-checked-only-by-an-old-view.md): a rename replaced another user's file in a sticky folder, and a former owner took a folder back
 - [versions-of-one-slot](bugs/versions-of-one-slot.md): thousands of forked workers crashed both holders of a region, or made its repair endless
@@ -175,5 +180,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [run-loses-flapping-link](bugs/run-loses-flapping-link.md): TCP's backoff missed every spell between outages.
 - [run-cannot-reach-its-node](bugs/run-cannot-reach-its-node.md): one failed try to attach, or one cut link, killed the job.
 - [incarnation-behind-fence](bugs/incarnation-behind-fence.md): new managers gave incarnations that storage had fenced.
+- [exit-stop-missed](bugs/exit-stop-missed.md): a killed thread was resumed past its exit: jobs died, crashes hung, and mutexes stayed locked
+- [killed-during-adoption](bugs/killed-during-adoption.md): a kill during adoption left an agent and its memory behind, and three of them killed the job
+- [stop-during-adoption](bugs/stop-during-adoption.md): `SIGSTOP` to a process group hung the job for ever
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed
 - [view-overtakes-admission](bugs/view-overtakes-admission.md): a job failed if the rack changed as it started, and nothing was logged.

@@ -3,6 +3,7 @@
 
 #include <sys/epoll.h>
 #include <sys/sem.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -90,4 +91,35 @@ PROMISE(ignored_signals_do_not_cut_other_transfers_short) {
     memset(data, 0, 2 * MIB);
     CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == MIB && recv(ends[0], data + MIB, MIB, MSG_WAITALL) == MIB);
     CHECK(holds(data, 2 * MIB, 1) && status_of(echo) == 0);
+}
+
+static pid_t drain_slowly(int source, long bytes) {
+    return IN_CHILD({
+        char *part = map(16 * PAGE, 0);
+        for (long done = 0, got; done < bytes; done += got, usleep(2000)) {
+            CHECK((got = read(source, part, 16 * PAGE)) > 0);
+            CHECK(done % 8 || holds_at(part, got / 8 * 8, 1, done % MIB) || done / MIB != (done + got - 1) / MIB);
+        }
+    });
+}
+
+PROMISE(ignored_signals_cut_no_positioned_or_copying_transfer_short) {
+    char *data = map(16 * MIB, 0);
+    int ends[2], middle[2], endless = open("/dev/urandom", O_RDONLY), file = filled_file(MIB, 1);
+    struct iovec parts[] = {{data, 4 * MIB}, {data + 4 * MIB, 4 * MIB}};
+    be_pestered();
+    CHECK(pread(endless, data, 8 * MIB, 0) == 8 * MIB && readv(endless, parts, 2) == 8 * MIB);
+    CHECK(preadv(endless, parts, 2, 0) == 8 * MIB && preadv2(endless, parts, 2, -1, RWF_HIPRI) == 8 * MIB);
+
+    fill(data, MIB, 1);
+    CHECK(pipe(ends) == 0);
+    pid_t reader = drain_slowly(ends[0], MIB);
+    CHECK(pwritev2(ends[1], &(struct iovec){data, MIB}, 1, -1, RWF_DSYNC) == MIB && status_of(reader) == 0);
+
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && pipe(middle) == 0);
+    CHECK(fcntl(middle[1], F_SETPIPE_SZ, MIB) == MIB && write(middle[1], data, MIB) == MIB);
+    reader = drain_slowly(ends[0], 2 * MIB);
+    off_t offset = 0;
+    CHECK(sendfile(ends[1], file, &offset, GIB) == MIB && offset == MIB);
+    CHECK(splice(middle[0], NULL, ends[1], NULL, GIB, 0) == MIB && status_of(reader) == 0);
 }

@@ -109,6 +109,18 @@ impl Tracee {
         self.command(request, signal as usize)
     }
 
+    /// For any stop but [`Stop::Exiting`]. A kill takes a thread from its stop to that one, which it must not be let past.
+    ///
+    /// No request makes the two steps one, so a kill just between them still costs that stop.
+    pub fn resume_unless_killed(self, how: Resume, signal: i32) -> io::Result<()> {
+        let at_exit = libc::PTRACE_EVENT_EXIT << 8 | libc::SIGTRAP;
+        // A program can send itself a signal with any code.
+        if signal == 0 && self.signal_information().is_ok_and(|[_, code, ..]| code as i32 == at_exit) {
+            return Err(io::Error::from_raw_os_error(libc::ESRCH));
+        }
+        self.resume(how, signal)
+    }
+
     /// Asks for a [`Stop::Paused`] before it next runs its own code. Any other stop cancels the request.
     pub fn interrupt(self) -> io::Result<()> {
         self.command(libc::PTRACE_INTERRUPT, 0)

@@ -9,7 +9,7 @@ use sk_sys::agent::{self, Area, FINAL_CALL, checked};
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use crate::addresses::PAGE;
-use crate::procfs;
+use crate::procfs::{self, Mapping};
 use crate::registers::{SYSCALL_INSTRUCTION, answered, call_site, replaced};
 use crate::stops::{Stops, killed};
 
@@ -56,7 +56,9 @@ impl<'a> Borrowed<'a> {
             if attempt > 0 || self.position == Position::Paused {
                 self.run_from(instruction, FINAL_CALL)?;
             }
-            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
+            let placement =
+                if is_left_over(self.tracee, area)? { libc::MAP_FIXED } else { libc::MAP_FIXED_NOREPLACE };
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | placement;
             let protection = libc::PROT_READ | libc::PROT_EXEC;
             let arguments = [area.entry(), Area::BYTES, protection as u64, flags as u64, u64::MAX, 0];
             self.tracee.set_registers(&replaced(&self.registers, libc::SYS_mmap, &arguments))?;
@@ -84,7 +86,7 @@ impl<'a> Borrowed<'a> {
             // Only from this stop does the kernel restart a call that was interrupted.
             self.tracee.set_registers(&answered(&self.registers, 0))?;
             self.tracee.interrupt()?;
-            self.tracee.resume(Resume::Freely, 0)?;
+            self.tracee.resume_unless_killed(Resume::Freely, 0)?;
             let stop = self.stops.next_of(self.tracee)?;
             self.stops.put_back(self.tracee, stop);
             self.missed_job_control = false;
@@ -103,7 +105,7 @@ impl<'a> Borrowed<'a> {
     fn run_until(&mut self, how: Resume, wanted: Stop) -> io::Result<()> {
         let mut signal = 0;
         loop {
-            self.tracee.resume(how, std::mem::take(&mut signal))?;
+            self.tracee.resume_unless_killed(how, std::mem::take(&mut signal))?;
             match self.stops.next_of(self.tracee)? {
                 stop if stop == wanted => return Ok(()),
                 Stop::Paused { job_control } => self.missed_job_control |= job_control,
@@ -116,6 +118,18 @@ impl<'a> Borrowed<'a> {
             }
         }
     }
+}
+
+/// Whether the area has only what an earlier attempt mapped there, whose thread was killed. A fork keeps the first page.
+fn is_left_over(tracee: Tracee, area: Area) -> io::Result<bool> {
+    let (all, code) = (area.range(), area.entry()..area.entry() + PAGE);
+    let mappings = procfs::mappings_within(tracee.0, &all)?;
+    let is_code = |it: &Mapping| it.is_anonymous() && it.protection == libc::PROT_READ | libc::PROT_EXEC;
+    Ok(match &mappings[..] {
+        [only] => is_code(only) && (only.range == all || only.range == code),
+        [first, rest] => is_code(first) && first.range == code && rest.range == (code.end..all.end),
+        _ => false,
+    })
 }
 
 fn syscall_instruction_in_vdso(tracee: Tracee) -> io::Result<u64> {

@@ -7,38 +7,48 @@ use std::io;
 use rustix::thread::CpuSet;
 use sk_pager::{JobMemory, KillReason};
 use sk_shared_memory::SharedFiles;
-use sk_sys::seccomp::NotificationFd;
+use sk_sys::seccomp::{Instruction, NotificationFd};
 
 use crate::Machine;
 use crate::segments::Segments;
+use crate::subreapers::Subreapers;
 
 pub struct Job {
     pub memory: JobMemory,
     pub shared_files: SharedFiles,
     pub segments: RefCell<Segments>,
+    pub subreapers: RefCell<Subreapers>,
     /// All the shared anonymous mappings that have been left to the kernel. We cannot tell when one is gone.
     pub unpaged_shared_bytes: Cell<u64>,
     pub machine: Machine,
     pub userfaultfd_device: File,
+    pub agent_filter: Vec<Instruction>,
     /// Passes descriptors to agents. Taken from the first process when it has installed the filter.
     pub notification_fd: OnceCell<NotificationFd>,
 }
 
 impl Job {
-    pub fn new(memory: JobMemory, shared_files: SharedFiles, machine: Machine) -> io::Result<Self> {
+    pub fn new(
+        memory: JobMemory,
+        shared_files: SharedFiles,
+        machine: Machine,
+        agent_filter: Vec<Instruction>,
+    ) -> io::Result<Self> {
         let userfaultfd_device = File::open("/dev/userfaultfd").map_err(|error| {
             let text =
                 format!("cannot open /dev/userfaultfd ({error}); run `splitkernel doctor` on this node");
             io::Error::new(error.kind(), text)
         })?;
-        let (segments, unpaged_shared_bytes, notification_fd) = Default::default();
+        let (segments, subreapers, unpaged_shared_bytes, notification_fd) = Default::default();
         Ok(Self {
             memory,
             shared_files,
             segments,
+            subreapers,
             unpaged_shared_bytes,
             machine,
             userfaultfd_device,
+            agent_filter,
             notification_fd,
         })
     }

@@ -29,6 +29,7 @@ mod restart;
 mod segments;
 mod shared_futex;
 mod stops;
+mod subreapers;
 mod thread_memory;
 mod tracer;
 
@@ -72,7 +73,7 @@ impl Supervisor {
         shared_files: SharedFiles,
         machine: Machine,
     ) -> io::Result<Self> {
-        let job = Job::new(memory, shared_files, machine)?;
+        let job = Job::new(memory, shared_files, machine, filter::for_agent())?;
         paged::allow_growing_stacks()?;
         let (paging_requests, requests) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);

@@ -12,7 +12,7 @@ use crate::registers::{answered, call_site, failure, replaced};
 /// A result that is to be stored here is thrown away, since no program has this address.
 const NOWHERE: u64 = u64::MAX;
 
-/// One more call that a thread makes for us before its open returns, and what to give back to it afterwards.
+/// One more call that a thread makes for us before its own returns, and what to give back to it afterwards.
 pub struct InjectedCall {
     registers: Registers,
     blocked_signals: u64,
@@ -34,9 +34,11 @@ pub fn end(
     if descriptor < 0 {
         return Ok(None);
     }
+    let then = |result| tracee.registers().map(|exit| answered(&exit, result));
     // Such a write holds its page for an instant with no call that we see, and an eviction then would lose it.
     if procfs::writes_to_memory(tracee.0, descriptor) {
-        return InjectedCall::begin(tracee, libc::SYS_close, &[result], failure(libc::EACCES)).map(Some);
+        return InjectedCall::begin(tracee, libc::SYS_close, &[result], then(failure(libc::EACCES))?)
+            .map(Some);
     }
     // The kernel answers an `O_PATH` open from its cache of names. A `statfs` does ask the storage nodes, and on a
     // fenced node never returns. But a program's own filter might kill it for a call that it did not make, so for those
@@ -45,21 +47,26 @@ pub fn end(
         && procfs::is_path_only(tracee.0, descriptor)
         && !procfs::has_own_filter(tracee.0)?
     {
-        return InjectedCall::begin(tracee, libc::SYS_fstatfs, &[result, NOWHERE], descriptor.into())
+        return InjectedCall::begin(tracee, libc::SYS_fstatfs, &[result, NOWHERE], then(descriptor.into())?)
             .map(Some);
     }
     Ok(None)
 }
 
 impl InjectedCall {
-    /// Sends the thread back to make this call, after which its open gives `result`. It may fault or wait for storage
+    /// Sends the thread back to make this call, after which it goes on with `registers`. It may fault or wait for storage
     /// nodes on the way, so we must not wait for it.
-    fn begin(tracee: Tracee, number: i64, arguments: &[u64], result: i64) -> io::Result<Box<Self>> {
+    pub fn begin(
+        tracee: Tracee,
+        number: i64,
+        arguments: &[u64],
+        registers: Registers,
+    ) -> io::Result<Box<Self>> {
         let (exit, blocked_signals) = (tracee.registers()?, tracee.blocked_signals()?);
         let call = answered(&replaced(&exit, number, arguments), number);
         tracee.set_blocked_signals(u64::MAX)?;
         tracee.set_registers(&Registers { rip: call_site(&exit), ..call })?;
-        Ok(Box::new(Self { registers: answered(&exit, result), blocked_signals, has_begun: false }))
+        Ok(Box::new(Self { registers, blocked_signals, has_begun: false }))
     }
 
     /// The thread stops on its way into that call, and on its way out, when this gives nothing back.

@@ -16,7 +16,7 @@ use crate::thread_memory::ThreadMemory;
 const PIECE_BYTES: u64 = 1 << 20;
 const PIECE_PARTS: usize = 32;
 /// The kernel's limit on any one transfer.
-const MOST_BYTES: u64 = 0x7fff_f000;
+pub const MOST_BYTES: u64 = 0x7fff_f000;
 /// The start of the scratch page is for layout calls, which other threads may be making.
 const SCRATCH_OFFSET: u64 = 1024;
 

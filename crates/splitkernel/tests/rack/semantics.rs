@@ -133,6 +133,16 @@ promises! {
         a_handled_signal_still_interrupts,
         ignored_signals_do_not_cut_a_write_short,
         ignored_signals_do_not_cut_other_transfers_short,
+        ignored_signals_cut_no_positioned_or_copying_transfer_short,
+    ],
+    agents: [
+        a_subreaper_waits_for_its_descendants_and_for_nobody_else,
+        a_group_may_be_stopped_while_its_members_get_their_agents,
+        a_process_that_is_killed_as_it_gets_its_agent_leaves_no_memory_behind,
+        a_process_is_paged_however_many_sharers_of_its_memory_were_killed_in_that,
+        a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call,
+        a_job_outlives_a_spawner_that_a_timer_kills_while_it_maps_memory,
+        a_crash_ends_though_another_thread_is_in_a_supervised_call,
     ],
     rarities: [
         forks_and_mappings_get_done_under_a_fast_timer,
@@ -212,6 +222,14 @@ fn mixed_writers_of_shared_memory_lose_no_byte() {
     for seed in ["1", "2", "3"] {
         rack.run(OPTIONS, &[&program, "mixed_writers_of_shared_memory_lose_no_byte", seed]).succeeded();
     }
+}
+
+#[test]
+fn dropped_privileges_do_not_come_back_through_the_agent() {
+    let rack = Rack::up("");
+    let program = rack.install(build("agents").1);
+    let mut job = rack.spawn(OPTIONS, &[&program, "dropped_privileges_do_not_come_back_through_the_agent"]);
+    assert_eq!(job.read_line(), "refused");
 }
 
 #[test]
@@ -325,5 +343,19 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
     let rack = Rack::up("");
     for cache in ["8M", "12M"] {
         rack.run(&format!("-c 2 --cache {cache}"), &["/usr/bin/python3", "-c", program]).succeeded();
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// It takes about a thousand kills.
+    #[test]
+    fn a_robust_mutex_reports_an_owner_that_a_timer_kills_as_it_is_resumed() {
+        sk_testkit::expected_to_fail(|| {
+            let (rack, promise) =
+                (Rack::up(""), "a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call");
+            rack.run(OPTIONS, &[&rack.install(build("agents").1), promise, "10"]).succeeded();
+        });
     }
 }

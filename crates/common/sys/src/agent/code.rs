@@ -95,6 +95,7 @@ pub fn code() -> &'static [u8] {
 
 // The thread clones a go-between, which clones the agent and exits. That makes the agent a child of
 // the job's pid 1, so the program never finds it with `waitpid`. A subreaper stops being one meanwhile.
+// The go-between is born in the program's process group, which may be stopped. So it is taken out, and then continued.
 std::arch::global_asm!(
     r#"
     .pushsection .rodata.sk_agent_code, "a"
@@ -131,7 +132,14 @@ sk_agent_code_start:
     js .Lsk_report
     jz .Lsk_go_between
     mov rdi, rax
+    mov eax, {SYS_setpgid}
+    mov rsi, rdi
+    syscall
+    mov eax, {SYS_kill}
+    mov esi, {SIGCONT}
+    syscall
     mov eax, {SYS_wait4}
+    xor esi, esi
     mov edx, {WAIT_ALL}
     xor r10d, r10d
     syscall
@@ -237,6 +245,7 @@ sk_agent_code_end:
     MADV_DONTFORK = const libc::MADV_DONTFORK,
     CLONE_FLAGS = const libc::CLONE_VM | libc::CLONE_FILES | libc::CLONE_UNTRACED,
     SIGCHLD = const libc::SIGCHLD,
+    SIGCONT = const libc::SIGCONT,
     WAIT_ALL = const libc::__WALL,
     CLOSE_RANGE_UNSHARE = const libc::CLOSE_RANGE_UNSHARE,
     AF_UNIX = const libc::AF_UNIX,
@@ -247,6 +256,7 @@ sk_agent_code_end:
     SYS_mmap = const libc::SYS_mmap,
     SYS_madvise = const libc::SYS_madvise,
     SYS_clone = const libc::SYS_clone,
+    SYS_kill = const libc::SYS_kill,
     SYS_wait4 = const libc::SYS_wait4,
     SYS_setpgid = const libc::SYS_setpgid,
     SYS_close_range = const libc::SYS_close_range,

@@ -1,8 +1,8 @@
 //! The agent: a task that shares a program's address space and makes calls there for the pager.
 //!
 //! `UFFDIO_MOVE` and `MADV_DONTNEED` work only from inside an address space. The agent is not one of
-//! the program's threads, has a descriptor table of its own, and has no privilege that the program lacks,
-//! except to go first on the job's own CPUs.
+//! the program's threads, and has a descriptor table of its own. It keeps the privileges that the program had at its
+//! birth, so it is [confined](Agent::confine) to calls for which they do not matter.
 
 mod code;
 mod setup;
@@ -23,8 +23,8 @@ use self::code::{CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
 pub use self::setup::{AgentResources, Source};
 
 /// The agent's descriptors.
-const SOCKET: u64 = 0;
-const USERFAULTFD: u64 = 1;
+pub const SOCKET: u64 = 0;
+pub const USERFAULTFD: u64 = 1;
 const OWN_PIDFD: u64 = 2;
 /// An agent that is idle at so many timeouts in a row has never had the request. It can look so just after a freeze.
 const MOST_IDLE_TIMEOUTS: u32 = 10;

@@ -17,7 +17,7 @@ use super::{Agent, Area, Channel, Syscall, Task, USERFAULTFD, checked, has_died}
 use crate::anchor::Anchor;
 use crate::measuring::same_address_space;
 use crate::ptrace::Tracee;
-use crate::seccomp::NotificationFd;
+use crate::seccomp::{Instruction, NotificationFd};
 
 const USERFAULTFD_IOC_NEW: u64 = 0xAA00;
 /// The agent starts with both ends of its socket pair. This is the monitor's.
@@ -80,6 +80,18 @@ impl Agent {
         channel.send(&calls, &[])?;
         notification_fd.add_descriptors(self.pid(), self.pidfd(), &[(file, LENT)])?;
         Ok(channel.receive(calls.len(), self)?[1])
+    }
+
+    /// Adds a seccomp filter to it.
+    pub fn confine(&self, filter: &[Instruction]) -> io::Result<()> {
+        // A `sock_fprog`, and then what that points to.
+        let header = [filter.len() as u64, self.data_address() + 16];
+        let instructions = filter.iter().map(|it| {
+            u64::from(it.code) | u64::from(it.jt) << 16 | u64::from(it.jf) << 24 | u64::from(it.k) << 32
+        });
+        let data: Vec<u8> = header.into_iter().chain(instructions).flat_map(u64::to_le_bytes).collect();
+        let arguments = [libc::PR_SET_SECCOMP as u64, libc::SECCOMP_MODE_FILTER.into(), self.data_address()];
+        checked(self.run(&[Syscall::new(libc::SYS_prctl, &arguments)], &data)?[0]).map(drop)
     }
 
     /// `own_pid` is the agent's in its own namespace.

@@ -55,7 +55,8 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
             LayoutCall::CreateMemfd { name: a, flags: b as u32 }
         }
         libc::SYS_setrlimit | libc::SYS_prlimit64 => LayoutCall::SetStackLimit,
-        libc::SYS_seccomp | libc::SYS_prctl => LayoutCall::AddFilter,
+        libc::SYS_seccomp => LayoutCall::AddFilter,
+        libc::SYS_prctl if a as i32 == PR_SET_SECCOMP => LayoutCall::AddFilter,
         libc::SYS_fork => LayoutCall::Fork,
         libc::SYS_clone if a as i32 & CLONE_VM == 0 => LayoutCall::Fork,
         _ => return None,
@@ -94,6 +95,8 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
             Call::KillByDescriptor { pidfd: a as i32, signal: b as i32, flags: d as u32 }
         }
         libc::SYS_exit_group | libc::SYS_execve | libc::SYS_execveat => Call::EndOtherThreads,
+        libc::SYS_prctl => Call::SetSubreaper,
+        libc::SYS_wait4 | libc::SYS_waitid => Call::WaitForAnyChild,
         libc::SYS_sched_setaffinity => {
             Call::SetAffinity { target: a as i32, mask: c, mask_bytes: b as u32 as usize }
         }

@@ -83,6 +83,10 @@ pub enum Call {
     },
     /// `exit_group` or `execve`.
     EndOtherThreads,
+    /// `PR_SET_CHILD_SUBREAPER`.
+    SetSubreaper,
+    /// `wait4` or `waitid`.
+    WaitForAnyChild,
     SetAffinity {
         target: i32,
         mask: u64,

@@ -66,10 +66,10 @@ pub enum Verdict {
 /// Gives its verdict if all of its tests hold.
 pub type Clause = (Vec<Test>, Verdict);
 
-/// For each call, clauses that are tried in order. What none of them decides is allowed.
+/// For each call, clauses that are tried in order. What none of them decides gets the verdict `otherwise`.
 ///
 /// The kernel notices which calls have no clauses, and never runs the filter for those.
-pub fn compile(rules: &[(i64, Vec<Clause>)]) -> Vec<Instruction> {
+pub fn compile(rules: &[(i64, Vec<Clause>)], otherwise: Verdict) -> Vec<Instruction> {
     let mut program = Vec::new();
     // Other calling conventions number their calls differently.
     program.extend(clause(&[!ARCHITECTURE.is(AUDIT_ARCH_X86_64 as i32)], Verdict::Refuse(libc::ENOSYS)));
@@ -77,12 +77,12 @@ pub fn compile(rules: &[(i64, Vec<Clause>)]) -> Vec<Instruction> {
     for (number, clauses) in rules {
         let mut body: Vec<_> = clauses.iter().flat_map(|(tests, verdict)| clause(tests, *verdict)).collect();
         if clauses.last().is_none_or(|(tests, _)| !tests.is_empty()) {
-            body.push(finish(Verdict::Allow));
+            body.push(finish(otherwise));
         }
         program.push(skip_unless(NUMBER.is(*number as i32), body.len()));
         program.extend(body);
     }
-    program.push(finish(Verdict::Allow));
+    program.push(finish(otherwise));
     program
 }
 

@@ -4,7 +4,7 @@ mod bpf;
 
 use libc::*;
 use linux_raw_sys::general::{__NR_futex_requeue, __NR_futex_wait, __NR_futex_wake, MADV_GUARD_INSTALL};
-use sk_sys::agent::Area;
+use sk_sys::agent::{Area, SOCKET, USERFAULTFD};
 use sk_sys::seccomp::{Instruction, NotificationFd};
 
 use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
@@ -40,7 +40,23 @@ pub fn program() -> Vec<Instruction> {
     rules.extend(pinning_rules());
     rules.extend(file_rules());
     rules.extend(refusals());
-    bpf::compile(&rules)
+    bpf::compile(&rules, Allow)
+}
+
+/// An agent's own filter, which leaves it nothing but its memory, its socket and the limit on core files.
+///
+/// Its program can take it over, and may by then have given up a user, a capability or calls that the agent still has.
+pub fn for_agent() -> Vec<Instruction> {
+    let on_memory = [SYS_madvise, SYS_process_madvise, SYS_mmap, SYS_munmap, SYS_mremap, SYS_brk];
+    let on_mappings = [SYS_mprotect, SYS_pkey_mprotect, SYS_mlock2, SYS_msync];
+    let others = [NotificationFd::CALL, SYS_close, SYS_exit];
+    let mut rules: Rules =
+        on_memory.iter().chain(&on_mappings).chain(&others).map(|&it| (it, always(Allow))).collect();
+    let on_descriptors =
+        [(SYS_read, SOCKET), (SYS_write, SOCKET), (SYS_writev, SOCKET), (SYS_ioctl, USERFAULTFD)];
+    rules.extend(on_descriptors.map(|(call, it)| (call, vec![(vec![argument(0).is(it as i32)], Allow)])));
+    rules.push((SYS_prlimit64, vec![(vec![argument(1).is(RLIMIT_CORE as i32)], Allow)]));
+    bpf::compile(&rules, Refuse(EPERM))
 }
 
 type Rules = Vec<(i64, Vec<Clause>)>;
@@ -68,6 +84,8 @@ fn layout_rules() -> Rules {
     let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
     let clone =
         vec![(vec![argument(0).has_any(CLONE_UNTRACED)], Trap), (vec![!argument(0).has_any(CLONE_VM)], Trap)];
+    let mut prctl = any_of([PR_SET_SECCOMP, PR_SET_CHILD_SUBREAPER].map(|it| argument(0).is(it)), Trap);
+    prctl.push((vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)));
     vec![
         (SYS_mmap, mmap),
         (SYS_munmap, always(Trap)),
@@ -79,6 +97,7 @@ fn layout_rules() -> Rules {
         (SYS_brk, always(Trap)),
         (SYS_mlock2, always(Trap)),
         (SYS_clone, clone),
+        (SYS_prctl, prctl),
         (SYS_ioctl, vec![(vec![argument(1).is(USERFAULTFD_IOC_NEW)], Refuse(EPERM))]),
     ]
 }
@@ -112,13 +131,8 @@ fn process_rules() -> Rules {
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_prlimit64, prlimit),
         (SYS_seccomp, vec![(vec![argument(0).is(SECCOMP_SET_MODE_FILTER as i32)], Trap)]),
-        (
-            SYS_prctl,
-            vec![
-                (vec![argument(0).is(PR_SET_SECCOMP)], Trap),
-                (vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)),
-            ],
-        ),
+        (SYS_wait4, vec![(vec![argument(0).is(-1)], Trap)]),
+        (SYS_waitid, vec![(vec![argument(0).is(P_ALL as i32)], Trap)]),
         (SYS_sched_setaffinity, always(Trap)),
         (SYS_pidfd_send_signal, unblockable(1)),
         (SYS_kill, unblockable(1)),

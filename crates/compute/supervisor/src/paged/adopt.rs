@@ -106,11 +106,14 @@ impl Paged {
     }
 
     /// Gives a forked child its agent. None of its threads may be in a layout call.
-    pub fn inherit(job: &Job, thread: &mut Borrowed, forked: ForkedSpace) -> io::Result<Self> {
-        let ForkedSpace { space, area, layout, attachments, heap, .. } = forked;
+    ///
+    /// If its thread is killed before that has an agent, `forked` is left as it was.
+    pub fn inherit(job: &Job, thread: &mut Borrowed, forked: &mut Option<ForkedSpace>) -> io::Result<Self> {
         let _limits = Lifted::new(thread.tracee().0)?;
+        let ForkedSpace { space, area, .. } = forked.as_ref().expect("it is given");
         let (agent, AgentResources { anchor, .. }) =
-            start_agent(job, thread, area, Source::Fork(space.userfaultfd()))?;
+            start_agent(job, thread, *area, Source::Fork(space.userfaultfd()))?;
+        let ForkedSpace { space, layout, attachments, heap, .. } = forked.take().expect("it is given");
         let _arguments = pin_arguments(&space, &agent)?;
         space.attach(agent.clone())?;
         let mut paged = Self {
@@ -146,9 +149,11 @@ fn start_agent(
     source: Source,
 ) -> io::Result<(Agent, AgentResources)> {
     let own_pid = thread.create_agent(area)?;
+    job.subreapers.borrow_mut().note_agent(own_pid);
     let agent = Agent::connect(thread.tracee(), own_pid, area)?;
     // That one thread may have tied itself to one CPU.
     let _ = rustix::thread::sched_setaffinity(Pid::from_raw(agent.pid()), &job.cpu_set());
     let resources = agent.set_up(job.notification_fd()?, source, own_pid)?;
+    agent.confine(&job.agent_filter)?;
     Ok((agent, resources))
 }

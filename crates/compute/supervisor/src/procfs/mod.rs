@@ -65,8 +65,26 @@ pub fn blocked_call(pid: i32) -> Option<i64> {
 
 /// Whether the task has a seccomp filter besides ours and those that it inherited from the monitor.
 pub fn has_own_filter(pid: i32) -> io::Result<bool> {
-    let count = |pid| status_field(pid, "Seccomp_filters:")?.parse::<u32>().map_err(|_| malformed());
-    Ok(count(pid)? > count(std::process::id() as i32)? + 1)
+    Ok(filters(pid)? > filters(std::process::id() as i32)? + 1)
+}
+
+fn filters(pid: i32) -> io::Result<u32> {
+    status_field(pid, "Seccomp_filters:")?.parse().map_err(|_| malformed())
+}
+
+/// Its id in its own namespace.
+pub fn own_pid(pid: i32) -> Option<i32> {
+    status_field(pid, "NSpid:").ok()?.split_ascii_whitespace().last()?.parse().ok()
+}
+
+/// The job's live processes that nobody traces, which only the agent's code can make.
+pub fn untraced_processes() -> Vec<i32> {
+    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let is_untraced = |&pid: &i32| {
+        let has_our_filter = filters(pid).ok() > filters(std::process::id() as i32).ok();
+        has_our_filter && status_field(pid, "TracerPid:").is_ok_and(|it| it == "0") && !has_exited(pid)
+    };
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter(is_untraced).collect()
 }
 
 pub struct Limits(String);

@@ -171,10 +171,17 @@ fn is_restartable_wait(registers: &Registers) -> bool {
         SYS_io_getevents,
     ];
     // These fail so on a socket with a timeout, which then starts afresh.
-    const RECEIVES: [i64; 7] =
-        [SYS_accept, SYS_accept4, SYS_read, SYS_readv, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg];
-    const SENDS: [i64; 6] = [SYS_connect, SYS_write, SYS_writev, SYS_sendto, SYS_sendmsg, SYS_sendmmsg];
-    WAITS.iter().chain(&RECEIVES).chain(&SENDS).any(|&number| number as u64 == registers.orig_rax)
+    const RECEIVES: [i64; 8] =
+        [SYS_accept, SYS_accept4, SYS_read, SYS_readv, SYS_preadv2, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg];
+    const SENDS: [i64; 7] =
+        [SYS_connect, SYS_write, SYS_writev, SYS_pwritev2, SYS_sendto, SYS_sendmsg, SYS_sendmmsg];
+    const COPIES: [i64; 2] = [SYS_sendfile, SYS_splice];
+    WAITS
+        .iter()
+        .chain(&RECEIVES)
+        .chain(&SENDS)
+        .chain(&COPIES)
+        .any(|&number| number as u64 == registers.orig_rax)
 }
 
 fn timeout(thread: &ThreadMemory, registers: &Registers) -> Option<Duration> {

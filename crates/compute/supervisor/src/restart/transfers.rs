@@ -1,11 +1,13 @@
 //! The reads and writes that Linux carries to their end, unless a signal comes.
 
 use libc::*;
+use rustix::fs::FileType;
 use rustix::net::{SocketType, sockopt::socket_type};
 use sk_sys::ptrace::Registers;
 
 use crate::procfs;
 use crate::registers::{arguments, replaced};
+use crate::remote_write::MOST_BYTES;
 use crate::thread_memory::ThreadMemory;
 
 /// `/dev/zero`, `/dev/urandom` and their kin.
@@ -32,9 +34,30 @@ pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
         libc::SYS_getrandom => {
             rest(descriptor, buffer).map(|(start, left)| replaced(registers, number, &[start, left]))
         }
-        libc::SYS_writev => {
-            let [start, left] = next_part(thread, buffer, length, done)?;
-            Some(replaced(registers, SYS_write, &[descriptor, start, left]))
+        libc::SYS_pread64 | libc::SYS_pwrite64 => {
+            let (start, left) = rest(buffer, length).filter(|_| is_endless(thread, descriptor))?;
+            Some(replaced(registers, number, &[descriptor, start, left]))
+        }
+        // Pipes and sockets have no offset, and endless devices ignore it. No other file stops for a signal.
+        libc::SYS_writev
+        | libc::SYS_pwritev
+        | libc::SYS_pwritev2
+        | libc::SYS_readv
+        | libc::SYS_preadv
+        | libc::SYS_preadv2 => {
+            let writes = [SYS_writev, SYS_pwritev, SYS_pwritev2].contains(&number);
+            let may_not_wait =
+                [SYS_pwritev2, SYS_preadv2].contains(&number) && registers.r9 as i32 & RWF_NOWAIT != 0;
+            let goes_to_the_end = match kind_of(thread, descriptor)? {
+                FileType::CharacterDevice | FileType::Fifo | FileType::Socket if writes => true,
+                _ => is_endless(thread, descriptor),
+            };
+            let [start, left] =
+                next_part(thread, buffer, length, done).filter(|_| goes_to_the_end && !may_not_wait)?;
+            Some(replaced(registers, if writes { SYS_write } else { SYS_read }, &[descriptor, start, left]))
+        }
+        libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => {
+            rest_of_copy(thread, registers, done)
         }
         libc::SYS_sendmsg | libc::SYS_recvmsg => {
             let (header, flags) = (buffer, length);
@@ -48,6 +71,22 @@ pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
         }
         _ => None,
     }
+}
+
+/// The kernel has moved these calls' offsets on. They also end early, and rightly, at a pipe that is full or empty.
+fn rest_of_copy(thread: &ThreadMemory, registers: &Registers, done: u64) -> Option<Registers> {
+    let (number, mut arguments) = (registers.orig_rax as i64, arguments(registers));
+    let (target, count) = if number == SYS_sendfile { (0, 3) } else { (2, 4) };
+    kind_of(thread, arguments[target]).filter(|kind| !kind.is_fifo())?;
+    arguments[count] = arguments[count].min(MOST_BYTES).checked_sub(done).filter(|&left| left > 0)?;
+    if number == SYS_splice {
+        arguments[5] |= u64::from(SPLICE_F_NONBLOCK);
+    }
+    Some(replaced(registers, number, &arguments))
+}
+
+fn kind_of(thread: &ThreadMemory, descriptor: u64) -> Option<FileType> {
+    procfs::open_file(thread.tracee.0, descriptor as i32).map(|(kind, _)| kind)
 }
 
 /// What is left of the first of `count` I/O vectors that `done` bytes have not used up.

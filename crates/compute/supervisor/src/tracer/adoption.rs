@@ -1,17 +1,22 @@
 //! When a light process is handed to the pager.
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use sk_sys::ptrace::Tracee;
 
 use super::charges::Charges;
+use super::signals::kill;
 use super::tracees::{AddressSpace, Light, Memory, Tracees};
 use crate::call::LayoutCall;
 use crate::inject::Borrowed;
 use crate::job::Job;
 use crate::paged::{MAPPINGS_NEEDED, Paged};
 use crate::procfs;
+
+/// A killed task can wait for a lock that is held until we go on.
+const STRAYS_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Whether a process must be adopted before it makes this call.
 pub fn is_needed(job: &Job, tracees: &mut Tracees, tracee: Tracee, call: &LayoutCall) -> io::Result<bool> {
@@ -56,10 +61,17 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
     let memory = &mut tracees.space_of_mut(tracee).memory;
     let paged = match std::mem::replace(memory, Memory::Light(Light::default())) {
         Memory::Light(light) => Paged::adopt(job, &mut thread, light.is_fresh),
-        Memory::Forked(forked) => Paged::inherit(job, &mut thread, forked),
+        Memory::Forked(forked) => {
+            // A `vfork` child's parent goes on using the space.
+            let mut forked = Some(forked);
+            let paged = Paged::inherit(job, &mut thread, &mut forked);
+            forked.into_iter().for_each(|forked| *memory = Memory::Forked(forked));
+            paged
+        }
         Memory::Paged(_) | Memory::Ending => unreachable!("a space is adopted once"),
     };
     let mut paged = paged.map_err(|error| {
+        kill_stray_agents(tracees);
         let advice = "its limits on processes, descriptors or address space, or its own seccomp filter";
         io::Error::other(format!("a process's memory could not be paged ({error}); check {advice}"))
     })?;
@@ -76,4 +88,17 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
     tracees.task_mut(tracee).must_pause |= thread.give_back()?;
     charges.update(tracees);
     Ok(())
+}
+
+/// A thread that is killed as it makes an agent leaves that behind, or its go-between, and they would keep the space alive.
+fn kill_stray_agents(tracees: &Tracees) {
+    // A go-between that has been listed can make its agent and exit before it is looked at, so one empty pass proves nothing.
+    let (deadline, mut empty_passes) = (Instant::now() + STRAYS_TIMEOUT, 0);
+    while empty_passes < 2 {
+        let mut strays = procfs::untraced_processes();
+        strays.retain(|&pid| tracees.paged().all(|paged| paged.agent().pid() != pid));
+        strays.iter().for_each(|&pid| kill(pid, Signal::KILL));
+        empty_passes = if strays.is_empty() || Instant::now() > deadline { empty_passes + 1 } else { 0 };
+        std::thread::yield_now();
+    }
 }

@@ -129,7 +129,11 @@ impl Crashes {
 
     /// Does a little for each core file that can be written. Returns whether more is left to do.
     pub fn write_core_files(&mut self, tracees: &mut Tracees, has_remote_write: bool) -> bool {
-        let is_running = |process| tracees.tasks().any(|(_, it)| it.process == process && !it.is_exiting());
+        // A leader whose stop at its exit we have missed is not reported until the others have gone.
+        let is_running = |process| {
+            let mut threads = tracees.tasks().filter(|(_, it)| it.process == process && !it.is_exiting());
+            threads.any(|(thread, _)| thread != process || !procfs::has_exited(thread.0))
+        };
         let dead: Vec<_> = self.by_process.keys().copied().filter(|&process| !is_running(process)).collect();
         let mut has_more = false;
         for process in dead {

@@ -2,10 +2,12 @@
 
 use std::io;
 
+use rustix::process::Signal;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::charges::Charges;
 use super::remote_writes::RemoteWrites;
+use super::signals::kill;
 use super::tracees::{CallInProgress, Memory, Tracees};
 use crate::addresses::PAGE;
 use crate::call::LayoutCall;
@@ -132,10 +134,14 @@ pub fn abandon(
     let (task, space) = (tracees.task(tracee), tracees.space_of(tracee));
     let effect =
         space.layout_call.as_ref().filter(|it| it.tracee == tracee).and_then(|it| it.effect.as_ref());
-    if effect.is_some_and(|it| it.needs_result())
-        && space.users.iter().any(|&user| tracees.task(user).process != task.process)
-    {
-        return Err(io::Error::other(OutOfStep::Abandoned));
+    if effect.is_some_and(|it| it.needs_result()) {
+        for &sharer in space.users.iter().filter(|&&user| tracees.task(user).process != task.process) {
+            if !tracees.task(sharer).is_vfork_child {
+                return Err(io::Error::other(OutOfStep::Abandoned));
+            }
+            // It has yet to run its program, so this is as if the kill had come before the `vfork`.
+            kill(sharer.0, Signal::KILL);
+        }
     }
     end(job, tracees, remote_writes, tracee, None).map(drop)
 }

@@ -23,7 +23,7 @@ pub fn add_child(
 ) -> io::Result<bool> {
     let flags = match call.orig_rax as i64 {
         libc::SYS_clone => call.rdi as i32,
-        libc::SYS_vfork => libc::CLONE_VM,
+        libc::SYS_vfork => libc::CLONE_VM | libc::CLONE_VFORK,
         _ => 0,
     };
     let is_fork = flags & libc::CLONE_VM == 0;
@@ -35,7 +35,8 @@ pub fn add_child(
     };
     let process = if flags & libc::CLONE_THREAD != 0 { tracees.task(parent).process } else { child };
     let tid_address = if flags & libc::CLONE_CHILD_CLEARTID != 0 { call.r10 } else { 0 };
-    tracees.add(child, Task { tid_address, ..Task::new(process, space) });
+    let is_vfork_child = !is_fork && flags & libc::CLONE_VFORK != 0;
+    tracees.add(child, Task { tid_address, is_vfork_child, ..Task::new(process, space) });
     Ok(is_fork)
 }
 

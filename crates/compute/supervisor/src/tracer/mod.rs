@@ -299,6 +299,11 @@ impl Tracer {
             ExitAction::EndPunch(punch) => {
                 task.exit_action = punch.follow(tracee, &exit)?.map(ExitAction::EndPunch)
             }
+            ExitAction::EndWait(wait) => {
+                let thread = self.tracees.memory_of(tracee);
+                let next = self.job.subreapers.borrow_mut().end_wait(&thread, *wait, exit.rax as i64)?;
+                self.tracees.task_mut(tracee).exit_action = next.map(ExitAction::InjectedCall);
+            }
             ExitAction::EndResize => self.remote_writes.forget(tracee),
             ExitAction::Futex { may_be_shared: true, .. } => task.shared_futex.on_exit(tracee, &exit)?,
             ExitAction::Futex { .. } | ExitAction::EndKill => {}
@@ -317,6 +322,7 @@ impl Tracer {
     }
 
     fn claim(&mut self, parent: Tracee, child: Tracee, call: &Registers) -> io::Result<()> {
+        self.job.subreapers.borrow_mut().note_child(child);
         if lifecycle::add_child(&self.job, &mut self.tracees, parent, child, call)? {
             self.scan.look_soon();
         }
@@ -381,7 +387,11 @@ impl Tracer {
             return adoption::adopt(&self.job, &mut self.tracees, &self.charges, thread);
         }
         self.hide_interruption(tracee, None)?;
-        if job_control { tracee.resume(Resume::WhenContinued, 0) } else { self.tracees.resume(tracee, 0) }
+        if job_control {
+            tracee.resume_unless_killed(Resume::WhenContinued, 0)
+        } else {
+            self.tracees.resume(tracee, 0)
+        }
     }
 
     fn on_signal(&mut self, tracee: Tracee, signal: i32) -> io::Result<()> {

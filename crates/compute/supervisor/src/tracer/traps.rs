@@ -151,6 +151,14 @@ impl Trap<'_> {
             Call::SetAffinity { target, mask, mask_bytes } => {
                 Some(virtual_node::confine(job, &self.tracees.memory_of(tracee), target, mask, mask_bytes))
             }
+            Call::SetSubreaper => {
+                job.subreapers.borrow_mut().note_one();
+                None
+            }
+            Call::WaitForAnyChild => {
+                let wait = job.subreapers.borrow().begin_wait(&self.tracees.memory_of(tracee), &self.entry);
+                wait.and_then(|wait| self.run_then(ExitAction::EndWait(wait)))
+            }
             Call::TimedWait => {
                 let thread = self.tracees.memory_of(tracee);
                 self.tracees.task_mut(tracee).restart.on_timed_wait(&thread, &self.entry, Instant::now());

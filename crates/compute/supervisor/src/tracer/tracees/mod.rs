@@ -167,6 +167,6 @@ impl Tracees {
         }
         let is_followed =
             self.is_in_layout_call(tracee) || task.exit_action.is_some() || task.restart.is_following();
-        tracee.resume(if is_followed { Resume::ToSyscall } else { Resume::Freely }, signal)
+        tracee.resume_unless_killed(if is_followed { Resume::ToSyscall } else { Resume::Freely }, signal)
     }
 }

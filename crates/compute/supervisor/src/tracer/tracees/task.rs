@@ -9,6 +9,7 @@ use crate::punch::Punch;
 use crate::remote_write::RemoteWrite;
 use crate::restart::Restart;
 use crate::shared_futex::SharedFutex;
+use crate::subreapers::Wait;
 
 pub struct Task {
     /// Its process's leader.
@@ -23,6 +24,8 @@ pub struct Task {
     pub remote_write: Option<Box<RemoteWrite>>,
     /// It must reach a [`Stop::Paused`] before it runs its own code again.
     pub must_pause: bool,
+    /// It runs in its parent's address space until it executes a program.
+    pub is_vfork_child: bool,
     /// Present once it is exiting.
     pub exit_words: Option<FutexWords>,
     /// It waits at its exit until its process's core file is written.
@@ -35,7 +38,7 @@ pub enum ExitAction {
     Restore(Box<Registers>),
     /// Look at the file that it has opened, perhaps with these flags.
     Open { entry: Box<Registers>, flags: i32 },
-    /// Follow a call that we have sent it to make after an open.
+    /// Follow a call that we have sent it to make after its own.
     InjectedCall(Box<InjectedCall>),
     /// Let pages be evicted again, after a piece of a `process_vm_writev`.
     EndPiece,
@@ -43,6 +46,8 @@ pub enum ExitAction {
     EndResize,
     /// Tell the program that its hole has been punched.
     EndPunch(Box<Punch>),
+    /// See whether it has found an agent.
+    EndWait(Box<Wait>),
     /// Let the threads go on that it has not killed after all.
     EndKill,
     /// Let a futex word be evicted again, and see whether the call must be repeated.
@@ -60,6 +65,7 @@ impl Task {
             exit_action: None,
             remote_write: None,
             must_pause: false,
+            is_vfork_child: false,
             exit_words: None,
             is_held_for_core: false,
         }
