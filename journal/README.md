@@ -146,6 +146,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Security holes
 
+- [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
+- [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
+- [a-stalled-listing-locked-a-folder](bugs/a-stalled-listing-locked-a-folder.md): a job that stalled in a listing held up every change to that folder on its node; still for 10 s
+- [a-busy-job-froze-a-folder](bugs/a-busy-job-froze-a-folder.md): a job that called `stat` on another user's folder and stayed busy kept everybody from changing it
+- [relayed-calls-to-any-address](bugs/relayed-calls-to-any-address.md): a job's calls to a deaf port used up its monitor's descriptors
+- [waiting-writes-grew-the-monitor](bugs/waiting-writes-grew-the-monitor.md): a job of 64M with 900 writing threads grew its monitor by 800 MB
 - [forged-pack-records](bugs/forged-pack-records.md): a user's bytes could pass for a pack's records
 - [proc-stat-of-280-cpus](bugs/proc-stat-of-280-cpus.md): a job of 280 CPUs that read `/proc/stat` aborted its monitor
 - [messages-grew-past-their-users-allowance](bugs/messages-grew-past-their-users-allowance.md): six attach messages grew a compute monitor by 2 GB

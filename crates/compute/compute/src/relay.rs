@@ -16,8 +16,8 @@ use crate::monitor::Monitor;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const RELAYS_FOR_A_USER_MAX: u64 = 4096;
-/// A relay takes two descriptors, so all relays may take half of the monitor's, and one user's an eighth.
-const NODE_SHARE: u64 = 4;
+/// A relay takes two descriptors, and up to five while a machine does not answer.
+const NODE_SHARE: u64 = 8;
 const USER_SHARE: u64 = 16;
 
 pub async fn serve(monitor: Arc<Monitor>, listener: UnixListener) {
@@ -40,9 +40,15 @@ pub async fn serve(monitor: Arc<Monitor>, listener: UnixListener) {
         else {
             continue;
         };
-        let (context, caller) = (monitor.context.clone(), (user, job.node.attempt));
+        let (context, view) = (monitor.context.clone(), monitor.membership.view());
+        let caller = (user, job.node.attempt);
         tokio::spawn(async move {
-            _ = context.endpoint.relay(socket, caller, &context.config).await;
+            // A node that was added after our file was read is only in the view.
+            let address_of = |name| {
+                let configured = context.config.nodes.get(&name).map(|node| &node.address);
+                configured.or(view.members.get(&name).map(|member| &member.address)).cloned()
+            };
+            _ = context.endpoint.relay(socket, caller, address_of).await;
             drop((of_user, of_node));
         });
     }

@@ -12,7 +12,7 @@ use crate::jobs::{Job, Jobs, Running};
 use crate::stop::Stop;
 
 const INTERVAL: Duration = Duration::from_millis(250);
-/// The monitor's records of a job's open files and folders may take this share of its bound.
+/// The monitor's records of a job's open files and folders may take this share of its bound, and so may its writes that wait there.
 const FILE_RECORDS_SHARE: u64 = 2;
 /// A shim that is silent for this many rounds cannot say that its job is stuck, and may be what it is stuck on.
 const SILENT_ROUNDS_MAX: u32 = 120;
@@ -27,9 +27,12 @@ pub async fn keep_watching(
 ) -> Infallible {
     let (mut answers, mut silent_rounds, mut stuck_rounds) = (0, 0, 0);
     let mut own_stalls = StallFinder::default();
+    running.files.limit_waiting_writes(bounds.bytes / FILE_RECORDS_SHARE);
     loop {
         tokio::time::sleep(INTERVAL).await;
-        if running.files.record_bytes() > bounds.bytes / FILE_RECORDS_SHARE {
+        if running.files.record_bytes() > bounds.bytes / FILE_RECORDS_SHARE
+            || running.files.had_too_many_waiting_writes()
+        {
             let Stop { state, reason } = bounds.out_of_memory();
             job.stop(state, reason);
         }

@@ -2,10 +2,15 @@
 
 use std::ops::Range;
 
-use sk_protocol::storage::Identity;
+use fuser::{OpenAccMode, OpenFlags};
+use sk_protocol::storage::{Attributes, Identity};
 
-/// `CAP_CHOWN`, `CAP_DAC_OVERRIDE` and `CAP_FOWNER`.
-const CAPABILITIES_OVER_FILES: u64 = 0b1011;
+use crate::Result;
+
+/// `CAP_CHOWN`, `CAP_DAC_OVERRIDE`, `CAP_DAC_READ_SEARCH` and `CAP_FOWNER`.
+const CAPABILITIES_OVER_FILES: u64 = 0b1111;
+/// Among the flags of the kernel's own `open` of a program that it is about to run.
+const FMODE_EXEC: i32 = 0x20;
 
 /// The thread must be waiting for its request. Gives `None` if there is nothing to check: for root, and for a thread
 /// outside our pid namespace, which no job's is.
@@ -23,6 +28,24 @@ pub fn of_thread(thread: u32, uid: u32, gid: u32) -> Option<Identity> {
         _ => thread_file(thread, "uid_map").lines().filter_map(mapped_users).collect(),
     };
     Some(Identity { uid, groups, privileged_over })
+}
+
+/// The kernel has checked the `open` too, but one by way of `/proc/self/fd` against attributes that may be a second old.
+pub fn check_open(file: &Attributes, flags: OpenFlags, thread: u32, (uid, gid): (u32, u32)) -> Result<()> {
+    let wanted = match flags.acc_mode() {
+        OpenAccMode::O_RDONLY if flags.0 & FMODE_EXEC != 0 => Identity::EXECUTE,
+        OpenAccMode::O_RDONLY => Identity::READ,
+        OpenAccMode::O_WRONLY => Identity::WRITE,
+        OpenAccMode::O_RDWR => Identity::READ | Identity::WRITE,
+    };
+    // Mostly the caller's other groups make no difference.
+    let may_as_member_of = |gid| {
+        Identity { uid, groups: vec![gid], privileged_over: Vec::new() }.check_access(file, wanted).is_ok()
+    };
+    if may_as_member_of(gid) && may_as_member_of(file.gid) {
+        return Ok(());
+    }
+    of_thread(thread, uid, gid).map_or(Ok(()), |user| user.check_access(file, wanted))
 }
 
 /// Empty if the thread is gone.

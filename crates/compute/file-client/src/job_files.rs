@@ -47,6 +47,15 @@ impl JobFiles {
         self.record.record_bytes.load(Ordering::Relaxed)
     }
 
+    /// Bounds the copies of its writes that wait for room. Beyond that a write gives `ENOMEM`.
+    pub fn limit_waiting_writes(&self, bytes: u64) {
+        self.record.parked_writes.set(bytes);
+    }
+
+    pub fn had_too_many_waiting_writes(&self) -> bool {
+        self.record.parked_writes.was_exceeded()
+    }
+
     pub fn cached(&self) -> CachedFiles {
         let (bytes, charged_bytes) = self.client.kernel_cache.pages().usage(self.record.owner);
         CachedFiles { bytes, charged_bytes }

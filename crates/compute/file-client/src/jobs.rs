@@ -11,6 +11,7 @@ use sk_fuse::Owner;
 use sk_protocol::storage::{FileError, InodeId};
 
 use crate::identity::thread_file;
+use crate::quota::Quota;
 
 /// A job that computes for hours after a loss, or writes to a full `/tmp` for ever, is not left to it.
 const UNHEARD_LOSS_AGE_MAX: Duration = Duration::from_secs(30);
@@ -25,6 +26,7 @@ pub struct JobRecord {
     on_loss: Box<dyn Fn(FileError) + Send + Sync>,
     activity: Mutex<Activity>,
     pub record_bytes: AtomicU64,
+    pub parked_writes: Arc<Quota>,
     /// The shared files that it may have mapped for writing.
     pub mappable_files: Mutex<BTreeSet<InodeId>>,
 }
@@ -105,6 +107,7 @@ impl Jobs {
             on_loss,
             activity: Mutex::default(),
             record_bytes: 0.into(),
+            parked_writes: Arc::default(),
             mappable_files: Mutex::default(),
         });
         let mut admitted = self.admitted.lock();

@@ -26,6 +26,7 @@ mod mappings;
 mod namespace;
 mod open_files;
 mod prober;
+mod quota;
 mod range_reader;
 mod reader;
 mod records;

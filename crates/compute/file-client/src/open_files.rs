@@ -78,12 +78,18 @@ impl OpenFiles {
     }
 
     /// Asks the storage monitors, or a lease whose term lasts, so that it sees the last close anywhere.
-    pub async fn open(&self, id: InodeId, access: OpenAccMode) -> Result<Arc<OpenFile>> {
+    pub async fn open(
+        &self,
+        id: InodeId,
+        access: OpenAccMode,
+        check: impl FnOnce(&Attributes) -> Result<()>,
+    ) -> Result<Arc<OpenFile>> {
         let inode = self.inodes.get(id)?;
         let hold = self.session.hold(id);
         let was_held = inode.state.lock().lookups_hold.strong_count() > 0;
         let asked_at = Instant::now();
         let layout = self.session.layout(id, 0, Layouts::EXTENTS_AT_OPEN).await?;
+        check(&layout.attributes)?;
         {
             let mut state = inode.state.lock();
             let held_in_time =
@@ -172,7 +178,7 @@ impl OpenFiles {
                 .set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() }, user)
                 .await?;
         }
-        let file = self.open(found.inode, flags.acc_mode()).await?;
+        let file = self.open(found.inode, flags.acc_mode(), |_| Ok(())).await?;
         Ok((self.revalidator.for_change(found, false).await?, file))
     }
 

@@ -28,6 +28,7 @@ mod memory_faults;
 mod memory_room;
 mod memory_service;
 mod memory_shares;
+mod neighbours;
 mod operators;
 mod outside_programs;
 mod pager_limits;

@@ -8,8 +8,6 @@ use crate::{Outcome, Tree};
 
 const STICKY: u16 = 0o1000;
 const SET_ID: u16 = 0o6000;
-const WRITE: u16 = 0o2;
-const SEARCH: u16 = 0o1;
 
 impl Tree {
     /// It looks only at the inodes that the change [touches](Change::touched). It passes one that must fail for a name
@@ -38,7 +36,7 @@ impl Tree {
                     let moved = &self.inode(id)?.attributes;
                     // Its `..` changes.
                     if moved.kind == FileKind::Directory {
-                        check_access(user, moved, WRITE)?;
+                        user.check_access(moved, Identity::WRITE)?;
                     }
                 }
                 Ok(())
@@ -53,7 +51,7 @@ impl Tree {
     /// For adding a name to a directory, or taking away that of `child`.
     fn check_entry(&self, user: &Identity, directory: InodeId, child: Option<InodeId>) -> Outcome<()> {
         let directory = &self.inode(directory)?.attributes;
-        check_access(user, directory, WRITE | SEARCH)?;
+        user.check_access(directory, Identity::WRITE | Identity::EXECUTE)?;
         match child.filter(|_| directory.mode & STICKY != 0 && directory.uid != user.uid) {
             Some(child) => permit_if(acts_as_owner(user, &self.inode(child)?.attributes)),
             None => Ok(()),
@@ -62,7 +60,7 @@ impl Tree {
 }
 
 fn check_attributes(user: &Identity, old: &Attributes, changes: &AttributeChanges) -> Outcome<()> {
-    if is_privileged(user, old) {
+    if user.is_privileged_over(old) {
         return Ok(());
     }
     let is_owner = user.uid == old.uid;
@@ -75,27 +73,13 @@ fn check_attributes(user: &Identity, old: &Attributes, changes: &AttributeChange
     let times = [changes.accessed, changes.modified];
     permit_if(is_owner || !times.iter().any(|time| matches!(time, Some(SetTime::To(_)))))?;
     if changes.size.is_some() || (!is_owner && times != [None; 2]) {
-        check_access(user, old, WRITE)?;
+        user.check_access(old, Identity::WRITE)?;
     }
     Ok(())
 }
 
-fn check_access(user: &Identity, inode: &Attributes, wanted: u16) -> Outcome<()> {
-    let allowed = match () {
-        () if is_privileged(user, inode) => wanted,
-        () if user.uid == inode.uid => inode.mode >> 6,
-        () if user.groups.contains(&inode.gid) => inode.mode >> 3,
-        () => inode.mode,
-    };
-    if allowed & wanted == wanted { Ok(()) } else { Err(FileError::AccessDenied) }
-}
-
 fn acts_as_owner(user: &Identity, inode: &Attributes) -> bool {
-    user.uid == inode.uid || is_privileged(user, inode)
-}
-
-fn is_privileged(user: &Identity, inode: &Attributes) -> bool {
-    user.privileged_over.iter().any(|uids| uids.contains(&inode.uid))
+    user.uid == inode.uid || user.is_privileged_over(inode)
 }
 
 fn permit_if(is_permitted: bool) -> Outcome<()> {

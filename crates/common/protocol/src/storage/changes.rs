@@ -28,6 +28,27 @@ pub struct Identity {
     pub privileged_over: Vec<Range<u32>>,
 }
 
+impl Identity {
+    pub const READ: u16 = 0o4;
+    pub const WRITE: u16 = 0o2;
+    /// Or search, in a directory.
+    pub const EXECUTE: u16 = 0o1;
+
+    pub fn check_access(&self, inode: &Attributes, wanted: u16) -> Result<(), FileError> {
+        let allowed = match () {
+            () if self.is_privileged_over(inode) => wanted,
+            () if self.uid == inode.uid => inode.mode >> 6,
+            () if self.groups.contains(&inode.gid) => inode.mode >> 3,
+            () => inode.mode,
+        };
+        if allowed & wanted == wanted { Ok(()) } else { Err(FileError::AccessDenied) }
+    }
+
+    pub fn is_privileged_over(&self, inode: &Attributes) -> bool {
+        self.privileged_over.iter().any(|uids| uids.contains(&inode.uid))
+    }
+}
+
 /// Each is answered with [`Changed`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {

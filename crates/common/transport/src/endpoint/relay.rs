@@ -9,7 +9,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde::Serialize;
-use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::User;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,7 +21,7 @@ use crate::{CallError, Endpoint, Link};
 /// The request and its answer each have this size. After them the socket carries the link's own bytes.
 const MESSAGE_BYTES: usize = 1024;
 
-/// The node, its address and the service.
+/// The node, its address as far as the job knows, and the service.
 type Request = (NodeName, String, String);
 
 fn encode(message: &impl Serialize) -> io::Result<[u8; MESSAGE_BYTES]> {
@@ -51,15 +50,17 @@ impl Endpoint {
         &self,
         mut job: tokio::net::UnixStream,
         caller: (User, AttemptId),
-        config: &RackConfig,
+        address_of: impl FnOnce(NodeName) -> Option<String>,
     ) -> Result<(), CallError> {
         let mut request = [0; MESSAGE_BYTES];
         let read = tokio::time::timeout(CONNECT_TIMEOUT, job.read_exact(&mut request)).await;
         read.map_err(|_| CallError::TimedOut)??;
-        let (name, address, service): Request = decode(&request)?;
-        // A node that was added after our file was read is known only by the address that the job heard.
-        let address = config.nodes.get(&name).map_or(&address, |node| &node.address);
-        let link = self.connect_for(caller, name, address, service).await;
+        // An address of the job's choice could tie up our sockets, or the threads that resolve names.
+        let (name, _, service): Request = decode(&request)?;
+        let link = match address_of(name) {
+            Some(address) => self.connect_for(caller, name, &address, service).await,
+            None => Err(CallError::Unreachable(format!("the rack has no node {name}"))),
+        };
         job.write_all(&encode(&link.as_ref().map(drop))?).await?;
 
         let (mut from_rack, mut to_rack) = link?.into_async()?.split();

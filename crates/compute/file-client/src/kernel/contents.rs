@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, Request, WriteFlags};
+use fuser::{
+    Errno, FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, Request, WriteFlags,
+};
 use futures::FutureExt;
 use sk_protocol::storage::{AttributeChanges, Change};
 
@@ -144,8 +146,13 @@ impl Volume {
                 Ok(None) | Err(_) => {}
             }
         }
+        let charge = caller.job().map(|job| job.parked_writes.charge(length.into()));
+        if let Some(None) = charge {
+            return reply.error(Errno::ENOMEM);
+        }
         let data = Parked::new(data);
         let work = async move |client: Arc<Client>| {
+            let _charge = charge;
             if mode.is_some() {
                 client
                     .namespace

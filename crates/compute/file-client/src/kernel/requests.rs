@@ -15,6 +15,7 @@ use super::replies::answer_statfs;
 use super::{Volume, convert};
 use crate::client::Client;
 use crate::handles::OpenFile;
+use crate::identity::check_open;
 use crate::jobs::JobRecord;
 use crate::release_barrier::SENTINEL;
 
@@ -180,9 +181,12 @@ impl Filesystem for Volume {
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let (inode, open_flags) = (self.root.inode(ino), self.open_flags(flags.acc_mode()));
         let is_probe = self.client.kernel_cache.prober().is_probing(request.pid());
+        let (thread, ids) =
+            (request.pid(), request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch()));
+        let check = move |file: &_| ids.map_or(Ok(()), |ids| check_open(file, flags, thread, ids));
         let work = async move |client: Arc<Client>| match is_probe {
             true => client.files.open_for_probe(inode),
-            false => client.files.open(inode, flags.acc_mode()).await,
+            false => client.files.open(inode, flags.acc_mode(), check).await,
         };
         let caller = self.asking(request);
         let job = caller.job().cloned();

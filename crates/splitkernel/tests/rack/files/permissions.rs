@@ -46,6 +46,15 @@ fn a_former_owners_descriptors_change_nothing() {
 }
 
 #[test]
+fn a_former_owner_cannot_open_a_file_again_by_its_descriptor() {
+    let rack = Rack::up("");
+    let mut former = puppet_of(&rack.account(USER), "compute-0");
+    former.run("f = open('file', O_CREAT | O_RDONLY, 0o600); fstat(f)");
+    chown(rack.files().join("file"), Some(OTHER), None).unwrap();
+    assert_eq!(former.ask("open(f'/proc/self/fd/{f}', O_RDWR)"), "EACCES");
+}
+
+#[test]
 fn a_group_or_an_open_descriptor_still_gives_the_rights_that_it_gives_on_linux() {
     let rack = Rack::up("");
     let folder = rack.files().join("project");
@@ -61,6 +70,9 @@ fn a_group_or_an_open_descriptor_still_gives_the_rights_that_it_gives_on_linux()
     let mut owner = puppet_of(&rack.account(USER), "compute-0");
     owner.run("f = open('file', O_CREAT | O_WRONLY, 0o444); ftruncate(f, 5)");
     assert_eq!(owner.ask("truncate('file', 0)"), "EACCES");
+    rack.shell("", "cd /rack; install -m 711 /bin/true unreadable; install -m 640 -g 77 /dev/null ours");
+    assert_eq!(owner.ask("subprocess.call('./unreadable')"), "0");
+    rack.shell("", &format!("{member} cat /rack/ours"));
 }
 
 #[test]

@@ -1,0 +1,66 @@
+//! What an ordinary program can ask of its monitor costs other users' jobs nothing.
+
+use sk_testkit::{Rack, finish, start};
+
+const ALICE: u32 = 61_001;
+const MALLORY: u32 = 61_002;
+const PYTHON: &str = "-- /usr/bin/python3 -c";
+
+#[test]
+fn a_job_is_charged_for_its_writes_that_wait_in_the_monitor() {
+    const WRITE: &str = "import os, threading
+threading.stack_size(64 << 10)
+files, data = [os.open(f'/rack/{n}', os.O_CREAT | os.O_WRONLY) for n in range(300)], bytes(1 << 20)
+print('ready', flush=True); input()
+def write(file):
+    try:
+        os.write(file, data)
+    except OSError as error:
+        os.write(1, f'{error.strerror}\\n'.encode())
+for file in files:
+    threading.Thread(target=write, args=[file]).start()
+input()";
+    let rack = Rack::up("");
+    let mut job = start(rack.account(MALLORY).command(&format!("run --mem 64M {PYTHON}")).arg(WRITE));
+    assert_eq!(job.read_line(), "ready");
+    // No write can then be saved, however fast the disks are.
+    let nodes = ["storage-0", "storage-1", "storage-2"];
+    nodes.iter().for_each(|node| rack.freeze(node));
+    job.write_line("");
+    assert_eq!(job.read_line(), "Cannot allocate memory");
+    nodes.iter().for_each(|node| rack.resume(node));
+    let ended = job.finish_without_closing_input();
+    assert!(ended.stderr.contains("ask for more with --mem"), "{}", ended.stderr);
+}
+
+#[test]
+fn a_job_cannot_have_its_monitor_call_an_address_of_its_choice() {
+    const CALL: &str = r#"import select, socket
+ours, relay = socket.create_server(("127.0.0.1", 0)), socket.socket(socket.AF_UNIX)
+words = ["compute-99", "127.0.0.1:%d" % ours.getsockname()[1], "compute"]
+relay.connect("/run/splitkernel-job/relay.sock")
+relay.sendall(b"".join(bytes([len(word)]) + word.encode() for word in words).ljust(1024, b"\0"))
+assert select.select([ours, relay], [], [])[0] == [relay]
+assert b"no node compute-99" in relay.recv(1024)"#;
+    let rack = Rack::up("");
+    finish(rack.account(MALLORY).command(&format!("run {PYTHON}")).arg(CALL)).succeeded();
+}
+
+#[test]
+fn a_job_that_has_looked_at_a_folder_and_stays_in_the_kernel_holds_up_no_change_to_it() {
+    const STAY_BUSY: &str = "import os, time
+source, parts = os.open('/dev/urandom', os.O_RDONLY), [bytearray(1 << 20)] * 1024
+for _ in range(20):
+    os.stat('/rack/private'), time.sleep(0.02)
+print('ready', flush=True)
+[os.stat('/rack/private') for _ in range(8)]
+while True:
+    os.readv(source, parts)";
+    let rack = Rack::up("--compute 2");
+    let alice = rack.account(ALICE);
+    alice.cli("run -w compute-1 -- mkdir -m 700 /rack/private").succeeded();
+    let mut busy = start(rack.account(MALLORY).command(&format!("run -w compute-0 {PYTHON}")).arg(STAY_BUSY));
+    assert_eq!(busy.read_line(), "ready");
+    alice.cli("run -w compute-1 -- touch /rack/private/file").succeeded();
+    assert!(busy.is_running());
+}
