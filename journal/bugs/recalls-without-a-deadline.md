@@ -8,6 +8,8 @@
 And each recall has a deadline (`leader/holdups.rs`), after which the holder's session ends: 5 s if the managers suspect the holder, and otherwise 20 s, since the leader may then be
 the sick one. The time is counted in commits, so a group that is slow itself blames nobody.
 
-**Tests.** `a_holder_that_never_gives_a_recalled_lease_back_loses_its_session`, `a_node_that_reaches_one_storage_node_still_writes_but_gives_its_leases_back_unasked`.
+The deadline was at first a weapon: a job took a million shared locks under leases, which a recall then had to store, and every job of its node died. So at most 32 files have such locks, 16 each.
+
+**Tests.** `a_job_cannot_pile_up_shared_locks_for_a_recall_to_store`, `a_holder_that_never_gives_a_recalled_lease_back_loses_its_session`, `a_node_that_reaches_one_storage_node_still_writes_but_gives_its_leases_back_unasked`.
 
 **Cost.** A compute node that is that slow loses its jobs, where it kept them. While a recall is over a quarter of a second old, the leader commits four empty entries a second.

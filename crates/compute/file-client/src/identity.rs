@@ -1,6 +1,7 @@
 //! Whose rights a request has. FUSE gives only the user and the primary group.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use fuser::{OpenAccMode, OpenFlags};
 use sk_protocol::storage::{Attributes, Identity};
@@ -11,6 +12,10 @@ use crate::Result;
 const CAPABILITIES_OVER_FILES: u64 = 0b1111;
 /// Among the flags of the kernel's own `open` of a program that it is about to run.
 const FMODE_EXEC: i32 = 0x20;
+
+static LINKS_ARE_PROTECTED: LazyLock<bool> = LazyLock::new(|| {
+    std::fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|text| text.starts_with(b"1"))
+});
 
 /// The thread must be waiting for its request. Gives `None` if there is nothing to check: for root, and for a thread
 /// outside our pid namespace, which no job's is.
@@ -27,7 +32,7 @@ pub fn of_thread(thread: u32, uid: u32, gid: u32) -> Option<Identity> {
         0 => Vec::new(),
         _ => thread_file(thread, "uid_map").lines().filter_map(mapped_users).collect(),
     };
-    Some(Identity { uid, groups, privileged_over })
+    Some(Identity { uid, groups, privileged_over, links_are_protected: *LINKS_ARE_PROTECTED })
 }
 
 /// The kernel has checked the `open` too, but one by way of `/proc/self/fd` against attributes that may be a second old.
@@ -39,9 +44,8 @@ pub fn check_open(file: &Attributes, flags: OpenFlags, thread: u32, (uid, gid): 
         OpenAccMode::O_RDWR => Identity::READ | Identity::WRITE,
     };
     // Mostly the caller's other groups make no difference.
-    let may_as_member_of = |gid| {
-        Identity { uid, groups: vec![gid], privileged_over: Vec::new() }.check_access(file, wanted).is_ok()
-    };
+    let may_as_member_of =
+        |gid| Identity { uid, groups: vec![gid], ..Identity::default() }.check_access(file, wanted).is_ok();
     if may_as_member_of(gid) && may_as_member_of(file.gid) {
         return Ok(());
     }

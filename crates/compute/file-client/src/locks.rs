@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use sk_protocol::storage::{Change, FileError, Lock, LockFamily, LockMode};
 use sk_storage_client::Session;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::Result;
 use crate::commit::Committer;
@@ -13,6 +13,9 @@ use crate::handles::OpenFile;
 use crate::inode::{Inode, LockOwner, NotedLocks, is_full_unlock};
 use crate::kernel_cache::KernelCache;
 use crate::revalidator::Revalidator;
+
+/// A recall waits until the noted locks are stored, one commit each, and a node that misses its deadline loses all its jobs.
+const FILES_WITH_NOTED_LOCKS_MAX: usize = 32;
 
 pub enum LockOutcome {
     Done,
@@ -24,6 +27,7 @@ pub struct Locks {
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
     revalidator: Arc<Revalidator>,
+    places_for_notes: Arc<Semaphore>,
 }
 
 impl Locks {
@@ -33,7 +37,13 @@ impl Locks {
         committer: Arc<Committer>,
         revalidator: Arc<Revalidator>,
     ) -> Self {
-        Self { session, kernel_cache, committer, revalidator }
+        Self {
+            session,
+            kernel_cache,
+            committer,
+            revalidator,
+            places_for_notes: Semaphore::new(FILES_WITH_NOTED_LOCKS_MAX).into(),
+        }
     }
 
     /// With `interrupt`, waits for the lock until that is notified.
@@ -70,7 +80,9 @@ impl Locks {
         if noted.is_crowded() {
             self.store_noted_locks(&file.inode, &mut noted).await?;
         }
-        noted.note_lock(lock);
+        if !noted.note_lock(lock, &self.places_for_notes) {
+            return Ok(false);
+        }
         Self::note_owner(file, &lock, false);
         Ok(true)
     }

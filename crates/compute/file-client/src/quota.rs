@@ -27,7 +27,9 @@ impl Quota {
         let (total, charge) =
             (self.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes, Charge(self.clone(), bytes));
         let fits = total <= self.bytes_max.load(Ordering::Relaxed);
-        self.was_exceeded.fetch_or(!fits, Ordering::Relaxed);
+        if !fits && !self.was_exceeded.swap(true, Ordering::Relaxed) {
+            tracing::warn!(bytes = total, "a job has exceeded its quota in this process");
+        }
         fits.then_some(charge)
     }
 

@@ -1,6 +1,10 @@
 //! What an ordinary program can ask of its monitor costs other users' jobs nothing.
 
-use sk_testkit::{Rack, finish, start};
+use std::os::unix::fs::PermissionsExt;
+
+use sk_testkit::{Rack, finish, start, wait_until};
+
+use crate::files::names_requests;
 
 const ALICE: u32 = 61_001;
 const MALLORY: u32 = 61_002;
@@ -15,8 +19,8 @@ print('ready', flush=True); input()
 def write(file):
     try:
         os.write(file, data)
-    except OSError as error:
-        os.write(1, f'{error.strerror}\\n'.encode())
+    except OSError:
+        pass
 for file in files:
     threading.Thread(target=write, args=[file]).start()
 input()";
@@ -27,7 +31,7 @@ input()";
     let nodes = ["storage-0", "storage-1", "storage-2"];
     nodes.iter().for_each(|node| rack.freeze(node));
     job.write_line("");
-    assert_eq!(job.read_line(), "Cannot allocate memory");
+    wait_until("a write is refused", || rack.log("compute-0").contains("exceeded its quota"));
     nodes.iter().for_each(|node| rack.resume(node));
     let ended = job.finish_without_closing_input();
     assert!(ended.stderr.contains("ask for more with --mem"), "{}", ended.stderr);
@@ -63,4 +67,22 @@ while True:
     assert_eq!(busy.read_line(), "ready");
     alice.cli("run -w compute-1 -- touch /rack/private/file").succeeded();
     assert!(busy.is_running());
+}
+
+/// Each lock that was granted under a lease is a commit when that is recalled, and a recall has a deadline.
+#[test]
+fn a_job_cannot_pile_up_shared_locks_for_a_recall_to_store() {
+    const LOCK: &str = "import fcntl, os
+os.mkdir('/rack/top'); os.chdir('/rack/top')
+[os.mkdir(f'warm-{n}') for n in range(4)]
+files = [os.open(str(n), os.O_CREAT | os.O_RDWR) for n in range(200)]
+[fcntl.lockf(file, fcntl.LOCK_SH, 1, 2 * n) for file in files for n in range(5)]
+print('ready', flush=True); input()";
+    let rack = Rack::up("");
+    let mut job = rack.spawn("", &["python3", "-c", LOCK]);
+    assert_eq!(job.read_line(), "ready");
+    let before = names_requests(&rack);
+    std::fs::set_permissions(rack.files().join("top/0"), PermissionsExt::from_mode(0o600)).unwrap();
+    let requests = names_requests(&rack) - before;
+    assert!(requests < 600, "the recall took {requests} requests");
 }

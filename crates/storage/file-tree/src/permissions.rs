@@ -14,11 +14,14 @@ impl Tree {
     /// that is taken or absent, since Linux gives that error first.
     pub fn check_permission(&self, change: &Change, user: &Identity) -> Outcome<()> {
         match change {
-            Change::Create { parent, name, .. } | Change::Link { parent, name, .. } => {
-                match self.find(*parent, name)? {
-                    Some(_) => Ok(()),
-                    None => self.check_entry(user, *parent, None),
-                }
+            Change::Link { inode, parent, name } if self.find(*parent, name)?.is_none() => {
+                let file = &self.inode(*inode)?.attributes;
+                let may_use = || user.check_access(file, Identity::READ | Identity::WRITE).is_ok();
+                permit_if(!user.links_are_protected || acts_as_owner(user, file) || may_use())?;
+                self.check_entry(user, *parent, None)
+            }
+            Change::Create { parent, name, .. } if self.find(*parent, name)?.is_none() => {
+                self.check_entry(user, *parent, None)
             }
             Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name } => {
                 self.find(*parent, name)?.map_or(Ok(()), |child| self.check_entry(user, *parent, Some(child)))

@@ -19,13 +19,15 @@ pub struct ChangeId {
 }
 
 /// Whose rights a change needs. The kernel has checked them too, but against attributes and names that may be old.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub uid: u32,
     /// With the primary one.
     pub groups: Vec<u32>,
     /// The users whose files its capabilities reach, as in a user namespace.
     pub privileged_over: Vec<Range<u32>>,
+    /// Its machine has `fs.protected_hardlinks` set.
+    pub links_are_protected: bool,
 }
 
 impl Identity {

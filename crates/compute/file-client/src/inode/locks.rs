@@ -6,9 +6,12 @@
 //! Nobody can take an exclusive lock, or ask whether one would be granted, without recalling the lease. The
 //! noted locks become real before it is given back, so programs get the same answers as without it.
 
-use sk_protocol::storage::{Lock, LockFamily};
+use std::sync::Arc;
 
-const NOTED_MAX: usize = 64;
+use sk_protocol::storage::{Lock, LockFamily};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+const NOTED_MAX: usize = 16;
 
 /// Somebody on this machine who may hold a lock on the file. The storage monitors know the ranges.
 #[derive(Clone, Copy)]
@@ -40,11 +43,18 @@ pub fn is_full_unlock(unlock: &Lock) -> bool {
 
 /// The locks and unlocks that the storage monitors have not been told, in order.
 #[derive(Default)]
-pub struct NotedLocks(Vec<Lock>);
+pub struct NotedLocks {
+    locks: Vec<Lock>,
+    /// One of the node's few, held while there are any.
+    place: Option<OwnedSemaphorePermit>,
+}
 
 impl NotedLocks {
-    pub fn note_lock(&mut self, lock: Lock) {
-        self.0.push(lock);
+    /// Says whether there was a place for it.
+    pub fn note_lock(&mut self, lock: Lock, places: &Arc<Semaphore>) -> bool {
+        self.place = self.place.take().or_else(|| places.clone().try_acquire_owned().ok());
+        self.locks.extend(self.place.is_some().then_some(lock));
+        self.place.is_some()
     }
 
     pub fn note_unlock(&mut self, unlock: Lock) {
@@ -52,21 +62,22 @@ impl NotedLocks {
             return;
         }
         if is_full_unlock(&unlock) {
-            self.0.retain(|lock| lock.owner != unlock.owner);
-        } else if self.0.iter().any(|lock| lock.owner == unlock.owner) {
-            self.0.push(unlock);
+            self.locks.retain(|lock| lock.owner != unlock.owner);
+            self.place.take_if(|_| self.locks.is_empty());
+        } else if self.locks.iter().any(|lock| lock.owner == unlock.owner) {
+            self.locks.push(unlock);
         }
     }
 
     pub fn take(&mut self) -> Vec<Lock> {
-        std::mem::take(&mut self.0)
+        std::mem::take(self).locks
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.locks.is_empty()
     }
 
     pub fn is_crowded(&self) -> bool {
-        self.0.len() >= NOTED_MAX
+        self.locks.len() >= NOTED_MAX
     }
 }

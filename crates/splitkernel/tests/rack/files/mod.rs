@@ -32,7 +32,7 @@ fn names_detail(rack: &Rack, name: &str) -> u64 {
 }
 
 /// Waits for a figure that is newer than the call: one that counts a question of our own.
-fn names_requests(rack: &Rack) -> u64 {
+pub fn names_requests(rack: &Rack) -> u64 {
     let mut figures = vec![names_detail(rack, "names_requests")];
     sk_testkit::wait_until("the leader has reported twice", || {
         _ = std::fs::metadata(rack.files().join("absent"));
