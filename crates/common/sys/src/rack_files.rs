@@ -1,6 +1,6 @@
 //! What a supervisor asks of the file client, about calls that the kernel does not pass on to FUSE.
 //!
-//! These are `ioctl`s on any directory of the rack's files. Only root may make them.
+//! These are `ioctl`s on any directory of the rack's files. Only root may make them, except for [`flock_command`].
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -8,6 +8,19 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 pub const SAVE_ALL: u32 = 0x5370;
 /// The upper half says that eight bytes are passed in.
 pub const NOTE_MAPPING: u32 = 0x4008_5371;
+
+const FLOCK: u32 = 0x5380;
+
+/// The `ioctl` that a program makes in place of a `flock` of a directory, if the operation is valid.
+pub fn flock_command(operation: i32) -> Option<u32> {
+    matches!(operation & !libc::LOCK_NB, libc::LOCK_SH | libc::LOCK_EX | libc::LOCK_UN)
+        .then(|| FLOCK | operation as u32)
+}
+
+/// The other way round.
+pub fn flock_operation(command: u32) -> Option<i32> {
+    Some((command ^ FLOCK) as i32).filter(|&operation| flock_command(operation).is_some())
+}
 
 /// Returns once all that has been written on this node is durable.
 pub fn save_all(directory: BorrowedFd<'_>) -> io::Result<()> {

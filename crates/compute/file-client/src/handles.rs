@@ -8,6 +8,7 @@ use std::time::Duration;
 use fuser::OpenAccMode;
 use parking_lot::{Mutex, RwLock};
 use sk_fuse::ReadPattern;
+use sk_protocol::storage::{Lock, LockFamily, LockMode};
 use sk_storage_client::Hold;
 use tokio::sync::watch;
 
@@ -60,6 +61,11 @@ impl OpenFile {
                 state.losses.add_mappable_handle(job, self.inode.id);
             }
         }
+    }
+
+    /// The kernel's own name for its owner is an address, which it uses again before we hear that the file was closed.
+    pub fn flock(&self, mode: LockMode, pid: u32) -> Lock {
+        Lock { family: LockFamily::Flock, owner: self.id, pid, mode, first: 0, last: u64::MAX }
     }
 
     pub fn is_mappable(&self) -> bool {

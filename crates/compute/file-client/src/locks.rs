@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use sk_protocol::storage::{Change, FileError, Lock, LockFamily, LockMode};
+use sk_protocol::storage::{Change, FileError, FileKind, Lock, LockFamily, LockMode};
 use sk_storage_client::Session;
 use tokio::sync::{Notify, Semaphore};
 
@@ -123,7 +123,9 @@ impl Locks {
     }
 
     fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {
-        let owners = &mut file.inode.state.lock().lock_owners;
+        let mut state = file.inode.state.lock();
+        // We hear of no `close` of a directory.
+        let (may_be_closed, owners) = (state.attributes.kind == FileKind::Directory, &mut state.lock_owners);
         let Lock { family, owner, .. } = *lock;
         let mut new = LockOwner {
             family,
@@ -132,7 +134,7 @@ impl Locks {
             was_exclusive: lock.mode == LockMode::Exclusive,
             has_shared_one_byte: lock.mode == LockMode::Shared && lock.first == lock.last,
             is_stored,
-            may_be_closed: false,
+            may_be_closed,
         };
         for old in owners.extract_if(.., |held| held.owns(lock)) {
             new.was_exclusive |= old.was_exclusive;

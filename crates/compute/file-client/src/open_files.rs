@@ -110,6 +110,11 @@ impl OpenFiles {
         Ok(self.add_handle(self.inodes.get(id)?, OpenAccMode::O_RDONLY, self.session.hold(id)))
     }
 
+    pub fn open_for_locks(&self, directory: Arc<Inode>) -> Arc<OpenFile> {
+        let hold = self.session.hold(directory.id);
+        self.add_handle(directory, OpenAccMode::O_RDONLY, hold)
+    }
+
     fn add_handle(&self, inode: Arc<Inode>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
         let (_, file) = self.handles.insert(|id| OpenFile::new(id, inode, access, hold));
         let mut state = file.inode.state.lock();

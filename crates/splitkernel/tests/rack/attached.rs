@@ -175,9 +175,9 @@ fn streams_go_on_unharmed_over_a_new_link_when_the_old_one_goes_silent() {
 fn a_command_fails_if_its_output_file_could_not_be_saved() {
     let rack = Rack::up("--node-disk 64M");
     let in_rack = |script| host_script(&rack, &format!("cd $SPLITKERNEL_RACK/files; {script}"));
-    in_rack("touch native ours report; head -c 300M /dev/urandom > large");
+    in_rack("touch native ours report; dd if=/dev/urandom of=large bs=1M count=300");
     wait_until("the rack is full", || {
-        !in_rack("head -c 1M /dev/urandom >> large; seq 20000 >> native").status.success()
+        !in_rack("dd if=/dev/urandom bs=256K count=4 >> large; seq 20000 >> native").status.success()
     });
     // Room may come free at any time, as garbage is swept.
     for script in ["run -- seq 20000 > ours", "run -- sh -c 'seq 20000 >&2' 2> ours"] {

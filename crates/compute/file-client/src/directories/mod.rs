@@ -3,7 +3,7 @@
 mod cached_listings;
 mod cursor;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use sk_fuse::Owner;
 use sk_protocol::storage::{FileError, InodeId};
@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use self::cached_listings::{CachedListings, ListingUser};
 use self::cursor::Cursor;
 use crate::Result;
-use crate::handles::Handles;
+use crate::handles::{Handles, OpenFile};
 use crate::inode::{Inode, Inodes};
 use crate::kernel_cache::KernelCache;
 
@@ -27,6 +27,8 @@ pub struct OpenDirectory {
     cursor: Arc<Mutex<Cursor>>,
     pub opener: Option<Owner>,
     listing_user: Option<ListingUser>,
+    /// Locks belong to open files, so a directory gets one with its first lock.
+    pub for_locks: OnceLock<Arc<OpenFile>>,
 }
 
 impl OpenDirectory {
@@ -50,7 +52,12 @@ impl Directories {
         self.session.check_not_fenced().await?;
         let (cursor, listing_user) = self.listings.open(id).await.unzip();
         let cursor = Arc::new(cursor.unwrap_or_else(|| Cursor::new(id)).into());
-        Ok(self.handles.insert(|_| OpenDirectory { cursor, opener, listing_user }))
+        Ok(self.handles.insert(|_| OpenDirectory {
+            cursor,
+            opener,
+            listing_user,
+            for_locks: OnceLock::new(),
+        }))
     }
 
     /// Gives the handle's cursor, with the entries from `position` on.
@@ -67,8 +74,12 @@ impl Directories {
         Ok(cursor)
     }
 
-    pub fn release(&self, handle: u64) {
-        self.handles.remove(handle);
+    pub fn get(&self, handle: u64) -> Arc<OpenDirectory> {
+        self.handles.get(handle)
+    }
+
+    pub fn release(&self, handle: u64) -> Option<Arc<OpenDirectory>> {
+        self.handles.remove(handle)
     }
 
     pub fn all(&self) -> Vec<Arc<OpenDirectory>> {

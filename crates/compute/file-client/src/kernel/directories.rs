@@ -5,10 +5,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use fuser::{
-    Errno, FileHandle, FopenFlags, INodeNo, ReplyAttr, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
-    Request,
+    Errno, FileHandle, FopenFlags, INodeNo, ReplyAttr, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
+    ReplyOpen, Request,
 };
-use sk_protocol::storage::{FileError, InodeId, NAME_BYTES_MAX, NewInode};
+use sk_protocol::storage::{FileError, InodeId, LockMode, NAME_BYTES_MAX, NewInode};
 
 use super::{Volume, convert};
 use crate::client::Client;
@@ -111,6 +111,27 @@ impl Volume {
             }
             reply.ok();
         });
+    }
+
+    /// A `flock` that a job's supervisor has turned into an `ioctl`.
+    pub(super) fn serve_directory_lock(
+        &self,
+        request: &Request,
+        id: InodeId,
+        handle: FileHandle,
+        operation: i32,
+        reply: ReplyIoctl,
+    ) {
+        let Ok(inode) = self.client.inodes.get(id) else { return reply.error(Errno::ESTALE) };
+        let directory = self.client.directories.get(handle.0);
+        let file = directory.for_locks.get_or_init(|| self.client.files.open_for_locks(inode)).clone();
+        let mode = match operation & !libc::LOCK_NB {
+            libc::LOCK_SH => LockMode::Shared,
+            libc::LOCK_EX => LockMode::Exclusive,
+            _ => LockMode::Unlocked,
+        };
+        let (lock, wait) = (file.flock(mode, request.pid()), operation & libc::LOCK_NB == 0);
+        self.serve_lock(request, file, lock, wait, reply, |reply| reply.ioctl(0, &[]));
     }
 
     /// For a directory.

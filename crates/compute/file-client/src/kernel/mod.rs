@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use fuser::{
     Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyAttr,
-    ReplyEmpty, ReplyEntry, Request, RequestId, Version,
+    ReplyEntry, Request, RequestId, Version,
 };
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
@@ -25,6 +25,7 @@ use sk_fuse::{Mount, MountSettings, ReadAheadThread};
 use sk_protocol::storage::{Attributes, Identity, InodeId, Lock, LockMode};
 use tokio::sync::Notify;
 
+use self::replies::Refuse;
 use crate::client::Client;
 use crate::handles::OpenFile;
 use crate::identity;
@@ -177,7 +178,15 @@ impl Volume {
         identity::of_thread(request.pid(), uid, gid)
     }
 
-    fn serve_lock(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, wait: bool, reply: ReplyEmpty) {
+    fn serve_lock<Reply: Refuse>(
+        &self,
+        request: &Request,
+        file: Arc<OpenFile>,
+        lock: Lock,
+        wait: bool,
+        reply: Reply,
+        done: fn(Reply),
+    ) {
         self.client.committer.note_other_call(&file.inode, request.pid());
         // The wait for another program's lock is not the rack's doing.
         let caller =
@@ -193,9 +202,9 @@ impl Volume {
             let unlocker = file.job().filter(|_| lock.mode == LockMode::Unlocked);
             unlocker.map_or(Ok(()), |job| job.check_losses()).and(outcome)
         };
-        self.serve(caller, reply, work, |reply, outcome| match outcome {
-            LockOutcome::Done => reply.ok(),
-            LockOutcome::Interrupted => reply.error(Errno::EINTR),
+        self.serve(caller, reply, work, move |reply, outcome| match outcome {
+            LockOutcome::Done => done(reply),
+            LockOutcome::Interrupted => reply.refuse(Errno::EINTR),
         });
     }
 }

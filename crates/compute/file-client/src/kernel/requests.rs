@@ -305,7 +305,7 @@ impl Filesystem for Volume {
     fn ioctl(
         &self,
         request: &Request,
-        _: INodeNo,
+        ino: INodeNo,
         handle: FileHandle,
         flags: IoctlFlags,
         command: u32,
@@ -313,6 +313,12 @@ impl Filesystem for Volume {
         _: u32,
         reply: ReplyIoctl,
     ) {
+        if let Some(operation) = rack_files::flock_operation(command)
+            && flags.contains(IoctlFlags::FUSE_IOCTL_DIR)
+            && !self.root.is_scratch()
+        {
+            return self.serve_directory_lock(request, self.root.inode(ino), handle, operation, reply);
+        }
         // With the write-back cache, the kernel has no bytes that we will not get, and nobody else sees the files.
         if request.uid() != Some(0) || self.root.is_scratch() {
             return reply.error(Errno::ENOTTY);
@@ -393,7 +399,13 @@ impl Filesystem for Volume {
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         match handle.0 {
             SENTINEL => self.client.files.release_barrier.note_sentinel(),
-            handle => self.client.directories.release(handle),
+            handle => {
+                let directory = self.client.directories.release(handle);
+                directory
+                    .iter()
+                    .flat_map(|it| it.for_locks.get())
+                    .for_each(|file| self.client.files.release(file.id));
+            }
         }
         reply.ok();
     }
@@ -448,7 +460,7 @@ impl Filesystem for Volume {
     ) {
         let mode = convert::lock_mode(lock_type);
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid, mode, first, last };
-        self.serve_lock(request, self.file(handle), lock, wait, reply);
+        self.serve_lock(request, self.file(handle), lock, wait, reply, ReplyEmpty::ok);
     }
 
     fn flock(
@@ -463,9 +475,9 @@ impl Filesystem for Volume {
         reply: ReplyEmpty,
     ) {
         let mode = convert::lock_mode(lock_type);
-        // The kernel's owner is an address, which it uses again before we hear that the file was closed.
-        let lock = Lock { family: LockFamily::Flock, owner: handle.0, pid, mode, first: 0, last: u64::MAX };
-        self.serve_lock(request, self.file(handle), lock, wait, reply);
+        let file = self.file(handle);
+        let lock = file.flock(mode, pid);
+        self.serve_lock(request, file, lock, wait, reply, ReplyEmpty::ok);
     }
 }
 

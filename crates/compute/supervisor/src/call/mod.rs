@@ -110,6 +110,10 @@ pub enum Call {
         descriptor: i32,
         flags: i32,
     },
+    Flock {
+        descriptor: i32,
+        operation: i32,
+    },
     /// `syncfs` with its descriptor, or `sync`.
     Sync(Option<i32>),
     /// A `pwritev2` whose flags say whether it appends.

@@ -159,6 +159,16 @@ impl Restart {
     }
 }
 
+/// Gives the `result` of the call that was made in place of `entry`, which restarts as `flock` does.
+pub fn end_replaced_wait(tracee: Tracee, entry: &Registers, result: u64) -> io::Result<()> {
+    if result != EINTR {
+        return tracee.set_registers(&Registers { rax: result, ..*entry });
+    }
+    tracee.set_registers(&Registers { rax: ERESTARTSYS, ..*entry })?;
+    // The kernel looks at that only on its way to a signal, which another thread may have taken.
+    tracee.interrupt()
+}
+
 fn is_restartable_wait(registers: &Registers) -> bool {
     use libc::*;
     const WAITS: [i64; 7] = [

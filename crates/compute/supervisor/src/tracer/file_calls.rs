@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags, fstatfs, open, openat, statx};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, fstatfs, open, openat, statx};
 use sk_sys::ptrace::Tracee;
 use sk_sys::rack_files;
 
@@ -48,7 +48,7 @@ enum Request {
 
 /// Its file system is not asked.
 fn identify(path: &Path) -> io::Result<Statx> {
-    Ok(statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?)
+    Ok(statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::TYPE)?)
 }
 
 impl FileCalls {
@@ -158,10 +158,20 @@ impl FileCalls {
         })
     }
 
-    /// Gives `None` unless the descriptor is for one of the rack's shared files.
+    /// FUSE hears nothing of a directory's `flock`, which would hold on this node alone. Gives the `ioctl` to make instead.
+    pub fn command_for_flock(&self, tracee: Tracee, descriptor: i32, operation: i32) -> Option<u32> {
+        let kind = FileType::from_raw_mode(self.find(tracee, descriptor)?.stx_mode.into());
+        rack_files::flock_command(operation).filter(|_| kind.is_dir())
+    }
+
     fn inode(&self, tracee: Tracee, descriptor: i32) -> Option<u64> {
+        self.find(tracee, descriptor).map(|found| found.stx_ino)
+    }
+
+    /// Gives `None` unless the descriptor is for one of the rack's shared files.
+    fn find(&self, tracee: Tracee, descriptor: i32) -> Option<Statx> {
         let found = identify(&procfs::descriptor_path(tracee.0, descriptor)).ok()?;
-        ((found.stx_dev_major, found.stx_dev_minor) == self.device).then_some(found.stx_ino)
+        ((found.stx_dev_major, found.stx_dev_minor) == self.device).then_some(found)
     }
 }
 

@@ -289,6 +289,7 @@ impl Tracer {
         let exit = tracee.registers()?;
         match exit_action {
             ExitAction::Restore(entry) => tracee.set_registers(&Registers { rax: exit.rax, ..*entry })?,
+            ExitAction::RestoreWait(entry) => crate::restart::end_replaced_wait(tracee, &entry, exit.rax)?,
             ExitAction::Open { entry, flags } => {
                 task.exit_action = opens::end(tracee, &entry, exit.rax, flags)?.map(ExitAction::InjectedCall);
             }

@@ -20,7 +20,7 @@ use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::procfs;
 use crate::punch::Punch;
-use crate::registers::{answered, failure};
+use crate::registers::{answered, failure, replaced};
 use crate::remote_write::RemoteWrite;
 use crate::stops::Stops;
 
@@ -181,6 +181,18 @@ impl Trap<'_> {
                 match direct_io::set_flags_of_pipe(tracee, descriptor, flags) {
                     Some(()) => Some(0),
                     None => self.run_instead(&direct_io::without_flag(&self.entry))?,
+                }
+            }
+            Call::Flock { descriptor, operation } => {
+                match self.file_calls.command_for_flock(tracee, descriptor, operation) {
+                    None => None,
+                    // Its filter might kill it for a call that it did not make.
+                    Some(_) if procfs::has_own_filter(tracee.0)? => Some(failure(libc::ENOLCK)),
+                    Some(command) => {
+                        let arguments = [self.entry.rdi, command.into(), 0];
+                        tracee.set_registers(&replaced(&self.entry, libc::SYS_ioctl, &arguments))?;
+                        self.run_then(ExitAction::RestoreWait(Box::new(self.entry)))
+                    }
                 }
             }
             // As on a file system that lacks these flags.

@@ -1,6 +1,6 @@
 //! `flock` and `fcntl` locks between nodes.
 
-use sk_testkit::{CuttableLink, Rack};
+use sk_testkit::{CuttableLink, Rack, wait_until};
 
 use super::Puppet;
 
@@ -117,4 +117,36 @@ fn two_readers_that_both_ask_for_an_exclusive_flock_both_get_it() {
         puppet.begin("flock(f, LOCK_EX); close(f)");
     }
     assert_eq!([first.outcome(), second.outcome()], ["None", "None"]);
+}
+
+#[test]
+fn a_flock_of_a_folder_holds_among_jobs_on_all_nodes() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run("mkdir('folder'); f = open('folder', O_RDONLY); flock(f, LOCK_EX); close(dup(f))");
+    assert_eq!(first.ask("flock(open('folder', O_RDONLY), LOCK_SH | LOCK_NB)"), "EAGAIN");
+    assert_eq!(second.ask("f = open('folder', O_RDONLY); flock(f, LOCK_EX | LOCK_NB)"), "EAGAIN");
+    assert_eq!(second.ask("signal.setitimer(0, 0.2); flock(f, LOCK_EX)"), "EINTR");
+
+    // A child's end, which is ignored, interrupts nothing. Python's own `flock` would hide it if it did.
+    second.run("import ctypes; child = subprocess.Popen('sleep 0.2; touch ended', shell=True)");
+    second.begin("ctypes.CDLL(None).flock(f, LOCK_EX)");
+    wait_until("the child has ended", || first.ask("path.exists('ended')") == "True");
+    first.run("close(f)");
+    assert_eq!(second.outcome(), "0");
+    second.run("close(f); f = open('folder', O_RDONLY); flock(f, LOCK_EX | LOCK_NB); flock(f, LOCK_UN)");
+    first.run("flock(open('folder', O_RDONLY), LOCK_EX | LOCK_NB)");
+}
+
+mod known_issues {
+    use super::Puppet;
+
+    #[test]
+    fn a_flock_of_a_folder_on_a_login_machine_keeps_jobs_out() {
+        let rack = sk_testkit::Rack::up("");
+        let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+        user.run(&format!("flock(open({:?}, O_RDONLY), LOCK_EX)", rack.files()));
+        sk_testkit::expected_to_fail(|| {
+            assert_eq!(job.ask("flock(open('.', O_RDONLY), LOCK_EX | LOCK_NB)"), "EAGAIN");
+        });
+    }
 }

@@ -36,6 +36,8 @@ pub struct Task {
 pub enum ExitAction {
     /// Put back the registers as the program set them.
     Restore(Box<Registers>),
+    /// The same, for a call that a signal should restart.
+    RestoreWait(Box<Registers>),
     /// Look at the file that it has opened, perhaps with these flags.
     Open { entry: Box<Registers>, flags: i32 },
     /// Follow a call that we have sent it to make after its own.
