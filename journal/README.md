@@ -122,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Wrong answers
 
 - [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once
+- [status-late-about-new-chunks](bugs/status-late-about-new-chunks.md): `status` showed all copies for a second after a cut had left new chunks short
 - [path-opened-on-a-fenced-node](bugs/path-opened-on-a-fenced-node.md): a program with its own seccomp filter could open a path on a fenced node
 - [shmdt-and-growing-stacks](bugs/shmdt-and-growing-stacks.md): `shmdt` took another attachment's pages, and a stack did not grow where Linux's does
 - [pinned-write-lost](bugs/pinned-write-lost.md): a write behind the page tables was lost to an eviction, a resize or a write-back
@@ -165,6 +166,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [leaders-lose-their-seats-on-a-busy-host](bugs/leaders-lose-their-seats-on-a-busy-host.md): healthy leaders handed over, or were voted out, when other work took the CPUs
 - [crawl-at-the-mapping-limit](bugs/crawl-at-the-mapping-limit.md): at `vm.max_map_count`, each failing memory call took a third of a second
 - [file-mappings-take-all-descriptors](bugs/file-mappings-take-all-descriptors.md): a job with very many large file mappings left its shim no descriptor to reach memory nodes with
 - [moved-pages-charged-twice](bugs/moved-pages-charged-twice.md): a buffer that forked children moved with `realloc` was charged once for each

@@ -48,3 +48,16 @@ pub fn is_own_thread(thread: u32) -> bool {
     // SAFETY: signal 0 sends nothing.
     unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread, 0) == 0 }
 }
+
+/// Gives the calling thread, and those that it starts, this niceness. Going below zero needs root.
+///
+/// Where sessions share the CPUs equally, niceness counts only within each: see "The autogroup feature" in sched(7). So
+/// a process that has a session of its own gives that the same.
+pub fn set_niceness(niceness: i32) -> io::Result<()> {
+    rustix::process::setpriority_process(None, niceness)?;
+    if rustix::process::getsid(None)? == rustix::process::getpid() {
+        // Not every kernel has the file.
+        _ = std::fs::write("/proc/self/autogroup", niceness.to_string());
+    }
+    Ok(())
+}

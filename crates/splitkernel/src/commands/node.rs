@@ -15,6 +15,9 @@ use crate::cpus::Cpus;
 use crate::host::{self, Disk};
 use crate::rack::Rack;
 
+/// A replica that waits a second for a CPU loses its leader or its seat, and the whole rack waits with it.
+const REPLICA_NICENESS: i32 = -10;
+
 /// Options replace what the rack's file says about this node.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -65,6 +68,10 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     if name.role == Role::Memory {
         // Its heap counts towards its capacity.
         sk_sys::heap::limit_arenas(2);
+    }
+    if matches!(name.role, Role::Manager | Role::Storage) {
+        // Without root's rights it takes its chances.
+        _ = sk_sys::scheduling::set_niceness(REPLICA_NICENESS);
     }
     crate::logging::start();
     let runtime = tokio::runtime::Builder::new_multi_thread()

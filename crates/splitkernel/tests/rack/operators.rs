@@ -208,3 +208,18 @@ fn the_debian_package_has_a_manual_page_for_every_command_with_every_option() {
     bash.args(["-ec", check, REPOSITORY]).env("SPLITKERNEL_BINARY", binary()).current_dir(&folder);
     assert_eq!(finish(&mut bash).succeeded(), "Run a command on the rack\n");
 }
+
+#[test]
+fn managers_and_storage_nodes_get_a_busy_machines_cpus_before_other_work() {
+    let rack = Rack::up("");
+    let niceness =
+        |stat: String| stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().parse::<i32>().unwrap();
+    for node in ["manager-0", "storage-0"] {
+        let process = format!("/proc/{}", rack.pid(node));
+        let threads = std::fs::read_dir(format!("{process}/task")).unwrap().flatten();
+        let stats = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("stat")).ok());
+        assert!(stats.map(niceness).all(|niceness| niceness <= -10), "{node}");
+        let session = std::fs::read_to_string(format!("{process}/autogroup")).ok();
+        assert!(session.is_none_or(|session| session.ends_with("nice -10\n")), "{node}");
+    }
+}

@@ -217,6 +217,29 @@ fn status_admits_that_copies_are_missing_while_repair_waits_on_a_cut_link() {
 }
 
 #[test]
+fn status_never_shows_all_copies_while_a_file_that_was_saved_before_lacks_one() {
+    let rack = storage_rack(4);
+    rack.wait_until_replicated();
+    let link = CuttableLink::new(&rack, &names_leader(&rack), "storage-3");
+    rack.wait_until_replicated();
+    link.cut();
+    let copies = || {
+        (0..4)
+            .flat_map(|index| fs::read_dir(rack.disk(&format!("storage-{index}")).join("chunks")).unwrap())
+            .count()
+    };
+    // Until a large chunk, on its way from node to node, has had to cross that link.
+    for files in 1.. {
+        save(&rack, 8 * files..8 * files + 1);
+        let status = rack.json("status");
+        if status["fully_replicated"] == false {
+            return;
+        }
+        assert!(copies() >= 3 * files as usize, "{status}");
+    }
+}
+
+#[test]
 fn nodes_that_return_with_an_empty_or_an_old_disk_catch_up() {
     let rack = storage_rack(3);
     let (files, bytes) = under_load(&rack, || {

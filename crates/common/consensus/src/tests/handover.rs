@@ -6,7 +6,9 @@ use super::cluster::{Cluster, wait_for};
 /// Also checks that the seat does not go back.
 fn wait_until_led_by_another(cluster: &Cluster, old: u64) -> u64 {
     let new = wait_for("another leader", || Some(cluster.roles().0).filter(|&leader| leader != old));
-    wait_for("the old one to learn of it", || (!cluster.group(old).status().is_leader).then_some(()));
+    // By its term: while it still believes that it leads, `is_leader` comes and goes with its quorum's late answers.
+    let term = cluster.group(new).status().term;
+    wait_for("the old one to learn of it", || (cluster.group(old).status().term >= term).then_some(()));
     for number in 0..40 {
         cluster.commit(number);
         assert!(!cluster.group(old).status().is_leader);

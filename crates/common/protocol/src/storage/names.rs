@@ -55,12 +55,17 @@ pub enum NamesRequest {
     Replay(ChangeId, Vec<Step>),
     /// Answered with `Leader`, once a quorum has confirmed it.
     ConfirmLeader,
+    /// Answered with `Done` once the chunks committed so far have all their copies, or after a second with `NotDurable`.
+    AwaitCopies,
 }
 
 impl NamesRequest {
     /// For how long the leader may keep it while it waits for news.
     pub fn held_for(&self) -> Duration {
-        let is_held = matches!(self, Self::AwaitLock { .. } | Self::Recall(..) | Self::AwaitRecalls(..));
+        let is_held = matches!(
+            self,
+            Self::AwaitLock { .. } | Self::Recall(..) | Self::AwaitRecalls(..) | Self::AwaitCopies
+        );
         if is_held { LONG_POLL } else { Duration::ZERO }
     }
 
@@ -80,6 +85,7 @@ impl NamesRequest {
             | Self::FirstAllowed(_)
             | Self::Disk(..)
             | Self::ReserveInodes
+            | Self::AwaitCopies
             | Self::ConfirmLeader => None,
         }
     }

@@ -4,14 +4,13 @@
 //! thousands of either. The monitor always has the highest ordinary priority, but may then still wait for each of those to have
 //! a turn. So when it is late, it becomes real-time for a while.
 
-use std::fs;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, getpid, getsid, setpriority_process};
-use sk_sys::scheduling::set_real_time;
+use rustix::process::{Pid, setpriority_process};
+use sk_sys::scheduling::{set_niceness, set_real_time};
 
 use super::procfs::numbers_in;
 
@@ -23,10 +22,7 @@ const REAL_TIME_SPELL: Duration = Duration::from_secs(30);
 /// Threads that start later inherit it. Where the kernel refuses, nothing changes, as `doctor` says.
 pub fn raise_monitors() -> io::Result<()> {
     own_threads().for_each(|thread| _ = setpriority_process(Pid::from_raw(thread), HIGHEST));
-    // Otherwise the session is that of whoever started us.
-    if getsid(None) == Ok(getpid()) {
-        _ = fs::write("/proc/self/autogroup", HIGHEST.to_string());
-    }
+    _ = set_niceness(HIGHEST);
     let missed_ticks = Arc::new(AtomicU32::new(0));
     let for_watchdog = missed_ticks.clone();
     tokio::spawn(async move {

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use sk_protocol::storage::{COPIES, ChunkId};
+use sk_protocol::storage::ChunkId;
 
 use super::Replica;
 use crate::names::Catalog;
@@ -34,8 +34,7 @@ impl Backlog {
     }
 
     fn look_at(&mut self, catalog: &Catalog) {
-        let short = (0..COPIES).flat_map(|copies| catalog.short(copies, None)).map(|chunk| chunk.id);
-        self.tick(short.take(SHORT_MAX + 1).collect(), |chunk| catalog.is_short(chunk));
+        self.tick(catalog.all_short().take(SHORT_MAX + 1).collect(), |chunk| catalog.is_short(chunk));
     }
 }
 

@@ -123,6 +123,10 @@ impl Catalog {
         self.short[copies].range(from(after)).map(|&id| self.chunks[&id].location(id))
     }
 
+    pub fn all_short(&self) -> impl Iterator<Item = ChunkId> {
+        self.short.iter().flatten().copied()
+    }
+
     pub fn is_short(&self, id: ChunkId) -> bool {
         self.short.iter().any(|chunks| chunks.contains(&id))
     }

@@ -92,6 +92,7 @@ async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
         NamesRequest::ConfirmLeader => {
             return replica.group.read(|_| Ok(NamesReply::Leader(replica.disk))).await;
         }
+        NamesRequest::AwaitCopies => return await_copies(replica).await,
         NamesRequest::Map => {
             return Ok(Ok(NamesReply::Map(replica.group.read_local(|names| names.catalog().map().clone()))));
         }
@@ -158,6 +159,15 @@ async fn await_lock(replica: &Replica, wait: Wait) -> Answer {
         closes_cycle
     };
     Ok(if replica.group.read_local(closes_cycle) { Err(FileError::Deadlock) } else { Ok(NamesReply::Done) })
+}
+
+async fn await_copies(replica: &Replica) -> Answer {
+    let short: Vec<_> =
+        replica.group.read_local(|names| names.catalog().all_short().take(PAGE_ITEMS_MAX as usize).collect());
+    let are_whole = |names: &Names| !short.iter().any(|&chunk| names.catalog().is_short(chunk));
+    long_poll(replica, replica.group.applied(), are_whole).await;
+    let is_whole = short.len() < PAGE_ITEMS_MAX as usize && replica.group.read_local(are_whole);
+    Ok(if is_whole { Ok(NamesReply::Done) } else { Err(FileError::NotDurable) })
 }
 
 /// A sick node is asked for all its leases, before anybody has to wait for it.
