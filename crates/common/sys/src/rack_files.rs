@@ -8,6 +8,8 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 pub const SAVE_ALL: u32 = 0x5370;
 /// The upper half says that eight bytes are passed in.
 pub const NOTE_MAPPING: u32 = 0x4008_5371;
+/// For a mapping that is not writable yet, but could be made so.
+pub const NOTE_READ_MAPPING: u32 = 0x4008_5372;
 
 const FLOCK: u32 = 0x5380;
 
@@ -27,13 +29,13 @@ pub fn save_all(directory: BorrowedFd<'_>) -> io::Result<()> {
     request(directory, SAVE_ALL, 0)
 }
 
-/// Call it before a program maps the file with this inode number, shared and for writing.
-pub fn note_mapping(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
-    request(directory, NOTE_MAPPING, inode)
+/// Call it before a program maps the file with this inode number, shared and by a descriptor that can write.
+pub fn note_mapping(directory: BorrowedFd<'_>, inode: u64, is_writable: bool) -> io::Result<()> {
+    request(directory, if is_writable { NOTE_MAPPING } else { NOTE_READ_MAPPING }, inode)
 }
 
 fn request(directory: BorrowedFd<'_>, command: u32, argument: u64) -> io::Result<()> {
-    // SAFETY: neither request writes to its argument, or reads more than these eight bytes.
+    // SAFETY: no request writes to its argument, or reads more than these eight bytes.
     match unsafe { libc::ioctl(directory.as_raw_fd(), command.into(), &raw const argument) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),

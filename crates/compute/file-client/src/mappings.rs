@@ -6,28 +6,34 @@
 //! They meet in the file's locks of [`LockFamily::Mapping`]. The mapper has a shared lock on every version number that
 //! its pages may lack, and a writer waits until its version is free. Number 0 stands for the mapping itself.
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sk_protocol::storage::{Change, DataVersion, FileError, Lock, LockFamily, LockMode};
 use sk_storage_client::Session;
 
 use crate::Result;
+use crate::handles::OpenFile;
 use crate::inode::{Inode, MappingClaim};
 use crate::revalidator::Revalidator;
 
-/// How often a mapped file's version is asked for, and how often any is.
+/// How often a mapped file's version is asked for, and how often any of one job's is.
 const FILE_PERIOD: Duration = Duration::from_millis(40);
-const NODE_PERIOD: Duration = Duration::from_millis(4);
+const JOB_PERIOD: Duration = Duration::from_millis(4);
 /// A node gives a file up a moment after its last close.
 const HANDOVER_TIME: Duration = Duration::from_secs(3);
 
 pub struct Mappings {
     session: Session,
     revalidator: Arc<Revalidator>,
-    pace: tokio::sync::Mutex<()>,
+    /// One for each job, so that a job with many mapped files slows only those who write to its own.
+    paces: Mutex<HashMap<u64, Weak<Pace>>>,
 }
+
+type Pace = tokio::sync::Mutex<()>;
 
 fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
     Lock {
@@ -42,11 +48,21 @@ fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
 
 impl Mappings {
     pub fn new(session: Session, revalidator: Arc<Revalidator>) -> Self {
-        Self { session, revalidator, pace: Default::default() }
+        Self { session, revalidator, paces: Default::default() }
     }
 
-    /// A program is about to map the file for writing. Fails with `Mapped` if that could not work.
-    pub async fn claim(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
+    /// A program is about to map the file by a handle that can write. Fails with `Mapped` if that could not work.
+    pub async fn claim(self: &Arc<Self>, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
+        self.register(inode, is_writable).await?;
+        // Not with the claim locked: this can wait for an `fsync`, and that for a node that waits for us.
+        self.revalidator.revalidate(inode).await;
+        let mut state = inode.state.lock();
+        let next = state.pending.newest_batch() + 1;
+        state.store_checks.first.get_or_insert(next);
+        Ok(())
+    }
+
+    async fn register(self: &Arc<Self>, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
         let mut claim = inode.mapping_claim.lock().await;
         let wanted = {
             let state = inode.state.lock();
@@ -55,7 +71,7 @@ impl Mappings {
             let is_shared_memory = state.lock_owners.iter().any(|held| held.has_shared_one_byte);
             match state.mappable_handles {
                 0 => MappingClaim::None,
-                _ if is_shared_memory => MappingClaim::Alone,
+                _ if is_shared_memory && is_writable => MappingClaim::Alone,
                 _ => MappingClaim::WithOthers,
             }
         };
@@ -72,17 +88,12 @@ impl Mappings {
                 self.take(inode, lock_on(1..=u64::MAX, LockMode::Shared)).await?;
             }
         }
-        self.revalidator.revalidate(inode).await;
         Ok(())
     }
 
-    /// For a write-back. Nobody tells us of a mapping on a login machine, or of one that is made writable later.
-    pub fn claim_late(self: &Arc<Self>, inode: &Arc<Inode>, runtime: &tokio::runtime::Handle) {
-        if inode.mapping_claim.try_lock().is_ok_and(|claim| *claim == MappingClaim::None) {
-            let (this, inode) = (self.clone(), inode.clone());
-            // The next write-back tries again.
-            runtime.spawn(async move { this.claim(&inode).await });
-        }
+    /// For a login machine, where nobody tells us of mappings. So any handle that could back one counts.
+    pub async fn claim_for(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        if file.is_mappable() { self.claim(&file.inode, false).await } else { Ok(()) }
     }
 
     async fn take(&self, inode: &Inode, lock: Lock) -> Result<()> {
@@ -105,18 +116,28 @@ impl Mappings {
         Ok(())
     }
 
+    fn pace_for(&self, inode: &Inode) -> Arc<Pace> {
+        let owner = inode.state.lock().owner;
+        let mut paces = self.paces.lock();
+        paces.retain(|_, pace| pace.strong_count() > 0);
+        let pace = paces.get(&owner.0).and_then(Weak::upgrade).unwrap_or_default();
+        paces.insert(owner.0, Arc::downgrade(&pace));
+        pace
+    }
+
     /// Until no handle is left that could back a mapping.
     async fn follow(self: Arc<Self>, inode: Arc<Inode>) {
-        let mut freed = DataVersion::default();
+        let (mut freed, pace) = (DataVersion::default(), self.pace_for(&inode));
         loop {
             tokio::time::sleep(FILE_PERIOD).await;
-            let pace = self.pace.lock().await;
-            tokio::time::sleep(NODE_PERIOD).await;
-            drop(pace);
+            let turn = pace.lock().await;
+            tokio::time::sleep(JOB_PERIOD).await;
+            drop(turn);
             if let Ok(mut claim) = inode.mapping_claim.try_lock()
                 && inode.state.lock().mappable_handles == 0
             {
                 *claim = MappingClaim::None;
+                inode.state.lock().store_checks.first = None;
                 // It fails only if the file or the session is gone, and the lock with it.
                 _ = self.set(&inode, lock_on(0..=u64::MAX, LockMode::Unlocked)).await;
                 return;
@@ -133,7 +154,7 @@ impl Mappings {
         let asked_at = Instant::now();
         let version = inode.learn(self.session.attributes(inode.id).await?, asked_at).version;
         if version > freed {
-            self.revalidator.drop_outdated_pages(inode).await;
+            self.revalidator.for_getattr(inode, false).await;
             // A claim may have yet to lock these.
             let _claim = inode.mapping_claim.lock().await;
             self.set(inode, lock_on(1..=version.0, LockMode::Unlocked)).await?;

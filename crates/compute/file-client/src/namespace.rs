@@ -117,6 +117,10 @@ impl Namespace {
         if changes.size.is_some() || changes.modified.is_some() {
             self.committer.commit_all(&inode).await;
         }
+        if changes.size.is_some_and(|size| size < inode.state.lock().size()) {
+            // Until it has our answer, its size is too large for what reads will find.
+            inode.state.lock().kernel_copy.forget();
+        }
         let asked_at = Instant::now();
         let attributes =
             self.session.change_for(Change::SetAttributes { inode: id, changes }, user).await?.attributes;

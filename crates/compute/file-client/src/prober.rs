@@ -1,7 +1,7 @@
 //! The threads that make calls on our own mount, to touch an inode or read for a [`Probe`], and the readers that a probe
 //! must outwait.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
@@ -13,24 +13,34 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, chownat};
-use sk_fuse::{Probe, time_if_runnable};
+use rustix::fs::{AtFlags, StatxFlags, chownat, statx};
+use sk_fuse::{Probe, device_of, time_if_runnable};
+use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::InodeId;
 use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
 /// A reader unlocks its pages as soon as it runs again, and long before it has used this much of a CPU.
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
+const GROWTH_ATTEMPTS: u32 = 100;
 
-/// It is given the mount's path.
-type Order = Box<dyn FnOnce(&Path) + Send>;
+/// It is given the mount's path and device.
+type Order = Box<dyn FnOnce(&Path, (u32, u32)) + Send>;
+
+/// What a thread's `getattr` is to make of the kernel's size.
+#[derive(Clone, Copy)]
+pub enum Resize {
+    /// The file's present size, if that is less than this.
+    Below(u64),
+    To(u64),
+}
 
 #[derive(Default)]
 pub struct Prober {
     orders: OnceLock<Sender<Order>>,
     /// The inode that the kernel calls 1.
     top: OnceLock<InodeId>,
-    threads: Arc<Mutex<HashSet<u32>>>,
+    threads: Arc<Mutex<HashMap<u32, Option<Resize>>>>,
 }
 
 impl Prober {
@@ -38,9 +48,10 @@ impl Prober {
     pub fn start(&self, mount: PathBuf, top: InodeId) -> io::Result<()> {
         _ = self.top.set(top);
         let (sender, orders) = mpsc::channel::<Order>();
+        let device = device_of(&mount)?;
         Builder::new().name("fuse-prober".into()).spawn(move || {
             for (order, mount) in orders.into_iter().zip(std::iter::repeat(mount)) {
-                _ = Builder::new().name("fuse-probe".into()).spawn(move || order(&mount));
+                _ = Builder::new().name("fuse-probe".into()).spawn(move || order(&mount, device));
             }
         })?;
         _ = self.orders.set(sender);
@@ -49,7 +60,54 @@ impl Prober {
 
     /// No answer to such a thread may have pages dropped, which would wait for the very lock that it asks about.
     pub fn is_probing(&self, thread: u32) -> bool {
-        self.threads.lock().contains(&thread)
+        self.threads.lock().contains_key(&thread)
+    }
+
+    pub fn resize_of(&self, thread: u32) -> Option<Resize> {
+        self.threads.lock().get(&thread).copied().flatten()
+    }
+
+    /// Says whether the kernel's size for the file is at most `end`, as far as we can tell. If not, has it ask for the
+    /// size, which unlike a touch needs no lock that a read's page could be holding up.
+    pub async fn ends_by(&self, inode: InodeId, end: u64) -> bool {
+        let (tell, outcome) = oneshot::channel();
+        self.with_size(inode, move |size, resize| {
+            _ = tell.send(size <= end);
+            if size > end {
+                resize(Resize::Below(size));
+            }
+        });
+        outcome.await.unwrap_or(true)
+    }
+
+    /// Has the kernel take a larger size by asking for it. Call it with the inode's lock held, so that no write interferes.
+    pub async fn grow_to(&self, inode: InodeId, goal: u64) {
+        let (tell, outcome) = oneshot::channel();
+        self.with_size(inode, move |mut size, resize| {
+            // An answer that we make void for somebody else takes this one with it.
+            for _ in 0..GROWTH_ATTEMPTS {
+                if size < goal && !size.is_multiple_of(PAGE_BYTES as u64) {
+                    size = resize(Resize::To(goal));
+                }
+            }
+            _ = tell.send(());
+        });
+        _ = outcome.await;
+    }
+
+    /// `work` is given the kernel's size, and a way to change it that gives the result.
+    fn with_size(&self, inode: InodeId, work: impl FnOnce(u64, &dyn Fn(Resize) -> u64) + Send + 'static) {
+        let threads = self.threads.clone();
+        self.on_own_thread(move |root| {
+            let Ok(file) = locate_fuse_inode(root.as_fd(), inode.0) else { return };
+            let look = |how| statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
+            let size = || look(AtFlags::STATX_DONT_SYNC).map_or(0, |found| found.stx_size);
+            work(size(), &|resize| {
+                threads.lock().insert(sk_colocation::this_thread(), Some(resize));
+                _ = look(AtFlags::STATX_FORCE_SYNC);
+                size()
+            });
+        });
     }
 
     /// It is abandoned if we lack the right to open files by their numbers.
@@ -74,10 +132,13 @@ impl Prober {
     /// `call` is given the top of the mount, or is dropped.
     fn on_own_thread(&self, call: impl FnOnce(&File) + Send + 'static) {
         let threads = self.threads.clone();
-        let order = move |mount: &Path| {
+        let order = move |mount: &Path, device| {
             let thread = sk_colocation::this_thread();
-            threads.lock().insert(thread);
-            _ = File::open(mount).map(|root| call(&root));
+            threads.lock().insert(thread, None);
+            // A login machine's mount may have been replaced.
+            if device_of(mount).is_ok_and(|found| found == device) {
+                _ = File::open(mount).map(|root| call(&root));
+            }
             threads.lock().remove(&thread);
         };
         self.orders.get().map(|orders| orders.send(Box::new(order)));

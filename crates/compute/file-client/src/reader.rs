@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use sk_protocol::storage::FileError;
@@ -12,11 +13,26 @@ use crate::Result;
 use crate::budget::Budget;
 use crate::commit::Committer;
 use crate::handles::OpenFile;
-use crate::inode::PageRequest;
+use crate::inode::{Inode, PageRequest};
 use crate::kernel_cache::KernelCache;
 use crate::range_reader::RangeReader;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
+const SHRINK_PERIOD: Duration = Duration::from_millis(1);
+/// The kernel takes no size during a `write` that extends the file, and that may be waiting for the read's page.
+const SHRINK_ATTEMPTS: u32 = 500;
+
+/// Says whether there were more than `bytes`.
+fn shorten(pieces: &mut Vec<Bytes>, bytes: u64) -> bool {
+    let (mut left, mut was_longer) = (bytes as usize, false);
+    pieces.retain_mut(|piece| {
+        was_longer |= piece.len() > left;
+        piece.truncate(left);
+        left -= piece.len();
+        !piece.is_empty()
+    });
+    was_longer
+}
 
 pub struct Reader {
     session: Session,
@@ -54,19 +70,14 @@ impl Reader {
     ) {
         let inode = &file.inode;
         let _request = into_cache.then(|| PageRequest::begin(inode, range.clone()));
-        let has_appends = {
+        if into_cache {
             let mut state = inode.state.lock();
-            if into_cache {
-                state.exposure.note_end_of_read(range.end);
-            }
-            if into_cache && state.writing_handles > 0 {
+            state.exposure.note_end_of_read(range.end);
+            if state.writing_handles > 0 {
                 state.exposure.note_read(&range, thread);
             }
-            state.pending.has_appends()
-        };
-        if has_appends {
-            self.committer.commit_all(inode).await;
         }
+        self.place_appends(inode).await;
         if range.start == 0 && inode.is_shared() {
             self.session.prefetch_neighbours(inode.id, self.prefetched_bytes_max);
         }
@@ -74,12 +85,19 @@ impl Reader {
         if into_cache {
             self.kernel_cache.wait_for_room().await;
         }
-        let mut contents = RangeReader::with_pending(&self.session, inode).read(range.clone()).await;
+        let mut contents = self.fetch(inode, &range, into_cache && inode.is_shared()).await;
         let mut state = inode.state.lock();
         if state.losses.since(file.losses_at_open).is_err() {
             contents = contents.and(Err(FileError::Unreadable));
         }
         if into_cache {
+            // When its size grows, the kernel zeroes what it has beyond the old one. Against a twin, that would be a store.
+            if let Ok(pieces) = &mut contents
+                && inode.is_shared()
+                && shorten(pieces, state.kernel_size.saturating_sub(range.start))
+            {
+                state.cached_version = None;
+            }
             let with_twins = state.keeps_twins(true);
             match contents.as_deref() {
                 Ok([whole]) if with_twins => state.twins.fill(range.start, whole),
@@ -90,6 +108,36 @@ impl Reader {
         }
         drop(state);
         answer(contents);
+    }
+
+    async fn place_appends(&self, inode: &Arc<Inode>) {
+        if inode.state.lock().pending.has_appends() {
+            self.committer.commit_all(inode).await;
+        }
+    }
+
+    /// The kernel shows zeros from the end of a short answer up to its own size. It should lower that size then, but
+    /// does not if anything has touched its attributes meanwhile. So the answer waits until it has.
+    async fn fetch(
+        &self,
+        inode: &Arc<Inode>,
+        range: &Range<u64>,
+        may_have_shrunk: bool,
+    ) -> Result<Vec<Bytes>> {
+        for _ in 0..SHRINK_ATTEMPTS {
+            let pieces = RangeReader::with_pending(&self.session, inode).read(range.clone()).await?;
+            let end = range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+            if end == range.end
+                || !may_have_shrunk
+                || inode.state.lock().kernel_is_current()
+                || self.kernel_cache.prober().ends_by(inode.id, end).await
+            {
+                return Ok(pieces);
+            }
+            tokio::time::sleep(SHRINK_PERIOD).await;
+            self.place_appends(inode).await;
+        }
+        Err(FileError::InodeGone)
     }
 
     /// `SEEK_DATA` and `SEEK_HOLE`. Programs expect holes of whole blocks, so a page with any data counts as data.

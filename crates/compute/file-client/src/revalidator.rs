@@ -12,12 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use parking_lot::MutexGuard;
 use sk_protocol::storage::{Attributes, FileKind, InodeId};
 
 use crate::Result;
 use crate::commit::Committer;
 use crate::inode::{Inode, Inodes, KernelCopy, State};
 use crate::kernel_cache::KernelCache;
+use crate::prober::Resize;
 
 /// For a request whose sender may itself hold the inode's lock. After this long the kernel gets an ordinary answer.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
@@ -33,11 +35,6 @@ fn has_current_access(state: &State) -> bool {
         && state.kernel_copy.has_links_of(&state.attributes)
 }
 
-/// But for the links, which matter only after a lookup.
-fn is_current(state: &State) -> bool {
-    state.kernel_copy.has_permissions_of(&state.attributes) && !state.has_outdated_pages()
-}
-
 impl Revalidator {
     pub fn new(inodes: Arc<Inodes>, kernel_cache: Arc<KernelCache>, committer: Arc<Committer>) -> Self {
         Self { inodes, kernel_cache, committer }
@@ -45,7 +42,7 @@ impl Revalidator {
 
     /// Returns once the kernel has the size, pages and permissions that we knew at the call. It waits for the inode's lock.
     pub async fn revalidate(&self, inode: &Arc<Inode>) {
-        self.touch_unless(inode, is_current).await;
+        self.touch_unless(inode, State::kernel_is_current).await;
     }
 
     async fn touch_unless(&self, inode: &Arc<Inode>, is_needless: fn(&State) -> bool) {
@@ -69,7 +66,7 @@ impl Revalidator {
     /// touch goes on, so however many give up, at most one is left waiting.
     async fn try_to_revalidate(self: &Arc<Self>, inode: &Arc<Inode>) {
         let turn = inode.touching.clone().lock_owned().await;
-        if !is_current(&inode.state.lock()) {
+        if !inode.state.lock().kernel_is_current() {
             let (this, inode) = (self.clone(), inode.clone());
             _ = tokio::spawn(async move {
                 this.touch(&inode).await;
@@ -92,19 +89,32 @@ impl Revalidator {
 
     /// The answer to a `getattr`. One that `names_a_handle` may be from `lseek`, which holds the inode's lock.
     pub async fn for_getattr(self: &Arc<Self>, inode: &Arc<Inode>, names_a_handle: bool) -> Attributes {
-        if !inode.is_shared() || is_current(&inode.state.lock()) {
+        if !inode.is_shared() || inode.state.lock().kernel_is_current() {
             return self.for_show(inode);
         }
         // With no writer, an ordinary answer can neither be overtaken nor cut off a write.
         if !names_a_handle || inode.state.lock().writing_handles > 0 {
             _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
-            if is_current(&inode.state.lock()) {
+            if inode.state.lock().kernel_is_current() {
                 return self.for_show(inode);
             }
         }
         let attributes = self.drop_outdated_pages(inode).await;
         inode.state.lock().kernel_copy.forget();
         _ = self.try_to_revalidate(inode).now_or_never();
+        attributes
+    }
+
+    /// The answer to a `getattr` of one of our own threads.
+    pub fn for_own_thread(&self, inode: &Inode, thread: u32) -> Attributes {
+        let mut state = inode.state.lock();
+        let attributes = state.visible_attributes();
+        match self.kernel_cache.prober().resize_of(thread) {
+            Some(Resize::To(size)) => return Attributes { size, ..attributes },
+            Some(Resize::Below(size)) if attributes.size < size => state.kernel_copy.forget(),
+            // The kernel then ignores the answer, in which a new size would have it drop the file's pages.
+            _ => MutexGuard::unlocked(&mut state, || self.kernel_cache.drop_attributes(inode)),
+        }
         attributes
     }
 
@@ -127,7 +137,8 @@ impl Revalidator {
         let inode = self.inodes.get(id)?;
         self.committer.note_end_of_write(&inode);
         let attributes = self.catch_up(&inode).await;
-        inode.state.lock().kernel_copy = KernelCopy::offered(&attributes);
+        let mut state = inode.state.lock();
+        (state.kernel_copy, state.kernel_size) = (KernelCopy::offered(&attributes), attributes.size);
         Ok(attributes)
     }
 
@@ -140,6 +151,7 @@ impl Revalidator {
         // A truncation holds write-backs up, so no page can be dropped. Nor need it be, since the size is the caller's.
         let attributes = if is_truncation { changed } else { self.catch_up(&inode).await };
         let mut state = inode.state.lock();
+        state.kernel_size = attributes.size;
         // We never learn when the kernel has taken it in.
         if !state.kernel_copy.has_permissions_of(&attributes) {
             state.kernel_copy.forget();
@@ -151,32 +163,49 @@ impl Revalidator {
 
     /// With the inode's lock held.
     async fn catch_up(&self, inode: &Arc<Inode>) -> Attributes {
-        let has_misplaced_appends = {
+        let (has_misplaced_appends, may_grow) = {
             let state = inode.state.lock();
-            state.has_outdated_pages() && state.pending.has_appends()
+            let is_being_read = state.open_handles > 0 && state.attributes.kind == FileKind::Regular;
+            (
+                state.has_outdated_pages() && state.pending.has_appends(),
+                is_being_read && !state.kernel_is_current(),
+            )
         };
         if has_misplaced_appends {
             // Only then is the size known.
             self.committer.commit_all(inode).await;
         }
-        self.drop_outdated_pages(inode).await
+        let size_before = inode.state.lock().kernel_size;
+        let attributes = self.drop_outdated_pages(inode).await;
+        if may_grow || attributes.size > size_before {
+            // If a `setattr` makes the file longer, the kernel takes the new part for a hole, and zeroes it in its old
+            // last page. That may have been read again by now.
+            self.kernel_cache.prober().grow_to(inode.id, attributes.size).await;
+        }
+        attributes
     }
 
     /// Gives attributes whose size is safe for the kernel to take: it has no page of an older version.
-    pub async fn drop_outdated_pages(&self, inode: &Arc<Inode>) -> Attributes {
+    async fn drop_outdated_pages(&self, inode: &Arc<Inode>) -> Attributes {
         let _turn = inode.revalidating.lock().await;
         let size = {
             let mut state = inode.state.lock();
+            let size = state.size();
+            state.let_kernel_grow(size);
             if !state.has_outdated_pages() {
                 return state.visible_attributes();
             }
             state.cached_version = Some(state.attributes.version);
             state.kernel_copy.forget();
-            state.size()
+            state.store_checks.last_outdated = u64::MAX;
+            size
         };
         self.kernel_cache.drop_all_pages(inode).await;
-        let state = inode.state.lock();
+        let mut state = inode.state.lock();
+        state.store_checks.last_outdated = state.pending.newest_batch();
         let newest = state.visible_attributes();
-        if state.has_outdated_pages() { Attributes { size, ..newest } } else { newest }
+        let size = if state.has_outdated_pages() { size } else { newest.size };
+        state.let_kernel_grow(size);
+        Attributes { size, ..newest }
     }
 }

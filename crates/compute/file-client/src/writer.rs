@@ -197,6 +197,7 @@ impl Writer {
             state.losses.note_write_back(batch);
         }
         let range = write.offset..write.offset + data.len() as u64;
+        state.let_kernel_grow(range.end);
         let (mut whole, readers) = match write.source {
             Source::WriteThrough if kind == BatchKind::Append => {
                 (state.exposure.take_misplaced(&range, write.sequence), state.exposure.take_readers())

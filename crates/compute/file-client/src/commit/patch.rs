@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use futures::future::try_join_all;
+use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{COMMIT_EXTENTS_MAX, CommitMode, Extent, FileError, WORD_BYTES};
 use sk_storage_client::Session;
 
@@ -19,11 +20,28 @@ const MERGE_ATTEMPTS: usize = 4;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
 
 pub async fn commit_patch(session: &Session, inode: &Inode, patch: &Batch) -> Result<()> {
-    if changed_runs(patch).nth(RUNS_MAX).is_some() {
+    let is_scattered = changed_runs(patch).nth(RUNS_MAX).is_some();
+    let (is_checked, base) = {
+        let state = inode.state.lock();
+        let number = state.pending.settled_count() + 1;
+        let is_current = !state.has_outdated_pages() && number > state.store_checks.last_outdated;
+        (
+            state.store_checks.first.is_some_and(|first| number >= first),
+            is_current.then_some(state.attributes.version),
+        )
+    };
+    if is_scattered || is_checked {
+        let mut base = base.filter(|_| !is_scattered);
         for _ in 0..MERGE_ATTEMPTS {
-            match merge(session, inode, patch).await {
-                Err(FileError::ChunkGone) => {}
-                outcome => return outcome,
+            let outcome = match base.take() {
+                Some(version) => {
+                    let runs: Vec<_> = changed_runs(patch).collect();
+                    commit_runs(session, inode, CommitMode::IfUnchanged(version), &runs).await
+                }
+                None => merge(session, inode, patch, is_scattered, is_checked).await,
+            };
+            if outcome != Err(FileError::ChunkGone) {
+                return outcome;
             }
         }
     }
@@ -54,8 +72,14 @@ fn split_off_word<'a>(runs: &mut Vec<(u64, &'a [u8])>, next: u64) -> Vec<(u64, &
     rest
 }
 
-/// Patches the file's present pages, and commits them whole unless the file has changed meanwhile.
-async fn merge(session: &Session, inode: &Inode, patch: &Batch) -> Result<()> {
+/// Patches the file's present pages, and commits the result unless the file has changed meanwhile.
+async fn merge(
+    session: &Session,
+    inode: &Inode,
+    patch: &Batch,
+    is_scattered: bool,
+    is_checked: bool,
+) -> Result<()> {
     let asked_at = Instant::now();
     let attributes = session.attributes(inode.id).await?;
     inode.learn(attributes, asked_at);
@@ -63,12 +87,49 @@ async fn merge(session: &Session, inode: &Inode, patch: &Batch) -> Result<()> {
     let merge_one = async |range: Range<u64>| {
         let mut merged = reader.read(range.clone()).await?.concat();
         merged.resize((range.end - range.start) as usize, 0);
-        patch.segments(range.clone()).for_each(|segment| segment.apply(&mut merged, range.start));
+        let mut missed = Vec::new();
+        for segment in patch.segments(range.clone()) {
+            if is_checked {
+                missed.extend(missed_changes(segment, &merged[(segment.offset - range.start) as usize..]));
+            }
+            segment.apply(&mut merged, range.start);
+        }
+        refuse_races(session, &reader, missed).await?;
         Ok::<_, FileError>((range.start, merged))
     };
     let merged = try_join_all(covered_ranges(patch).into_iter().map(merge_one)).await?;
-    let runs: Vec<_> = merged.iter().map(|(offset, data)| (*offset, &data[..])).collect();
+    let runs: Vec<_> = match is_scattered {
+        true => merged.iter().map(|(offset, data)| (*offset, &data[..])).collect(),
+        false => changed_runs(patch).collect(),
+    };
     commit_runs(session, inode, CommitMode::IfUnchanged(attributes.version), &runs).await
+}
+
+/// In each page, the first byte that a store has changed although the file no longer had what it replaced.
+fn missed_changes(segment: Segment<&[u8]>, present: &[u8]) -> Vec<u64> {
+    let before = segment.before.expect("a patch knows what it replaces");
+    let pages =
+        (0..before.len()).step_by(PAGE_BYTES).map(|start| start..before.len().min(start + PAGE_BYTES));
+    let had_twin = |page: &Range<usize>| page.clone().any(|at| before[at] != !segment.after[at]);
+    let is_missed = |&at: &usize| before[at] != segment.after[at] && before[at] != present[at];
+    pages
+        .filter(had_twin)
+        .filter_map(|mut page| page.find(is_missed))
+        .map(|at| segment.offset + at as u64)
+        .collect()
+}
+
+/// If two nodes have changed one byte unknown to each other, then as with a counter that both increment, neither's
+/// value need be one that a single machine could give. Within one node the kernel has put such changes in order.
+async fn refuse_races(session: &Session, reader: &RangeReader<'_>, offsets: Vec<u64>) -> Result<()> {
+    for offset in offsets {
+        let layout = reader.layout_at(offset).await?;
+        let extent = layout.extents.iter().find(|extent| (extent.offset..extent.end()).contains(&offset));
+        if extent.is_some_and(|extent| extent.chunk.session != session.id()) {
+            return Err(FileError::Mapped);
+        }
+    }
+    Ok(())
 }
 
 async fn commit_runs(

@@ -47,6 +47,15 @@ pub enum MappingClaim {
     Alone,
 }
 
+/// Which patches, by their batches' numbers, must be checked for another node's changes to the same bytes.
+#[derive(Clone, Copy, Default)]
+pub struct StoreChecks {
+    /// From this one on, other nodes have waited for our mappings. So a change that a store missed was a race.
+    pub first: Option<u64>,
+    /// Up to this one they may come from pages that were outdated.
+    pub last_outdated: u64,
+}
+
 pub struct Inode {
     pub id: InodeId,
     pub sharing: Sharing,
@@ -78,6 +87,9 @@ pub struct State {
     /// No other node's mapping lacks this version.
     pub announced: DataVersion,
     pub kernel_copy: KernelCopy,
+    /// No less than the size that the kernel has, and seldom more.
+    pub kernel_size: u64,
+    pub store_checks: StoreChecks,
     /// It has had more than one name.
     pub was_linked: bool,
     /// The kernel may have pages of which there is no twin.
@@ -128,6 +140,8 @@ impl Inode {
             lookups_hold: Weak::new(),
             cached_version: Some(attributes.version),
             announced: DataVersion::default(),
+            kernel_size: attributes.size,
+            store_checks: StoreChecks::default(),
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,
             lacks_twins: false,
@@ -216,6 +230,16 @@ impl State {
 
     pub fn has_outdated_pages(&self) -> bool {
         self.attributes.kind == FileKind::Regular && self.cached_version != Some(self.attributes.version)
+    }
+
+    /// But for its count of links, which matters only after a lookup.
+    pub fn kernel_is_current(&self) -> bool {
+        self.kernel_copy.has_permissions_of(&self.attributes) && !self.has_outdated_pages()
+    }
+
+    /// Call it before any answer that may make the kernel take this size.
+    pub fn let_kernel_grow(&mut self, size: u64) {
+        self.kernel_size = self.kernel_size.max(size);
     }
 
     pub fn size(&self) -> u64 {

@@ -117,9 +117,6 @@ impl Volume {
         let waits = caller.is_changing()
             && write.source != Source::WriteBack
             && self.client.session.is_short_of_room();
-        if write.source == Source::WriteBack && file.inode.is_shared() {
-            self.client.mappings.claim_late(&file.inode, &self.client.runtime);
-        }
         let old_mode = file.inode.state.lock().attributes.mode;
         let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
 
@@ -184,6 +181,7 @@ impl Volume {
             }
             if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
                 client.committer.sync(&file).await?;
+                file.inode.state.lock().let_kernel_grow(range.end);
                 client.namespace.change(Change::Extend { inode: file.inode.id, size: range.end }).await?;
             }
             Ok(())

@@ -45,9 +45,7 @@ impl Volume {
         }
         let is_ours = self.client.kernel_cache.prober().is_probing(request.pid());
         if is_ours && let Ok(inode) = self.client.inodes.get(id) {
-            // The kernel then ignores the answer, in which a new size would have it drop the file's pages.
-            self.client.kernel_cache.drop_attributes(&inode);
-            let attributes = inode.state.lock().visible_attributes();
+            let attributes = self.client.revalidator.for_own_thread(&inode, request.pid());
             return self.root.answer_attr(reply, &attributes);
         }
         self.serve_attr(self.asking(request), reply, async move |client| {

@@ -58,6 +58,11 @@ impl Root {
         self.0 == InodeId::SCRATCH
     }
 
+    /// A login machine's programs have no supervisor.
+    fn is_unsupervised(self) -> bool {
+        self.0 == InodeId::FILES
+    }
+
     fn inode(self, number: INodeNo) -> InodeId {
         if number == INodeNo::ROOT { self.0 } else { InodeId(number.0) }
     }

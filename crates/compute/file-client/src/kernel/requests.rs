@@ -184,9 +184,16 @@ impl Filesystem for Volume {
         let (thread, ids) =
             (request.pid(), request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch()));
         let check = move |file: &_| ids.map_or(Ok(()), |ids| check_open(file, flags, thread, ids));
-        let work = async move |client: Arc<Client>| match is_probe {
-            true => client.files.open_for_probe(inode),
-            false => client.files.open(inode, flags.acc_mode(), check).await,
+        let is_unsupervised = self.root.is_unsupervised();
+        let work = async move |client: Arc<Client>| {
+            if is_probe {
+                return client.files.open_for_probe(inode);
+            }
+            let file = client.files.open(inode, flags.acc_mode(), check).await?;
+            if is_unsupervised {
+                client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
+            }
+            Ok(file)
         };
         let caller = self.asking(request);
         let job = caller.job().cloned();
@@ -209,7 +216,15 @@ impl Filesystem for Volume {
         let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags.acc_mode()));
         let (inode, user) = (convert::new_inode(FileKind::Regular, mode, owner), self.user(request));
         let work = async move |client: Arc<Client>| {
-            client.files.create(root.inode(parent), name, inode, flags, user.as_ref()).await
+            let (attributes, file) =
+                client.files.create(root.inode(parent), name, inode, flags, user.as_ref()).await?;
+            if root.is_unsupervised() {
+                client.mappings.claim_for(&file).await.inspect_err(|_| {
+                    client.files.release(file.id);
+                    client.kernel_cache.forget(file.inode.id, 1);
+                })?;
+            }
+            Ok((attributes, file))
         };
         let caller = self.naming(request);
         let job = caller.job().cloned();
@@ -336,10 +351,12 @@ impl Filesystem for Volume {
             (rack_files::SAVE_ALL, _) => {
                 self.serve(caller, reply, async |client| client.files.save_all().await, done)
             }
-            (rack_files::NOTE_MAPPING, Ok(number)) => {
+            (rack_files::NOTE_MAPPING | rack_files::NOTE_READ_MAPPING, Ok(number)) => {
+                let is_writable = command == rack_files::NOTE_MAPPING;
                 let id = self.root.inode(INodeNo(number));
-                let work =
-                    async move |client: Arc<Client>| client.mappings.claim(&client.inodes.get(id)?).await;
+                let work = async move |client: Arc<Client>| {
+                    client.mappings.claim(&client.inodes.get(id)?, is_writable).await
+                };
                 self.serve(caller, reply, work, done)
             }
             _ => reply.error(Errno::ENOTTY),

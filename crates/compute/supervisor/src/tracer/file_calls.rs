@@ -41,7 +41,10 @@ pub enum Verdict {
 
 enum Request {
     SaveAll,
-    NoteMapping(u64),
+    NoteMapping {
+        inode: u64,
+        is_writable: bool,
+    },
     /// A fenced node never answers it.
     Space,
 }
@@ -81,10 +84,13 @@ impl FileCalls {
         let request = match call {
             Call::Sync(None) => Some(Request::SaveAll),
             Call::Sync(Some(descriptor)) => self.inode(tracee, *descriptor).map(|_| Request::SaveAll),
-            Call::Layout(LayoutCall::Map(map))
-                if map.is_shared() && map.is_writable() && !map.has(libc::MAP_ANONYMOUS) =>
-            {
-                self.inode(tracee, map.descriptor).map(Request::NoteMapping)
+            Call::Layout(LayoutCall::Map(map)) if map.is_shared() && !map.has(libc::MAP_ANONYMOUS) => {
+                let can_write = |_: &u64| {
+                    procfs::descriptor_flags(tracee.0, map.descriptor)
+                        .is_some_and(|it| it & libc::O_RDWR != 0)
+                };
+                let inode = self.inode(tracee, map.descriptor).filter(can_write);
+                inode.map(|inode| Request::NoteMapping { inode, is_writable: map.is_writable() })
             }
             // Other programs make a `statfs` for us: see `opens`.
             Call::Open { flags } if flags & libc::O_PATH == 0 => None,
@@ -186,7 +192,9 @@ impl Request {
         let open = || openat(top, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
         match self {
             Self::SaveAll => rack_files::save_all(open()?.as_fd()),
-            Self::NoteMapping(inode) => rack_files::note_mapping(open()?.as_fd(), inode),
+            Self::NoteMapping { inode, is_writable } => {
+                rack_files::note_mapping(open()?.as_fd(), inode, is_writable)
+            }
             Self::Space => Ok(fstatfs(top).map(drop)?),
         }
     }

@@ -121,3 +121,18 @@ fn a_file_that_always_has_a_name_can_always_be_linked() {
         assert_eq!(job.ask("waitpid(-1, WNOHANG)"), "(0, 0)", "{folder}");
     }
 }
+
+#[test]
+fn a_reader_gets_no_zeros_from_a_file_that_is_cut_and_written_again() {
+    let (_rack, mut local, mut remote) = Puppet::pair();
+    local.run("f = open('file', O_CREAT | O_RDONLY); import time");
+    keep_doing(&mut local, "stat('file')");
+    let rewrite = "Path('file').write_bytes(b'x' * (1 + urandom(1)[0] * 500))";
+    let read = "end = time.monotonic() + 4; \
+        sum((posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED), pread(f, 1 << 20, 0))[1].count(0) for _ in iter(lambda: time.monotonic() < end, False))";
+    keep_doing(&mut remote, rewrite);
+    assert_eq!(local.ask(read), "0", "by another node");
+    remote.0.finish();
+    keep_doing(&mut local, rewrite);
+    assert_eq!(local.ask(read), "0", "by this node");
+}

@@ -2,6 +2,8 @@
 
 use super::Puppet;
 
+const LIBC: &str = "import ctypes as c; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p";
+
 #[test]
 fn a_store_counts_although_it_puts_back_what_another_node_has_replaced() {
     let (rack, mut first, mut second) = Puppet::pair();
@@ -43,4 +45,53 @@ fn sqlite_in_wal_mode_is_refused_on_a_second_node_until_the_first_has_closed_it(
     first.run("db.close()");
     second.run(insert);
     assert_eq!(second.ask("db.execute('select count(*) from t').fetchone()"), "(2,)");
+}
+
+#[test]
+fn two_nodes_that_count_in_one_mapped_word_get_an_error_and_no_wrong_sum() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    for puppet in [&mut first, &mut second] {
+        puppet.run("f = open('counter', O_CREAT | O_RDWR); ftruncate(f, 1); m = mmap.mmap(f, 0)");
+    }
+    // The kernel may happen to write the first store back early, and the sum is then right.
+    first.run("m[0] += 1");
+    second.run("m[0] += 1");
+    let outcomes = [first.ask("m.flush()"), second.ask("m.flush()")];
+    assert!(outcomes.contains(&"EBUSY".into()) || first.ask("m[0]") == "2", "{outcomes:?}");
+}
+
+#[test]
+fn a_mapping_on_a_login_machine_or_one_that_is_made_writable_later_is_kept_current_too() {
+    let (rack, mut job, mut writer) = Puppet::pair();
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?})", rack.files()));
+    for (name, mapper) in [("job", &mut job), ("user", &mut user)] {
+        writer.run(&format!("Path('{name}').write_text('A')"));
+        mapper.run(&format!(
+            "{LIBC}; f = open('{name}', O_RDWR); m = c.c_void_p(libc.mmap(None, 1, 1, 1, f, c.c_long(0)))"
+        ));
+        mapper.run("c.string_at(m, 1); libc.mprotect(m, 1, 3)");
+        writer.run(&format!("f = open('{name}', O_WRONLY); write(f, b'B'); close(f)"));
+        mapper.run("c.memset(m, 65, 1); libc.msync(m, 1, 4)");
+        assert_eq!(writer.ask(&format!("Path('{name}').read_text()")), "'A'", "{name}");
+    }
+}
+
+#[test]
+fn two_nodes_that_grow_a_mapped_file_zero_none_of_each_others_bytes() {
+    const RECORDS: usize = 160;
+    let (rack, mut first, mut second) = Puppet::pair();
+    for (index, puppet) in [&mut first, &mut second].into_iter().enumerate() {
+        puppet.run(&format!(
+            "{LIBC}; f = open('file', O_RDWR | O_CREAT); pwrite(f, b'x' * 50, {index} * 50); fsync(f)"
+        ));
+        puppet.run("m = libc.mmap(None, 1 << 20, 3, 1, f, c.c_long(0)); import threading");
+        puppet.run(&format!("newest = [{index} * 50]"));
+        // It keeps the node's last page dirty, by storing to the record that it has just written.
+        puppet.run("storer = threading.Thread(target=lambda: all(c.memset(m + at, 120, 50) for at in iter(lambda: newest[0], None)))");
+        puppet.run("add = lambda at: (pwrite(f, b'x' * 50, at), newest.__setitem__(0, at), fsync(f))");
+        puppet.begin(&format!("storer.start(); [add(50 * n) for n in range(2 + {index}, {RECORDS}, 2)]; newest[0] = None; storer.join(); fsync(f)"));
+    }
+    assert_eq!([first.outcome(), second.outcome()], ["None", "None"]);
+    assert!(std::fs::read(rack.files().join("file")).unwrap() == [b'x'; 50 * RECORDS]);
 }

@@ -11,6 +11,7 @@ mod kernel_cache;
 mod leases;
 mod locks;
 mod mappings;
+mod model;
 mod permissions;
 mod remount;
 mod scratch;
