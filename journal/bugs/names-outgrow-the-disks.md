@@ -6,7 +6,7 @@ Nothing bounded the names' memory either: 49,152 long links took 700 MB of each 
 **Cause.** Only the number of inodes was bounded, the reserve did not grow with the names, and a thousand log entries of any size were kept beside each snapshot.
 
 **Fix.** The state counts what it takes (`names/room.rs`). Each node measures five times a second how much it could hold, and reports changes (`store/space.rs`): a third of its disk's room,
-an eighth of its memory, and no more than its `capacity` or 8 GiB. Chunks leave room for three times the names. Near the limit, delegations and large drafts of `/tmp` end first, since their
+an eighth of its memory, and no more than its `capacity` or 8 GiB. Nodes that share a file system divide those. Chunks leave room for three times the names. Near the limit, delegations and large drafts of `/tmp` end first, since their
 steps cannot be refused. Then new names get `ENOSPC`, and last new extents. Deleting always works. The kept log is bounded in bytes, and a failed rewrite leaves no half file.
 
 The same reports make the catalog's free space follow the disks'. It used to be fixed at a node's start, so freeing a disk did not help.

@@ -23,6 +23,8 @@ const ABSTAIN_FOR: Duration = Duration::from_secs(3);
 const WAIT_FOR_THE_LOG: Duration = Duration::from_millis(100);
 const WAIT_FOR_THE_SUCCESSOR: Duration = Duration::from_millis(200);
 const STANDS_IN_MAX: usize = 3;
+/// The followers can commit without the leader's disk, which would hide that it is stuck.
+const STUCK_AFTER_TICKS: u32 = 50;
 
 impl<S: StateMachine> Replica<S> {
     /// Returns only if Raft has stopped.
@@ -37,6 +39,7 @@ impl<S: StateMachine> Replica<S> {
         let mut being_asked = BTreeSet::new();
         let mut calls = FuturesUnordered::new();
         let mut abstains_until = None;
+        let (mut last_write, mut ticks_in_it) = (None, 0);
         loop {
             tokio::select! {
                 Some((member, asked, response)) = calls.next() => {
@@ -50,6 +53,10 @@ impl<S: StateMachine> Replica<S> {
                 }
                 _ = ticks.tick() => {}
             }
+            let write = self.log.write_under_way();
+            ticks_in_it = if write.is_some() && write == last_write { ticks_in_it + 1 } else { 0 };
+            last_write = write;
+            self.succession.lock().set_disk_stuck(ticks_in_it > STUCK_AFTER_TICKS);
             let peers = self.other_voters(raft);
             let names: BTreeSet<_> = peers.keys().map(|&member| self.name_of(member)).collect();
             self.succession.lock().set_peers(&names);

@@ -142,6 +142,10 @@ impl Log {
         self.writer.file_bytes()
     }
 
+    pub fn write_under_way(&self) -> Option<usize> {
+        self.writer.write_under_way()
+    }
+
     /// The index up to which entries must go, if at most `bytes_max` of those in the snapshot may stay.
     pub fn excess(&self, snapshot_end: LogId, bytes_max: usize) -> Option<u64> {
         let (contents, mut bytes) = (self.contents.lock(), 0);

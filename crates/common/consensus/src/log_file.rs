@@ -76,7 +76,14 @@ pub enum Write {
 #[derive(Clone)]
 pub struct Writer {
     queue: mpsc::Sender<(Write, IOFlushed<Types>)>,
-    file_bytes: Arc<AtomicUsize>,
+    progress: Arc<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    file_bytes: AtomicUsize,
+    /// Counts the beginnings and ends of writes, so it is odd during one.
+    steps: AtomicUsize,
 }
 
 impl Writer {
@@ -84,14 +91,16 @@ impl Writer {
         disk.replace(LOG_FILE, contents)?;
         let mut file = LogFile { disk, end: contents.len(), size: contents.len() };
         let (sender, mut queue) = mpsc::channel::<(Write, IOFlushed<Types>)>(QUEUED_WRITES_MAX);
-        let file_bytes = Arc::new(AtomicUsize::new(file.size));
-        let measured = file_bytes.clone();
+        let progress = Arc::new(Progress { file_bytes: file.size.into(), steps: 0.into() });
+        let shown = progress.clone();
         std::thread::Builder::new().name("raft-log".into()).spawn(move || {
             let mut batch = Vec::new();
             while queue.blocking_recv_many(&mut batch, QUEUED_WRITES_MAX) > 0 {
                 let (writes, waiters): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+                shown.steps.fetch_add(1, Ordering::Relaxed);
                 let result = file.write(writes).map_err(|error| error.to_string());
-                measured.store(file.size, Ordering::Relaxed);
+                shown.steps.fetch_add(1, Ordering::Relaxed);
+                shown.file_bytes.store(file.size, Ordering::Relaxed);
                 for waiter in waiters {
                     waiter.io_completed(result.clone().map_err(io::Error::other));
                 }
@@ -100,11 +109,16 @@ impl Writer {
                 }
             }
         })?;
-        Ok(Self { queue: sender, file_bytes })
+        Ok(Self { queue: sender, progress })
     }
 
     pub fn file_bytes(&self) -> usize {
-        self.file_bytes.load(Ordering::Relaxed)
+        self.progress.file_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Tells one write from the next.
+    pub fn write_under_way(&self) -> Option<usize> {
+        Some(self.progress.steps.load(Ordering::Relaxed)).filter(|steps| steps % 2 == 1)
     }
 
     pub async fn queue(&self, write: Write, done: IOFlushed<Types>) -> io::Result<()> {

@@ -43,6 +43,7 @@ pub struct Succession {
     handicap: u32,
     worst_delay: Duration,
     is_network_at_fault: bool,
+    is_disk_stuck: bool,
     shortcomings: Duration,
 }
 
@@ -70,6 +71,10 @@ impl Succession {
 
     pub fn set_handicap(&mut self, handicap: u32) {
         self.handicap = handicap;
+    }
+
+    pub fn set_disk_stuck(&mut self, is_stuck: bool) {
+        self.is_disk_stuck = is_stuck;
     }
 
     /// This replica's delay is known not to come from waiting for CPUs.
@@ -103,7 +108,8 @@ impl Succession {
         delays.push(Duration::ZERO);
         delays.sort_unstable();
         let delay = delays[delays.len() / 2];
-        Fitness { handicap: self.handicap, delay, worst_delay: self.worst_delay.max(delay) }
+        let handicap = self.handicap + if self.is_disk_stuck { Self::HANDICAP_OF_THE_SICK } else { 0 };
+        Fitness { handicap, delay, worst_delay: self.worst_delay.max(delay) }
     }
 
     /// The peers that answer, but far later than a quorum does.

@@ -52,6 +52,7 @@ struct DiskState {
     files: Files,
     writing: Option<(String, usize, Vec<u8>)>,
     is_off: bool,
+    is_stuck: bool,
 }
 
 impl DiskState {
@@ -86,6 +87,9 @@ impl FragileDisk {
 
     fn after_a_while(&self, finish: impl FnOnce(&mut DiskState)) -> io::Result<()> {
         std::thread::sleep(Duration::from_micros(rand::random_range(0..3000)));
+        while self.0.lock().is_stuck {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         let mut state = self.0.lock();
         if state.is_off {
             return Err(io::Error::other("no power"));
@@ -240,6 +244,10 @@ impl Cluster {
             self.wires.lock().running.remove(member);
             self.powered.remove(member).unwrap().0.shutdown_timeout(Duration::from_secs(5));
         }
+    }
+
+    pub fn set_disk_stuck(&self, member: MemberId, is_stuck: bool) {
+        self.powered[&member].1.0.lock().is_stuck = is_stuck;
     }
 
     pub fn back_up(&self, member: MemberId) -> Files {

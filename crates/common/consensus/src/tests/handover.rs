@@ -1,7 +1,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use super::cluster::{Cluster, wait_for};
+use super::cluster::{Cluster, name, wait_for};
 
 /// Also checks that the seat does not go back.
 fn wait_until_led_by_another(cluster: &Cluster, old: u64) -> u64 {
@@ -43,4 +43,18 @@ fn a_follower_that_the_leader_cannot_reach_hears_of_a_handover_from_the_successo
     cluster.group(leader).set_handicap(1);
     let (_, told) = wait_for("the news", || *cluster.group(unreached).0.last_handover.lock());
     assert_eq!(told, successor);
+}
+
+#[test]
+fn a_leader_whose_disk_is_stuck_hands_over_and_is_then_seen_to_lag() {
+    let cluster = Cluster::new(3);
+    let (stuck, ..) = cluster.roles();
+    cluster.set_disk_stuck(stuck, true);
+    cluster.commit(7);
+    let lags =
+        || cluster.wires.lock().leaders().any(|(_, leader)| leader.status().lagging.contains(&name(stuck)));
+    wait_for("another leader to miss it", || lags().then_some(()));
+    cluster.set_disk_stuck(stuck, false);
+    cluster.commit(8);
+    cluster.wait_until_it_has(stuck, 8);
 }

@@ -1,10 +1,13 @@
 //! Shares a file system's free space between chunks and the names group's files, which must never find it full.
 
-use std::fs::File;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use sk_protocol::storage::Room;
+use sk_protocol::storage::{COPIES, Room};
 
 /// Chunks leave this much free, or a quarter of a small disk. Names may grow into one half. The other is for the log's
 /// latest entries, and for what was accepted before the group heard that room was short.
@@ -21,12 +24,23 @@ pub struct Space {
     capacity_bytes: u64,
     names_bytes: AtomicU64,
     names_file_bytes: AtomicU64,
+    /// How many members may have their files on this file system.
+    sharers: AtomicU64,
 }
 
 impl Space {
     pub(super) fn new(folder: File, capacity_bytes: Option<u64>) -> Self {
         let capacity_bytes = capacity_bytes.unwrap_or(u64::MAX);
-        Self { folder, capacity_bytes, names_bytes: 0.into(), names_file_bytes: 0.into() }
+        Self { folder, capacity_bytes, names_bytes: 0.into(), names_file_bytes: 0.into(), sharers: 1.into() }
+    }
+
+    /// On one machine, several nodes would each count on the same free space and memory.
+    pub fn count_sharers(&self, folders: &[PathBuf]) -> io::Result<()> {
+        let device = self.folder.metadata()?.dev();
+        let here = folders.iter().flat_map(fs::metadata).filter(|folder| folder.dev() == device);
+        let distinct: BTreeSet<_> = here.map(|folder| folder.ino()).collect();
+        self.sharers.store(distinct.len().clamp(1, COPIES) as u64, Ordering::Relaxed);
+        Ok(())
     }
 
     /// What the names take in memory.
@@ -49,11 +63,13 @@ impl Space {
         let reserved = RESERVED_BYTES.min(disk.f_blocks * disk.f_frsize / 4);
         let (free, names_files) =
             (disk.f_bavail * disk.f_frsize, self.names_file_bytes.load(Ordering::Relaxed));
-        let owed_to_names = (self.names_bytes() * DISK_BYTES_PER_NAMES_BYTE).saturating_sub(names_files);
+        let sharers = self.sharers.load(Ordering::Relaxed);
+        let owed_to_names =
+            sharers * (self.names_bytes() * DISK_BYTES_PER_NAMES_BYTE).saturating_sub(names_files);
         let system = rustix::system::sysinfo();
         let names_limits = [
-            (free + names_files).saturating_sub(reserved / 2) / DISK_BYTES_PER_NAMES_BYTE,
-            system.totalram * u64::from(system.mem_unit) / MEMORY_BYTES_PER_NAMES_BYTE,
+            (free + sharers * names_files).saturating_sub(reserved / 2) / sharers / DISK_BYTES_PER_NAMES_BYTE,
+            system.totalram * u64::from(system.mem_unit) / sharers / MEMORY_BYTES_PER_NAMES_BYTE,
             self.capacity_bytes,
         ];
         Ok(Room {

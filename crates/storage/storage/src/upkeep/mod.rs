@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, bail};
+use sk_protocol::ids::Role;
 use sk_protocol::storage::{ChunkId, Disk, DiskMap, DiskReport, Life, NamesReply, NamesRequest, Receipt};
 use sk_storage_client::StorageClient;
 use sk_transport::{Counter, NodeContext};
@@ -28,6 +29,8 @@ pub struct LocalDisk {
     pub store: Arc<ChunkStore>,
     pub client: StorageClient,
     folder: PathBuf,
+    /// Those of all storage nodes, of which some may be on this machine.
+    all_folders: Vec<PathBuf>,
     /// Set once the disk has been compared with the catalog, and for as long as it works. Receipts need it.
     life: watch::Sender<Option<Life>>,
     /// The names group has accepted this disk, so its chunks may be read.
@@ -68,6 +71,11 @@ impl LocalDisk {
             store,
             client,
             folder: folder.into(),
+            all_folders: context
+                .config
+                .nodes_of(Role::Storage)
+                .map(|(_, node)| node.data_dir.clone())
+                .collect(),
             life: watch::Sender::new(None),
             is_accepted: AtomicBool::new(false),
             keeps_unknown_chunks: AtomicBool::new(false),
@@ -178,6 +186,8 @@ async fn begin_life(local: &LocalDisk) -> anyhow::Result<Label> {
     let (label, folder, has_chunks) =
         (Label { group, life }, local.folder.clone(), local.store.used_bytes() > 0);
     blocking(move || label.replace(old, &folder, has_chunks)).await?;
+    let (store, folders) = (local.store.clone(), local.all_folders.clone());
+    blocking(move || store.space.count_sharers(&folders)).await?;
     local.is_accepted.store(true, Ordering::Relaxed);
     Ok(label)
 }
