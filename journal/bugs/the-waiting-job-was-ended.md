@@ -11,4 +11,4 @@ after a third of the grace time if it is far over. That job is told at once even
 **Tests.** `a_full_node_ends_the_idle_job_that_is_over_its_share_and_the_one_that_waits_only_if_none_is`, `a_job_whose_tables_fill_a_node_is_ended_and_the_one_that_waits_is_not`,
 `records_are_small_however_few_pages_a_region_has_or_is_left_with`.
 
-**Cost.** Other jobs' writes to that node still wait for up to 10 s first, or for the grace time if no job is far over. The protocol has changed.
+**Cost.** A job within its `--mem` can still be the one that ends: with a disk 17 times its nodes' DRAM, one with 70,000 lone pages was, after a node's loss. Other jobs' writes to that node still wait for up to 10 s first, or for the grace time if no job is far over. The protocol has changed.

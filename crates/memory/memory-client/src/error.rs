@@ -24,9 +24,10 @@ pub enum MemoryLost {
     )]
     NoRoom { node: NodeName, seconds: u64 },
     #[error(
-        "{node} had no room for its memory: it holds {} of its pages and {} of its page tables, where --mem gives it a share of {}. \
-         Its processes crowd the same addresses, or scatter their pages; raise --mem, or use larger memory nodes",
-        ByteSize(.overdraft.pages_bytes), ByteSize(.overdraft.records_bytes), ByteSize(.overdraft.share_bytes)
+        "{node} had no room for its memory: it holds {} of its pages and {} of its page tables, where --mem gives it a share of {}, \
+         and {} of that for tables. Its processes crowd the same addresses, or scatter their pages; raise --mem, or use larger memory nodes",
+        ByteSize(.overdraft.pages_bytes), ByteSize(.overdraft.records_bytes), ByteSize(.overdraft.share_bytes),
+        ByteSize(.overdraft.records_share_bytes)
     )]
     OverShare { node: NodeName, overdraft: Overdraft },
     #[error("one of its processes has more than {MAX_MAPPINGS} mappings")]

@@ -212,6 +212,8 @@ pub struct Overdraft {
     /// Its page tables and layouts, which cannot leave DRAM.
     pub records_bytes: u64,
     pub share_bytes: u64,
+    /// How much of its share may be records.
+    pub records_share_bytes: u64,
 }
 
 /// One message's worth of what a job has in one group, without the contents of its pages.

@@ -57,10 +57,12 @@ impl Overdrawn {
         let scale = |bytes: u64, by: u64, over: u64| {
             u64::try_from(u128::from(bytes) * u128::from(by) / u128::from(over.max(1))).unwrap_or(u64::MAX)
         };
+        let share_bytes = scale(holding.reservation_bytes, groups as u64, all_groups as u64);
         let overdraft = Overdraft {
             pages_bytes: holding.pages * PAGE_BYTES as u64,
             records_bytes: holding.records_bytes,
-            share_bytes: scale(holding.reservation_bytes, groups as u64, all_groups as u64),
+            share_bytes,
+            records_share_bytes: scale(share_bytes, fill.dram_bytes / 2, fill.space_bytes),
         };
         // Records cannot spill. A job may have the same part of half the DRAM for them as it has of all the space.
         let charge_bytes = (overdraft.pages_bytes + overdraft.records_bytes).max(scale(
@@ -68,8 +70,8 @@ impl Overdrawn {
             fill.space_bytes,
             fill.dram_bytes / 2,
         ));
-        let excess_bytes = charge_bytes.saturating_sub(overdraft.share_bytes);
-        let is_gross = excess_bytes > (overdraft.share_bytes / 2).max(fill.space_bytes / 8);
+        let excess_bytes = charge_bytes.saturating_sub(share_bytes);
+        let is_gross = excess_bytes > (share_bytes / 2).max(fill.space_bytes / 8);
         (excess_bytes > fill.space_bytes / 32).then_some(Self {
             job,
             group: holding.group?,
