@@ -16,4 +16,7 @@ For what the fix could have broken: `writes_of_any_length_stay_near_the_cache`, 
 **Cost.** On a busy host a write of 100 bytes takes 160 µs, where it took 80, and long ones a quarter longer. Every `close` writes the file's dirty pages back.
 Compute nodes need Linux 6.16: by reading, older kernels take the file's lock in `close`, where the supervisor could hang, and let a write-back outlive its page.
 
+**Failed first.** The shim kept descriptors of these files. Killed together with its monitor and zygote, it closed them, waited for write-backs that only it could
+answer, and never died. They are now in a table apart, or only name their file: `a_node_that_is_killed_whole_leaves_no_shim_waiting_for_its_dirty_shared_memory`.
+
 **Rejected.** A limit on dirty pages at all times, which makes hot stores a thousand times slower. Direct I/O, whose reads lose bytes to eviction.

@@ -2,6 +2,7 @@
 #include "../semantics/check.h"
 
 #include <dirent.h>
+#include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <sys/un.h>
@@ -200,6 +201,14 @@ PROMISE(keep_the_shim_reading_its_own_files) {
         }
         munmap(copy, HEAP_BYTES);
     }
+}
+
+// Some of the mapping is evicted first, which gives the shim a descriptor of it.
+PROMISE(leave_shared_memory_dirty) {
+    char *large = map(HEAP_BYTES, MAP_SHARED), *segment = shmat(shmget(IPC_PRIVATE, MIB, 0600), NULL, 0);
+    fill(large, HEAP_BYTES, 1), fill(segment, MIB, 1);
+    say("ready");
+    pause();
 }
 
 static char *stalled_page;

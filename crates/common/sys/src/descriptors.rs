@@ -1,4 +1,4 @@
-//! The descriptors that a process is born with.
+//! The descriptors that a process or a thread is born with.
 
 /// Closes every descriptor but the standard three, so that a daemon holds none of its caller's pipes open.
 ///
@@ -6,4 +6,19 @@
 pub fn close_inherited() {
     // SAFETY: this early in a process, no value owns a descriptor above 2.
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
+}
+
+/// Starts a thread with a descriptor table of its own, which has only the standard streams.
+///
+/// `work` must use no descriptor of another thread's, and hand none of its own to one.
+pub fn spawn_apart(
+    name: &str,
+    work: impl FnOnce() + Send + 'static,
+) -> std::io::Result<std::thread::JoinHandle<()>> {
+    std::thread::Builder::new().name(name.into()).spawn(|| {
+        // SAFETY: with this flag, other threads keep their descriptors.
+        if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
+            work();
+        }
+    })
 }

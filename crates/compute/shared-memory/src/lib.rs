@@ -8,8 +8,10 @@
 mod background;
 mod caller;
 mod files;
+mod flusher;
 mod kernel;
 mod numbering;
+mod object_files;
 mod page_cache;
 mod seals;
 mod throttle;

@@ -53,11 +53,7 @@ impl Throttle {
             }
             let written = files.replace(BTreeSet::new());
             drop(files);
-            // This takes the file's lock, and so waits for the write.
-            written
-                .into_iter()
-                .flatten()
-                .for_each(|ino| _ = self.page_cache.open(ino).map(|it| it.sync_all()));
+            written.into_iter().flatten().for_each(|ino| self.page_cache.sync(ino));
         }
     }
 

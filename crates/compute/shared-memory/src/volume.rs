@@ -13,7 +13,8 @@ use sk_pager::{Account, JobMemory, KillReason, Shared, Usage};
 
 use crate::background::in_background;
 use crate::numbering::{inode_of, root_of};
-use crate::page_cache::{ObjectFiles, PageCache};
+use crate::object_files::ObjectFiles;
+use crate::page_cache::PageCache;
 use crate::seals::{self, AGAINST_RESIZING, AGAINST_WRITES};
 use crate::throttle::Throttle;
 use crate::tree::{Inode, Tree};

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::time::{Duration, Instant};
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
@@ -15,7 +15,7 @@ use sk_shared_memory::SharedFiles;
 use sk_sys::ptrace::Tracee;
 
 use crate::addresses::PAGE;
-use crate::procfs::Mapping;
+use crate::procfs::{Mapping, own_path};
 
 const INTERVAL: Duration = Duration::from_millis(200);
 
@@ -62,9 +62,12 @@ impl Segments {
         self.by_id.get(&id).map_or(0, |segment| segment.bytes)
     }
 
+    /// The result only names the file, which must be opened anew.
     pub fn file(&mut self, id: i32, files: &SharedFiles) -> io::Result<&File> {
         if !self.files.contains_key(&id) {
-            let file = files.create(self.bytes(id))?;
+            // Closing any other kind of descriptor waits for write-backs, and a shim that is killed would wait for itself.
+            let created = files.create(self.bytes(id))?;
+            let file = File::options().read(true).custom_flags(libc::O_PATH).open(own_path(&created))?;
             let metadata = file.metadata()?;
             self.files.insert(id, (file, [metadata.dev(), metadata.ino()]));
         }

@@ -196,6 +196,32 @@ fn job_whose_shim_waits_for_itself(rack: &Rack) -> (Running, u32) {
 }
 
 #[test]
+fn a_node_that_is_killed_whole_leaves_no_shim_waiting_for_its_dirty_shared_memory() {
+    let rack = with_attacks(Rack::up(""));
+    let mut job = rack.spawn("--cache 16M", &["/rack/hostile", "leave_shared_memory_dirty"]);
+    assert_eq!(job.read_line(), "ready");
+    let monitor = rack.pid("compute-0");
+    let shim = procfs::shims(monitor)[0];
+    // A thread that is in a call to the mount cannot stop, and only a survivor could end that call.
+    let is_stopped = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|it| it.contains("\nState:\tT"))
+    };
+    wait_until("the shim stops between calls", || {
+        procfs::signal(shim, Signal::STOP);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let has_stopped = fs::read_dir(format!("/proc/{shim}/task")).unwrap().flatten().all(is_stopped);
+        procfs::signal(shim, if has_stopped { Signal::STOP } else { Signal::CONT });
+        has_stopped
+    });
+    let all = [vec![monitor], procfs::descendants(monitor)].concat();
+    let victims = [shim, procfs::zygote(monitor).unwrap(), monitor];
+    for signal in [Signal::STOP, Signal::KILL] {
+        victims.into_iter().for_each(|pid| procfs::signal(pid, signal));
+    }
+    wait_until("no process is left", || !all.iter().any(|&pid| procfs::is_alive(pid)));
+}
+
+#[test]
 fn a_shim_that_is_killed_while_it_waits_for_itself_ends_with_or_without_its_zygote() {
     let rack = with_attacks(Rack::up(""));
     rack.account(MALLORY);

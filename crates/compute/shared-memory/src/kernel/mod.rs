@@ -62,7 +62,7 @@ impl Kernel {
         if flags.acc_mode() == OpenAccMode::O_RDONLY {
             return READING;
         }
-        _ = self.volume(ino).map(|volume| volume.files.note_opened_for_writing(ino));
+        _ = self.volume(ino).map(|volume| volume.files.flusher.note_opened_for_writing(ino));
         WRITING
     }
 

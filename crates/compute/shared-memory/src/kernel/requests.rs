@@ -162,7 +162,7 @@ impl Filesystem for Kernel {
     fn release(&self, _: &Request, ino: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty) {
         if handle == WRITING {
-            _ = self.volume(ino).map(|volume| volume.files.note_released(ino));
+            _ = self.volume(ino).map(|volume| volume.files.flusher.note_released(ino));
         }
         reply.ok();
     }
