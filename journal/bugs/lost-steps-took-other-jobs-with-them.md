@@ -12,6 +12,6 @@ Room counts only if enough disks have it.
 
 **Tests.** `a_rack_that_fills_up_unnoticed_costs_only_the_writer_and_no_good_file`. The simulator's late errors are now refused updates.
 
-**Cost.** `close` of a written file waits for two disks, also under a delegation, so unpacking many small files is slower. Steps wait 100 ms for company instead of 10.
+**Cost.** `close` of a written file waits for two disks, also under a delegation, so 2,000 small files took 5.2 s against 0.4 s, in one run each on an overloaded host. Steps wait 100 ms for company instead of 10.
 
 **Not chosen.** Dropping only the guilty job's steps: another job's may build on them, by the same inode or by what it has read.

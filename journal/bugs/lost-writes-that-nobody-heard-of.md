@@ -12,7 +12,9 @@ its next unlock or its exit, or after 30 s. A rename first commits its job's wri
 The failed job's calls are answered only once it has been killed, so it acts on no error. A seek gives `EIO`.
 The kernel's write-backs are never refused, since it would then fail `fsync` by itself, and we would not know that the program had heard.
 
-**Tests.** `on_a_rack_that_is_known_to_be_full_the_write_itself_fails_and_its_job_goes_on`,
+On a login machine the rename itself gives the error. Those who only read the file get none, unless the kernel would pad it with zeros.
+
+**Tests.** `a_write_that_fails_costs_the_files_readers_nothing_and_on_a_login_machine_no_good_file`, `on_a_rack_that_is_known_to_be_full_the_write_itself_fails_and_its_job_goes_on`,
 `a_job_that_never_hears_of_a_lost_write_fails_and_does_nothing_that_builds_on_it`, `lost_bytes_of_a_file_in_tmp_do_not_pass_for_a_hole`.
 
 **Cost.** With under 128 MiB free, and for a minute after a node has met full disks, each `write` waits for two disks. A program that does handle the

@@ -68,6 +68,11 @@ impl OpenFile {
         Lock { family: LockFamily::Flock, owner: self.id, pid, mode, first: 0, last: u64::MAX }
     }
 
+    /// It may show a file without writes that were lost, as another node would.
+    pub fn is_onlooker(&self) -> bool {
+        self.access == OpenAccMode::O_RDONLY && self.inode.is_shared()
+    }
+
     pub fn is_mappable(&self) -> bool {
         self.access == OpenAccMode::O_RDWR && self.inode.is_shared()
     }

@@ -304,7 +304,19 @@ impl OpenFiles {
     }
 
     /// A file that is still open or mapped must not replace a good one and then lose its writes.
-    pub async fn prepare_rename(&self, job: &Arc<JobRecord>, (parent, name): &Place) -> Result<()> {
+    pub async fn prepare_rename(&self, job: Option<&Arc<JobRecord>>, (parent, name): &Place) -> Result<()> {
+        let Some(job) = job else {
+            // With no job to fail, as on a login machine, the rename itself reports the loss.
+            let Ok(inode) = self.inodes.get(self.session.lookup(*parent, name).await?.inode) else {
+                return Ok(());
+            };
+            if inode.state.lock().mappable_handles > 0 {
+                self.kernel_cache.drop_all_pages(&inode).await;
+            }
+            self.committer.commit_all(&inode).await;
+            let losses = &mut inode.state.lock().losses;
+            return losses.report_since(losses.reported, None);
+        };
         if !job.mappable_files.lock().is_empty() {
             let moving = self.session.lookup(*parent, name).await?.inode;
             self.collect_stores_of(job, |file| file == moving).await;

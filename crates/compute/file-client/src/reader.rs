@@ -87,7 +87,9 @@ impl Reader {
         }
         let mut contents = self.fetch(inode, &range, into_cache && inode.is_shared()).await;
         let mut state = inode.state.lock();
-        if state.losses.since(file.losses_at_open).is_err() {
+        // The kernel would show zeros for lost bytes that its size still counts.
+        let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size);
+        if state.losses.since(file.losses_at_open).is_err() && (would_be_padded || !file.is_onlooker()) {
             contents = contents.and(Err(FileError::Unreadable));
         }
         if into_cache {
@@ -153,7 +155,9 @@ impl Reader {
             self.kernel_cache.drop_all_pages(inode).await;
         }
         // What was lost must not pass for a hole.
-        self.committer.sync(file).await.or(Err(FileError::Unreadable))?;
+        if self.committer.sync(file).await.is_err() && !file.is_onlooker() {
+            return Err(FileError::Unreadable);
+        }
         let reader = RangeReader::committed(&self.session, inode);
         let mut data_until = start / PAGE_BYTES * PAGE_BYTES;
         let mut searched_until = data_until;

@@ -169,10 +169,10 @@ impl Filesystem for Volume {
         let from = (self.root.inode(parent), convert::name(name));
         let to = (self.root.inode(new_parent), convert::name(new_name));
         let user = self.user(request);
-        let job = self.client.jobs.of_thread(request.pid()).filter(|_| !self.root.is_scratch());
+        let (job, is_shared) = (self.client.jobs.of_thread(request.pid()), !self.root.is_scratch());
         self.serve_empty(self.naming(request), reply, async move |client| {
-            if let Some(job) = job {
-                client.files.prepare_rename(&job, &from).await?;
+            if is_shared {
+                client.files.prepare_rename(job.as_ref(), &from).await?;
             }
             client.namespace.rename(from, to, mode, user.as_ref()).await
         });

@@ -83,3 +83,22 @@ async fn a_rack_that_fills_up_unnoticed_costs_only_the_writer_and_no_good_file()
     assert_eq!([bystander.outcome(), bystander.ask("read(f, 4)")], ["None", "b'good'"]);
     bystander.0.finish().succeeded();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_fails_costs_the_files_readers_nothing_and_on_a_login_machine_no_good_file() {
+    let rack = Rack::up("--node-disk 32M");
+    rack.shell("", "echo good > /rack/file; truncate -s 1M /rack/file");
+    let _ballast = fill(&rack).await;
+    let [mut writer, mut reader] = [(); 2].map(|()| Puppet::on(&rack, "compute-0"));
+    reader.run("f = open('file', O_RDONLY)");
+    assert_eq!(writer.ask("write(open('file', O_WRONLY), bytes(600000))"), "ENOSPC");
+    assert_eq!(reader.ask("read(f, 5)"), r"b'good\n'");
+
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!(
+        "chdir('{}'); f = open('next', O_CREAT | O_RDWR); ftruncate(f, 600000)",
+        rack.files().display()
+    ));
+    assert_eq!(user.ask("m = mmap.mmap(f, 0); m[:] = b'x' * 600000; rename('next', 'file')"), "ENOSPC");
+    assert_eq!(user.ask("Path('file').read_text()[:5]"), r"'good\n'");
+}
