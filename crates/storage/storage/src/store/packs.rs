@@ -84,10 +84,9 @@ fn scan(path: &Path, pack: PackId, index: &mut Index) -> io::Result<()> {
         let is_intact =
             || body::read(path, offset as u64, length, 0..u32::MAX).is_ok_and(|got| got.are_intact(id, 0));
         if index.get(id).is_none() || is_intact() {
-            index.insert(
-                id,
-                Entry::new(Place::Packed { pack, offset: offset as u32 }, length, Condition::Unchecked),
-            );
+            let is_cut_off = offset + body::size(length) > end;
+            let condition = if is_cut_off { Condition::Damaged } else { Condition::Unchecked };
+            index.insert(id, Entry::new(Place::Packed { pack, offset: offset as u32 }, length, condition));
         }
         let rest = record_size(length) - HEADER_BYTES;
         reader.seek_relative(rest as i64)?;

@@ -69,6 +69,17 @@ async fn a_chunk_whose_file_a_power_loss_left_empty_is_written_again() {
 }
 
 #[tokio::test]
+async fn a_chunk_whose_pack_ends_in_the_middle_of_it_does_not_count() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let ids = [put(&store, 0, 999).await, put(&store, 1, 999).await];
+    let (pack, offset) = store.find(ids[1], store.index.lock().get(ids[1]).unwrap().place);
+    File::options().write(true).open(pack).unwrap().set_len(offset + 500).unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    assert_eq!(ids.map(|id| store.has_all_of(id, 999)), [true, false]);
+}
+
+#[tokio::test]
 async fn a_users_bytes_never_pass_for_a_record_behind_a_damaged_header() {
     // The forger makes a record with this very code, for the very offset at which it will lie.
     let (victim, genuine) = chunk(0, 16);
