@@ -6,6 +6,6 @@
 
 **Fix.** That is an answer of its own, and the reader tries another node, preferring those that are not suspected.
 
-**Test.** `a_log_is_followed_through_the_fence_of_the_node_that_reads_it`. The window is short, so it catches the old behaviour only sometimes.
+**Test.** `a_log_is_read_through_another_node_if_one_cannot_read_it`.
 
 **Cost.** A log that no node can read fails after 10 s, and not at once.

@@ -8,7 +8,7 @@ cancelling an array looked at all its dependents once for each task, a singleton
 only in jobs (320M), and lists of empty words counted for a twelfth of their size in memory.
 
 **Fix.** A deadlock is broken in one pass over the children. An array's dependents are told only when its own standing changes, and
-namesakes have an index. The history is bounded in bytes too, lists are charged by their items, and so is a joining node's address bounded.
+namesakes have an index. The history is bounded in bytes too, and so are pages of orders and of jobs. Lists are charged by their items.
 
 **Test.** `any_number_of_children_that_cannot_fit_are_failed_by_one_command`, and the rest of `tests/bounds.rs`.
 

@@ -18,6 +18,7 @@ pub struct StandIn {
     pub client: MemoryClient,
     pub membership: Membership,
     pub endpoint: Endpoint,
+    pub listener: Listener,
     pub runtime: Runtime,
 }
 
@@ -29,7 +30,7 @@ impl StandIn {
         let endpoint = Endpoint::new(&credential, config.trusted_network).unwrap();
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let membership = runtime.block_on(async {
+        let (membership, listener) = runtime.block_on(async {
             let listener = crate::wait_for("its port is free", || {
                 Listener::bind(&endpoint, &config.nodes[&name].address).ok()
             });
@@ -43,10 +44,10 @@ impl StandIn {
                 listener,
                 metrics,
             };
-            Membership::join(&context, 0, 0).await.unwrap()
+            (Membership::join(&context, 0, 0).await.unwrap(), context.listener)
         });
         let client = MemoryClient::start(endpoint.clone(), membership.clone(), &config);
-        Self { client, membership, endpoint, runtime }
+        Self { client, membership, endpoint, listener, runtime }
     }
 
     pub fn open_job(&self, job: u64, reservation_bytes: u64) -> JobPages {

@@ -4,6 +4,8 @@ use std::fs;
 use std::io::Read;
 use std::net::{TcpListener, TcpStream};
 
+use sk_protocol::compute::{ComputeRpc, Response};
+use sk_testkit::stand_in::StandIn;
 use sk_testkit::{Rack, TIMEOUT, wait_for, wait_until};
 
 /// The world beyond the rack's fences. Each process that calls keeps its connection for as long as it lives.
@@ -127,21 +129,16 @@ fn wait_succeeds_for_a_job_that_is_forgotten_meanwhile() {
 }
 
 #[test]
-fn a_log_is_followed_through_the_fence_of_the_node_that_reads_it() {
+fn a_log_is_read_through_another_node_if_one_cannot_read_it() {
     let rack = Rack::up("--compute 2");
-    let script = "echo first; until [ -e /rack/go ]; do sleep 0.1; done; echo last";
-    let job =
-        sk_testkit::finish(rack.command("submit --parsable -w compute-1 --wrap").arg(script)).succeeded();
-    let follow = |_| sk_testkit::start(&mut rack.command(&format!("logs -f {job}")));
-    let mut readers: Vec<_> = (0..40).map(follow).collect();
-    readers.iter_mut().for_each(|reader| assert_eq!(reader.read_line(), "first"));
-    // Its readers' requests are waiting when it wakes up, and finds its session ended.
-    let doomed = sbatch(&rack, "-w compute-0 --no-requeue", "touch began; sleep 1000");
-    wait_until("it runs", || rack.files().join("began").exists());
-    rack.freeze("compute-0");
-    rack.cli(&format!("wait {doomed}"));
-    rack.resume("compute-0");
-    rack.wait_for_state("compute-0", "up");
-    fs::write(rack.files().join("go"), "").unwrap();
-    readers.into_iter().for_each(|reader| assert_eq!(reader.finish().succeeded(), "last\n"));
+    let job = rack.cli("submit --parsable --wait -- echo words").succeeded();
+    rack.kill("compute-0");
+    let troubled = StandIn::join(rack.dir(), "compute-0");
+    let _inside = troubled.runtime.enter();
+    troubled
+        .listener
+        .serve::<ComputeRpc, _>(async |_, _| Ok(Response::LogUnreadable("it was fenced".into())));
+    for _ in 0..12 {
+        assert_eq!(rack.cli(&format!("logs {job}")).succeeded(), "words\n");
+    }
 }

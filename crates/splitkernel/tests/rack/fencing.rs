@@ -159,17 +159,14 @@ fn a_cut_between_two_memory_nodes_hangs_no_job() {
 
 #[test]
 fn last_copies_are_repaired_from_a_sick_memory_node() {
-    let rack = Rack::up("--compute 2 --memory 4");
-    // So that the second node is suspected before it has given its last copies away.
-    rack.reconfigure(|config| config.repair_rate = ByteSize(16 * MIB));
-    let links = [("compute-0", "memory-1"), ("compute-1", "memory-0")].map(|(from, to)| {
-        rack.wait_until_replicated();
-        CuttableLink::new(&rack, from, to)
-    });
+    let rack = Rack::up("--memory 4");
+    // So that the node is suspected before it has given its last copies away.
+    rack.reconfigure(|config| (config.repair_rate, config.grace_seconds) = (ByteSize(2 * MIB), 100));
+    let link = CuttableLink::new(&rack, "compute-0", "memory-1");
     rack.wait_until_replicated();
-    let mut jobs = ["compute-0", "compute-1"].map(|node| start_hoarder(&rack, node));
-    links.iter().for_each(CuttableLink::cut);
-    jobs.iter_mut().for_each(|job| job.write_line(""));
-    jobs.iter_mut().for_each(|job| assert_eq!(job.read_line(), "True"));
+    let mut job = start_hoarder(&rack, "compute-0");
+    link.cut();
+    rack.kill("memory-0");
+    assert_intact(&mut job);
     rack.shell("--mem 64M", "true");
 }

@@ -19,8 +19,8 @@ const REASON_BYTES_MAX: usize = 1024;
 /// An item of a list may be encoded in two bytes, and takes a few times this in memory.
 const ITEM_BYTES: usize = 16;
 
-fn encoded_bytes(spec: &JobSpec) -> usize {
-    postcard::serialize_with_flavor(spec, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
+pub fn encoded_bytes(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
 }
 
 /// What a spec counts for against the bounds of the queue and the history.

@@ -7,11 +7,22 @@ use sk_protocol::job::{ArrayTask, Condition, Exit, JobInfo, JobState, Order, Out
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use super::RackState;
+use super::admission::encoded_bytes;
 use super::queue::{Job, Priority, Queue, ROOT};
 
 const PAGE_JOBS: usize = 500;
-/// This many fit in one message, even with the largest programs.
 const PAGE_ORDERS: usize = 32;
+/// A page ends with the job that takes it over this, so that a narrow link carries it before the call is given up.
+const PAGE_BYTES: usize = 256 << 10;
+
+/// Says of each job in turn whether the page still has room for it.
+fn page_budget() -> impl FnMut(usize) -> bool {
+    let mut used = 0;
+    move |bytes| {
+        used += bytes;
+        used - bytes < PAGE_BYTES
+    }
+}
 
 impl Job {
     fn array_task(&self) -> Option<ArrayTask> {
@@ -63,8 +74,9 @@ impl Queue {
             }
         }
         orders.sort_by_key(|(number, _)| *number);
-        orders.truncate(PAGE_ORDERS);
-        orders
+        let mut has_room = page_budget();
+        let fits = |(_, order): &(_, Order)| has_room(encoded_bytes(order));
+        orders.into_iter().take(PAGE_ORDERS).take_while(fits).collect()
     }
 
     pub fn end_of_forgotten(&self, job: JobId, uid: u32) -> Option<(JobState, Exit)> {
@@ -133,8 +145,12 @@ impl RackState {
         let jobs = self.queue.jobs.range((start, Bound::Unbounded)).take_while(|(id, _)| wanted.contains(id));
         let shown = jobs.filter(|(_, job)| !(filter.active_only && job.state.has_ended()));
         let own = shown.filter(|(_, job)| uid == ROOT || self.queue.spec_of(job).user.uid == uid);
-        let page: Vec<_> = own.take(PAGE_JOBS).filter_map(|(&id, _)| self.job(id, uid).ok()).collect();
-        let more = page.len() == PAGE_JOBS;
+        let mut all = own.filter_map(|(&id, _)| self.job(id, uid).ok()).peekable();
+        let (mut page, mut has_room) = (Vec::new(), page_budget());
+        while let Some(job) = all.next_if(|job| page.len() < PAGE_JOBS && has_room(encoded_bytes(job))) {
+            page.push(job);
+        }
+        let more = all.peek().is_some();
         Ok((page, more))
     }
 

@@ -54,6 +54,20 @@ fn lists_that_are_short_only_when_encoded_fill_the_queue_sooner() {
 }
 
 #[test]
+fn orders_and_lists_come_in_pages_that_are_bounded_in_bytes() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let mut spec = batch(|batch| batch.script = Some(vec![0; 500_000].into()));
+    (0..4).for_each(|_| _ = rack.submit(spec.clone()));
+    assert_eq!(rack.state.queue.orders(rack.id("compute-0"), Default::default()).len(), 1);
+
+    spec = array(400, None);
+    spec.labels.comment = Some("x".repeat(16_000));
+    rack.submit(spec);
+    let (page, more) = rack.state.jobs(&JobFilter::default(), UID).unwrap();
+    assert!(more && (4..30).contains(&page.len()));
+}
+
+#[test]
 fn only_its_owner_learns_how_a_forgotten_job_ended() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let job = rack.submit(batch(|_| ()));
