@@ -49,7 +49,9 @@ impl Spilled {
 
     fn assert_outlives_another_node_once_status_says_so(&self) {
         self.rack.wait_for_state("memory-0", "sick");
-        assert!(self.rack.json("status")["problems"].to_string().contains("memory-0: its disk has failed"));
+        wait_until("status says why", || {
+            self.rack.json("status")["problems"].to_string().contains("memory-0: its disk has failed")
+        });
         self.rack.wait_until_replicated();
         lose(&self.rack, "memory-1");
         assert_right(&self.compute, &self.job, &self.all);
@@ -94,7 +96,7 @@ fn a_dead_disk_costs_a_job_no_more_than_the_loss_of_its_node_even_with_one_other
 #[test]
 fn a_disk_that_hangs_is_named_and_keeps_no_write_waiting() {
     /// Thaws when its input ends, which it does however the test ends.
-    const FREEZE: &str = r#"fsfreeze -f "$0"; echo frozen; read -r _ || fsfreeze -u "$0""#;
+    const FREEZE: &str = r#"cd "$0"; fsfreeze -f .; echo frozen; read -r _ || fsfreeze -u ."#;
     let mut spilled = Spilled::on(3);
     let mut freeze =
         sk_testkit::start(Command::new("setsid").args(["-fw", "sh", "-ec", FREEZE]).arg(&spilled.disk.0));

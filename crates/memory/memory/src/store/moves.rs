@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use sk_protocol::memory::JobKey;
-use sk_protocol::page::{PAGE_BYTES, PageVersion};
+use sk_protocol::page::{DigestKey, PAGE_BYTES, PageVersion};
 
 use super::contents::{Compressed, Contents, Form};
 use super::region::Region;
@@ -29,6 +29,7 @@ pub struct Move {
 /// Some pages of a move, as they were when it began.
 pub struct Batch<F> {
     of: Move,
+    digest_key: DigestKey,
     pages: Vec<(PageVersion, Contents<F>)>,
 }
 
@@ -41,7 +42,8 @@ pub struct Converted<F> {
 impl<F: Page> Store<F> {
     pub fn begin_move(&self, of: Move) -> Vec<Batch<F>> {
         let shards = self.shards(self.group_of(of.job.attempt, of.region));
-        let Some(region) = shards.get(&of.job).and_then(|shard| shard.region(of.region)) else {
+        let found = shards.get(&of.job).and_then(|shard| Some((shard.digest_key, shard.region(of.region)?)));
+        let Some((digest_key, region)) = found else {
             return Vec::new();
         };
         region.has_moved.store(true, Ordering::Relaxed);
@@ -58,13 +60,21 @@ impl<F: Page> Store<F> {
             .versions()
             .filter(moves)
             .map(|version| (page_of(of.region, version), version.contents.clone()));
-        let next_batch = || Some(Batch { of, pages: pages.by_ref().take(BATCH_PAGES).collect() });
+        let next_batch = || Some(Batch { of, digest_key, pages: pages.by_ref().take(BATCH_PAGES).collect() });
         std::iter::from_fn(next_batch).take_while(|batch| !batch.pages.is_empty()).collect()
     }
 
     /// Gives `None` if there is no room for the new form, or the disk fails. The old form then stays.
     pub fn convert(&self, batch: Batch<F>) -> Option<Converted<F>> {
-        let frames = self.load(batch.pages.iter().map(|(_, contents)| contents))?;
+        let mut frames = self.load(batch.pages.iter().map(|(_, contents)| contents))?;
+        // What a bad disk gives back must not go on counting as a copy, in a frame where nothing points to the disk.
+        for ((page, contents), frame) in batch.pages.iter().zip(&mut frames) {
+            if matches!(contents, Contents::Spilled(_))
+                && frame.take_if(|frame| !page.matches(batch.digest_key, frame)).is_some()
+            {
+                self.media.note_corrupt_slot();
+            }
+        }
         let readable: Vec<&[u8]> = frames.iter().flatten().map(|frame| &frame[..]).collect();
         let converted: Vec<_> = match batch.of.to {
             Form::Plain => frames.iter().flatten().map(|frame| Some(Contents::Held(frame.clone()))).collect(),

@@ -168,3 +168,11 @@ fn a_move_never_puts_a_corrupt_copy_over_its_replacement() {
     store.finish_move(converted);
     assert!(store.read_checked(JOB, &pages).all(|page| page.is_ok()));
 }
+
+#[test]
+fn pages_that_went_bad_on_disk_are_wanted_and_not_brought_back() {
+    let (store, _) = full_store();
+    move_all(&store, Form::Spilled);
+    store.media.write(0, &[&[0xba; PAGE_BYTES][..]; 3]).unwrap();
+    assert_eq!((move_all(&store, Form::Plain), store.wanted_count(GroupId(0))), (509, 3));
+}
