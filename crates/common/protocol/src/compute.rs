@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{AttemptId, JobId};
+use crate::ids::{AttemptId, Incarnation, JobId};
 use crate::job::{JobReport, Outcome, Program, Recipients};
 use crate::rpc::{Rpc, Service};
 
@@ -35,6 +35,8 @@ pub const STREAM_PIECE_BYTES: usize = 64 << 10;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attach {
     pub attempt: AttemptId,
+    /// Of the node. If the job goes to a later one, `run` drops this link and makes another.
+    pub incarnation: Incarnation,
     pub program: Program,
     /// Both output streams lead to one place, so the job gets one pipe and their order is kept.
     pub merge_output: bool,

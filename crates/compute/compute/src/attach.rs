@@ -67,6 +67,9 @@ impl Attachments {
             tracing::warn!(%peer, job = %attempt.job, "refused to attach another user's job");
             return None;
         }
+        if attach.incarnation != job.node.compute.incarnation {
+            return None;
+        }
         let for_job = job.attach.lock().take()?;
         drop(job);
         let (links, taken) = mpsc::channel(1);

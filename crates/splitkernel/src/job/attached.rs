@@ -183,7 +183,8 @@ async fn introduce(
 ) -> io::Result<AsyncLink> {
     let (merge_output, terminal) =
         (has_terminal || stdio::outputs_are_one(), has_terminal.then(terminal::size));
-    link.send(&Attach { attempt: job.attempt, program, merge_output, terminal }).await?;
+    let incarnation = job.compute.as_ref().ok_or(io::ErrorKind::NotFound)?.0.incarnation;
+    link.send(&Attach { attempt: job.attempt, incarnation, program, merge_output, terminal }).await?;
     link.receive::<Packet<FromJob>>().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok(link)
 }

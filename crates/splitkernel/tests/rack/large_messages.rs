@@ -14,7 +14,8 @@ async fn attach_messages_for_no_job_grow_a_monitor_only_by_their_users_allowance
     let name = "compute-0".parse().unwrap();
     let program = Program { arguments: vec!["x".into(); 2_000_000], ..Program::default() };
     let attempt = AttemptId { job: JobId(1 << 40), attempt: 0 };
-    let attach = Attach { attempt, program, merge_output: false, terminal: None };
+    let attach =
+        Attach { attempt, incarnation: Default::default(), program, merge_output: false, terminal: None };
     let (before, mut links) = (rack.monitor_resident_bytes("compute-0"), Vec::new());
     // The allowance runs out in a refused link, or in a message that is not read.
     while links.len() < 8

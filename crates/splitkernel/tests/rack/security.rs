@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use sk_membership::ManagerClient;
 use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, REATTACH_SERVICE, Reattach};
-use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
+use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources, User};
 use sk_protocol::manager::JobFilter;
 use sk_protocol::size::ByteSize;
@@ -106,6 +106,23 @@ async fn is_closed_without_a_word(link: AsyncLink) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_job_is_not_given_a_link_that_was_made_for_its_nodes_earlier_incarnation() {
+    let rack = Rack::up("");
+    let (endpoint, config) = (rack.endpoint(&Peer::Admin), rack.config());
+    let admin = ManagerClient::new(&endpoint, &config);
+    let mut job = admin.submit(attached_job_of(root())).await.unwrap();
+    while job.compute.is_none() {
+        job = admin.watch(&job).await.unwrap();
+    }
+    let (node, address) = job.compute.unwrap();
+    let (incarnation, program) = (Incarnation(node.incarnation.0 - 1), Default::default());
+    let mut link = endpoint.connect(node.name, &address, ATTACH_SERVICE).await.unwrap().into_async().unwrap();
+    let attach = Attach { attempt: job.attempt, incarnation, program, merge_output: false, terminal: None };
+    link.send(&attach).await.unwrap();
+    assert!(is_closed_without_a_word(link).await, "the job took the link");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_user_cannot_pass_for_another_by_speaking_the_protocol() {
     let rack = Rack::up("");
     let (config, mallory) = (rack.config(), rack.account(MALLORY).endpoint());
@@ -126,7 +143,8 @@ async fn a_user_cannot_pass_for_another_by_speaking_the_protocol() {
     assert!(as_root.jobs(JobFilter::default()).await.unwrap().iter().all(|job| job.uid == MALLORY));
 
     // Root's job is waiting for its program. Whoever attaches first would choose it.
-    let mut attach = Attach { attempt: roots.attempt, ..Fuzzer::from_environment().value() };
+    let incarnation = roots.compute.as_ref().unwrap().0.incarnation;
+    let mut attach = Attach { attempt: roots.attempt, incarnation, ..Fuzzer::from_environment().value() };
     attach.program.arguments = vec!["touch".into(), "/rack/stolen".into()];
     (attach.program.directory, attach.program.environment) =
         ("/".into(), vec![("PATH".into(), "/bin".into())]);

@@ -35,9 +35,10 @@ fn former_members_that_start_first_wait_for_the_true_group_also_with_an_old_rack
     rack.cli("down").succeeded();
     rack.back_up("storage-0");
     rack.cli("up --storage 6").succeeded();
-    FOUNDERS.iter().for_each(|node| drop(rack.cli(&format!("drain {node}")).succeeded()));
     let (config, bytes) = (rack.config(), save(&rack, 0..9));
     for has_an_old_log in [true, false] {
+        // Each time, since a restart ends a drain, and their disks must hold no chunk when they are emptied.
+        FOUNDERS.iter().for_each(|node| drop(rack.cli(&format!("drain {node}")).succeeded()));
         rack.cli("down").succeeded();
         FOUNDERS[1..].iter().for_each(|node| rack.wipe(node));
         if has_an_old_log {
