@@ -33,6 +33,8 @@ enum Command {
         /// The last fault should be over well before the end
         #[arg(long)]
         seconds: u64,
+        #[command(flatten)]
+        options: load::Options,
     },
     /// Check records against the promises, and sum them up
     Check {
@@ -54,8 +56,8 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Run(options) => host::run(&options),
-        Command::Load { record, rack, seconds } => {
-            let load = Load::prepare(&Rack(std::path::absolute(rack)?), &record, rand::random())?;
+        Command::Load { record, rack, seconds, options } => {
+            let load = Load::prepare(&Rack(std::path::absolute(rack)?), &record, rand::random(), options)?;
             let meanwhile = || {
                 std::thread::sleep(Duration::from_secs(seconds));
                 Ok(())

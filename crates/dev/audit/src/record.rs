@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::worker::deposits::Deposit;
 use crate::worker::files::{Answer, Operation};
 use crate::worker::memory::Round;
 
@@ -49,6 +50,16 @@ pub struct Fault {
     pub struck: Time,
     /// When the nodes were started, woken or connected again.
     pub ended: Time,
+    /// When the first of them was, if that is earlier.
+    #[serde(default)]
+    pub easing: Option<Time>,
+}
+
+impl Fault {
+    /// Until when it had its full effect.
+    pub fn ending(&self) -> Time {
+        self.easing.unwrap_or(self.ended)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
@@ -75,6 +86,8 @@ pub enum Kind {
     Loss,
     /// Something else takes all that is free on the nodes' disks.
     FullDisk,
+    /// The nodes' disks give only errors, and lose what was not synced. The nodes are restarted at the end.
+    FailedDisk,
     /// Cut off again and again.
     Flap,
     /// The wall clock jumps past every job's time limit, then as far behind, and returns at the end.
@@ -93,7 +106,7 @@ impl Kind {
 
     /// Whether all that the node had in memory is gone.
     pub fn is_fatal(self) -> bool {
-        matches!(self, Kind::Crash | Kind::PowerLoss | Kind::OldDisk | Kind::EmptyDisk | Kind::Corruption)
+        matches!(self, Kind::Crash | Kind::PowerLoss | Kind::OldDisk | Kind::EmptyDisk | Kind::FailedDisk | Kind::Corruption)
     }
 }
 
@@ -105,6 +118,8 @@ pub enum Event {
     File(FileRequest),
     Submission(Submission),
     Sample(Sample),
+    Inspection(Inspection),
+    Visit(Visit),
     Ending(Ending),
 }
 
@@ -194,6 +209,30 @@ pub struct Sample {
     pub problems: Vec<String>,
 }
 
+impl Sample {
+    pub fn names(&self, node: &str) -> bool {
+        self.absent.iter().any(|(name, _)| name == node) || self.problems.iter().any(|words| words.contains(node))
+    }
+}
+
+/// A search of the storage nodes' disks, before and after which `status` said that all copies are present.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inspection {
+    pub began: Time,
+    pub ended: Time,
+    pub copies: Vec<(Deposit, u32)>,
+}
+
+/// The second user's attempts on root's files and jobs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Visit {
+    pub began: Time,
+    /// Whether the job that made them ran to its end.
+    pub is_whole: bool,
+    /// Those that succeeded.
+    pub breaches: Vec<String>,
+}
+
 /// What was left when all jobs had ended.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ending {
@@ -230,6 +269,8 @@ pub struct Record {
     pub files: Vec<FileRequest>,
     pub submissions: Vec<Submission>,
     pub samples: Vec<Sample>,
+    pub inspections: Vec<Inspection>,
+    pub visits: Vec<Visit>,
     pub ending: Option<Ending>,
 }
 
@@ -243,6 +284,8 @@ impl Record {
                 Event::File(request) => record.files.push(request),
                 Event::Submission(submission) => record.submissions.push(submission),
                 Event::Sample(sample) => record.samples.push(sample),
+                Event::Inspection(inspection) => record.inspections.push(inspection),
+                Event::Visit(visit) => record.visits.push(visit),
                 Event::Ending(ending) => record.ending = Some(ending),
             }
         }

@@ -79,3 +79,27 @@ fn compressed_and_spilled_pages_outlive_memory_nodes_that_fail() {
 fn damage_to_a_nodes_plain_compressed_and_spilled_pages_costs_no_job() {
     audit(&["--short-of-dram"], &["corruption:memory"]);
 }
+
+#[test]
+fn members_with_an_empty_or_old_disk_catch_up_from_snapshots_over_encrypted_links() {
+    audit(
+        &["--snapshots", "--small-file-cache"],
+        &["empty-disk:manager,old-disk:manager", "empty-disk:names-leader,old-disk:storage"],
+    );
+}
+
+#[test]
+fn steps_and_a_second_user_keep_their_places_through_starts_in_any_order_and_a_recovery() {
+    audit(
+        &["--trusted-network", "--second-user", "--steps", "--last-fault", "power-loss:all:recovered"],
+        &["power-loss:all:staggered", "freeze:compute", "crash:leader+names-leader"],
+    );
+}
+
+#[test]
+fn a_disk_that_fails_or_fills_costs_no_data_and_no_job() {
+    audit(
+        &["--trusted-network"],
+        &["failed-disk:storage:lasting", "failed-disk:leader:lasting", "full-disk:names-leader:lasting"],
+    );
+}

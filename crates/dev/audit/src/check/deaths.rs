@@ -3,7 +3,7 @@
 use super::sickness::OUTAGE_SECONDS;
 use super::timeline::{Episode, GRACE_SECONDS, Timeline};
 use super::{Findings, Promise};
-use crate::record::{Exit, Job, Kind, Record, Time};
+use crate::record::{Exit, Job, Kind, LOGIN, Record, Time, role};
 
 pub const REPORT_SECONDS: f64 = 5.0;
 const KILLED: Exit = Exit::Signal(9);
@@ -73,11 +73,20 @@ fn check_death(job: &Job, timeline: &Timeline, found: &mut Findings) {
 
 /// Whether a compute node with this fault may lose its jobs.
 pub fn may_end_its_jobs(episode: &Episode) -> bool {
-    match episode.fault.kind {
+    let fault = episode.fault;
+    let is_long = fault.ended - fault.began >= OUTAGE_SECONDS;
+    let has_several = |of_role| fault.peers.iter().filter(|peer| role(peer) == of_role).count() > 1;
+    match fault.kind {
         // The nemesis's own commands take a little time.
-        Kind::Flap => episode.fault.outage >= OUTAGE_SECONDS + 0.1,
-        Kind::Delay | Kind::Throttle | Kind::Loss | Kind::ClockStep | Kind::FullDisk => false,
-        _ => true,
+        Kind::Flap => fault.outage >= OUTAGE_SECONDS + 0.1,
+        Kind::Freeze | Kind::CutOff => is_long,
+        Kind::CutFrom => {
+            let loses_its_parents = fault.peers.iter().any(|peer| peer == LOGIN);
+            is_long && (loses_its_parents || ["manager", "memory", "storage"].into_iter().any(has_several))
+        }
+        Kind::CutLink | Kind::Delay | Kind::Throttle | Kind::Loss | Kind::ClockStep | Kind::FullDisk => false,
+        Kind::Crash | Kind::PowerLoss | Kind::OldDisk | Kind::EmptyDisk | Kind::FailedDisk => true,
+        Kind::KillPagers | Kind::Corruption => true,
     }
 }
 

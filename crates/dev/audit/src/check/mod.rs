@@ -1,5 +1,7 @@
 //! Holds a record against the promises. It knows nothing of how the rack works.
 
+mod copies;
+mod coverage;
 mod deaths;
 mod files;
 mod memory;
@@ -24,10 +26,12 @@ use crate::record::{Record, Time};
 
 /// Of each promise, so that a flood of late answers cannot hide a wrong one.
 const VIOLATIONS_SHOWN: usize = 15;
+/// A request that waits for a lasting fault to end is still caught.
+const SLACK_ON_A_BUSY_HOST_SECONDS: f64 = 5.0;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Do not insist on the three seconds in which a lost manager is replaced, and allow longer stalls. The five seconds still count
+    /// Allow five seconds more for stalls, elections and news in `status`. A death must still be reported in five
     #[arg(long)]
     busy_host: bool,
 }
@@ -46,6 +50,10 @@ pub enum Promise {
     OneSickMachine,
     NoHang,
     WholeAgain,
+    TrueStatus,
+    OthersKeptOut,
+    /// The audit's own.
+    SomethingChecked,
 }
 
 #[derive(Debug)]
@@ -69,9 +77,10 @@ pub fn run(folders: &[PathBuf], options: &Options) -> Result<()> {
     // How often each promise was broken, and how it was first.
     let mut broken = BTreeMap::<Promise, (usize, String)>::new();
     for (record, folder) in records.iter().zip(folders) {
-        let found = violations(record, options.busy_host);
+        let mut found = Findings(violations(record, options.busy_host));
+        coverage::check(record, &mut found);
         let timeline = Timeline::of(record);
-        for Violation { promise, at, evidence } in &found {
+        for Violation { promise, at, evidence } in &found.0 {
             let (count, _) = broken.entry(*promise).or_insert_with(|| {
                 let status = record.samples.iter().rfind(|sample| sample.began <= *at);
                 let status = status.map(|sample| (sample.fully_replicated, &sample.absent, &sample.problems));
@@ -103,9 +112,13 @@ fn violations(record: &Record, is_busy_host: bool) -> Vec<Violation> {
     files::check(record, &mut found);
     deaths::check(record, &timeline, &mut found);
     queue::check(record, &timeline, &mut found);
-    progress::check(record, &timeline, &mut found);
-    sickness::check(record, &timeline, is_busy_host, &mut found);
-    found.0.retain(|violation| !is_busy_host || violation.promise != Promise::ThreeSeconds);
+    let slack = if is_busy_host { SLACK_ON_A_BUSY_HOST_SECONDS } else { 0.0 };
+    progress::check(record, &timeline, slack, &mut found);
+    sickness::check(record, &timeline, slack, &mut found);
+    copies::check(record, slack, &mut found);
+    for visit in record.visits.iter().filter(|visit| !visit.breaches.is_empty()) {
+        found.add(Promise::OthersKeptOut, visit.began, format!("the second user could {:?}", visit.breaches));
+    }
     found.0.sort_by(|one, other| one.at.total_cmp(&other.at));
     found.0
 }

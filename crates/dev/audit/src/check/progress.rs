@@ -11,14 +11,14 @@ use crate::record::{Exit, Kind, Record, Time};
 pub const HANG_SECONDS: f64 = GRACE_SECONDS + REPORT_SECONDS;
 const ELECTION_SECONDS: f64 = 3.0;
 
-pub fn check(record: &Record, timeline: &Timeline, found: &mut Findings) {
-    check_requests(record, timeline, found);
+pub fn check(record: &Record, timeline: &Timeline, slack: f64, found: &mut Findings) {
+    check_requests(record, timeline, ELECTION_SECONDS + slack, found);
     check_jobs(record, timeline, found);
-    check_recoveries(record, timeline, found);
+    check_recoveries(record, timeline, ELECTION_SECONDS + slack, found);
 }
 
 /// Running jobs get their answers, and do not wait for an election.
-fn check_requests(record: &Record, timeline: &Timeline, found: &mut Findings) {
+fn check_requests(record: &Record, timeline: &Timeline, election: f64, found: &mut Findings) {
     for (what, began, ended) in requests(record) {
         // With two nodes of a role out, running jobs may have to wait for one to return.
         let outages = (timeline.during(began, ended)).filter(|episode| {
@@ -30,7 +30,7 @@ fn check_requests(record: &Record, timeline: &Timeline, found: &mut Findings) {
         let only_managers =
             |episode: &Episode| episode.nodes_of("manager").count() == episode.fault.nodes.len();
         let mut episodes = timeline.during(began, ended).peekable();
-        if ended - began > ELECTION_SECONDS && episodes.peek().is_some() && episodes.all(only_managers) {
+        if ended - began > election && episodes.peek().is_some() && episodes.all(only_managers) {
             found.add(
                 Promise::ThreeSeconds,
                 began,
@@ -57,10 +57,10 @@ fn check_jobs(record: &Record, timeline: &Timeline, found: &mut Findings) {
 }
 
 /// After each fault the rack accepts jobs again, and becomes whole.
-fn check_recoveries(record: &Record, timeline: &Timeline, found: &mut Findings) {
+fn check_recoveries(record: &Record, timeline: &Timeline, election: f64, found: &mut Findings) {
     for episode in &timeline.episodes {
         if let Some(seconds) =
-            admission_seconds(record, timeline, episode).filter(|&gap| gap > ELECTION_SECONDS)
+            admission_seconds(record, timeline, episode).filter(|&gap| gap > election)
         {
             found.add(
                 Promise::ThreeSeconds,

@@ -10,11 +10,8 @@ pub const OUTAGE_SECONDS: f64 = 2.5;
 pub const FILE_OPERATION: &str = "a file operation";
 const STALL_SECONDS: f64 = 3.0;
 const START_SECONDS: f64 = 5.0;
-/// There a round may take 6 s with no fault at all. A request that waits for a lasting fault to end is still caught.
-const SLACK_ON_A_BUSY_HOST_SECONDS: f64 = 9.0;
 
-pub fn check(record: &Record, timeline: &Timeline, is_busy_host: bool, found: &mut Findings) {
-    let slack = if is_busy_host { SLACK_ON_A_BUSY_HOST_SECONDS } else { 0.0 };
+pub fn check(record: &Record, timeline: &Timeline, slack: f64, found: &mut Findings) {
     for episode in timeline.episodes.iter().filter(|episode| episode.fault.kind.is_sickness()) {
         let is_alone = |began, ended| timeline.during(began, ended).count() == 1;
         for Wait { what, began, ended, limit } in waits(record, episode) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::timeline::Timeline;
-use super::{deaths, progress, sickness};
+use super::{copies, deaths, progress, sickness};
 use crate::record::{Exit, Record, role};
 use crate::worker::files::Answer;
 
@@ -70,7 +70,7 @@ pub fn print(records: &[Record]) {
     let total = |count: fn(&Record) -> usize| records.iter().map(count).sum::<usize>();
     println!(
         "{} faults; {} rounds of loads and stores; {} file operations, {} of them syncs; {} workers, {} of them \
-         killed or refused; {} batch jobs accepted",
+         killed or refused; {} batch jobs accepted; copies of {} files counted on disks; {} visits by a second user",
         total(|record| record.faults.len()),
         total(|record| record.memory.len()),
         total(|record| record.files.len()),
@@ -78,6 +78,8 @@ pub fn print(records: &[Record]) {
         total(|record| record.jobs.len()),
         total(|record| record.jobs.iter().filter(|job| job.exit != Exit::Done).count()),
         total(|record| record.submissions.iter().filter(|submission| submission.id.is_ok()).count()),
+        total(|record| copies::due(record).len()),
+        total(|record| record.visits.len()),
     );
 }
 

@@ -2,8 +2,9 @@
 
 use super::Promise::{self, *};
 use super::memory::Model;
-use super::violations;
+use super::{Findings, coverage, violations};
 use crate::record::*;
+use crate::worker::deposits::Deposit;
 use crate::worker::files::{Answer, Operation, Register};
 use crate::worker::memory::Round;
 
@@ -23,7 +24,8 @@ fn quiet() -> Record {
 
 fn fault(kind: Kind, nodes: &str, began: Time, ended: Time) -> Fault {
     let nodes = nodes.split('+').map(String::from).collect();
-    Fault { kind, nodes, peers: Vec::new(), outage: 2.5, began, struck: began, ended }
+    // The samples of a quiet record know of no fault, so none is at its height for long.
+    Fault { kind, nodes, peers: Vec::new(), outage: 2.5, began, struck: began, ended, easing: Some(began) }
 }
 
 fn job_on_compute_0(ended: Time, exit: Exit, stderr: &str) -> Job {
@@ -164,6 +166,67 @@ fn a_death_must_be_reported_in_time_as_a_kill_with_a_reason() {
         assert_eq!(broken_by_job(&faults, 12.0, Exit::Code(0), KILLED), [ClearError]);
     }
     assert_eq!(broken_by_job(&[fault(Kind::Freeze, "compute-0", 10.0, 12.0)], 99.0, Exit::Done, ""), []);
+}
+
+#[test]
+fn a_brief_outage_or_a_single_cut_link_excuses_no_death() {
+    let cut_from = |peers: &[&str]| Fault {
+        peers: peers.iter().map(|peer| peer.to_string()).collect(),
+        ..fault(Kind::CutFrom, "compute-0", 10.0, 14.0)
+    };
+    let verdict = |fault| broken_by_job(&[fault], 12.4, Exit::Signal(9), KILLED);
+    assert_eq!(verdict(fault(Kind::Freeze, "compute-0", 10.0, 12.4)), [OnlyItsJobsDie]);
+    assert_eq!(verdict(fault(Kind::CutOff, "compute-0", 10.0, 10.1)), [OnlyItsJobsDie]);
+    assert_eq!(verdict(fault(Kind::CutLink, "compute-0+memory-0", 10.0, 20.0)), [OnlyItsJobsDie]);
+    assert_eq!(verdict(cut_from(&["memory-0", "storage-0"])), [OnlyItsJobsDie]);
+    assert_eq!(verdict(cut_from(&["memory-0", "memory-1"])), []);
+}
+
+#[test]
+fn a_copy_that_status_claims_and_no_disk_has_is_caught() {
+    let (scratch, shared) = (Deposit(2), Deposit(3));
+    for (deposit, at, copies, expected) in [
+        (shared, 20.0, 3, 0),
+        (shared, 20.0, 2, 1),
+        (shared, 12.0, 2, 0),
+        (shared, 12.0, 1, 1),
+        (scratch, 20.0, 2, 0),
+        (scratch, 20.0, 1, 1),
+        (shared, 40.0, 0, 0),
+    ] {
+        let request = |began, new, old| FileRequest {
+            nodes: vec!["compute-0".into()],
+            operation: Operation::Deposit(new),
+            began,
+            ended: began + 1.0,
+            answer: Some(Answer::Deposited(old)),
+        };
+        let files = vec![request(10.0, deposit, None), request(30.0, Deposit(9), Some(deposit))];
+        let inspections = vec![Inspection { began: at, ended: at + 1.0, copies: vec![(deposit, copies)] }];
+        assert_eq!(broken(&Record { files, inspections, ..quiet() }), vec![TrueStatus; expected]);
+    }
+}
+
+#[test]
+fn a_status_that_overlooks_a_failed_node_is_caught() {
+    let faults = vec![Fault { easing: None, ..fault(Kind::FailedDisk, "storage-0", 10.0, 20.0) }];
+    let mut record = Record { faults, ..quiet() };
+    assert_eq!(broken(&record), [TrueStatus]);
+    record.samples[15..20].iter_mut().for_each(|sample| sample.problems.push("storage-0's disk fails".into()));
+    assert_eq!(broken(&record), []);
+}
+
+#[test]
+fn a_breach_by_the_second_user_is_caught() {
+    let visits = vec![Visit { began: 1.0, is_whole: true, breaches: vec!["read".into()] }];
+    assert_eq!(broken(&Record { visits, ..quiet() }), [OthersKeptOut]);
+}
+
+#[test]
+fn a_record_of_nothing_does_not_pass() {
+    let mut found = Findings::default();
+    coverage::check(&quiet(), &mut found);
+    assert_eq!(Vec::from_iter(found.0.iter().map(|violation| violation.promise)), [SomethingChecked; 7]);
 }
 
 #[test]

@@ -19,6 +19,20 @@ const ROLES: [(&str, usize); 4] = [("manager", 3), ("compute", 4), ("memory", 4)
 const FOLDER: &str = "/run/rack";
 const COMPLAINTS_SHOWN: usize = 12;
 
+#[derive(clap::Args)]
+#[group(id = "machines")]
+pub struct Options {
+    /// Let pages and files travel in the clear, which takes other paths through the code
+    #[arg(long)]
+    trusted_network: bool,
+    /// Give memory nodes so little DRAM that pages keep being compressed, spilled and brought back
+    #[arg(long)]
+    pub short_of_dram: bool,
+    /// Give compute nodes the least cache for files, so that more reads reach storage nodes
+    #[arg(long)]
+    small_file_cache: bool,
+}
+
 pub struct Machines {
     pub rack: Rack,
     pub network: Network,
@@ -37,14 +51,16 @@ impl Machines {
     }
 
     /// The caller must have mount and network namespaces of its own.
-    pub fn boot(logs: &Path, trusted_network: bool, short_of_dram: bool) -> Result<Self> {
+    pub fn boot(logs: &Path, options: &Options) -> Result<Self> {
+        let Options { trusted_network, short_of_dram, .. } = *options;
         shell(&format!("mount -t tmpfs none /run; mkdir {FOLDER}"))?;
         fs::create_dir_all(logs)?;
         let network = Network::new(&Self::names())?;
         let clocks = Clocks::new(FOLDER.as_ref(), &Self::names())?;
         let mut disks = BTreeMap::new();
         let spill = if short_of_dram { "spill = \"1400M\"\n" } else { "" };
-        let mut config = format!("trusted_network = {trusted_network}\n{spill}[nodes]\n");
+        let cache = if options.small_file_cache { "file_cache = \"48M\"\n" } else { "" };
+        let mut config = format!("trusted_network = {trusted_network}\n{spill}{cache}[nodes]\n");
         for node in Self::names() {
             let disk = Disk::new(format!("{FOLDER}/{node}"))?;
             let capacity = match role(&node) {
@@ -83,6 +99,24 @@ impl Machines {
 
     pub fn signal(&self, node: &str, signal: Signal) {
         procfs::signal(self.pid(node), signal);
+    }
+
+    /// Also reaches a compute node's shims, as a fault of its machine would. Its jobs soon wait for those.
+    pub fn signal_machine(&self, node: &str, signal: Signal) {
+        self.signal(node, signal);
+        let shims = self.descendants(node).into_iter().filter(|&pid| procfs::name_of(pid).contains("shim"));
+        shims.for_each(|shim| procfs::signal(shim, signal));
+    }
+
+    /// The monitor and all that it has started.
+    pub fn kill_machine(&self, node: &str) {
+        let descendants = self.descendants(node);
+        self.signal(node, Signal::KILL);
+        descendants.into_iter().for_each(|pid| procfs::signal(pid, Signal::KILL));
+    }
+
+    fn descendants(&self, node: &str) -> Vec<u32> {
+        if role(node) == "compute" { procfs::descendants(self.pid(node)) } else { Vec::new() }
     }
 
     /// Kills a node, unless that is done, and waits for it to be gone.

@@ -4,10 +4,12 @@ mod clock;
 mod corruption;
 mod delay;
 mod disk;
+mod inspection;
 mod machines;
 mod nemesis;
 mod network;
 mod scenario;
+mod snapshots;
 
 use std::cell::RefCell;
 use std::num::NonZero;
@@ -24,7 +26,7 @@ use self::machines::Machines;
 use self::nemesis::Nemesis;
 use self::scenario::{EVERY_KIND, Scenario};
 use crate::check;
-use crate::load::Load;
+use crate::load::{self, Load};
 use crate::load::status::Status;
 use crate::record::{FAULTS, Recorder};
 
@@ -35,24 +37,28 @@ const INSIDE: &str = "SK_AUDIT_INSIDE";
 pub struct Options {
     /// A new folder for the nodes' logs, and a record of each round
     folder: PathBuf,
-    /// Each round has all the faults in a random order, then a power loss of the idle rack, then a check
-    #[arg(long, default_value_t = 1)]
-    rounds: u32,
+    /// Each round has all the faults in a random order, then the last fault, then a check
+    #[arg(long, default_value = "1")]
+    rounds: NonZero<u32>,
     /// Each is KIND:TARGET[+TARGET][:LENGTH]
     #[arg(long, value_delimiter = ',', default_value = EVERY_KIND)]
     faults: Vec<Scenario>,
     /// How many faults follow each other before the rack may become whole. Two lost disks may lose files
     #[arg(long, default_value = "1")]
     burst: NonZero<usize>,
-    /// Let pages and files travel in the clear, which takes other paths through the code
+    /// What strikes the idle rack, before all files are read once more
+    #[arg(long, default_value = "power-loss:all")]
+    last_fault: Scenario,
+    /// First make both groups' logs so long that a member with an empty or old disk needs a snapshot
     #[arg(long)]
-    trusted_network: bool,
-    /// Give memory nodes so little DRAM that pages keep being compressed, spilled and brought back
-    #[arg(long)]
-    short_of_dram: bool,
+    snapshots: bool,
     /// Chooses the faults and the requests, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
+    #[command(flatten)]
+    machines: machines::Options,
+    #[command(flatten)]
+    load: load::Options,
     #[command(flatten)]
     check: check::Options,
 }
@@ -65,9 +71,12 @@ pub fn run(options: &Options) -> Result<()> {
     println!("seed {seed}");
     let mut random = SmallRng::seed_from_u64(seed);
     let mut machines =
-        Machines::boot(&options.folder.join("logs"), options.trusted_network, options.short_of_dram)?;
+        Machines::boot(&options.folder.join("logs"), &options.machines)?;
+    if options.snapshots {
+        snapshots::age_logs(&machines)?;
+    }
     let mut verdict = Ok(());
-    for round in 0..options.rounds {
+    for round in 0..options.rounds.get() {
         let record = options.folder.join(format!("round-{round}"));
         let outcome = play(&mut machines, &record, options, SmallRng::from_rng(&mut random));
         let checked = check::run(&[record], &options.check);
@@ -99,28 +108,30 @@ fn in_namespaces() -> Result<Command> {
 fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: SmallRng) -> Result<()> {
     let mut scenarios = options.faults.clone();
     scenarios.shuffle(&mut random);
-    let load = &Load::prepare(&machines.rack, record, random.random())?;
+    let load = &Load::prepare(&machines.rack, record, random.random(), options.load)?;
     let faults = Recorder::create(record, FAULTS)?;
-    let nemesis = RefCell::new(Nemesis { machines, load, faults, random, history: Vec::new() });
+    let nemesis = RefCell::new(Nemesis { machines, load, faults, random, history: Vec::new(), doubts_disks: false });
     let meanwhile = || {
         let mut nemesis = nemesis.borrow_mut();
         load.wait_until_all_are_served()?;
-        if options.short_of_dram {
+        if options.machines.short_of_dram {
             let what = "memory nodes have compressed, spilled and recalled pages";
             Status::wait_until(&nemesis.machines.rack, what, Status::has_every_form)?;
         }
-        nemesis.machines.back_up_disks()?;
+        if !options.snapshots {
+            nemesis.machines.back_up_disks()?;
+        }
         for burst in scenarios.chunks(options.burst.get()) {
             load.wait_until_all_are_served()?;
             burst.iter().try_for_each(|scenario| nemesis.inflict(scenario))?;
             nemesis.wait_until_whole()?;
         }
-        load.wait_until_all_are_served()
+        load.wait_until_all_are_served().and_then(|()| load.wait_for_a_withdrawal())
     };
     // The last word is the disks'.
     let outcome = load.run(meanwhile, || {
         let mut nemesis = nemesis.borrow_mut();
-        nemesis.inflict(&"power-loss:all".parse().expect("it is well formed"))?;
+        nemesis.inflict(&options.last_fault)?;
         nemesis.wait_until_whole()
     });
     let history = &nemesis.borrow().history;

@@ -3,22 +3,24 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use sk_testkit::procfs::{self, Signal};
 
 use super::corruption::flip_bits;
+use super::inspection::count_copies;
 use super::machines::Machines;
 use super::scenario::{Length, Scenario, Target};
 use crate::check::{HANG_SECONDS, NEWS_SECONDS, OUTAGE_SECONDS};
 use crate::load::status::Status;
 use crate::load::{Load, TIME_LIMIT_MINUTES, poll};
-use crate::record::{Fault, Kind, LOGIN, Recorder, now, role};
+use crate::record::{Event, Fault, Inspection, Kind, LOGIN, Recorder, now, role};
 
 const LONG: Duration = Duration::from_secs(7);
 const LASTING: Duration = Duration::from_secs(14);
+const STAGGER_MS_MAX: u64 = 800;
 const DELAY: Duration = Duration::from_millis(500);
 const LOSS: f64 = 0.05;
 const THROTTLE_MBITS: u32 = 5;
@@ -31,6 +33,8 @@ pub struct Nemesis<'a> {
     pub random: SmallRng,
     /// The faults so far, in words.
     pub history: Vec<String>,
+    /// Whether a storage node has been struck since the disks were last inspected.
+    pub doubts_disks: bool,
 }
 
 impl Nemesis<'_> {
@@ -39,6 +43,8 @@ impl Nemesis<'_> {
         let name = format!("{:?} of {} ({:?})", scenario.kind, nodes.join("+"), scenario.length);
         println!("{:.1} {name}", now());
         self.history.push(name);
+        self.doubts_disks |= nodes.iter().any(|node| role(node) == "storage");
+        let late = self.choose_latecomers(scenario.length)?;
         let mut faults = vec![self.strike(scenario, nodes)?];
         let mut outcome = self.wait_out(&mut faults[0], scenario.length);
         if scenario.length == Length::ThenAnother && outcome.is_ok() {
@@ -47,16 +53,43 @@ impl Nemesis<'_> {
             outcome = self.wait_out(&mut faults[1], Length::Random);
         }
         for fault in faults {
-            self.undo(&fault)?;
-            self.faults.note(&Fault { ended: now(), ..fault });
+            let easing = Some(now());
+            outcome = outcome.and(self.undo(&fault).and_then(|()| self.restart(&fault, scenario.length, &late)));
+            self.faults.note(&Fault { ended: now(), easing, ..fault });
         }
         outcome
     }
 
     pub fn wait_until_whole(&mut self) -> Result<()> {
         sleep(Duration::from_secs_f64(NEWS_SECONDS));
-        let whole = Status::wait_until(&self.machines.rack, "the rack is whole again", Status::is_whole);
+        let is_whole = |status: &Status| status.is_whole() && (!self.doubts_disks || self.inspect(&[]));
+        let whole = Status::wait_until(&self.machines.rack, "the rack is whole again", is_whole);
+        self.doubts_disks = false;
         self.machines.ensure_all_run().and(whole)
+    }
+
+    /// Notes what the storage nodes' disks hold, if `status` claims all copies throughout. Gives whether it does.
+    fn inspect(&self, lost: &[String]) -> bool {
+        let claims_all = || Status::of(&self.machines.rack).fully_replicated;
+        let disks = self.machines.disks.iter().filter(|(node, _)| role(node) == "storage" && !lost.contains(node));
+        let disks: Vec<_> = disks.map(|(_, disk)| disk.data_dir()).collect();
+        let inspection = claims_all().then(|| {
+            let (began, copies) = (now(), count_copies(&disks));
+            Event::Inspection(Inspection { began, ended: now(), copies })
+        });
+        inspection.filter(|_| claims_all()).inspect(|inspection| self.load.note(inspection)).is_some()
+    }
+
+    /// Those that `recover` is to go on without.
+    fn choose_latecomers(&mut self, length: Length) -> Result<Vec<String>> {
+        if length != Length::Recovered {
+            return Ok(Vec::new());
+        }
+        Status::wait_for(&self.machines.rack, "the names group has members", |status| {
+            let member = status.nodes_with("names_member").choose(&mut self.random)?;
+            let manager = status.nodes_of("manager").choose(&mut self.random)?;
+            Some(vec![manager.name.clone(), member.name.clone()])
+        })
     }
 
     fn choose(&mut self, targets: &[Target], mut taken: Vec<String>) -> Result<Vec<String>> {
@@ -115,12 +148,16 @@ impl Nemesis<'_> {
 
     fn strike(&mut self, scenario: &Scenario, mut nodes: Vec<String>) -> Result<Fault> {
         let (kind, peers) = (scenario.kind, self.choose_peers(scenario, &nodes));
+        ensure!(kind != Kind::CutFrom || !peers.is_empty(), "there is nobody to cut {nodes:?} from");
         let machines = &*self.machines;
         let signal_all = |signal| nodes.iter().for_each(|node| machines.signal(node, signal));
         let began = now();
         match kind {
             Kind::Crash | Kind::OldDisk | Kind::EmptyDisk => signal_all(Signal::KILL),
-            Kind::Freeze | Kind::PowerLoss => signal_all(Signal::STOP),
+            // Sometimes only the monitor hangs.
+            Kind::Freeze if self.random.random_ratio(1, 3) => signal_all(Signal::STOP),
+            Kind::Freeze | Kind::PowerLoss => nodes.iter().for_each(|node| machines.signal_machine(node, Signal::STOP)),
+            Kind::FailedDisk => nodes.iter().try_for_each(|node| machines.disks[node].cut_power())?,
             Kind::CutOff => nodes.iter().try_for_each(|node| machines.network.unplug(node))?,
             Kind::CutLink => {
                 nodes.shuffle(&mut self.random);
@@ -155,19 +192,25 @@ impl Nemesis<'_> {
             }
             Kind::Flap => {}
             Kind::KillPagers => {
-                nodes.iter().for_each(|node| kill_pagers(machines.pid(node), &mut self.random))
+                for node in &nodes {
+                    let hit = poll(|| (kill_pagers(machines.pid(node), &mut self.random) > 0).then_some(()));
+                    hit.with_context(|| format!("{node} has no pager to kill"))?;
+                }
             }
             Kind::Corruption => {
-                nodes.iter().try_for_each(|node| flip_bits(machines.pid(node), &mut self.random))?
+                for node in &nodes {
+                    let flip = || Some(flip_bits(machines.pid(node), &mut self.random)).filter(|it| !matches!(it, Ok(0)));
+                    poll(flip).with_context(|| format!("{node} has no page to damage"))??;
+                }
             }
         }
         let struck = now();
         if kind == Kind::PowerLoss {
             nodes.iter().try_for_each(|node| machines.disks[node].cut_power())?;
             nodes.iter().try_for_each(|node| machines.network.unplug(node))?;
-            nodes.iter().for_each(|node| machines.signal(node, Signal::KILL));
+            nodes.iter().for_each(|node| machines.kill_machine(node));
         }
-        Ok(Fault { kind, nodes, peers, outage: 0.0, began, struck, ended: struck })
+        Ok(Fault { kind, nodes, peers, outage: 0.0, began, struck, ended: struck, easing: None })
     }
 
     fn wait_out(&mut self, fault: &mut Fault, length: Length) -> Result<()> {
@@ -184,9 +227,13 @@ impl Nemesis<'_> {
                     .try_for_each(|node| self.machines.clocks.set_offset(node, -CLOCK_STEP_SECONDS))?;
                 sleep(LASTING / 2);
             }
+            Length::Lasting if fault.kind == Kind::FailedDisk => {
+                sleep(LASTING);
+                self.inspect(&fault.nodes);
+            }
             Length::Lasting => sleep(LASTING),
             Length::Spreading => sleep(LONG),
-            Length::Random => sleep(Duration::from_millis(self.random.random_range(100..4000))),
+            Length::Random | Length::Staggered | Length::Recovered => sleep(Duration::from_millis(self.random.random_range(100..4000))),
             Length::Long => {
                 sleep(LONG);
                 // The checker will have something to say about the second case.
@@ -199,6 +246,9 @@ impl Nemesis<'_> {
                     status.fully_replicated && victims.all(|node| node.state == "down")
                 };
                 Status::wait_until(&self.machines.rack, "the rack has all copies without it", replaced)?;
+                if fault.nodes.iter().any(|node| role(node) == "storage") {
+                    self.inspect(&fault.nodes);
+                }
             }
         }
         Ok(())
@@ -214,31 +264,61 @@ impl Nemesis<'_> {
                 Kind::FullDisk => machines.disks[node].make_room()?,
                 Kind::Throttle => machines.network.end_throttle(node)?,
                 Kind::ClockStep => machines.clocks.set_offset(node, 0)?,
-                Kind::Freeze => machines.signal(node, Signal::CONT),
+                Kind::Freeze => machines.signal_machine(node, Signal::CONT),
                 Kind::CutOff => machines.network.plug_in(node)?,
                 Kind::CutLink | Kind::CutFrom => machines.network.mend(node)?,
                 _ => machines.bury(node)?,
             }
         }
-        for node in fault.nodes.iter().filter(|_| fault.kind.is_fatal()) {
-            let disk = &machines.disks[node];
-            match fault.kind {
-                Kind::PowerLoss => disk.power_on().and(machines.network.plug_in(node))?,
-                Kind::OldDisk => disk.restore()?,
-                Kind::EmptyDisk => disk.wipe()?,
-                _ => {}
-            }
-            machines.start(node)?;
-        }
         Ok(())
+    }
+
+    fn restart(&mut self, fault: &Fault, length: Length, late: &[String]) -> Result<()> {
+        let mut nodes: Vec<_> = fault.nodes.iter().filter(|node| fault.kind.is_fatal() && !late.contains(node)).collect();
+        if length == Length::Staggered {
+            nodes.shuffle(&mut self.random);
+        }
+        for node in nodes {
+            self.boot(node, fault.kind)?;
+            if length == Length::Staggered {
+                sleep(Duration::from_millis(self.random.random_range(0..STAGGER_MS_MAX)));
+            }
+        }
+        let recovered = if late.is_empty() { Ok(()) } else { self.recover(late) };
+        late.iter().try_for_each(|node| self.boot(node, fault.kind)).and(recovered)
+    }
+
+    fn boot(&mut self, node: &str, after: Kind) -> Result<()> {
+        let disk = &self.machines.disks[node];
+        match after {
+            Kind::PowerLoss => disk.power_on().and(self.machines.network.plug_in(node))?,
+            Kind::FailedDisk => disk.power_on()?,
+            Kind::OldDisk => disk.restore()?,
+            Kind::EmptyDisk => disk.wipe()?,
+            _ => {}
+        }
+        self.machines.start(node)
+    }
+
+    /// As an operator would: until it takes.
+    fn recover(&self, late: &[String]) -> Result<()> {
+        let rack = &self.machines.rack;
+        Status::wait_until(rack, &format!("both groups go on without {late:?}"), |status| {
+            let has_leaders = [status.leader.is_some(), status.names_leader().is_some()];
+            if let Some((node, _)) = late.iter().zip(has_leaders).find(|(_, has_leader)| !has_leader) {
+                _ = rack.command_with_timeout(&format!("recover --without {node}")).output();
+            }
+            has_leaders == [true; 2]
+        })
     }
 }
 
-/// One or all of the tasks that page jobs: their agents and their shims.
-fn kill_pagers(monitor: u32, random: &mut SmallRng) {
+/// One or all of the tasks that page jobs: their agents and their shims. Gives how many there were.
+fn kill_pagers(monitor: u32, random: &mut SmallRng) -> usize {
     let is_pager = |pid: &u32| matches!(&*procfs::name_of(*pid), "sk-agent" | "job-shim");
     let mut pagers: Vec<_> = procfs::descendants(monitor).into_iter().filter(is_pager).collect();
     pagers.shuffle(random);
     let count = if random.random() { 1 } else { pagers.len() };
     pagers.iter().take(count).for_each(|&pager| procfs::signal(pager, Signal::KILL));
+    pagers.len()
 }

@@ -32,7 +32,8 @@ pub const EVERY_KIND: &str = "\
     flap:compute:lasting,flap:leader+memory:lasting,flap:leader+names-leader:lasting,\
     loss:memory:lasting,loss:paging:lasting,loss:storage:lasting,\
     full-disk:memory:lasting,full-disk:storage:lasting,full-disk:names-leader:lasting,full-disk:leader:lasting,\
-    clock-step:leader+names-leader:lasting,power-loss:all";
+    failed-disk:storage:lasting,failed-disk:names-leader:lasting,failed-disk:leader:lasting,\
+    clock-step:leader+names-leader:lasting,power-loss:all,power-loss:all:staggered";
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -74,6 +75,11 @@ pub enum Length {
     Replaced,
     /// The same, and at that moment another node of the role fails in the same way.
     ThenAnother,
+    /// The nodes start again one by one, in any order.
+    Staggered,
+    /// A manager and a member of the names group start again only after `recover` has gone on without them.
+    /// That ends all mounts, so it is for `--last-fault`.
+    Recovered,
 }
 
 impl FromStr for Scenario {

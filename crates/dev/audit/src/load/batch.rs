@@ -38,6 +38,10 @@ fn submit(shared: &Shared, folder: &Path, number: u64) -> Submission {
     let mut command =
         shared.rack.command_with_timeout(&format!("submit --parsable --mem 64M -o /dev/null -J {name}"));
     let script = format!("echo {name} >> {starts} && sync {starts} && sleep 0.1 && echo {name} > {result}");
+    let script = match shared.options.steps && number.is_multiple_of(2) {
+        true => format!("{}/splitkernel srun sh -c '{script}'", shared.folder_in_jobs()),
+        false => script,
+    };
     command.args(may_be_requeued.then_some("--requeue")).args(["--wrap", &script]);
     let began = now();
     let output = command.output().expect("the command line can be run");
@@ -45,6 +49,7 @@ fn submit(shared: &Shared, folder: &Path, number: u64) -> Submission {
     let id = String::from_utf8_lossy(&output.stdout).trim().parse::<u64>();
     let id = id.map_err(|_| String::from_utf8_lossy(&output.stderr).into_owned());
     let outcome = id.clone().and_then(|id| {
+        shared.latest_batch_job.store(id, Ordering::Relaxed);
         let listings = shared.rack.json::<[Listing; 1]>(&format!("wait {id}"));
         listings.map(|[listing]| listing).map_err(|error| error.to_string())
     });

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -15,12 +15,14 @@ use rand::rngs::SmallRng;
 use super::conversation::Conversation;
 use super::{Shared, TIME_LIMIT_MINUTES};
 use crate::record::{Event, FileRequest, MemoryRequest, Time, now};
+use crate::worker::deposits::Deposit;
 use crate::worker::files::{Answer, CLIENTS, Operation, Register};
 use crate::worker::memory::{CACHE, Round};
 
 /// Keeps the data that waits to be reclaimed well within small disks.
 const FILE_PAUSE: Duration = Duration::from_millis(2);
 const TURN_SECONDS: f64 = 6.0;
+const DEPOSIT_SECONDS: f64 = 1.5;
 const CHURN_PAUSE: Duration = Duration::from_millis(10);
 const BROWSE_PAUSE: Duration = Duration::from_millis(250);
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
@@ -46,18 +48,24 @@ pub struct Client {
     seat: Seat,
     lives: AtomicUsize,
     answered: AtomicUsize,
+    has_withdrawn: AtomicBool,
     /// Since when it waits for an answer, and to what.
     waiting: Mutex<Option<(Time, String)>>,
 }
 
 impl Client {
     pub fn new(name: String, work: Work, seat: Seat) -> Self {
-        Self { name, work, seat, lives: 0.into(), answered: 0.into(), waiting: None.into() }
+        Self { name, work, seat, lives: 0.into(), answered: 0.into(), has_withdrawn: false.into(), waiting: None.into() }
     }
 
     /// Rises by one for ten file operations, or for one round.
     pub fn progress(&self) -> usize {
         self.answered.load(Ordering::Relaxed) / if matches!(self.work, Work::Files(_)) { 10 } else { 1 }
+    }
+
+    /// Whether it has read back a deposit.
+    pub fn has_withdrawn(&self) -> bool {
+        self.has_withdrawn.load(Ordering::Relaxed)
     }
 
     pub fn seconds_waited(&self) -> f64 {
@@ -89,6 +97,7 @@ impl Client {
                 let began = now();
                 let answer = self.ask(&mut worker, &serde_json::to_string(&operation).expect("plain data"));
                 let answer = answer.map(|line| serde_json::from_str(&line).unwrap_or(Answer::Garbage(line)));
+                self.has_withdrawn.fetch_or(matches!(answer, Some(Answer::Deposited(Some(_)))), Ordering::Relaxed);
                 let nodes = if let Seat::Job(nodes) = &self.seat { nodes.clone() } else { Vec::new() };
                 shared.events.note(&Event::File(FileRequest {
                     nodes,
@@ -202,8 +211,13 @@ fn in_own_folders(client: u32, version: u32, random: &mut SmallRng) -> Option<Op
 /// And they read back files that they have held open, and those in `/tmp`.
 fn operations(client: u32, mut random: SmallRng) -> impl Iterator<Item = Operation> {
     let mut versions = HashMap::<Register, u32>::new();
+    let mut deposited = 0.0;
     (0..).map(move |number| {
         sleep(FILE_PAUSE);
+        if now() > deposited + DEPOSIT_SECONDS {
+            deposited = now();
+            return Operation::Deposit(Deposit(random.random()));
+        }
         if random.random_ratio(1, 4)
             && let Some(operation) = in_own_folders(client, number + 1, &mut random)
         {

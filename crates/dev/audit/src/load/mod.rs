@@ -4,11 +4,12 @@ mod batch;
 mod client;
 mod conversation;
 mod mount;
+mod second_user;
 pub mod status;
 
 use std::fs;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,7 @@ use rand::rngs::SmallRng;
 use sk_testkit::TIMEOUT;
 
 use self::client::{Client, Seat, Work};
-use self::mount::Mount;
+pub use self::mount::Mount;
 use self::status::Status;
 use crate::command::{Rack, copy_stripped};
 use crate::record::{EVENTS, Ending, Event, Listing, Recorder};
@@ -32,14 +33,27 @@ const WORKER_RESERVATION_BYTES: u64 = 512 << 20;
 /// Counting their parents, and room for batch jobs.
 const WORKERS_AT_MOST: u64 = 14;
 
+#[derive(Clone, Copy, clap::Args)]
+#[group(id = "load")]
+pub struct Options {
+    /// Add a user who keeps reaching for root's files and jobs. Needs the rack's authority, to make the credential
+    #[arg(long)]
+    second_user: bool,
+    /// Have every other batch job do its work in a step of `srun`
+    #[arg(long)]
+    steps: bool,
+}
+
 /// What all clients need.
 struct Shared {
     rack: Rack,
+    options: Options,
     /// Of the load's folder among the rack's files.
     name: String,
     /// Each worker's `--mem`.
     reservation_bytes: u64,
     events: Recorder,
+    latest_batch_job: AtomicU64,
     stopped: AtomicBool,
 }
 
@@ -63,7 +77,7 @@ pub struct Load {
 
 impl Load {
     /// The rack must be whole, and run nothing else.
-    pub fn prepare(rack: &Rack, record: &Path, seed: u64) -> Result<Self> {
+    pub fn prepare(rack: &Rack, record: &Path, seed: u64, options: Options) -> Result<Self> {
         let status = Status::wait_for(rack, "the rack is whole", |status| {
             (status.is_whole() && status.inodes().is_some()).then(|| status.clone())
         })?;
@@ -74,8 +88,12 @@ impl Load {
         let on_mounts = (CLIENTS / 2..CLIENTS).zip(mounts.iter().cycle());
         seats.extend(on_mounts.map(|(id, mount)| (Work::Files(id), Seat::Mount(mount.path().join(&name)))));
         // The first job makes these, and they stay.
-        let homes =
-            [".home", ".home/root"].iter().filter(|home| !mounts[0].path().join(home).exists()).count();
+        let mut homes = vec![".home".to_owned(), ".home/root".into()];
+        if options.second_user {
+            second_user::prepare(rack, &mounts[0].path().join(&name))?;
+            homes.push(format!(".home/{}", second_user::UID));
+        }
+        let homes = homes.iter().filter(|home| !mounts[0].path().join(home).exists()).count();
         let clients = seats.into_iter().enumerate();
         Ok(Self {
             clients: clients
@@ -83,9 +101,11 @@ impl Load {
                 .collect(),
             shared: Shared {
                 rack: rack.clone(),
+                options,
                 name,
                 reservation_bytes: WORKER_RESERVATION_BYTES.min(status.reservable_bytes / WORKERS_AT_MOST),
                 events: Recorder::create(record, EVENTS)?,
+                latest_batch_job: 0.into(),
                 stopped: false.into(),
             },
             seed,
@@ -95,7 +115,7 @@ impl Load {
     }
 
     /// Works for as long as `meanwhile` takes. Then the jobs end, `afterwards` is called, and all files are
-    /// read once more with nothing cached.
+    /// read once more with nothing cached, on a mount and in a job.
     pub fn run(
         &self,
         meanwhile: impl FnOnce() -> Result<()>,
@@ -130,6 +150,16 @@ impl Load {
         })
     }
 
+    /// However soon the faults are over, the record should have a deposit that was read back.
+    pub fn wait_for_a_withdrawal(&self) -> Result<()> {
+        let withdrawn = poll(|| self.clients.iter().any(Client::has_withdrawn).then_some(()));
+        withdrawn.context("gave up waiting until a deposit is read back")
+    }
+
+    pub fn note(&self, event: &Event) {
+        self.shared.events.note(event);
+    }
+
     /// Of the requests that running workers have not yet answered.
     pub fn longest_wait_seconds(&self) -> f64 {
         self.clients.iter().map(Client::seconds_waited).fold(0.0, f64::max)
@@ -144,6 +174,9 @@ impl Load {
             }
             let folder = self.mounts[0].path().join(&self.shared.name);
             let submitter = scope.spawn(move || batch::submit_until_stopped(&self.shared, &folder));
+            if self.shared.options.second_user {
+                scope.spawn(|| second_user::visit_until_stopped(&self.shared));
+            }
             let outcome = meanwhile();
             self.shared.stopped.store(true, Ordering::Relaxed);
             outcome.map(|()| submitter.join().expect("it does not panic"))
@@ -157,9 +190,13 @@ impl Load {
         afterwards()?;
         let cold = Mount::new(rack)?;
         let folder = cold.path().join(name);
-        let reader = Client::new("last".into(), Work::Files(0), Seat::Mount(folder.clone()));
-        let reads = Register::all().map(Operation::Read).chain((0..CLIENTS).map(Operation::Survey));
-        reader.perform(&self.shared, reads.chain([Operation::Count]));
+        let node = Status::wait_for(rack, "a compute node is up", |status| {
+            status.nodes_of("compute").find(|node| node.state == "up").map(|node| node.name.clone())
+        })?;
+        for seat in [Seat::Mount(folder.clone()), Seat::Job(vec![node])] {
+            let reads = Register::all().map(Operation::Read).chain((0..CLIENTS).map(Operation::Survey));
+            Client::new("last".into(), Work::Files(0), seat).perform(&self.shared, reads.chain([Operation::Count]));
+        }
         let log = files::read_log(&folder).context("cannot read the clients' log")?;
         let starts =
             fs::read_to_string(folder.join(batch::STARTS)).context("cannot read the jobs' starts")?;

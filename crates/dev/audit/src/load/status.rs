@@ -77,7 +77,11 @@ impl Status {
     }
 
     pub fn names_leader(&self) -> Option<&NodeStatus> {
-        self.nodes.iter().find(|node| node.details.get("names_leader") == Some(&1))
+        self.nodes_with("names_leader").next()
+    }
+
+    pub fn nodes_with(&self, detail: &str) -> impl Iterator<Item = &NodeStatus> {
+        self.nodes.iter().filter(move |node| node.details.get(detail) == Some(&1))
     }
 
     pub fn inodes(&self) -> Option<u64> {
@@ -87,10 +91,7 @@ impl Status {
 
 impl fmt::Display for Status {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let with = |detail: &str| {
-            let nodes = self.nodes.iter().filter(|node| node.details.get(detail) == Some(&1));
-            nodes.map(|node| node.name.as_str()).collect::<Vec<_>>().join("+")
-        };
+        let with = |detail| self.nodes_with(detail).map(|node| node.name.as_str()).collect::<Vec<_>>().join("+");
         write!(
             out,
             "leader {:?}; names leader {:?} of {:?}; all copies: {}; problems: {:?}",

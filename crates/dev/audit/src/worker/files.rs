@@ -11,6 +11,8 @@ use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::deposits::{Deposit, Deposits};
+
 pub const CLIENTS: u32 = 8;
 /// No multiple of a page or a block, so that clients share both.
 const LENGTHS: [usize; 4] = [8 * 13, 8 * 611, 8 * 9001, 8 * 40_001];
@@ -51,6 +53,8 @@ pub enum Operation {
     Hold(Register),
     /// Reads back a file in the job's `/tmp`, and gives it this version.
     Scratch(u32),
+    /// Writes and syncs a large file, and reads back and removes one that has lain for a while.
+    Deposit(Deposit),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +69,8 @@ pub enum Answer {
     SavedSince(u32),
     /// The version that a file had, which nobody could change, and the one that it has now.
     Kept(u32, u32),
+    /// Synced. An older one was found right, and removed.
+    Deposited(Option<Deposit>),
     Garbage(String),
     Failed(String),
 }
@@ -151,6 +157,8 @@ pub struct Worker {
     held: Option<(Register, File, u32)>,
     #[arg(skip)]
     scratch_versions: [u32; BUSY_SCRATCH_FILES as usize],
+    #[arg(skip)]
+    deposits: Deposits,
 }
 
 impl Worker {
@@ -188,6 +196,10 @@ impl Worker {
             Operation::Survey(client) => return self.survey(client),
             Operation::Hold(register) => return self.hold(register),
             Operation::Scratch(version) => return self.rewrite_scratch(version),
+            Operation::Deposit(deposit) => {
+                let folder = self.scratch.as_ref().filter(|_| deposit.is_scratch()).unwrap_or(&self.root);
+                return self.deposits.add(deposit, folder).map(Answer::Deposited);
+            }
         }
         Ok(Answer::Saved)
     }

@@ -1,4 +1,5 @@
 //! The programs that the load runs. Each says `ready` on both its outputs, and then answers every line with a line.
 
+pub mod deposits;
 pub mod files;
 pub mod memory;
