@@ -1,17 +1,19 @@
 //! A rack on this host in which each node has a network and a disk of its own, set up as an operator would.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use sk_testkit::procfs::{self, Signal};
 
 use super::clock::Clocks;
 use super::disk::Disk;
 use super::network::Network;
 use crate::command::{Rack, output_of, shell};
+use crate::load::poll;
 use crate::record::role;
 
 /// With two CPUs, the load needs four compute nodes. A fourth memory or storage node gives repair a place to go.
@@ -39,6 +41,8 @@ pub struct Machines {
     pub clocks: Clocks,
     pub disks: BTreeMap<String, Disk>,
     running: BTreeMap<String, Child>,
+    /// What killed monitors had started, and when.
+    orphans: RefCell<Vec<(u32, String)>>,
     logs: PathBuf,
 }
 
@@ -77,7 +81,7 @@ impl Machines {
         fs::write(format!("{FOLDER}/rack.toml"), config)?;
         let rack = Rack(FOLDER.into());
         output_of(&mut rack.command("credentials"))?;
-        let mut machines = Self { rack, network, clocks, disks, running: BTreeMap::new(), logs: logs.into() };
+        let mut machines = Self { rack, network, clocks, disks, running: BTreeMap::new(), orphans: RefCell::default(), logs: logs.into() };
         Self::names().iter().try_for_each(|node| machines.start(node))?;
         Ok(machines)
     }
@@ -108,11 +112,23 @@ impl Machines {
         shims.for_each(|shim| procfs::signal(shim, signal));
     }
 
-    /// The monitor and all that it has started.
-    pub fn kill_machine(&self, node: &str) {
+    /// Kills the monitor. What it has started is woken, and must end by itself.
+    pub fn kill(&self, node: &str) {
         let descendants = self.descendants(node);
+        self.orphans.borrow_mut().extend(descendants.iter().filter_map(|&pid| Some((pid, birth_of(pid)?))));
         self.signal(node, Signal::KILL);
-        descendants.into_iter().for_each(|pid| procfs::signal(pid, Signal::KILL));
+        let shims = descendants.into_iter().filter(|&pid| procfs::name_of(pid).contains("shim"));
+        shims.for_each(|shim| procfs::signal(shim, Signal::CONT));
+    }
+
+    pub fn wait_for_orphans(&self) -> Result<()> {
+        let mut orphans = self.orphans.borrow_mut();
+        let gone = poll(|| {
+            orphans.retain(|(pid, birth)| procfs::is_alive(*pid) && birth_of(*pid).as_ref() == Some(birth));
+            orphans.is_empty().then_some(())
+        });
+        let names: Vec<_> = orphans.iter().map(|(pid, _)| procfs::name_of(*pid)).collect();
+        gone.with_context(|| format!("gave up waiting until a killed monitor's {names:?} have ended"))
     }
 
     fn descendants(&self, node: &str) -> Vec<u32> {
@@ -170,4 +186,9 @@ impl Drop for Machines {
             _ = process.wait();
         }
     }
+}
+
+/// When a process began, which tells it from a later one with its pid.
+fn birth_of(pid: u32) -> Option<String> {
+    procfs::stat(pid)?.into_iter().nth(19)
 }

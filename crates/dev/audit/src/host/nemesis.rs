@@ -65,7 +65,7 @@ impl Nemesis<'_> {
         let is_whole = |status: &Status| status.is_whole() && (!self.doubts_disks || self.inspect(&[]));
         let whole = Status::wait_until(&self.machines.rack, "the rack is whole again", is_whole);
         self.doubts_disks = false;
-        self.machines.ensure_all_run().and(whole)
+        self.machines.ensure_all_run().and(whole).and_then(|()| self.machines.wait_for_orphans())
     }
 
     /// Notes what the storage nodes' disks hold, if `status` claims all copies throughout. Gives whether it does.
@@ -153,7 +153,7 @@ impl Nemesis<'_> {
         let signal_all = |signal| nodes.iter().for_each(|node| machines.signal(node, signal));
         let began = now();
         match kind {
-            Kind::Crash | Kind::OldDisk | Kind::EmptyDisk => signal_all(Signal::KILL),
+            Kind::Crash | Kind::OldDisk | Kind::EmptyDisk => nodes.iter().for_each(|node| machines.kill(node)),
             // Sometimes only the monitor hangs.
             Kind::Freeze if self.random.random_ratio(1, 3) => signal_all(Signal::STOP),
             Kind::Freeze | Kind::PowerLoss => nodes.iter().for_each(|node| machines.signal_machine(node, Signal::STOP)),
@@ -208,7 +208,7 @@ impl Nemesis<'_> {
         if kind == Kind::PowerLoss {
             nodes.iter().try_for_each(|node| machines.disks[node].cut_power())?;
             nodes.iter().try_for_each(|node| machines.network.unplug(node))?;
-            nodes.iter().for_each(|node| machines.kill_machine(node));
+            nodes.iter().for_each(|node| machines.kill(node));
         }
         Ok(Fault { kind, nodes, peers, outage: 0.0, began, struck, ended: struck, easing: None })
     }
