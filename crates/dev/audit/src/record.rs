@@ -106,7 +106,15 @@ impl Kind {
 
     /// Whether all that the node had in memory is gone.
     pub fn is_fatal(self) -> bool {
-        matches!(self, Kind::Crash | Kind::PowerLoss | Kind::OldDisk | Kind::EmptyDisk | Kind::FailedDisk | Kind::Corruption)
+        matches!(
+            self,
+            Kind::Crash
+                | Kind::PowerLoss
+                | Kind::OldDisk
+                | Kind::EmptyDisk
+                | Kind::FailedDisk
+                | Kind::Corruption
+        )
     }
 }
 
@@ -211,7 +219,8 @@ pub struct Sample {
 
 impl Sample {
     pub fn names(&self, node: &str) -> bool {
-        self.absent.iter().any(|(name, _)| name == node) || self.problems.iter().any(|words| words.contains(node))
+        self.absent.iter().any(|(name, _)| name == node)
+            || self.problems.iter().any(|words| words.contains(node))
     }
 }
 

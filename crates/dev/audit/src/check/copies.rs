@@ -27,11 +27,17 @@ pub fn check(record: &Record, slack: f64, found: &mut Findings) {
             kind => kind.is_fatal() || matches!(kind, Kind::Freeze | Kind::CutOff),
         };
         let overdue = record.samples.iter().filter(|sample| {
-            sample.fully_replicated && sample.began > fault.struck + NOTICE_SECONDS + slack && sample.ended < fault.ending()
+            sample.fully_replicated
+                && sample.began > fault.struck + NOTICE_SECONDS + slack
+                && sample.ended < fault.ending()
         });
         for node in fault.nodes.iter().filter(must_show) {
             if let Some(sample) = overdue.clone().find(|sample| !sample.names(node)) {
-                found.add(Promise::TrueStatus, sample.began, format!("`status` saw nothing wrong with {node}"));
+                found.add(
+                    Promise::TrueStatus,
+                    sample.began,
+                    format!("`status` saw nothing wrong with {node}"),
+                );
             }
         }
     }
@@ -47,7 +53,8 @@ pub fn due(record: &Record) -> Vec<(&Inspection, Deposit, u32)> {
         };
         synced.insert(new, request.ended);
         let Some((old, since)) = old.and_then(|old| synced.remove_entry(&old)) else { continue };
-        for inspection in record.inspections.iter().filter(|it| since < it.began && it.ended < request.began) {
+        for inspection in record.inspections.iter().filter(|it| since < it.began && it.ended < request.began)
+        {
             let is_scratch = old.is_scratch() && !request.nodes.is_empty();
             let has_two = is_scratch || inspection.began - since < THIRD_COPY_SECONDS;
             due.push((inspection, old, if has_two { 2 } else { 3 }));

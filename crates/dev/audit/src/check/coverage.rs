@@ -17,7 +17,10 @@ pub fn check(record: &Record, found: &mut Findings) {
         ("count under a lock", any_answer(|answer| matches!(answer, Answer::Counted(2..)))),
         ("deposit that was read back", any_answer(|answer| matches!(answer, Answer::Deposited(Some(_))))),
         ("batch job", record.submissions.iter().any(|submission| submission.outcome.is_ok())),
-        ("whole visit by the second user", record.visits.is_empty() || record.visits.iter().any(|it| it.is_whole)),
+        (
+            "whole visit by the second user",
+            record.visits.is_empty() || record.visits.iter().any(|it| it.is_whole),
+        ),
     ];
     for (what, _) in needs.iter().filter(|(_, is_there)| !is_there) {
         found.add(Promise::SomethingChecked, Time::INFINITY, format!("the record has no {what}"));

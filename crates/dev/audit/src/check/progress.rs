@@ -59,9 +59,7 @@ fn check_jobs(record: &Record, timeline: &Timeline, found: &mut Findings) {
 /// After each fault the rack accepts jobs again, and becomes whole.
 fn check_recoveries(record: &Record, timeline: &Timeline, election: f64, found: &mut Findings) {
     for episode in &timeline.episodes {
-        if let Some(seconds) =
-            admission_seconds(record, timeline, episode).filter(|&gap| gap > election)
-        {
+        if let Some(seconds) = admission_seconds(record, timeline, episode).filter(|&gap| gap > election) {
             found.add(
                 Promise::ThreeSeconds,
                 episode.fault.struck,

@@ -212,7 +212,9 @@ fn a_status_that_overlooks_a_failed_node_is_caught() {
     let faults = vec![Fault { easing: None, ..fault(Kind::FailedDisk, "storage-0", 10.0, 20.0) }];
     let mut record = Record { faults, ..quiet() };
     assert_eq!(broken(&record), [TrueStatus]);
-    record.samples[15..20].iter_mut().for_each(|sample| sample.problems.push("storage-0's disk fails".into()));
+    record.samples[15..20]
+        .iter_mut()
+        .for_each(|sample| sample.problems.push("storage-0's disk fails".into()));
     assert_eq!(broken(&record), []);
 }
 

@@ -17,7 +17,8 @@ const COMPRESSED_PAGE: [u8; 7] = [0x28, 0xb5, 0x2f, 0xfd, 0x60, 0x00, 0x0f];
 /// In a tenth of the jobs' pages in frames and on disk, and in every batch of compressed ones. Gives their number.
 pub fn flip_bits(node: u32, random: &mut SmallRng) -> Result<usize> {
     let open = |path: &std::path::Path| File::options().read(true).write(true).open(path);
-    let mut flipped = flip_in(&open(format!("/proc/{node}/mem").as_ref())?, procfs::resident_pages(node), random);
+    let mut flipped =
+        flip_in(&open(format!("/proc/{node}/mem").as_ref())?, procfs::resident_pages(node), random);
     for descriptor in fs::read_dir(format!("/proc/{node}/fd"))? {
         let path = descriptor?.path();
         if fs::read_link(&path).is_ok_and(|file| file.ends_with("spill (deleted)")) {

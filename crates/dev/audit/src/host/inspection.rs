@@ -15,7 +15,10 @@ pub fn count_copies(disks: &[PathBuf]) -> Vec<(Deposit, u32)> {
     let (mut holders, mut seen) = (Holders::new(), HashSet::new());
     // Twice, or we could miss a copy that moves to a place where we have already looked.
     for _ in 0..2 {
-        disks.iter().enumerate().for_each(|(number, disk)| search(disk, 1 << number, &mut holders, &mut seen));
+        disks
+            .iter()
+            .enumerate()
+            .for_each(|(number, disk)| search(disk, 1 << number, &mut holders, &mut seen));
     }
     // The end of a chunk may cut a sector in two, so a single one may be missing.
     let worst = |sectors: Vec<u32>| sectors.windows(2).map(|pair| (pair[0] | pair[1]).count_ones()).min();
@@ -23,12 +26,18 @@ pub fn count_copies(disks: &[PathBuf]) -> Vec<(Deposit, u32)> {
 }
 
 /// What cannot be read holds no copy.
-fn search(folder: &Path, bit: u32, holders: &mut Holders, seen: &mut HashSet<(PathBuf, u64, Option<SystemTime>)>) {
+fn search(
+    folder: &Path,
+    bit: u32,
+    holders: &mut Holders,
+    seen: &mut HashSet<(PathBuf, u64, Option<SystemTime>)>,
+) {
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         let Ok(metadata) = entry.metadata() else { continue };
         if metadata.is_dir() {
             search(&entry.path(), bit, holders, seen);
-        } else if metadata.is_file() && seen.insert((entry.path(), metadata.len(), metadata.modified().ok())) {
+        } else if metadata.is_file() && seen.insert((entry.path(), metadata.len(), metadata.modified().ok()))
+        {
             for (deposit, index) in Deposit::sectors_in(&fs::read(entry.path()).unwrap_or_default()) {
                 holders.entry(deposit).or_insert_with(|| vec![0; deposit.sectors()])[index] |= bit;
             }

@@ -81,7 +81,15 @@ impl Machines {
         fs::write(format!("{FOLDER}/rack.toml"), config)?;
         let rack = Rack(FOLDER.into());
         output_of(&mut rack.command("credentials"))?;
-        let mut machines = Self { rack, network, clocks, disks, running: BTreeMap::new(), orphans: RefCell::default(), logs: logs.into() };
+        let mut machines = Self {
+            rack,
+            network,
+            clocks,
+            disks,
+            running: BTreeMap::new(),
+            orphans: RefCell::default(),
+            logs: logs.into(),
+        };
         Self::names().iter().try_for_each(|node| machines.start(node))?;
         Ok(machines)
     }

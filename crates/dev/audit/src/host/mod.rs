@@ -26,8 +26,8 @@ use self::machines::Machines;
 use self::nemesis::Nemesis;
 use self::scenario::{EVERY_KIND, Scenario};
 use crate::check;
-use crate::load::{self, Load};
 use crate::load::status::Status;
+use crate::load::{self, Load};
 use crate::record::{FAULTS, Recorder};
 
 /// Set once we are in namespaces of our own.
@@ -70,8 +70,7 @@ pub fn run(options: &Options) -> Result<()> {
     let seed = options.seed.unwrap_or_else(rand::random);
     println!("seed {seed}");
     let mut random = SmallRng::seed_from_u64(seed);
-    let mut machines =
-        Machines::boot(&options.folder.join("logs"), &options.machines)?;
+    let mut machines = Machines::boot(&options.folder.join("logs"), &options.machines)?;
     if options.snapshots {
         snapshots::age_logs(&machines)?;
     }
@@ -110,7 +109,8 @@ fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: S
     scenarios.shuffle(&mut random);
     let load = &Load::prepare(&machines.rack, record, random.random(), options.load)?;
     let faults = Recorder::create(record, FAULTS)?;
-    let nemesis = RefCell::new(Nemesis { machines, load, faults, random, history: Vec::new(), doubts_disks: false });
+    let nemesis =
+        RefCell::new(Nemesis { machines, load, faults, random, history: Vec::new(), doubts_disks: false });
     let meanwhile = || {
         let mut nemesis = nemesis.borrow_mut();
         load.wait_until_all_are_served()?;

@@ -54,7 +54,8 @@ impl Nemesis<'_> {
         }
         for fault in faults {
             let easing = Some(now());
-            outcome = outcome.and(self.undo(&fault).and_then(|()| self.restart(&fault, scenario.length, &late)));
+            outcome =
+                outcome.and(self.undo(&fault).and_then(|()| self.restart(&fault, scenario.length, &late)));
             self.faults.note(&Fault { ended: now(), easing, ..fault });
         }
         outcome
@@ -71,7 +72,8 @@ impl Nemesis<'_> {
     /// Notes what the storage nodes' disks hold, if `status` claims all copies throughout. Gives whether it does.
     fn inspect(&self, lost: &[String]) -> bool {
         let claims_all = || Status::of(&self.machines.rack).fully_replicated;
-        let disks = self.machines.disks.iter().filter(|(node, _)| role(node) == "storage" && !lost.contains(node));
+        let disks =
+            self.machines.disks.iter().filter(|(node, _)| role(node) == "storage" && !lost.contains(node));
         let disks: Vec<_> = disks.map(|(_, disk)| disk.data_dir()).collect();
         let inspection = claims_all().then(|| {
             let (began, copies) = (now(), count_copies(&disks));
@@ -153,10 +155,14 @@ impl Nemesis<'_> {
         let signal_all = |signal| nodes.iter().for_each(|node| machines.signal(node, signal));
         let began = now();
         match kind {
-            Kind::Crash | Kind::OldDisk | Kind::EmptyDisk => nodes.iter().for_each(|node| machines.kill(node)),
+            Kind::Crash | Kind::OldDisk | Kind::EmptyDisk => {
+                nodes.iter().for_each(|node| machines.kill(node))
+            }
             // Sometimes only the monitor hangs.
             Kind::Freeze if self.random.random_ratio(1, 3) => signal_all(Signal::STOP),
-            Kind::Freeze | Kind::PowerLoss => nodes.iter().for_each(|node| machines.signal_machine(node, Signal::STOP)),
+            Kind::Freeze | Kind::PowerLoss => {
+                nodes.iter().for_each(|node| machines.signal_machine(node, Signal::STOP))
+            }
             Kind::FailedDisk => nodes.iter().try_for_each(|node| machines.disks[node].cut_power())?,
             Kind::CutOff => nodes.iter().try_for_each(|node| machines.network.unplug(node))?,
             Kind::CutLink => {
@@ -199,7 +205,10 @@ impl Nemesis<'_> {
             }
             Kind::Corruption => {
                 for node in &nodes {
-                    let flip = || Some(flip_bits(machines.pid(node), &mut self.random)).filter(|it| !matches!(it, Ok(0)));
+                    let flip = || {
+                        Some(flip_bits(machines.pid(node), &mut self.random))
+                            .filter(|it| !matches!(it, Ok(0)))
+                    };
                     poll(flip).with_context(|| format!("{node} has no page to damage"))??;
                 }
             }
@@ -233,7 +242,9 @@ impl Nemesis<'_> {
             }
             Length::Lasting => sleep(LASTING),
             Length::Spreading => sleep(LONG),
-            Length::Random | Length::Staggered | Length::Recovered => sleep(Duration::from_millis(self.random.random_range(100..4000))),
+            Length::Random | Length::Staggered | Length::Recovered => {
+                sleep(Duration::from_millis(self.random.random_range(100..4000)))
+            }
             Length::Long => {
                 sleep(LONG);
                 // The checker will have something to say about the second case.
@@ -274,7 +285,8 @@ impl Nemesis<'_> {
     }
 
     fn restart(&mut self, fault: &Fault, length: Length, late: &[String]) -> Result<()> {
-        let mut nodes: Vec<_> = fault.nodes.iter().filter(|node| fault.kind.is_fatal() && !late.contains(node)).collect();
+        let mut nodes: Vec<_> =
+            fault.nodes.iter().filter(|node| fault.kind.is_fatal() && !late.contains(node)).collect();
         if length == Length::Staggered {
             nodes.shuffle(&mut self.random);
         }

@@ -55,7 +55,15 @@ pub struct Client {
 
 impl Client {
     pub fn new(name: String, work: Work, seat: Seat) -> Self {
-        Self { name, work, seat, lives: 0.into(), answered: 0.into(), has_withdrawn: false.into(), waiting: None.into() }
+        Self {
+            name,
+            work,
+            seat,
+            lives: 0.into(),
+            answered: 0.into(),
+            has_withdrawn: false.into(),
+            waiting: None.into(),
+        }
     }
 
     /// Rises by one for ten file operations, or for one round.
@@ -97,7 +105,8 @@ impl Client {
                 let began = now();
                 let answer = self.ask(&mut worker, &serde_json::to_string(&operation).expect("plain data"));
                 let answer = answer.map(|line| serde_json::from_str(&line).unwrap_or(Answer::Garbage(line)));
-                self.has_withdrawn.fetch_or(matches!(answer, Some(Answer::Deposited(Some(_)))), Ordering::Relaxed);
+                self.has_withdrawn
+                    .fetch_or(matches!(answer, Some(Answer::Deposited(Some(_)))), Ordering::Relaxed);
                 let nodes = if let Seat::Job(nodes) = &self.seat { nodes.clone() } else { Vec::new() };
                 shared.events.note(&Event::File(FileRequest {
                     nodes,

@@ -7,6 +7,7 @@ mod mount;
 mod second_user;
 pub mod status;
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -195,7 +196,8 @@ impl Load {
         })?;
         for seat in [Seat::Mount(folder.clone()), Seat::Job(vec![node])] {
             let reads = Register::all().map(Operation::Read).chain((0..CLIENTS).map(Operation::Survey));
-            Client::new("last".into(), Work::Files(0), seat).perform(&self.shared, reads.chain([Operation::Count]));
+            Client::new("last".into(), Work::Files(0), seat)
+                .perform(&self.shared, reads.chain([Operation::Count]));
         }
         let log = files::read_log(&folder).context("cannot read the clients' log")?;
         let starts =
@@ -204,9 +206,9 @@ impl Load {
         fs::remove_dir_all(folder).context("cannot remove the load's folder")?;
         let listings: Vec<Listing> = rack.json("jobs")?;
         // Each attempt of a batch job keeps its log, and there is a folder for each thousand that the ids reach into.
-        let last_id = listings.iter().map(|listing| listing.id).max().unwrap_or(0);
+        let thousands: HashSet<_> = listings.iter().map(|listing| listing.id / 1000).collect();
         let requeues: u64 = listings.iter().map(|listing| listing.attempt).sum();
-        let kept = self.inodes_before + submissions + requeues + last_id / 1000 + 1;
+        let kept = self.inodes_before + submissions + requeues + thousands.len() as u64;
         let inodes = dwindle(rack, |status| Some(status.inodes()?.saturating_sub(kept)));
         events.note(&Event::Ending(Ending { memory_bytes, inodes, log, starts, listings }));
         Ok(())

@@ -54,8 +54,15 @@ pub fn visit_until_stopped(shared: &Shared) {
 fn visit(shared: &Shared) -> Visit {
     let attempt = |arguments: &str, rest: &[&str]| {
         let mut command = Command::new("timeout");
-        command.args(["--signal=KILL", &TIMEOUT.as_secs().to_string()]).arg(shared.rack.0.join("splitkernel"));
-        command.env("SPLITKERNEL_RACK", &shared.rack.0).current_dir("/").stdin(Stdio::null()).uid(UID).gid(UID);
+        command
+            .args(["--signal=KILL", &TIMEOUT.as_secs().to_string()])
+            .arg(shared.rack.0.join("splitkernel"));
+        command
+            .env("SPLITKERNEL_RACK", &shared.rack.0)
+            .current_dir("/")
+            .stdin(Stdio::null())
+            .uid(UID)
+            .gid(UID);
         command.args(arguments.split_whitespace()).args(rest).output().expect("the command line can be run")
     };
     let began = now();
@@ -67,7 +74,8 @@ fn visit(shared: &Shared) -> Visit {
     let id = shared.latest_batch_job.load(Ordering::Relaxed);
     let commands = [format!("cancel {id}"), format!("logs {id}")].into_iter();
     breaches.extend(commands.filter(|command| id > 0 && attempt(command, &[]).status.success()));
-    let listed: Vec<Listing> = serde_json::from_slice(&attempt("jobs --json", &[]).stdout).unwrap_or_default();
+    let listed: Vec<Listing> =
+        serde_json::from_slice(&attempt("jobs --json", &[]).stdout).unwrap_or_default();
     breaches.extend(listed.iter().find(|job| job.name != "visit").map(|job| format!("see {}", job.name)));
     Visit { began, is_whole: said.ends_with(".\n"), breaches }
 }

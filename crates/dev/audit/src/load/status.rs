@@ -91,7 +91,8 @@ impl Status {
 
 impl fmt::Display for Status {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let with = |detail| self.nodes_with(detail).map(|node| node.name.as_str()).collect::<Vec<_>>().join("+");
+        let with =
+            |detail| self.nodes_with(detail).map(|node| node.name.as_str()).collect::<Vec<_>>().join("+");
         write!(
             out,
             "leader {:?}; names leader {:?} of {:?}; all copies: {}; problems: {:?}",
