@@ -168,6 +168,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Crashes and hangs
 
 - [attach-for-an-earlier-incarnation](bugs/attach-for-an-earlier-incarnation.md): a `run` just after the rack's start was cancelled, as if it had gone away
+- [a-full-rack-was-waited-out-for-ever](bugs/a-full-rack-was-waited-out-for-ever.md): a write to a full rack hung for as long as a neighbour kept removing files
 - [leaders-lose-their-seats-on-a-busy-host](bugs/leaders-lose-their-seats-on-a-busy-host.md): healthy leaders handed over, or were voted out, when other work took the CPUs
 - [crawl-at-the-mapping-limit](bugs/crawl-at-the-mapping-limit.md): at `vm.max_map_count`, each failing memory call took a third of a second
 - [file-mappings-take-all-descriptors](bugs/file-mappings-take-all-descriptors.md): a job with very many large file mappings left its shim no descriptor to reach memory nodes with

@@ -102,3 +102,14 @@ async fn a_write_that_fails_costs_the_files_readers_nothing_and_on_a_login_machi
     assert_eq!(user.ask("m = mmap.mmap(f, 0); m[:] = b'x' * 600000; rename('next', 'file')"), "ENOSPC");
     assert_eq!(user.ask("Path('file').read_text()[:5]"), r"'good\n'");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_to_a_full_rack_fails_although_its_neighbour_keeps_removing_files() {
+    let rack = Rack::up("--node-disk 32M");
+    let _ballast = fill(&rack).await;
+    let [mut writer, mut neighbour] = [(); 2].map(|()| Puppet::on(&rack, "compute-0"));
+    neighbour.begin(
+        "any((mknod('empty'), unlink('empty'), __import__('time').sleep(0.1))[0] for _ in iter(int, 1))",
+    );
+    assert_eq!(writer.ask("write(open('file', O_CREAT | O_WRONLY), bytes(600000))"), "ENOSPC");
+}

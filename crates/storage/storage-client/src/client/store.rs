@@ -111,6 +111,7 @@ impl StorageClient {
     }
 
     async fn keep_offering(&self, copies: &Copies, request: &ChunkRequest) -> Result<(), FileError> {
+        let mut met_full_disks_at = None;
         loop {
             let disks = self.map().disks.len();
             let refusals = self.offer(copies, request, None).await;
@@ -120,7 +121,7 @@ impl StorageClient {
             }
             // Nodes that are away may have room, but waiting for them could take for ever.
             if refusals.contains(&ChunkError::Full)
-                && self.0.full_since.lock().get_or_insert_with(Instant::now).elapsed() > RECLAIMING_TAKES
+                && self.has_waited_for_room(*met_full_disks_at.get_or_insert_with(Instant::now))
             {
                 *self.0.refused_at.lock() = Some(Instant::now());
                 return Err(FileError::NoSpace);
@@ -136,6 +137,12 @@ impl StorageClient {
                 tokio::time::sleep(RETRY_AFTER).await;
             }
         }
+    }
+
+    /// Others' deletions prolong a chunk's wait, but not for ever.
+    fn has_waited_for_room(&self, since: Instant) -> bool {
+        self.0.full_since.lock().get_or_insert_with(Instant::now).elapsed() > RECLAIMING_TAKES
+            || since.elapsed() > 2 * RECLAIMING_TAKES
     }
 
     /// Disks can be full of what the names group does not count.
