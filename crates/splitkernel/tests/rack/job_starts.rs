@@ -105,3 +105,18 @@ fn a_compute_node_starts_though_storage_has_fenced_far_later_incarnations() {
     rack.cli("start compute-0").succeeded();
     assert_eq!(rack.shell("", "echo ran"), "ran\n");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn status_names_a_compute_node_that_callers_cannot_reach() {
+        sk_testkit::expected_to_fail(|| {
+            let cut = cut_off_callers();
+            let rack = Rack::up("--compute 2");
+            cut(&rack, Some("compute-0"));
+            rack.shell("", "true");
+            assert!(rack.json("status")["problems"].to_string().contains("compute-0"));
+        });
+    }
+}
