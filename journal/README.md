@@ -121,6 +121,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [store-undone-by-a-write](bugs/store-undone-by-a-write.md): a store to a mapped file was undone by a `write` whose bytes it had already seen
 - [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once
 - [status-late-about-new-chunks](bugs/status-late-about-new-chunks.md): `status` showed all copies for a second after a cut had left new chunks short
 - [zeros-after-a-truncation](bugs/zeros-after-a-truncation.md): a reader got zeros from a file that had just been made shorter

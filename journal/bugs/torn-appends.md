@@ -8,10 +8,11 @@ The kernel also caches an append at its own size, and tells FUSE only of the des
 
 **Fix.** What may be a piece is committed as a part, and the names group keeps other nodes' appends out until the rest has come ([the design](../../docs/internals/file-client.md#appends)).
 An append's pages are dropped before it returns. The supervisor refuses `RWF_APPEND` and `RWF_NOAPPEND` where they disagree with the descriptor, in `pwritev2` and `io_submit`.
+A login machine has no supervisor, so there we read a `pwritev2`'s flags from `/proc`, and heed them.
 
 **Tests.** All of `files/appends.rs`.
 
 **Cost.** The protocol has a new mode of commit and a new family of locks. A part takes a second entry in the log, and ends a delegation. If its node dies, other nodes' appends to that file wait
-for the fence. Every `io_submit` stops in the supervisor.
+for the fence. Every `io_submit` stops in the supervisor. On a login machine, each write that extends a file takes some 50 µs more.
 
 **Not chosen.** Committing only whole writes: a read must know where an append goes, and cannot wait for a `write` that may be waiting for its page.

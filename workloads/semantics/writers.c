@@ -1,6 +1,7 @@
 // Every way of changing shared memory goes through the same page, in one order, and within the cache and the seals.
 #include "check.h"
 
+#include <sys/file.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -11,8 +12,11 @@ enum { SECONDS = 3, WORDS = PAGE / 8, PUNCH = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_K
 static int file;
 static volatile long (*words)[WORDS];
 
+// Or the file that the argument names.
 static void map_memfd(long bytes) {
-    CHECK(ftruncate(file = memfd_create("writers", MFD_ALLOW_SEALING), bytes) == 0);
+    bool is_named = argument && argument[0] == '/';
+    file = is_named ? open(argument, O_CREAT | O_RDWR, 0600) : memfd_create("writers", MFD_ALLOW_SEALING);
+    CHECK(ftruncate(file, bytes) == 0);
     CHECK((words = mmap(NULL, bytes, READ_WRITE, MAP_SHARED, file, 0)) != MAP_FAILED);
 }
 
@@ -39,8 +43,15 @@ static void *keep_browsing(void *unused) {
     return unused;
 }
 
+// In /rack, an unlock drops the file's pages.
+static void *keep_unlocking(void *unused) {
+    for (;; usleep(2000)) CHECK(flock(file, LOCK_EX) == 0 && flock(file, LOCK_UN) == 0);
+    return unused;
+}
+
 PROMISE(a_store_over_a_write_that_has_yet_to_return_is_kept) {
     map_memfd(SLOTS * PAGE);
+    if (argument && strstr(argument, "locked")) start_thread(keep_unlocking, NULL);
     for (long slot = 0; slot < SLOTS; slot++) words[slot][1] = 1;
     start_thread(keep_producing, NULL), start_thread(keep_browsing, NULL);
     for (double end = now() + SECONDS; now() < end;) {

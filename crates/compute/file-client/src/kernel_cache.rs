@@ -1,8 +1,9 @@
 //! What the kernel caches of files: keeping its pages within the bound, and taking pages and attributes back.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
@@ -11,8 +12,9 @@ use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{FileKind, InodeId};
 use sk_storage_client::Session;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
-use crate::inode::{Inode, Inodes, Sharing, State};
+use crate::inode::{Inode, Inodes, Sharing, State, WaitingDrop};
 use crate::prober::{Prober, Readers};
 
 /// Set in the page cache's ledger on the entries that stand for a file's twins.
@@ -21,6 +23,8 @@ const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
 /// Where no probe can be made, a drop that sleeps through this many looks in a row is taken to wait for the write itself.
 const UNPROBED_LOOKS: u32 = 100;
+/// A drop waits no longer for a `write`, which may be stuck in a page fault, or be waiting for room.
+const WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 const PRUNE_BATCH: usize = 512;
 
 pub struct KernelCache {
@@ -40,23 +44,33 @@ struct Notifiers {
 }
 
 impl KernelCache {
-    pub fn start(session: Session, inodes: Arc<Inodes>, limits: PageCacheLimits) -> io::Result<Self> {
+    pub fn start(session: Session, inodes: Arc<Inodes>, limits: PageCacheLimits) -> io::Result<Arc<Self>> {
+        let this = Arc::new(OnceLock::<Weak<Self>>::new());
         let (notifiers, runtime) = (Arc::new(Notifiers::default()), Handle::current());
         let evict = {
             let (inodes, notifiers, runtime) = (inodes.clone(), notifiers.clone(), runtime.clone());
+            let this = this.clone();
             move |key: u64, range| {
                 let Ok(inode) = inodes.get(InodeId(key & !TWIN_BIT)) else { return };
                 if inode.state.lock().attributes.kind == FileKind::Directory {
                     // A listing's page is locked while it is copied to a job, which may be stalled. Everybody waits for us.
                     let notifiers = notifiers.clone();
                     runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range));
+                } else if inode.state.lock().store_checks.first.is_some()
+                    && let Some(this) = this.get().and_then(Weak::upgrade)
+                {
+                    let dropping =
+                        runtime.spawn(async move { this.drop_between_writes(&inode, range).await });
+                    _ = futures::executor::block_on(dropping);
                 } else {
                     notifiers.drop_pages(&inode, range);
                 }
             }
         };
         let pages = Arc::new(PageCache::start(limits, evict)?);
-        Ok(Self { session, inodes, pages, notifiers, prober: Prober::default(), runtime })
+        let cache = Arc::new(Self { session, inodes, pages, notifiers, prober: Prober::default(), runtime });
+        this.get_or_init(|| Arc::downgrade(&cache));
+        Ok(cache)
     }
 
     pub fn attach(&self, is_scratch: bool, notifier: Notifier) -> io::Result<()> {
@@ -103,6 +117,49 @@ impl KernelCache {
         self.drop_pages(inode, WHOLE_FILE).await;
     }
 
+    /// Like [`KernelCache::drop_all_pages`], for a caller that cannot be holding the inode's lock.
+    pub async fn drop_all_between_writes(self: &Arc<Self>, inode: &Arc<Inode>) {
+        self.drop_between_writes(inode, WHOLE_FILE).await;
+    }
+
+    /// A page that is dropped and read again during a `write` lacks its bytes until we have them. A mapping would show
+    /// the new bytes and then the old, and lose a store to them. So a mapped file's pages are dropped under its lock.
+    async fn drop_between_writes(self: &Arc<Self>, inode: &Arc<Inode>, range: Range<u64>) {
+        if inode.state.lock().store_checks.first.is_some() {
+            let (done, is_done) = oneshot::channel();
+            let is_first = {
+                let waiting = &mut inode.state.lock().waiting_drops;
+                waiting.push(WaitingDrop { range: range.clone(), done });
+                waiting.len() == 1
+            };
+            if is_first {
+                let (this, inode) = (self.clone(), inode.clone());
+                self.runtime.spawn(async move {
+                    let _turn = inode.touching.lock().await;
+                    if !inode.state.lock().waiting_drops.is_empty() && !this.touch(&inode).await {
+                        this.carry_out_all(&inode).await;
+                    }
+                });
+            }
+            if tokio::time::timeout(WRITE_TIMEOUT, is_done).await.is_ok() {
+                return;
+            }
+            inode.state.lock().waiting_drops.retain(|waiting| !waiting.done.is_closed());
+        }
+        self.drop_pages(inode, range).await;
+    }
+
+    pub async fn carry_out_all(&self, inode: &Arc<Inode>) {
+        let waiting = std::mem::take(&mut inode.state.lock().waiting_drops);
+        self.carry_out(inode, waiting).await;
+    }
+
+    pub async fn carry_out(&self, inode: &Arc<Inode>, drops: Vec<WaitingDrop>) {
+        for waiting in drops {
+            self.drop_pages(inode, waiting.range.clone()).await;
+        }
+    }
+
     /// Once it has been polled, it goes on even if it is dropped.
     pub async fn drop_pages(&self, inode: &Arc<Inode>, range: Range<u64>) {
         let (notifiers, inode) = (self.notifiers.clone(), inode.clone());
@@ -124,6 +181,19 @@ impl KernelCache {
 
     pub fn prober(&self) -> &Prober {
         &self.prober
+    }
+
+    /// Call it before the kernel's size grows. A reader looks at the size only after its page has come (`mm/filemap.c`),
+    /// so one that was overtaken by a truncation would take its zeros for the new contents.
+    pub async fn outwait(inode: &Inode, empty_reads: BTreeSet<(u64, u32)>) {
+        let mut readers = Readers::new(empty_reads.iter().map(|&(_, thread)| thread));
+        for _ in 0..UNPROBED_LOOKS {
+            let is_busy = empty_reads.iter().any(|&(page, _)| inode.state.lock().exposure.is_busy(page));
+            if !is_busy && readers.have_let_go() {
+                return;
+            }
+            tokio::time::sleep(LOOK_PERIOD).await;
+        }
     }
 
     /// If the kernel has only the write's part of a page, that is not stale, and stays locked until we answer. Nothing in

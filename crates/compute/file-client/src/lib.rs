@@ -33,6 +33,7 @@ mod records;
 mod release_barrier;
 mod revalidator;
 mod scratch;
+mod write_flags;
 mod writer;
 
 use std::io;

@@ -187,7 +187,7 @@ impl Locks {
         };
         if may_have_dirty_mappings {
             // FUSE has no other way to ask the kernel for its dirty pages.
-            self.kernel_cache.drop_all_pages(inode).await;
+            self.kernel_cache.drop_all_between_writes(inode).await;
         }
         self.committer.commit_all(inode).await;
     }

@@ -23,6 +23,7 @@ use crate::revalidator::Revalidator;
 /// How often a mapped file's version is asked for, and how often any of one job's is.
 const FILE_PERIOD: Duration = Duration::from_millis(40);
 const JOB_PERIOD: Duration = Duration::from_millis(4);
+const OWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node gives a file up a moment after its last close.
 const HANDOVER_TIME: Duration = Duration::from_secs(3);
 
@@ -154,6 +155,12 @@ impl Mappings {
         let asked_at = Instant::now();
         let version = inode.learn(self.session.attributes(inode.id).await?, asked_at).version;
         if version > freed {
+            // It may be that of a commit of our own, whose answer is still on its way.
+            let (sealed, mut settled) =
+                (inode.state.lock().pending.sealed_count, inode.settled_batches.subscribe());
+            let is_outdated = inode.state.lock().has_outdated_pages();
+            let is_known = |&count: &u64| count >= sealed || !is_outdated;
+            _ = tokio::time::timeout(OWN_COMMIT_TIMEOUT, settled.wait_for(is_known)).await;
             self.revalidator.for_getattr(inode, false).await;
             // A claim may have yet to lock these.
             let _claim = inode.mapping_claim.lock().await;

@@ -198,6 +198,10 @@ impl OpenFiles {
 
     pub async fn fsync(&self, file: &OpenFile) -> Result<()> {
         self.committer.fsync(file).await?;
+        if file.inode.state.lock().pending.has_part {
+            // Our turn to append ends only when this call does, and a mapper's pages may be waiting for the next turn.
+            return Ok(());
+        }
         self.mappings.announce(&file.inode).await
     }
 
@@ -223,7 +227,7 @@ impl OpenFiles {
         };
         if may_have_dirty_pages {
             // FUSE has no other way to ask the kernel for them.
-            self.kernel_cache.drop_all_pages(&inode).await;
+            self.kernel_cache.drop_all_between_writes(&inode).await;
         }
         self.committer.commit_all(&inode).await;
         inode.state.lock().losses.since(losses)?;

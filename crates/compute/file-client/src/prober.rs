@@ -15,14 +15,13 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, chownat, statx};
 use sk_fuse::{Probe, device_of, time_if_runnable};
-use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::InodeId;
 use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
 /// A reader unlocks its pages as soon as it runs again, and long before it has used this much of a CPU.
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
-const GROWTH_ATTEMPTS: u32 = 100;
+const GROWTH_ATTEMPTS: u32 = 20;
 
 /// It is given the mount's path and device.
 type Order = Box<dyn FnOnce(&Path, (u32, u32)) + Send>;
@@ -86,7 +85,7 @@ impl Prober {
         self.with_size(inode, move |mut size, resize| {
             // An answer that we make void for somebody else takes this one with it.
             for _ in 0..GROWTH_ATTEMPTS {
-                if size < goal && !size.is_multiple_of(PAGE_BYTES as u64) {
+                if size < goal {
                     size = resize(Resize::To(goal));
                 }
             }

@@ -85,7 +85,8 @@ impl Reader {
         if into_cache {
             self.kernel_cache.wait_for_room().await;
         }
-        let mut contents = self.fetch(inode, &range, into_cache && inode.is_shared()).await;
+        let mut contents =
+            self.fetch(inode, &range, (into_cache && inode.is_shared()).then_some(thread)).await;
         let mut state = inode.state.lock();
         // The kernel would show zeros for lost bytes that its size still counts.
         let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size);
@@ -93,13 +94,6 @@ impl Reader {
             contents = contents.and(Err(FileError::Unreadable));
         }
         if into_cache {
-            // When its size grows, the kernel zeroes what it has beyond the old one. Against a twin, that would be a store.
-            if let Ok(pieces) = &mut contents
-                && inode.is_shared()
-                && shorten(pieces, state.kernel_size.saturating_sub(range.start))
-            {
-                state.cached_version = None;
-            }
             let with_twins = state.keeps_twins(true);
             match contents.as_deref() {
                 Ok([whole]) if with_twins => state.twins.fill(range.start, whole),
@@ -124,17 +118,33 @@ impl Reader {
         &self,
         inode: &Arc<Inode>,
         range: &Range<u64>,
-        may_have_shrunk: bool,
+        cached_for: Option<u32>,
     ) -> Result<Vec<Bytes>> {
         for _ in 0..SHRINK_ATTEMPTS {
-            let pieces = RangeReader::with_pending(&self.session, inode).read(range.clone()).await?;
+            let mut pieces = RangeReader::with_pending(&self.session, inode).read(range.clone()).await?;
+            let Some(thread) = cached_for else { return Ok(pieces) };
+            let is_current = {
+                let mut state = inode.state.lock();
+                // When its size grows, the kernel zeroes what it has beyond the old one. Against a twin, that would be a store.
+                if shorten(&mut pieces, state.kernel_size.saturating_sub(range.start)) {
+                    state.cached_version = None;
+                }
+                state.kernel_is_current()
+            };
             let end = range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-            if end == range.end
-                || !may_have_shrunk
-                || inode.state.lock().kernel_is_current()
-                || self.kernel_cache.prober().ends_by(inode.id, end).await
-            {
-                return Ok(pieces);
+            if end < range.end && !is_current {
+                // An answer with the size from before may be on its way.
+                self.kernel_cache.drop_attributes(inode);
+            }
+            if end == range.end || is_current || self.kernel_cache.prober().ends_by(inode.id, end).await {
+                if end > range.start {
+                    return Ok(pieces);
+                }
+                let mut state = inode.state.lock();
+                if state.kernel_size <= end || state.size() <= end {
+                    state.exposure.note_empty_read(end, thread);
+                    return Ok(pieces);
+                }
             }
             tokio::time::sleep(SHRINK_PERIOD).await;
             self.place_appends(inode).await;

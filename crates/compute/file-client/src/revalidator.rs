@@ -100,7 +100,11 @@ impl Revalidator {
             }
         }
         let attributes = self.drop_outdated_pages(inode).await;
-        inode.state.lock().kernel_copy.forget();
+        {
+            let mut state = inode.state.lock();
+            state.kernel_copy.forget();
+            state.exposure.note_unexpected_size();
+        }
         _ = self.try_to_revalidate(inode).now_or_never();
         attributes
     }
@@ -110,8 +114,11 @@ impl Revalidator {
         let mut state = inode.state.lock();
         let attributes = state.visible_attributes();
         match self.kernel_cache.prober().resize_of(thread) {
-            Some(Resize::To(size)) => return Attributes { size, ..attributes },
-            Some(Resize::Below(size)) if attributes.size < size => state.kernel_copy.forget(),
+            Some(Resize::To(size)) => return Attributes { size: size.min(attributes.size), ..attributes },
+            Some(Resize::Below(size)) if attributes.size < size => {
+                state.kernel_copy.forget();
+                state.exposure.note_unexpected_size();
+            }
             // The kernel then ignores the answer, in which a new size would have it drop the file's pages.
             _ => MutexGuard::unlocked(&mut state, || self.kernel_cache.drop_attributes(inode)),
         }
@@ -136,6 +143,7 @@ impl Revalidator {
     pub async fn for_touch(&self, id: InodeId) -> Result<Attributes> {
         let inode = self.inodes.get(id)?;
         self.committer.note_end_of_write(&inode);
+        self.kernel_cache.carry_out_all(&inode).await;
         let attributes = self.catch_up(&inode).await;
         let mut state = inode.state.lock();
         (state.kernel_copy, state.kernel_size) = (KernelCopy::offered(&attributes), attributes.size);
@@ -182,7 +190,10 @@ impl Revalidator {
             // last page. That may have been read again by now.
             self.kernel_cache.prober().grow_to(inode.id, attributes.size).await;
         }
-        attributes
+        let mut state = inode.state.lock();
+        state.exposure.settle();
+        // The file may have shrunk meanwhile, and its pages been read again.
+        Attributes { size: attributes.size.min(state.size()), ..attributes }
     }
 
     /// Gives attributes whose size is safe for the kernel to take: it has no page of an older version.
@@ -201,10 +212,12 @@ impl Revalidator {
             size
         };
         self.kernel_cache.drop_all_pages(inode).await;
+        let empty_reads = inode.state.lock().exposure.take_empty_reads();
+        KernelCache::outwait(inode, empty_reads).await;
         let mut state = inode.state.lock();
         state.store_checks.last_outdated = state.pending.newest_batch();
         let newest = state.visible_attributes();
-        let size = if state.has_outdated_pages() { size } else { newest.size };
+        let size = if state.has_outdated_pages() { size.min(newest.size) } else { newest.size };
         state.let_kernel_grow(size);
         Attributes { size, ..newest }
     }

@@ -1,5 +1,6 @@
 //! Taking writes into buffers.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use crate::batch::{Batch, BatchKind, Segment};
 use crate::buffers::{Buffer, Buffers, LARGE_BYTES};
 use crate::commit::Committer;
 use crate::handles::OpenFile;
-use crate::inode::{Inode, Inodes, PageRequest, State};
+use crate::inode::{Inode, Inodes, PageRequest, State, WaitingDrop};
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::prober::Readers;
@@ -65,11 +66,16 @@ pub struct StalePages {
     /// The last, if the write covers only part of it.
     partial: Option<u64>,
     readers: Readers,
+    waiting: Vec<WaitingDrop>,
+    empty_reads: BTreeSet<(u64, u32)>,
 }
 
 impl StalePages {
     pub fn is_empty(&self) -> bool {
-        self.whole.is_empty() && self.partial.is_none()
+        self.whole.is_empty()
+            && self.partial.is_none()
+            && self.waiting.is_empty()
+            && self.empty_reads.is_empty()
     }
 }
 
@@ -135,14 +141,21 @@ impl Writer {
     pub async fn drop_stale_pages(
         &self,
         inode: &Arc<Inode>,
-        StalePages { whole, partial, readers }: StalePages,
+        StalePages { whole, partial, readers, waiting, empty_reads }: StalePages,
     ) {
         let bytes = |first: u64, last: u64| first * PAGE_BYTES as u64..(last + 1) * PAGE_BYTES as u64;
+        // A write-back has none of these, and does not hold the inode's lock.
+        let is_in_write = !whole.is_empty() || partial.is_some() || !waiting.is_empty();
+        KernelCache::outwait(inode, empty_reads).await;
+        self.kernel_cache.carry_out(inode, waiting).await;
         for run in whole.chunk_by(|page, next| page + 1 == *next) {
             self.kernel_cache.drop_pages(inode, bytes(run[0], run[run.len() - 1])).await;
         }
         if let Some(page) = partial {
             self.kernel_cache.drop_unless_locked_for_write(inode, bytes(page, page), readers).await;
+        }
+        if is_in_write {
+            inode.state.lock().exposure.settle();
         }
     }
 
@@ -155,6 +168,15 @@ impl Writer {
     ) -> Result<Result<StalePages, NeedsBuffer>> {
         let inode = &file.inode;
         let mut state = inode.state.lock();
+        let is_overtaken = write.source == Source::WriteThrough
+            && !write.append
+            && state.exposure.is_overtaken(write.sequence);
+        let with_stores = is_overtaken.then(|| {
+            state.twins.with_later_stores(write.offset, data, write.sequence, |page| {
+                state.exposure.was_read_again(page)
+            })
+        });
+        let data = with_stores.as_deref().unwrap_or(data);
         let erased = state.punching.as_ref().map(|hole| with_hole(write.offset, data, hole));
         let data = erased.as_deref().unwrap_or(data);
         let through_cache = write.source != Source::Direct;
@@ -184,6 +206,7 @@ impl Writer {
             state.twins.end_at(offset + data.len() as u64);
         }
         if data.is_empty() || before.as_deref() == Some(data) {
+            state.twins.note_write_back(offset, data.len(), write.sequence);
             return Ok(Ok(StalePages::default()));
         }
         let segment = Segment { offset, after: data, before: before.as_deref() };
@@ -211,10 +234,22 @@ impl Writer {
         if with_twins && through_cache {
             state.twins.update(write.offset, data, &whole);
         }
+        if kind == BatchKind::Patch {
+            state.twins.note_write_back(offset, data.len(), write.sequence);
+        }
         let page_bytes = PAGE_BYTES as u64;
         let is_partial = !range.end.is_multiple_of(page_bytes) || data.len() < PAGE_BYTES;
         let partial = whole.pop_if(|page| is_partial && *page == (range.end - 1) / page_bytes);
-        Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers) }))
+        // A long `write` keeps the inode's lock from a touch. But all that it has copied so far is here now.
+        let last_page = (range.end - 1) / page_bytes * page_bytes..range.end.next_multiple_of(page_bytes);
+        let is_safe = |waiting: &mut WaitingDrop| {
+            write.source != Source::WriteBack
+                && (waiting.range.end <= last_page.start || waiting.range.start >= last_page.end)
+        };
+        let waiting = state.waiting_drops.extract_if(.., is_safe).collect();
+        let empty_reads =
+            if kind == BatchKind::Patch { BTreeSet::new() } else { state.exposure.take_empty_reads() };
+        Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers), waiting, empty_reads }))
     }
 
     fn push(

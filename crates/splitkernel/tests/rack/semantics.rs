@@ -13,7 +13,7 @@ const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/sema
 const OPTIONS: &str = "-c 2 --mem 1G --cache 16M";
 
 /// Compiles `main.c` with one more file.
-fn build(file: &str) -> (TempDir, PathBuf) {
+pub fn build(file: &str) -> (TempDir, PathBuf) {
     let folder = TempDir::new().unwrap();
     let program = folder.path().join(file);
     let mut compile = Command::new("cc");

@@ -4,8 +4,8 @@
 //! dropped and read again in between, the kernel keeps a copy that lacks them. A file has one such write at a time, so
 //! only a page that was read after a drop, both since the last write, can be stale.
 //!
-//! A write-back that the kernel sent after a write can also be taken first. The write would then replace a store that
-//! the kernel goes on showing, so its pages count as stale too.
+//! A write-back that the kernel sent after a write can also be taken first. The write keeps that one's stores, as far
+//! as the twins still have them, and its pages count as stale too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,6 +28,8 @@ pub struct Exposure {
     furthest_read: Option<(u64, u64)>,
     /// The threads that made those reads.
     readers: BTreeSet<u32>,
+    /// Threads that were given a page of zeros from beyond the end, each with that page.
+    empty_reads: BTreeSet<(u64, u32)>,
     /// The pages of the reads and write-backs that we have not answered. The kernel keeps those locked meanwhile.
     busy: Vec<Range<u64>>,
 }
@@ -55,7 +57,7 @@ impl Exposure {
         }
     }
 
-    /// The kernel drops a file's pages by itself when it hears of a size that it did not expect, and we never learn
+    /// The kernel drops a file's pages by itself when a `getattr` changes its size, and we never learn
     /// when it is done. From then on every read counts.
     pub fn note_unexpected_size(&mut self) {
         self.kernel_may_drop = true;
@@ -72,6 +74,17 @@ impl Exposure {
 
     pub fn is_busy(&self, page: u64) -> bool {
         self.busy.iter().any(|pages| pages.contains(&page))
+    }
+
+    pub fn note_empty_read(&mut self, offset: u64, thread: u32) {
+        if self.empty_reads.len() == READERS_MAX {
+            self.empty_reads.pop_last();
+        }
+        self.empty_reads.insert((offset / PAGE_BYTES, thread));
+    }
+
+    pub fn take_empty_reads(&mut self) -> BTreeSet<(u64, u32)> {
+        std::mem::take(&mut self.empty_reads)
     }
 
     /// For every read into the cache, even of a file that has no writer yet.
@@ -100,6 +113,16 @@ impl Exposure {
         self.latest_write_back = self.latest_write_back.max(sequence);
     }
 
+    pub fn is_overtaken(&self, sequence: u64) -> bool {
+        self.latest_write_back > sequence
+    }
+
+    pub fn was_read_again(&self, page: u64) -> bool {
+        self.read_again
+            .get(&(page / BLOCK_PAGES))
+            .is_some_and(|(bits, _)| bits >> (page % BLOCK_PAGES) & 1 == 1)
+    }
+
     /// Call it along with [`Exposure::take_stale`].
     pub fn take_readers(&mut self) -> BTreeSet<u32> {
         std::mem::take(&mut self.readers)
@@ -119,16 +142,17 @@ impl Exposure {
 
     /// For a write that reads see from now on: the numbers of its pages that may be stale.
     pub fn take_stale(&mut self, bytes: &Range<u64>, sequence: u64) -> Vec<u64> {
+        let stale = pages_of(bytes)
+            .filter(|&page| self.is_overtaken(sequence) || self.was_read_again(page))
+            .collect();
+        self.settle();
+        stale
+    }
+
+    /// Call it while no write has copied bytes that we lack. What has been dropped and read until now does no harm.
+    pub fn settle(&mut self) {
         self.was_dropped = self.drops_under_way > 0;
-        let read_again = std::mem::take(&mut self.read_again);
-        if self.latest_write_back > sequence {
-            return pages_of(bytes).collect();
-        }
-        if read_again.is_empty() {
-            return Vec::new();
-        }
-        let bits = |page: u64| read_again.get(&(page / BLOCK_PAGES)).map_or(0, |(bits, _)| *bits);
-        pages_of(bytes).filter(|&page| bits(page) >> (page % BLOCK_PAGES) & 1 == 1).collect()
+        self.read_again.clear();
     }
 }
 

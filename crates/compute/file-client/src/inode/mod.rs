@@ -19,7 +19,7 @@ use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId};
 use sk_storage_client::Hold;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use self::exposure::Exposure;
 pub use self::kernel_copy::KernelCopy;
@@ -54,6 +54,13 @@ pub struct StoreChecks {
     pub first: Option<u64>,
     /// Up to this one they may come from pages that were outdated.
     pub last_outdated: u64,
+}
+
+/// Pages that are to be dropped once no `write` is between its copy to them and its request.
+pub struct WaitingDrop {
+    pub range: Range<u64>,
+    /// Closes when they have been.
+    pub done: oneshot::Sender<()>,
 }
 
 pub struct Inode {
@@ -106,6 +113,7 @@ pub struct State {
     pub losses: Losses,
     pub twins: Twins,
     pub exposure: Exposure,
+    pub waiting_drops: Vec<WaitingDrop>,
     /// A hole that is being punched.
     pub punching: Option<Range<u64>>,
     pub open_handles: usize,
@@ -154,6 +162,7 @@ impl Inode {
             saving_times: false,
             losses: Losses::default(),
             twins: Twins::default(),
+            waiting_drops: Vec::new(),
             exposure: Exposure::default(),
             punching: None,
             open_handles: 0,
@@ -192,27 +201,16 @@ impl Inode {
 }
 
 impl State {
-    pub fn learn(&mut self, attributes: Attributes, asked_at: Instant) {
-        if attributes.version > self.attributes.version && attributes.size != self.attributes.size {
-            self.exposure.note_unexpected_size();
-        }
-        self.learn_expected(attributes, asked_at);
-    }
-
     /// If nobody else's change came between, the kernel's pages are still current.
     pub fn learn_own_commit(&mut self, attributes: Attributes, asked_at: Instant) {
         if self.cached_version.map(|cached| DataVersion(cached.0 + 1)) == Some(attributes.version) {
             self.cached_version = Some(attributes.version);
         }
-        if attributes.version.0 == self.attributes.version.0 + 1 {
-            self.learn_expected(attributes, asked_at);
-        } else {
-            self.learn(attributes, asked_at);
-        }
+        self.learn(attributes, asked_at);
     }
 
     /// Answers can pass each other, so an older one never replaces a newer.
-    fn learn_expected(&mut self, attributes: Attributes, asked_at: Instant) {
+    pub fn learn(&mut self, attributes: Attributes, asked_at: Instant) {
         let known = &self.attributes;
         let age = (attributes.version, attributes.changed, asked_at);
         if age >= (known.version, known.changed, self.asked_at) {
@@ -278,7 +276,6 @@ impl State {
     /// Writes that the kernel has seen will never be committed.
     pub fn distrust_cache(&mut self) {
         self.cached_version = None;
-        self.exposure.note_unexpected_size();
     }
 
     pub fn note_write(&mut self) {

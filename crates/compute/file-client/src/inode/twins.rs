@@ -14,6 +14,8 @@ const KEPT_PAGES_MIN: usize = 256;
 struct Twin {
     slot: Slot,
     stamp: u64,
+    /// The sequence number and the length of the write-back that it last followed.
+    written_back: (u64, usize),
 }
 
 #[derive(Default)]
@@ -40,7 +42,7 @@ impl Twins {
             let slot = self.pages.get(&page).map_or_else(|| self.memory.allocate(), |twin| twin.slot);
             self.memory[slot][within.end..].fill(0);
             self.memory[slot][within].copy_from_slice(&data[source]);
-            self.pages.insert(page, Twin { slot, stamp: self.clock });
+            self.pages.insert(page, Twin { slot, stamp: self.clock, written_back: (0, 0) });
         }
     }
 
@@ -53,6 +55,34 @@ impl Twins {
                 self.memory[twin.slot][within].copy_from_slice(&data[source]);
             }
         }
+    }
+
+    /// Call it once the twins have the write-back's bytes.
+    pub fn note_write_back(&mut self, offset: u64, length: usize, sequence: u64) {
+        for (page, within, _) in parts(offset, length) {
+            self.pages.entry(page).and_modify(|twin| twin.written_back = (sequence, within.end));
+        }
+    }
+
+    /// For a write that write-backs have overtaken. They had its bytes, and any later stores to them, unless their page
+    /// `was_read_again`. Gives what is to be written instead.
+    pub fn with_later_stores(
+        &self,
+        offset: u64,
+        data: &[u8],
+        sequence: u64,
+        was_read_again: impl Fn(u64) -> bool,
+    ) -> Vec<u8> {
+        let mut data = data.to_vec();
+        for (page, within, target) in parts(offset, data.len()).filter(|(page, ..)| !was_read_again(*page)) {
+            if let Some(&Twin { slot, written_back: (later, end), .. }) = self.pages.get(&page)
+                && later > sequence
+            {
+                let stored = &self.memory[slot][within.start.min(end)..within.end.min(end)];
+                data[target][..stored.len()].copy_from_slice(stored);
+            }
+        }
+        data
     }
 
     /// What `data` replaces. Where there is no twin every byte counts as changed.
@@ -119,6 +149,16 @@ mod tests {
         twins.update(4095, b"XY", &[]);
         twins.zero(4100..u64::MAX);
         assert_eq!(twins.before(4095, &[1; 7]), b"\xfeYbcd\0\0");
+    }
+
+    #[test]
+    fn a_write_gives_way_to_the_stores_in_a_write_back_that_overtook_it() {
+        let mut twins = Twins::default();
+        twins.fill(0, b"store");
+        twins.note_write_back(0, 3, 7);
+        assert_eq!(twins.with_later_stores(1, b"WRITE", 6, |_| false), b"toITE");
+        assert_eq!(twins.with_later_stores(1, b"WRITE", 8, |_| false), b"WRITE");
+        assert_eq!(twins.with_later_stores(1, b"WRITE", 6, |_| true), b"WRITE");
     }
 
     #[test]

@@ -18,6 +18,7 @@ use crate::buffers::Parked;
 use crate::client::Client;
 use crate::handles::OpenFile;
 use crate::jobs::Caller;
+use crate::write_flags;
 use crate::writer::{Source, Write};
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
@@ -111,7 +112,7 @@ impl Volume {
         data: &[u8],
         reply: ReplyWrite,
     ) {
-        let IncomingWrite { write, sync, clears_set_id } = incoming;
+        let IncomingWrite { mut write, sync, clears_set_id } = incoming;
         file.note_user(caller.job());
         // Many programs look at no later call's error, so a write that may well be lost waits to find out.
         let waits = caller.is_changing()
@@ -121,7 +122,11 @@ impl Volume {
         let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
 
         let length = data.len() as u32;
-        if !sync && !waits && mode.is_none() {
+        let may_have_own_flags = self.root.is_unsupervised() && write.source != Source::WriteBack && {
+            let end = file.inode.state.lock().kernel_size;
+            if write.append { write.offset != end } else { write.offset + u64::from(length) > end }
+        };
+        if !sync && !waits && !may_have_own_flags && mode.is_none() {
             match self.client.writer.try_write(&file, write, data) {
                 Ok(Some(stale)) if !stale.is_empty() => {
                     let work = async move |client: Arc<Client>| {
@@ -156,6 +161,11 @@ impl Volume {
                     .set_attributes(file.inode.id, AttributeChanges { mode, ..Default::default() }, None)
                     .await?;
                 client.kernel_cache.drop_attributes(&file.inode);
+            }
+            if may_have_own_flags {
+                sk_colocation::unpin();
+                let appends = tokio::task::spawn_blocking(move || write_flags::appends(write.thread)).await;
+                write.append = appends.ok().flatten().unwrap_or(write.append);
             }
             client.writer.write(&file, write, &data).await?;
             match (sync, waits) {

@@ -79,3 +79,20 @@ fn a_flag_that_would_misplace_an_append_is_refused() {
     };
     assert_eq!([job.ask(&submit("RWF_APPEND")), job.ask(&submit("0"))], ["-1", "1"]);
 }
+
+#[test]
+fn on_a_login_machine_a_writes_own_flags_say_whether_it_appends() {
+    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+    let mut job = Puppet::on(&rack, "compute-0");
+    user.run(&format!(
+        "plain, appending = (open({:?}, O_CREAT | O_WRONLY | flag) for flag in (0, O_APPEND))",
+        rack.files().join("log")
+    ));
+    job.run("f = open('log', O_WRONLY | O_APPEND)");
+    for _ in 0..3 {
+        job.run("write(f, b'j'); fsync(f)");
+        user.run("pwritev(plain, [b'u'], 0, RWF_APPEND); fsync(plain)");
+    }
+    user.run("RWF_NOAPPEND = 32; pwritev(appending, [b'U'], 1, RWF_NOAPPEND); fsync(appending)");
+    assert_eq!(job.ask("Path('log').read_text()"), "'jUjuju'");
+}

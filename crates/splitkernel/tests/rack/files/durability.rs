@@ -62,3 +62,19 @@ fn sync_and_syncfs_save_open_closed_and_mapped_files() {
         );
     }
 }
+
+/// A login machine's programs have no supervisor.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn syncfs_on_a_login_machine_saves_files_that_are_still_open() {
+        let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+        let mut job = Puppet::on(&rack, "compute-0");
+        user.run(&format!("import ctypes; f = open({:?}, O_CREAT | O_WRONLY)", rack.files().join("file")));
+        // A new mount saves each write at once, until it has heard that the rack has room.
+        user.run("import time; time.sleep(2); write(f, b'saved'); ctypes.CDLL(None).syncfs(f)");
+        let found = job.ask("Path('file').read_text()");
+        sk_testkit::expected_to_fail(|| assert_eq!(found, "'saved'"));
+    }
+}

@@ -1,6 +1,9 @@
 //! Files that are mapped for writing on one node while another changes them.
 
+use sk_testkit::Rack;
+
 use super::Puppet;
+use crate::semantics;
 
 const LIBC: &str = "import ctypes as c; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p";
 
@@ -94,4 +97,49 @@ fn two_nodes_that_grow_a_mapped_file_zero_none_of_each_others_bytes() {
     }
     assert_eq!([first.outcome(), second.outcome()], ["None", "None"]);
     assert!(std::fs::read(rack.files().join("file")).unwrap() == [b'x'; 50 * RECORDS]);
+}
+
+/// Runs one of shared memory's promises on this file.
+fn holds_for(file: &str, promise: &str) {
+    let ((_folder, program), rack) = (semantics::build("writers"), Rack::up(""));
+    rack.run("-c 2", &[&rack.install(program), promise, file]).succeeded();
+}
+
+#[test]
+fn a_store_over_a_write_is_kept_if_it_is_written_back_first() {
+    holds_for("/rack/file", "a_store_over_a_write_that_has_yet_to_return_is_kept");
+}
+
+#[test]
+fn a_store_over_a_write_is_kept_while_the_files_pages_are_dropped() {
+    holds_for("/rack/locked", "a_store_over_a_write_that_has_yet_to_return_is_kept");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The write waits for a buffer, and the unlock drops its page after half a second.
+    #[test]
+    fn a_write_that_stalls_is_not_seen_and_then_unseen() {
+        let rack = Rack::up("");
+        rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+        let mut job = Puppet::on(&rack, "compute-0");
+        job.run("f, large = (open(name, O_CREAT | O_RDWR) for name in 'ab'); write(f, b'old'); fsync(f)");
+        job.run("m = mmap.mmap(f, 0); flock(f, LOCK_EX); m[0]; import threading");
+        job.run("start = lambda wait, *call: ((thread := threading.Thread(None, call[0], None, call[1:])).start(), thread.join(wait))");
+        let storage = ["storage-0", "storage-1", "storage-2"];
+        storage.iter().for_each(|node| rack.freeze(node));
+        job.run("start(0.2, write, large, bytes(16 << 20)); start(0.1, pwrite, f, b'new', 0); seen = [m[:]]");
+        job.run("start(0.7, flock, f, LOCK_UN); start(0.1, lambda: seen.append(pread(f, 3, 0)))");
+        storage.iter().for_each(|node| rack.resume(node));
+        let seen = job.ask("fsync(f); seen");
+        sk_testkit::expected_to_fail(|| assert_ne!(seen, "[b'new', b'old']"));
+    }
+
+    #[test]
+    fn a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread() {
+        sk_testkit::expected_to_fail(|| {
+            super::holds_for("/rack/file", "a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread")
+        });
+    }
 }

@@ -6,7 +6,8 @@ cpu, other_cpu = os.sched_getaffinity(0)
 file, large = (os.open(name, os.O_CREAT | flags) for name, flags in [("/rack/file", os.O_RDWR), ("/rack/large", os.O_WRONLY)])
 os.write(file, b"a" * 100)
 os.fsync(file)
-mapped = mmap.mmap(file, 100)
+# If the mapping could be written, its page would not be dropped during a write.
+mapped = mmap.mmap(os.open("/rack/file", os.O_RDONLY), 100, prot=mmap.PROT_READ)
 mapped.madvise(mmap.MADV_RANDOM)
 
 
