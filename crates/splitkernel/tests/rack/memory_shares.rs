@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use sk_memory_client::MemoryLost;
+use sk_memory_client::{JobPages, MemoryLost};
 use sk_protocol::page::{PageNumber, SpaceId};
 use sk_protocol::size::MIB;
 use sk_testkit::stand_in::Pages;
@@ -41,20 +41,24 @@ fn tables_of_many_forks_in_one_group_are_rebuilt_while_they_change() {
     assert_right(&compute, &job, &all);
 }
 
+/// Its pages, and two more for each table, come to under 300M, as a compute node counts them.
+fn fork_many_tables(hog: &JobPages) {
+    Pages::new((0..64).flat_map(|region| region * 512..region * 512 + 80), 0).write(hog, PARENT);
+    for child in (1..400).map(SpaceId) {
+        hog.fork(PARENT, child);
+        (0..64).for_each(|region| hog.discard(child, PageNumber(region * 512)..PageNumber(region * 512 + 1)));
+    }
+}
+
 #[test]
 fn a_job_whose_tables_fill_a_node_is_ended_and_the_one_that_waits_is_not() {
     let rack = Rack::up("--memory 2 --node-memory 64M --node-spill 448M");
     rack.reconfigure(|config| config.grace_seconds = 6);
     let compute = stand_in(&rack);
-    // Its pages, and two more for each table, are within its reservation, as a compute node counts them.
     let (hog, bystander) = (compute.open_job(1, 300 * MIB), compute.open_job(2, 100 * MIB));
     let (tell, told) = std::sync::mpsc::channel();
     hog.on_failure(move |lost| tell.send(lost).unwrap());
-    Pages::new((0..64).flat_map(|region| region * 512..region * 512 + 80), 0).write(&hog, PARENT);
-    for child in (1..400).map(SpaceId) {
-        hog.fork(PARENT, child);
-        (0..64).for_each(|region| hog.discard(child, PageNumber(region * 512)..PageNumber(region * 512 + 1)));
-    }
+    fork_many_tables(&hog);
     let all: Vec<_> = (0..90).map(|index| mebibyte(index, 1, false)).collect();
     let lost = wait_for("the job is ended", || {
         write(&bystander, &all).unwrap();
@@ -122,8 +126,26 @@ fn workers_that_crowd_one_memory_node_are_told_so() {
 }
 
 mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_job_within_its_reservation_has_room_for_its_page_tables() {
+        let rack = Rack::up("--memory 2 --node-memory 64M --node-spill 448M");
+        rack.reconfigure(|config| config.grace_seconds = 3);
+        let compute = stand_in(&rack);
+        let job = compute.open_job(1, 300 * MIB);
+        fork_many_tables(&job);
+        // A node counts its records once a second, so the first writes may get by.
+        let deadline = std::time::Instant::now() + sk_testkit::TIMEOUT;
+        sk_testkit::expected_to_fail(|| {
+            while std::time::Instant::now() < deadline {
+                write(&job, &[mebibyte(100, 1, false)]).unwrap();
+            }
+        });
+    }
+
     #[test]
     fn workers_that_overwrite_what_they_inherited_are_spread_over_the_memory_nodes() {
-        sk_testkit::expected_to_fail(|| drop(super::run_pool(&["inherited"]).succeeded()));
+        sk_testkit::expected_to_fail(|| drop(run_pool(&["inherited"]).succeeded()));
     }
 }

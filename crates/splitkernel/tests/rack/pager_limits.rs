@@ -6,12 +6,14 @@ use sk_testkit::{Rack, finish};
 
 const HEADERS: [&str; 7] = ["fcntl", "stdlib", "string", "time", "unistd", "sys/mman", "sys/wait"];
 
-fn succeeds(rack: &Rack, options: &str, main: &str) {
+fn succeeds(rack: &Rack, options: &str, main: &str) -> serde_json::Value {
     let (source, program) = (rack.dir().join("main.c"), rack.dir().join("program"));
     let headers = HEADERS.map(|header| format!("#include <{header}.h>\n")).concat();
     std::fs::write(&source, format!("{headers}int main(void) {{ {main} }}")).unwrap();
     finish(Command::new("cc").args(["-O1", "-w"]).arg(source).arg("-o").arg(&program)).succeeded();
-    rack.run(options, &[&rack.install(program)]).succeeded();
+    let (job, report) = rack.run_with_report(options, &[&rack.install(program)]);
+    job.succeeded();
+    report
 }
 
 #[test]
@@ -65,4 +67,22 @@ fn calls_that_fail_at_the_limit_on_mappings_do_not_read_them_all() {
         for (long page = 0; page < MOST && mprotect(memory + page * 4096, 4096, PROT_READ) == 0;) page += 2;
         for (int calls = 0; calls < 2000; calls += 2) mlock(spare + 8192, 4096), munmap(spare + 8192, 4096);"#;
     succeeds(&Rack::up(""), "--cache 16M", MAIN);
+}
+
+mod known_issues {
+    #[test]
+    fn hundreds_of_processes_stay_within_a_small_cache() {
+        const MAIN: &str = "
+            char *volatile memory = malloc(32 << 20), byte;
+            memset(memory, 1, 1 << 20);
+            int go[2];
+            if (pipe(go)) return 2;
+            for (int child = 0; child < 700; child++) if (fork() == 0) close(go[1]), read(go[0], &byte, 1), _exit(0);
+            close(go[1]);
+            while (wait(0) > 0) {}";
+        sk_testkit::expected_to_fail(|| {
+            let report = super::succeeds(&super::Rack::up(""), "-c 2 --cache 16M", MAIN);
+            assert!(report["peak_cache_bytes"].as_u64().unwrap() <= 16 << 20, "{report}");
+        });
+    }
 }
