@@ -538,4 +538,25 @@ mod known_issues {
             assert!(began.elapsed().as_secs() < 3, "it waited until the other job was killed");
         });
     }
+
+    #[test]
+    fn a_shim_that_waits_for_itself_ends_though_its_monitor_and_zygote_are_killed_with_it() {
+        sk_testkit::expected_to_fail(|| {
+            let rack = with_attacks(Rack::up(""));
+            rack.account(MALLORY);
+            let (monitor, (_job, shim)) = (rack.pid("compute-0"), job_whose_shim_waits_for_itself(&rack));
+            let mounts = fs::read_to_string(format!("/proc/{shim}/mountinfo")).unwrap();
+            let mount = mounts.lines().find(|line| line.contains("splitkernel-shm")).unwrap();
+            let connection = mount.split([' ', ':']).nth(3).unwrap().parse().unwrap();
+            let mut abort = sk_fuse::Connections::open().unwrap().abort_file(connection).unwrap();
+            let victims = [shim, procfs::zygote(monitor).unwrap(), monitor];
+            for signal in [Signal::STOP, Signal::KILL] {
+                victims.into_iter().for_each(|pid| procfs::signal(pid, signal));
+            }
+            std::thread::sleep(std::time::Duration::from_secs(2));
+            let is_stuck = procfs::is_alive(shim);
+            _ = std::io::Write::write(&mut abort, b"1");
+            assert!(!is_stuck);
+        });
+    }
 }
