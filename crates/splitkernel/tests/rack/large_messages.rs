@@ -27,7 +27,13 @@ async fn attach_messages_for_no_job_grow_a_monitor_only_by_their_users_allowance
         }
         links.push(link);
     }
-    let grown = rack.monitor_resident_bytes("compute-0").saturating_sub(before);
+    assert!(!links.is_empty());
+    // The last messages may still be on their way.
+    let mut grown = 0;
+    for _ in 0..20 {
+        grown = grown.max(rack.monitor_resident_bytes("compute-0").saturating_sub(before));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
     assert!(grown < 400 << 20, "it has grown by {} MiB", grown >> 20);
     assert_eq!(rack.shell("", "echo served").trim(), "served");
 }
