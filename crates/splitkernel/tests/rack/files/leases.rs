@@ -136,22 +136,31 @@ fn a_lease_outlives_the_leader_and_ends_with_its_holders_fence() {
     writer.run("mkdir('newer')");
 }
 
-#[test]
-fn a_holder_whose_machine_is_out_of_reach_is_not_waited_for_until_its_fence() {
+/// A rack, puppets on a holder of leases and on another node, and the means to take the holder's machine away.
+fn holder_to_lose(prepare: impl FnOnce(&Rack)) -> (Rack, [Puppet; 2], impl FnOnce(&Rack)) {
     let lost_port = Arc::new(AtomicU16::new(0));
     let port = lost_port.clone();
     network::enter_faulty(u16::MAX, move |packet| {
         usize::from(u16::from_be_bytes([packet[22], packet[23]]) != port.load(Ordering::Relaxed))
     });
     let rack = Rack::up("--compute 2");
-    // The fence comes 2.5 s after the suspicion, and the session should end with the latter.
-    rack.reconfigure(|config| config.silence_ms = 4000);
-    let (mut holder, mut writer) = (Puppet::on(&rack, "compute-0"), Puppet::on(&rack, "compute-1"));
+    prepare(&rack);
+    let (mut holder, writer) = (Puppet::on(&rack, "compute-0"), Puppet::on(&rack, "compute-1"));
     earn_leases(&rack, &mut holder, "path.exists('new')");
     let address = rack.node("compute-0").address;
+    let lose = move |rack: &Rack| {
+        rack.freeze("compute-0");
+        lost_port.store(address.rsplit(':').next().unwrap().parse().unwrap(), Ordering::Relaxed);
+    };
+    (rack, [holder, writer], lose)
+}
 
-    rack.freeze("compute-0");
-    lost_port.store(address.rsplit(':').next().unwrap().parse().unwrap(), Ordering::Relaxed);
+#[test]
+fn a_holder_whose_machine_is_out_of_reach_is_not_waited_for_until_its_fence() {
+    // The fence comes 2.5 s after the suspicion, and the session should end with the latter.
+    let (rack, [_holder, mut writer], lose) =
+        holder_to_lose(|rack| rack.reconfigure(|config| config.silence_ms = 4000));
+    lose(&rack);
     writer.run("mkdir('new')");
     let logs = ["storage-0", "storage-1", "storage-2"].map(|node| rack.log(node)).concat();
     assert!(logs.contains("ending the session of compute-0"), "{logs}");
@@ -197,4 +206,20 @@ fn a_slow_node_can_open_a_file_that_keeps_being_replaced() {
     }
     std::fs::write(rack.files().join("stop"), "").unwrap();
     assert_eq!(writer.outcome(), "True");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// A node must outlive an outage of 2.5 s, which leaves a busy host too little for the rest.
+    #[test]
+    fn a_job_that_needs_a_lost_nodes_lease_ends_within_three_seconds() {
+        sk_testkit::expected_to_fail(|| {
+            let (rack, _puppets, lose) = holder_to_lose(|_| {});
+            lose(&rack);
+            let began = std::time::Instant::now();
+            rack.shell("-w compute-1", "mkdir /rack/new");
+            assert!(began.elapsed().as_secs() < 3, "it took {:?}", began.elapsed());
+        });
+    }
 }
