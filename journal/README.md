@@ -80,6 +80,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 ## Checking and measuring
 
 - [auditing](auditing.md): checking the whole rack's promises under faults, and what that found
+- [why-the-audits-missed-so-much](why-the-audits-missed-so-much.md): the blind spots behind a hundred bugs, the failure in CI, and what is still not looked at
 - [earlier-audits](earlier-audits.md): the results of every audit but the last
 - [attacking-the-fixes](attacking-the-fixes.md): what an outsider still found in memory semantics and isolation, and why no audit had
 - [simulating-memory](simulating-memory.md): the memory protocol under seeded faults

@@ -2,6 +2,53 @@
 
 Every audit before those that [promises.md](../docs/promises.md#results) reports, newest first, as it was written up then. [auditing.md](auditing.md) has the design.
 
+## The last audit that took the rack at its word
+
+The audit was of `92df604`, on one host with 32 CPUs, two racks at a time. **It had every kind of fault, and found no violation.** Links were encrypted, except in the bursts.
+
+| Run on `92df604` | Host's load | Faults | Rounds of loads and stores | File operations | Batch jobs | Violations |
+|---|---|---|---|---|---|---|
+| Memory nodes and pagers fail, with pages plain, compressed and on disk | 15 to 61 | 32 | 7,450 | 244,055 | 948 | None |
+| Every other kind of fault | 18 to 52 | 54 | 12,841 | 369,669 | 1,322 | None |
+| Four faults in a row, with no time to recover | The same | 21 | 1,282 | 37,751 | 132 | None |
+
+Twelve separate machines, of one or two CPUs and with memory nodes short of DRAM, ran `ef40318`, a little earlier. They had 17 faults: seven power losses, and freezes, cuts and flaps.
+All 3,962 rounds and 82,495 file operations were right and in time, and so was the last reading of the files. **That record ends before the checks for leaks, lost appends and jobs started twice,**
+so `sk-audit check` calls it incomplete. That build's audit also [let a torn word pass](auditing.md#a-torn-word), here and in one run of 85 faults below.
+
+| Worst seen, in seconds | One host | Separate machines | Promised |
+|---|---|---|---|
+| A death reported | 3.5 | 3.6 | 5 |
+| A job accepted after a manager's loss | 1.2 | 0.9 | 3 |
+| One sick machine: a round of loads and stores elsewhere | 1.7 | 2.2 | 3 |
+| One sick machine: a file operation elsewhere | 2.7 | 2.1 | 3 |
+| One sick machine: a new job | 1.7 | 1.3 | 5 |
+| A round, when one memory node crashes or goes silent | 1.5 | 1.5 | 30 |
+| A file operation, when one storage node does | 1.2 | 2.0 | 30 |
+
+These are all the answers that took over 3 s in those runs. None of them is promised sooner.
+
+| When | Who waited | Seconds |
+|---|---|---|
+| A memory node lost one packet in twenty | Two rounds | 11.6 and 14.3 |
+| A compute node did | Four rounds of its own jobs | 3.2 to 10.8 |
+| A storage node did | One file operation | 3.3 |
+| A compute node was delayed, throttled or flapping | Nine rounds and two reads of its own jobs | 3.3 to 16.4 |
+| One memory node crashed, and another then froze | One round | 3.9 |
+| A compute node lost power with a lock | Four waits for that lock | 3.2 to 3.7 |
+
+**The runs that led up to these were not all clean.** [The journal](auditing.md#what-the-audit-lacked) explains each.
+
+| Run | Host's load | Faults | Found |
+|---|---|---|---|
+| Three short audits, and two long ones that we stopped | 130 to 294 | 29 in the long ones | Late answers, of up to 19 s. The audit gave all its nodes together one job's share of the CPUs, which is mended |
+| Every kind of fault, before that was mended | 27 to 116 | 85 | **Five reads with a torn word,** which was a bug and is fixed. **Seven late answers:** file operations of 4.2, 4.2, 4.3 and 4.4 s and a round of 3.2 s when the leader was cut from others, a file operation of 4.0 s when a compute node was delayed, and a round of 3.2 s after a flap. An eighth, of 3.1 s, came as two managers thawed. They were not traced, and did not recur |
+| Three more, one with every kind of fault | 17 to 221 | 117 | Nothing |
+| Bursts, and the first try at the other kinds | 15 to 61 | 43 | Two mistakes of the audit's own: it forgot a requeued job's second log, and a power loss brought back the file that had filled a disk. Both were run again above, with their seeds |
+
+**Not covered:** a quiet host, most kinds of fault more than once a build, seals, a rack whose disks are all full, and steps of a compute or memory node's clock. So a rare failure could have gone unseen.
+What each kind cost was in `docs/results/audit.md`, until `37edfba`. [This audit had blind spots](why-the-audits-missed-so-much.md), and about a hundred bugs stood while it passed.
+
 ## The first audits of the present pager
 
 The whole audit was run on `509908f`, once. **It failed: seven requests stalled for 3.0 to 4.4 s while one machine was sick,** where 3 s are promised.
