@@ -122,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [moved-folder-is-stale](bugs/moved-folder-is-stale.md): the rename of a folder that another node had moved gave `ESTALE`
 - [store-undone-by-a-write](bugs/store-undone-by-a-write.md): a store to a mapped file was undone by a `write` whose bytes it had already seen
 - [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once
 - [status-late-about-new-chunks](bugs/status-late-about-new-chunks.md): `status` showed all copies for a second after a cut had left new chunks short

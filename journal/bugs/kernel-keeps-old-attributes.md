@@ -9,6 +9,8 @@ a larger size before it drops the old last page, and a count of links that an `u
 **Fix.** Those answers are made void. The kernel's copy changes only in the answer to a `setattr`, which we bring about ourselves, after dropping
 older pages ([the design](../../docs/internals/file-client.md#the-kernels-copy-of-a-file)).
 
+A touch counts only if no later version was taken up meanwhile. Without that rule, a lock on a busy host once showed the old size.
+
 **Tests.** `a_lock_shows_the_present_size_to_calls_that_never_ask_for_it`, `a_new_open_reads_all_that_was_synced_although_a_local_writer_is_busy`,
 `a_new_mode_holds_at_once_although_a_local_writer_is_busy`, `a_follower_of_another_nodes_log_reads_no_zeros_while_others_open_it`, `a_file_that_always_has_a_name_can_always_be_linked`.
 

@@ -45,7 +45,7 @@ impl Client {
     pub fn new(session: Session, bound: ByteSize) -> io::Result<Self> {
         let budget = Budget::within(bound);
         let inodes = Arc::new(Inodes::default());
-        let kernel_cache = KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?;
+        let kernel_cache = Arc::new(KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?);
         let committer = Arc::new(Committer::new(session.clone(), kernel_cache.clone()));
         let revalidator = Arc::new(Revalidator::new(inodes.clone(), kernel_cache.clone(), committer.clone()));
         let mappings = Arc::new(Mappings::new(session.clone(), revalidator.clone()));

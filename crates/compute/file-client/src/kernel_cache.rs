@@ -1,20 +1,22 @@
 //! What the kernel caches of files: keeping its pages within the bound, and taking pages and attributes back.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock, Weak};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
 use sk_fuse::{PageCache, PageCacheLimits, ProbeState};
 use sk_protocol::page::PAGE_BYTES;
-use sk_protocol::storage::{FileKind, InodeId};
+use sk_protocol::storage::{FileKind, InodeId, Place};
 use sk_storage_client::Session;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::inode::{Inode, Inodes, Sharing, State, WaitingDrop};
+use crate::inode::{Inode, Inodes, Sharing, State};
 use crate::prober::{Prober, Readers};
 
 /// Set in the page cache's ledger on the entries that stand for a file's twins.
@@ -44,33 +46,23 @@ struct Notifiers {
 }
 
 impl KernelCache {
-    pub fn start(session: Session, inodes: Arc<Inodes>, limits: PageCacheLimits) -> io::Result<Arc<Self>> {
-        let this = Arc::new(OnceLock::<Weak<Self>>::new());
+    pub fn start(session: Session, inodes: Arc<Inodes>, limits: PageCacheLimits) -> io::Result<Self> {
         let (notifiers, runtime) = (Arc::new(Notifiers::default()), Handle::current());
         let evict = {
             let (inodes, notifiers, runtime) = (inodes.clone(), notifiers.clone(), runtime.clone());
-            let this = this.clone();
             move |key: u64, range| {
                 let Ok(inode) = inodes.get(InodeId(key & !TWIN_BIT)) else { return };
                 if inode.state.lock().attributes.kind == FileKind::Directory {
                     // A listing's page is locked while it is copied to a job, which may be stalled. Everybody waits for us.
                     let notifiers = notifiers.clone();
                     runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range));
-                } else if inode.state.lock().store_checks.first.is_some()
-                    && let Some(this) = this.get().and_then(Weak::upgrade)
-                {
-                    let dropping =
-                        runtime.spawn(async move { this.drop_between_writes(&inode, range).await });
-                    _ = futures::executor::block_on(dropping);
                 } else {
                     notifiers.drop_pages(&inode, range);
                 }
             }
         };
         let pages = Arc::new(PageCache::start(limits, evict)?);
-        let cache = Arc::new(Self { session, inodes, pages, notifiers, prober: Prober::default(), runtime });
-        this.get_or_init(|| Arc::downgrade(&cache));
-        Ok(cache)
+        Ok(Self { session, inodes, pages, notifiers, prober: Prober::default(), runtime })
     }
 
     pub fn attach(&self, is_scratch: bool, notifier: Notifier) -> io::Result<()> {
@@ -118,18 +110,16 @@ impl KernelCache {
     }
 
     /// Like [`KernelCache::drop_all_pages`], for a caller that cannot be holding the inode's lock.
-    pub async fn drop_all_between_writes(self: &Arc<Self>, inode: &Arc<Inode>) {
-        self.drop_between_writes(inode, WHOLE_FILE).await;
-    }
-
+    ///
     /// A page that is dropped and read again during a `write` lacks its bytes until we have them. A mapping would show
     /// the new bytes and then the old, and lose a store to them. So a mapped file's pages are dropped under its lock.
-    async fn drop_between_writes(self: &Arc<Self>, inode: &Arc<Inode>, range: Range<u64>) {
+    /// The evictor cannot do so, since the `write` may be waiting for it.
+    pub async fn drop_all_between_writes(self: &Arc<Self>, inode: &Arc<Inode>) {
         if inode.state.lock().store_checks.first.is_some() {
             let (done, is_done) = oneshot::channel();
             let is_first = {
                 let waiting = &mut inode.state.lock().waiting_drops;
-                waiting.push(WaitingDrop { range: range.clone(), done });
+                waiting.push(done);
                 waiting.len() == 1
             };
             if is_first {
@@ -144,19 +134,16 @@ impl KernelCache {
             if tokio::time::timeout(WRITE_TIMEOUT, is_done).await.is_ok() {
                 return;
             }
-            inode.state.lock().waiting_drops.retain(|waiting| !waiting.done.is_closed());
+            inode.state.lock().waiting_drops.retain(|waiting| !waiting.is_closed());
         }
-        self.drop_pages(inode, range).await;
+        self.drop_all_pages(inode).await;
     }
 
+    /// For a touch.
     pub async fn carry_out_all(&self, inode: &Arc<Inode>) {
         let waiting = std::mem::take(&mut inode.state.lock().waiting_drops);
-        self.carry_out(inode, waiting).await;
-    }
-
-    pub async fn carry_out(&self, inode: &Arc<Inode>, drops: Vec<WaitingDrop>) {
-        for waiting in drops {
-            self.drop_pages(inode, waiting.range.clone()).await;
+        if !waiting.is_empty() {
+            self.drop_all_pages(inode).await;
         }
     }
 
@@ -222,6 +209,15 @@ impl KernelCache {
                 _ => 0,
             };
         }
+    }
+
+    /// It waits for the lock of the name's directory, and goes on even if it is dropped.
+    pub async fn drop_name(&self, inode: &Inode, (parent, name): Place) {
+        let (notifier, parent) = (self.notifiers.of(inode).cloned(), self.prober.number_of(parent));
+        _ = self
+            .runtime
+            .spawn_blocking(move || notifier.map(|it| it.inval_entry(parent, OsStr::from_bytes(&name))))
+            .await;
     }
 
     /// Never waits.

@@ -33,7 +33,7 @@ mod records;
 mod release_barrier;
 mod revalidator;
 mod scratch;
-mod write_flags;
+mod system_calls;
 mod writer;
 
 use std::io;

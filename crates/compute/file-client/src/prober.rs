@@ -62,6 +62,11 @@ impl Prober {
         self.threads.lock().contains_key(&thread)
     }
 
+    /// What the kernel calls a shared inode.
+    pub fn number_of(&self, inode: InodeId) -> INodeNo {
+        if self.top.get() == Some(&inode) { INodeNo::ROOT } else { INodeNo(inode.0) }
+    }
+
     pub fn resize_of(&self, thread: u32) -> Option<Resize> {
         self.threads.lock().get(&thread).copied().flatten()
     }
@@ -119,9 +124,9 @@ impl Prober {
     /// Has the kernel send us a `setattr`, with the inode's lock held. Says whether it has taken our answer.
     pub async fn touch(&self, inode: InodeId) -> bool {
         let (tell, outcome) = oneshot::channel();
-        let is_top = self.top.get() == Some(&inode);
+        let number = self.number_of(inode);
         self.on_own_thread(move |root| {
-            let touched = locate_fuse_inode(root.as_fd(), if is_top { INodeNo::ROOT.0 } else { inode.0 })
+            let touched = locate_fuse_inode(root.as_fd(), number.0)
                 .and_then(|file| Ok(chownat(file, "", None, None, AtFlags::EMPTY_PATH)?));
             _ = tell.send(touched.is_ok());
         });

@@ -13,7 +13,7 @@ use crate::batch::{Batch, BatchKind, Segment};
 use crate::buffers::{Buffer, Buffers, LARGE_BYTES};
 use crate::commit::Committer;
 use crate::handles::OpenFile;
-use crate::inode::{Inode, Inodes, PageRequest, State, WaitingDrop};
+use crate::inode::{Inode, Inodes, PageRequest, State};
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 use crate::prober::Readers;
@@ -66,16 +66,12 @@ pub struct StalePages {
     /// The last, if the write covers only part of it.
     partial: Option<u64>,
     readers: Readers,
-    waiting: Vec<WaitingDrop>,
     empty_reads: BTreeSet<(u64, u32)>,
 }
 
 impl StalePages {
     pub fn is_empty(&self) -> bool {
-        self.whole.is_empty()
-            && self.partial.is_none()
-            && self.waiting.is_empty()
-            && self.empty_reads.is_empty()
+        self.whole.is_empty() && self.partial.is_none() && self.empty_reads.is_empty()
     }
 }
 
@@ -141,13 +137,12 @@ impl Writer {
     pub async fn drop_stale_pages(
         &self,
         inode: &Arc<Inode>,
-        StalePages { whole, partial, readers, waiting, empty_reads }: StalePages,
+        StalePages { whole, partial, readers, empty_reads }: StalePages,
     ) {
         let bytes = |first: u64, last: u64| first * PAGE_BYTES as u64..(last + 1) * PAGE_BYTES as u64;
         // A write-back has none of these, and does not hold the inode's lock.
-        let is_in_write = !whole.is_empty() || partial.is_some() || !waiting.is_empty();
+        let is_in_write = !whole.is_empty() || partial.is_some();
         KernelCache::outwait(inode, empty_reads).await;
-        self.kernel_cache.carry_out(inode, waiting).await;
         for run in whole.chunk_by(|page, next| page + 1 == *next) {
             self.kernel_cache.drop_pages(inode, bytes(run[0], run[run.len() - 1])).await;
         }
@@ -240,16 +235,9 @@ impl Writer {
         let page_bytes = PAGE_BYTES as u64;
         let is_partial = !range.end.is_multiple_of(page_bytes) || data.len() < PAGE_BYTES;
         let partial = whole.pop_if(|page| is_partial && *page == (range.end - 1) / page_bytes);
-        // A long `write` keeps the inode's lock from a touch. But all that it has copied so far is here now.
-        let last_page = (range.end - 1) / page_bytes * page_bytes..range.end.next_multiple_of(page_bytes);
-        let is_safe = |waiting: &mut WaitingDrop| {
-            write.source != Source::WriteBack
-                && (waiting.range.end <= last_page.start || waiting.range.start >= last_page.end)
-        };
-        let waiting = state.waiting_drops.extract_if(.., is_safe).collect();
         let empty_reads =
             if kind == BatchKind::Patch { BTreeSet::new() } else { state.exposure.take_empty_reads() };
-        Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers), waiting, empty_reads }))
+        Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers), empty_reads }))
     }
 
     fn push(

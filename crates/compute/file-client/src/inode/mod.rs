@@ -17,7 +17,7 @@ use std::time::{Instant, SystemTime};
 use parking_lot::Mutex;
 use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId};
+use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId, Place};
 use sk_storage_client::Hold;
 use tokio::sync::{oneshot, watch};
 
@@ -56,13 +56,6 @@ pub struct StoreChecks {
     pub last_outdated: u64,
 }
 
-/// Pages that are to be dropped once no `write` is between its copy to them and its request.
-pub struct WaitingDrop {
-    pub range: Range<u64>,
-    /// Closes when they have been.
-    pub done: oneshot::Sender<()>,
-}
-
 pub struct Inode {
     pub id: InodeId,
     pub sharing: Sharing,
@@ -93,6 +86,8 @@ pub struct State {
     pub cached_version: Option<DataVersion>,
     /// No other node's mapping lacks this version.
     pub announced: DataVersion,
+    /// Where the kernel was last told that a shared directory is.
+    pub place: Option<Place>,
     pub kernel_copy: KernelCopy,
     /// No less than the size that the kernel has, and seldom more.
     pub kernel_size: u64,
@@ -113,7 +108,8 @@ pub struct State {
     pub losses: Losses,
     pub twins: Twins,
     pub exposure: Exposure,
-    pub waiting_drops: Vec<WaitingDrop>,
+    /// Each closes once the next touch has dropped all pages.
+    pub waiting_drops: Vec<oneshot::Sender<()>>,
     /// A hole that is being punched.
     pub punching: Option<Range<u64>>,
     pub open_handles: usize,
@@ -150,6 +146,7 @@ impl Inode {
             announced: DataVersion::default(),
             kernel_size: attributes.size,
             store_checks: StoreChecks::default(),
+            place: None,
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,
             lacks_twins: false,

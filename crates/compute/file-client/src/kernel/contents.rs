@@ -18,7 +18,7 @@ use crate::buffers::Parked;
 use crate::client::Client;
 use crate::handles::OpenFile;
 use crate::jobs::Caller;
-use crate::write_flags;
+use crate::system_calls;
 use crate::writer::{Source, Write};
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
@@ -163,9 +163,7 @@ impl Volume {
                 client.kernel_cache.drop_attributes(&file.inode);
             }
             if may_have_own_flags {
-                sk_colocation::unpin();
-                let appends = tokio::task::spawn_blocking(move || write_flags::appends(write.thread)).await;
-                write.append = appends.ok().flatten().unwrap_or(write.append);
+                write.append = system_calls::appends(write.thread).await.unwrap_or(write.append);
             }
             client.writer.write(&file, write, &data).await?;
             match (sync, waits) {

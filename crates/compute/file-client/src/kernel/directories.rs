@@ -8,7 +8,7 @@ use fuser::{
     Errno, FileHandle, FopenFlags, INodeNo, ReplyAttr, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
     ReplyOpen, Request,
 };
-use sk_protocol::storage::{FileError, InodeId, LockMode, NAME_BYTES_MAX, NewInode};
+use sk_protocol::storage::{FileError, FileKind, InodeId, LockMode, NAME_BYTES_MAX, NewInode};
 
 use super::{Volume, convert};
 use crate::client::Client;
@@ -20,13 +20,17 @@ impl Volume {
         if name.len() > NAME_BYTES_MAX {
             return reply.error(Errno::ENAMETOOLONG);
         }
-        let (root, name) = (self.root, convert::name(name));
+        let (root, name, thread) = (self.root, convert::name(name), caller.thread);
         self.serve_entry(caller, reply, async move |client| {
             match client.namespace.lookup(parent, &name).await {
                 Err(FileError::InodeGone) => Err(FileError::NotFound),
                 outcome if parent == InodeId::SCRATCH => outcome,
                 // Inode 0 tells the kernel that it may remember the name's absence.
                 Err(FileError::NotFound) if root.is_scratch() => Ok(directory(InodeId(0), 0)),
+                Ok(found) if found.kind == FileKind::Directory && !root.is_scratch() => {
+                    client.revalidator.note_place(found.inode, (parent, name), thread).await;
+                    client.revalidator.for_lookup(found).await
+                }
                 outcome => client.revalidator.for_lookup(outcome?).await,
             }
         });
@@ -73,7 +77,9 @@ impl Volume {
         let (parent, name) = (self.root.inode(parent), convert::name(name));
         let user = self.user(request);
         self.serve_entry(self.naming(request), reply, async move |client| {
-            client.namespace.make(parent, name, inode, user.as_ref()).await
+            let made = client.namespace.make(parent, name.clone(), inode, user.as_ref()).await?;
+            client.namespace.note_made_or_moved(&made, (parent, name));
+            Ok(made)
         });
     }
 

@@ -122,6 +122,14 @@ fn a_file_that_always_has_a_name_can_always_be_linked() {
     }
 }
 
+#[test]
+fn a_folder_that_another_node_has_moved_can_be_moved_on() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run("makedirs('todo/task'); mkdir('running'); mkdir('done'); Path('todo/task/file').touch()");
+    second.run("rename('todo/task', 'running/task')");
+    first.run("rename('running/task', 'done/task')");
+}
+
 /// The first puppet of a pair reads, and the one at `rewriter` keeps writing the file anew.
 fn assert_rewrites_show_no_zeros(rewriter: usize) {
     let (_rack, reader, other) = Puppet::pair();
@@ -141,6 +149,17 @@ fn a_reader_gets_no_zeros_from_a_file_that_is_cut_and_written_again() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    fn an_open_folder_that_another_node_has_moved_can_be_moved_on() {
+        let (_rack, mut first, mut second) = Puppet::pair();
+        first.run(
+            "makedirs('todo/task'); mkdir('running'); mkdir('done'); f = open('todo/task', O_DIRECTORY)",
+        );
+        second.run("rename('todo/task', 'running/task')");
+        let outcome = first.ask("rename('running/task', 'done/task')");
+        sk_testkit::expected_to_fail(|| assert_eq!(outcome, "None"));
+    }
 
     #[test]
     fn a_reader_gets_no_zeros_from_a_file_that_another_node_cuts_and_writes_again() {
