@@ -16,17 +16,6 @@ fn prepare(rack: &Rack, arguments: &str) -> (String, String, String) {
 }
 
 #[test]
-fn a_long_loop_fetches_less_than_any_policy_could_that_knows_only_the_past() {
-    const UPDATES: u64 = 1_000_000;
-    let rack = Rack::up("");
-    let (options, command, native) = prepare(&rack, &format!("96 {UPDATES} 1 1"));
-    let (job, report) = rack.run_with_report(&options, &Vec::from_iter(command.split(' ')));
-    assert_eq!(job.succeeded(), native);
-    // The updates are uniformly random, and at least a third of the table is absent.
-    assert!(report["fetched_bytes"].as_u64().unwrap() / 4096 < UPDATES / 3, "{report}");
-}
-
-#[test]
 fn long_loops_stay_right_through_forks_unmaps_and_the_loss_of_a_memory_node() {
     let rack = Rack::up("");
     let (options, command, native) = prepare(&rack, "96 1500000 2 2 restless");
@@ -34,4 +23,20 @@ fn long_loops_stay_right_through_forks_unmaps_and_the_loss_of_a_memory_node() {
     wait_until("runahead follows the loop", || rack.log("compute-0").contains("runahead follows"));
     rack.kill("memory-1");
     assert_eq!(job.finish().succeeded(), native);
+}
+
+/// Continuous runahead uses only CPUs that would be idle.
+mod alone {
+    use super::*;
+
+    #[test]
+    fn a_long_loop_fetches_less_than_any_policy_could_that_knows_only_the_past() {
+        const UPDATES: u64 = 1_000_000;
+        let rack = Rack::up("");
+        let (options, command, native) = prepare(&rack, &format!("96 {UPDATES} 1 1"));
+        let (job, report) = rack.run_with_report(&options, &Vec::from_iter(command.split(' ')));
+        assert_eq!(job.succeeded(), native);
+        // The updates are uniformly random, and at least a third of the table is absent.
+        assert!(report["fetched_bytes"].as_u64().unwrap() / 4096 < UPDATES / 3, "{report}");
+    }
 }
