@@ -32,6 +32,8 @@ pub struct Datagrams {
     paths: BTreeMap<NodeId, Path>,
     /// For each urgency.
     ports: [Option<Port>; 2],
+    /// Finding that no port is free takes the kernel far longer than a read does.
+    no_port_until: Option<Instant>,
     outgoing: Vec<u8>,
     incoming: Vec<u8>,
 }
@@ -54,7 +56,15 @@ struct Health {
 impl Datagrams {
     pub fn new(connector: Arc<Connector>, waker: Arc<Waker>) -> Self {
         let (outgoing, incoming) = Default::default();
-        Self { connector, waker, paths: BTreeMap::new(), ports: [None, None], outgoing, incoming }
+        Self {
+            connector,
+            waker,
+            paths: BTreeMap::new(),
+            ports: [None, None],
+            no_port_until: None,
+            outgoing,
+            incoming,
+        }
     }
 
     /// Returns a time that is no later than the request's deadline.
@@ -80,9 +90,10 @@ impl Datagrams {
             Path::Open(session, health) => (session, &mut health[urgency as usize]),
         };
         let (address, port) = (session.address(urgency), &mut self.ports[urgency as usize]);
-        if port.is_none() {
+        if port.is_none() && self.no_port_until.is_none_or(|until| until <= context.now) {
             let watch = |port: &Port| context.selector.add(&port.socket, Source::Port(urgency)).is_ok();
             *port = Port::open(address).ok().filter(watch);
+            self.no_port_until = port.is_none().then(|| context.now + REOPEN_DELAY);
             self.incoming.resize(MAX_BATCH_BYTES, 0);
         }
         let Some(port) = port.as_mut().filter(|port| port.can_take(address, request.places.len())) else {
