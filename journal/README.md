@@ -95,7 +95,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 
 ## Bugs
 
-One file for each: how it showed, its cause, its fix, its test, and what the fix cost.
+One file for each: how it showed, its cause, its fix, its test, and what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up.
 
 ### Lost data
 
@@ -170,6 +170,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [search-for-a-port-at-each-miss](bugs/search-for-a-port-at-each-miss.md): a job crawled while its node had no free port
 - [attach-for-an-earlier-incarnation](bugs/attach-for-an-earlier-incarnation.md): a `run` just after the rack's start was cancelled, as if it had gone away
 - [a-full-rack-was-waited-out-for-ever](bugs/a-full-rack-was-waited-out-for-ever.md): a write to a full rack hung for as long as a neighbour kept removing files
 - [leaders-lose-their-seats-on-a-busy-host](bugs/leaders-lose-their-seats-on-a-busy-host.md): healthy leaders handed over, or were voted out, when other work took the CPUs

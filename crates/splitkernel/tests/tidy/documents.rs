@@ -115,6 +115,18 @@ fn every_test_that_a_document_names_exists() {
 }
 
 #[test]
+fn the_readme_names_every_test_that_is_expected_to_fail() {
+    let (readme, mut complaints) = (read("README.md"), Vec::new());
+    for source in files_ending_in("rs").iter().map(read) {
+        let module = source.split("\nmod known_issues {").nth(1).and_then(|rest| rest.split("\n}").next());
+        let tests = module.into_iter().flat_map(|module| module.split("#[test]\n    fn ").skip(1));
+        let names = tests.filter_map(|test| test.split('(').next());
+        complaints.extend(names.filter(|name| !readme.contains(name)).map(String::from));
+    }
+    assert_none(&complaints);
+}
+
+#[test]
 fn every_command_and_option_that_a_document_shows_exists() {
     let is_option =
         |word: &str| word.strip_prefix("--").is_some_and(|name| name.starts_with(char::is_alphabetic));

@@ -1,0 +1,35 @@
+# What the fixes cost
+
+Each page under [Bugs](README.md#bugs) gives its own fix's cost. This is their sum.
+
+## Speed
+
+`fec2033` and `059d459` ran alternately, five times each, on an otherwise idle machine of 32 cores, with the rack that a plain `up` makes. Each row is one `run`, or 50 in the last.
+The second commit also has the work on speed that came between the two. Times are medians in seconds, with the range.
+
+| | `fec2033` | `059d459` | |
+|---|---|---|---|
+| `tar x` of 1,501 files | 0.98 (0.81 to 1.06) | 3.57 (2.63 to 4.09) | 3.7x |
+| `ls -lR` of them, five times | 0.49 (0.46 to 0.65) | 3.84 (3.33 to 4.23) | 7.8x |
+| Python's imports from them, five times | 1.10 (0.96 to 1.39) | 1.55 (1.30 to 1.84) | 1.4x |
+| `rm -r` of them | 0.37 (0.30 to 0.46) | 0.44 (0.37 to 0.52) | Within the range |
+| Writing and syncing 500M | 0.81 (0.74 to 1.25) | 0.92 (0.78 to 1.02) | Within the range |
+| 1,000 times `echo >> log` | 3.43 (3.10 to 3.93) | 3.63 (3.23 to 4.16) | Within the range |
+| `sort` of 3 million lines with a cache of 80M | 2.67 (2.46 to 2.97) | 2.57 (2.13 to 2.97) | Within the range |
+| 50 times `run -- true` | 1.14 (1.02 to 1.22) | 1.13 (0.91 to 1.31) | Within the range |
+
+The kernel [no longer keeps names or attributes](bugs/kernel-keeps-old-attributes.md), and `close` [waits for two disks](bugs/lost-steps-took-other-jobs-with-them.md).
+The nine jobs and the file benchmark have not been timed again.
+
+## Availability
+
+- A compute node that hears neither the managers nor the names group for 7 s kills its jobs, and a requeue can wait 8.5 s for that.
+- A restarted replica waits for more of its peers, and a new rack's storage nodes for the managers.
+- One error of its disk takes a memory node out of service. A compute node that keeps a recalled lease loses its jobs.
+- `recover` ends all running jobs.
+- `RWF_APPEND` on `/rack`, and SQLite's WAL mode on two nodes at once, are refused.
+- Compute nodes need Linux 6.16.
+
+## Formats
+
+The protocol, and the disks of storage nodes and managers, have all changed. Old disks are refused, and nothing converts them: see [the changelog](../CHANGELOG.md#before-you-upgrade).
