@@ -26,6 +26,7 @@ The nine jobs and the file benchmark have not been timed again.
 - A compute node that hears neither the managers nor the names group for 7 s kills its jobs, and a requeue can wait 8.5 s for that.
 - A restarted replica waits for more of its peers, and a new rack's storage nodes for the managers.
 - One error of its disk takes a memory node out of service. A compute node that keeps a recalled lease loses its jobs.
+- A silent node that has a file mapped, or a silent login machine that has it open for reading and writing, holds up its other writers until its locks are freed.
 - `recover` ends all running jobs.
 - `RWF_APPEND` on `/rack`, and SQLite's WAL mode on two nodes at once, are refused.
 - Compute nodes need Linux 6.16.

@@ -168,18 +168,13 @@ mod known_issues {
 
     #[test]
     fn a_reader_beside_an_appender_gets_no_zeros_when_another_node_empties_the_file() {
-        let (_rack, mut local, mut remote) = Puppet::pair();
-        local.run("w = open('log', O_CREAT | O_WRONLY | O_APPEND); f = open('log', O_RDONLY); import time");
-        remote.run("f = open('log', O_WRONLY); import time");
-        keep_doing(
-            &mut local,
-            "write(w, b'a' * 11 * (1 + urandom(1)[0])); urandom(1)[0] % 3 or fsync(w); time.sleep(0.001)",
-        );
-        keep_doing(&mut local, "fstat(f); pread(f, 1 << 20, 0)");
-        keep_doing(&mut remote, "ftruncate(f, 0); time.sleep(0.01)");
-        local.run("end = time.monotonic() + 4");
-        let zeros = local
-            .ask("sum(pread(f, 1 << 20, 0).count(0) for _ in iter(lambda: time.monotonic() < end, False))");
-        sk_testkit::expected_to_fail(|| assert_eq!(zeros, "0"));
+        let rack = sk_testkit::Rack::up("--compute 2");
+        std::fs::write(rack.files().join("log"), "").unwrap();
+        let jobs =
+            [("read", 0), ("read", 0), ("read", 0), ("append", 0), ("empty", 1)].map(|(role, node)| {
+                let options = format!("-w compute-{node} --mem 80M -D /rack");
+                rack.spawn(&options, &["python3", "-c", include_str!("truncated_log.py"), role])
+            });
+        sk_testkit::expected_to_fail(|| jobs.into_iter().for_each(|job| drop(job.finish().succeeded())));
     }
 }
