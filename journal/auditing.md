@@ -188,6 +188,18 @@ while both leaders were delayed, once each:
 
 So the audit's machines were wrong, and each now has a session. No limit, load or fault changed. This may explain the earlier overloaded hosts too, which we have not run again.
 
+The login machine had been forgotten. At a load of 250, one deposit through a mount took 8.8 s while the names leader was cut from the compute nodes, a fault that does not touch a mount's links.
+Others had taken 5.7 s before any fault. The median was 1.1 s through mounts and 0.12 s in jobs, whose slowest took 1.3 s. The mounts and their workers were still in the session of all tests.
+With 120 busy processes in that session for 25 s, on 4 CPUs, once each:
+
+| Mounts and their workers | A mount's mean wait for a CPU | A worker's | Slowest deposit through a mount |
+|---|---|---|---|
+| In the audit's session | 8.4 ms | 14.4 ms | 4.2 s |
+| In one each | 0.6 ms | 0.2 ms | 0.5 s |
+| The same, and `run` and the other commands too | 1.0 ms | 0.3 ms | 1.3 s |
+
+So these and the other commands now have sessions too. Again no limit, request or fault changed. Niceness -10 for `mount` helped less, since its callers still waited, and was not kept.
+
 ## Were the tests made easier?
 
 Somebody who changed none of them compared every test with `2a0fa89`'s, and looked at two older changes.

@@ -7,6 +7,9 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use sk_testkit::TIMEOUT;
 
+/// Set once we are in namespaces of our own.
+pub const INSIDE: &str = "SK_AUDIT_INSIDE";
+
 /// A rack, known by the folder that holds its configuration and credentials.
 #[derive(Clone)]
 pub struct Rack(pub PathBuf);
@@ -14,12 +17,12 @@ pub struct Rack(pub PathBuf);
 impl Rack {
     /// `splitkernel ARGUMENTS`, split at blanks.
     pub fn command(&self, arguments: &str) -> Command {
-        self.configure(Command::new(sk_testkit::binary()), arguments)
+        self.configure(in_own_session(&sk_testkit::binary()), arguments)
     }
 
     /// The same, but ended if it hangs.
     pub fn command_with_timeout(&self, arguments: &str) -> Command {
-        let mut command = Command::new("timeout");
+        let mut command = in_own_session("timeout".as_ref());
         command
             .args(["--foreground", "--signal=KILL", &TIMEOUT.as_secs().to_string()])
             .arg(sk_testkit::binary());
@@ -39,6 +42,17 @@ impl Rack {
         command.args(arguments.split_whitespace());
         command
     }
+}
+
+/// The scheduler shares CPUs out by session, and ours may hold every other test too. Outside our namespaces the
+/// program stays in ours, since only the terminal's signals would end it with us.
+pub fn in_own_session(program: &Path) -> Command {
+    if std::env::var_os(INSIDE).is_none() {
+        return Command::new(program);
+    }
+    let mut command = Command::new("setsid");
+    command.arg(program);
+    command
 }
 
 pub fn output_of(command: &mut Command) -> Result<String> {

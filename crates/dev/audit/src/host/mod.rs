@@ -26,12 +26,10 @@ use self::machines::Machines;
 use self::nemesis::Nemesis;
 use self::scenario::{EVERY_KIND, Scenario};
 use crate::check;
+use crate::command::INSIDE;
 use crate::load::status::Status;
 use crate::load::{self, Load};
 use crate::record::{FAULTS, Recorder};
-
-/// Set once we are in namespaces of our own.
-const INSIDE: &str = "SK_AUDIT_INSIDE";
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::fmt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
@@ -14,6 +13,7 @@ use rand::rngs::SmallRng;
 
 use super::conversation::Conversation;
 use super::{Shared, TIME_LIMIT_MINUTES};
+use crate::command::in_own_session;
 use crate::record::{Event, FileRequest, MemoryRequest, Time, now};
 use crate::worker::deposits::Deposit;
 use crate::worker::files::{Answer, CLIENTS, Operation, Register};
@@ -151,7 +151,7 @@ impl Client {
         let folder = shared.folder_in_jobs();
         let (command, nodes) = match &self.seat {
             Seat::Mount(root) => {
-                let mut command = Command::new(std::env::current_exe().expect("we exist"));
+                let mut command = in_own_session(&std::env::current_exe().expect("we exist"));
                 command.arg("file-worker").arg(root);
                 (command, &[][..])
             }
