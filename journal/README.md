@@ -170,6 +170,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [down-leaves-a-shim](bugs/down-leaves-a-shim.md): `down` failed, as a shim that was just starting could not die
 - [search-for-a-port-at-each-miss](bugs/search-for-a-port-at-each-miss.md): a job crawled while its node had no free port
 - [attach-for-an-earlier-incarnation](bugs/attach-for-an-earlier-incarnation.md): a `run` just after the rack's start was cancelled, as if it had gone away
 - [a-full-rack-was-waited-out-for-ever](bugs/a-full-rack-was-waited-out-for-ever.md): a write to a full rack hung for as long as a neighbour kept removing files

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 
 use fuser::{INodeNo, Notifier};
@@ -15,15 +15,16 @@ pub struct PageCache {
     /// Here every file goes by its number. Whoever looks one up must [forget its name](Self::forget_name).
     pub directory: PathBuf,
     connection: u32,
-    root: File,
+    root: OwnedFd,
     notifier: Notifier,
 }
 
 impl PageCache {
     pub fn of(mount: &Mount) -> io::Result<Self> {
-        let root = File::open(mount.directory())?;
+        // This sends no request. Nobody could abort the connection yet if we were killed while waiting for one.
+        let root = rustix::fs::open(mount.directory(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         Ok(Self {
-            device: root.metadata()?.dev(),
+            device: rustix::fs::makedev(0, mount.connection()),
             directory: mount.directory().into(),
             connection: mount.connection(),
             root,

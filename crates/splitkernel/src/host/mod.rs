@@ -181,10 +181,19 @@ impl<'a> Host<'a> {
 
 /// A compute node's children are the first processes of its jobs, and end only after the rest have.
 fn kill_all(mut processes: Vec<Process>) -> Result<()> {
-    processes.extend(processes.iter().flat_map(Process::children).collect::<Vec<_>>());
+    let children = processes.iter().flat_map(Process::children);
+    // A zygote ends by itself, once it has freed the shims that were killed while they waited for their own mounts.
+    let (zygotes, others): (Vec<_>, Vec<_>) = children.partition(|child| child.is_named("shim-zygote"));
+    processes.extend(others);
     // All stop before any dies, so that none sets about repairing the loss of the others.
     for signal in [Signal::STOP, Signal::KILL] {
         processes.iter().try_for_each(|process| process.signal(signal))?;
+    }
+    for zygote in zygotes {
+        zygote.signal(Signal::CONT)?;
+        zygote.ends_by(Instant::now() + DYING_WAIT);
+        zygote.signal(Signal::KILL)?;
+        processes.push(zygote);
     }
     let deadline = Instant::now() + KILL_WAIT;
     for process in processes {

@@ -55,6 +55,10 @@ impl Process {
         pending & 1 << (libc::SIGKILL - 1) != 0 || field("VmSize:").is_none()
     }
 
+    pub fn is_named(&self, name: &str) -> bool {
+        fs::read_to_string(format!("/proc/{}/comm", self.pid)).is_ok_and(|own| own.trim_end() == name)
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ends_by(Instant::now())
     }

@@ -259,6 +259,17 @@ fn a_shim_that_waits_for_itself_ends_with_its_monitor() {
 }
 
 #[test]
+fn down_ends_a_shim_that_waits_for_its_own_mount() {
+    let rack = with_attacks(Rack::up(""));
+    rack.account(MALLORY);
+    for _ in 0..3 {
+        rack.cli("up").succeeded();
+        let _job = job_whose_shim_waits_for_itself(&rack);
+        rack.cli("down").succeeded();
+    }
+}
+
+#[test]
 fn a_job_whose_shim_is_stuck_holds_nobody_up_and_meets_its_time_limit() {
     let scene = Scene::new();
     let (job, shim) = scene.second_job("-t 0:05");
