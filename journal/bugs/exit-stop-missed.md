@@ -16,3 +16,6 @@ resume. If the stop is missed all the same, a crash no longer waits for that thr
 **Still open.** No request checks and resumes in one step. With timers that killed a thread which did nothing but supervised calls, a mutex stayed locked after a minute.
 We tried fetching and pinning a thread's robust list at every stop. That faults at every call, and keeps thousands of pages in the cache for as long as a program likes, so we took it out.
 Marking the mutexes afterwards would come after the parent has heard of the death.
+
+**Also open.** `a_crash_ends_though_another_thread_is_in_a_supervised_call` once ended its job with `ESRCH`, in seven runs of all tests, and is now expected to fail.
+The cause is not found. By reading, `Stops::was_killed` can miss a kill if the thread's stop at its exit has already been taken.
