@@ -4,10 +4,12 @@
 
 **Cause.** A folder has one name in the kernel's cache. A lookup that finds it elsewhere moves that name, which needs the lock that a rename between folders already holds.
 
-**Fix.** We note where the kernel has each folder. If a rename's lookup finds it under another parent, the old name is dropped first (`revalidator.rs`).
+**Fix.** We note where the kernel has each folder. After `ESTALE` the kernel tries the call once more, and asks for a folder's attributes before it takes any lock.
+If that thread's last lookup met a moved folder, one of our own threads looks the new name up before we answer (`moved_folders.rs`).
+That also mends any other call that met a moved folder while somebody else was renaming.
 
-**Test.** `a_folder_that_another_node_has_moved_can_be_moved_on`.
+**Tests.** `a_folder_that_another_node_has_moved_can_be_moved_on`, `an_open_folder_that_another_node_has_moved_can_be_moved_on`, `moved_folders_can_be_found_while_their_node_renames_other_things`.
 
-**Cost.** 0.2 s if the folder is being moved back to its old parent.
+**Attempt that failed.** Dropping the old name first. The kernel keeps it while a program has the folder open or works in it, and `getcwd` then failed too.
 
-**Left.** The kernel keeps the old name while a program of that node has the folder open or works in it. The rename then gives `ESTALE` until anything else has looked the new name up.
+**Cost.** One more lookup for each moved folder. A rename of one such folder over another still fails once, since the kernel tries only twice.

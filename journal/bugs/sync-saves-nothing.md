@@ -6,9 +6,10 @@
 
 **Fix.** The supervisor traps both calls. Another of its threads asks the file client to save every file, mapped pages included, and the caller stays stopped until then (`tracer/file_calls.rs`).
 
-**Test.** `sync_and_syncfs_save_open_closed_and_mapped_files`.
+A login machine has no supervisor. But since Linux 6.18 the kernel sends the request to a `fuseblk` mount, and first waits for its write-backs. So that mount now takes an empty loop device.
+Where it cannot, it saves each write before answering, and only stores to a mapping are left to `msync`.
 
-**Left.** A login machine has no supervisor. Unless its kernel sends the request, these calls do not wait for files that are still open, which are saved within a second.
-Saving every write there at once would not cover mapped pages, as the kernel does not wait for FUSE's write-backs either.
+**Tests.** `sync_and_syncfs_save_open_closed_and_mapped_files`, `syncfs_on_a_login_machine_saves_open_and_mapped_files`, `a_login_machine_that_cannot_hear_of_syncs_saves_each_write_at_once`.
 
 **Cost.** These calls drop the cached pages of files that are open for both reading and writing, as FUSE has no other way to get dirty ones.
+A login machine's `sync` waits for the rack, and for a mount whose process is stopped. So a job's `sync` no longer goes on to the kernel, where it would wait for its node's other mounts.

@@ -15,6 +15,7 @@ pub mod frames;
 pub mod heap;
 pub mod launch;
 pub mod lifeline;
+pub mod loop_device;
 pub mod mapped_file;
 pub mod maps;
 pub mod measuring;

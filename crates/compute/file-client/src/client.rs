@@ -15,6 +15,7 @@ use crate::jobs::Jobs;
 use crate::kernel_cache::KernelCache;
 use crate::locks::Locks;
 use crate::mappings::Mappings;
+use crate::moved_folders::MovedFolders;
 use crate::namespace::Namespace;
 use crate::open_files::OpenFiles;
 use crate::reader::Reader;
@@ -37,6 +38,7 @@ pub struct Client {
     pub locks: Arc<Locks>,
     pub files: Arc<OpenFiles>,
     pub directories: Directories,
+    pub moved_folders: MovedFolders,
     pub reader: Reader,
     pub writer: Writer,
 }
@@ -69,6 +71,7 @@ impl Client {
             locks.clone(),
         ));
         let directories = Directories::new(session.clone(), inodes.clone(), kernel_cache.clone());
+        let moved_folders = MovedFolders::new(inodes.clone(), kernel_cache.clone());
         let reader = Reader::new(session.clone(), kernel_cache.clone(), committer.clone(), &budget);
         let writer = Writer::new(
             inodes.clone(),
@@ -92,6 +95,7 @@ impl Client {
             locks,
             files,
             directories,
+            moved_folders,
             reader,
             writer,
         })

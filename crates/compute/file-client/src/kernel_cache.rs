@@ -1,17 +1,15 @@
 //! What the kernel caches of files: keeping its pages within the bound, and taking pages and attributes back.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
 use sk_fuse::{PageCache, PageCacheLimits, ProbeState};
 use sk_protocol::page::PAGE_BYTES;
-use sk_protocol::storage::{FileKind, InodeId, Place};
+use sk_protocol::storage::{FileKind, InodeId};
 use sk_storage_client::Session;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -209,15 +207,6 @@ impl KernelCache {
                 _ => 0,
             };
         }
-    }
-
-    /// It waits for the lock of the name's directory, and goes on even if it is dropped.
-    pub async fn drop_name(&self, inode: &Inode, (parent, name): Place) {
-        let (notifier, parent) = (self.notifiers.of(inode).cloned(), self.prober.number_of(parent));
-        _ = self
-            .runtime
-            .spawn_blocking(move || notifier.map(|it| it.inval_entry(parent, OsStr::from_bytes(&name))))
-            .await;
     }
 
     /// Never waits.

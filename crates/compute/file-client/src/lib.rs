@@ -23,6 +23,7 @@ mod kernel_cache;
 mod leases;
 mod locks;
 mod mappings;
+mod moved_folders;
 mod namespace;
 mod open_files;
 mod prober;

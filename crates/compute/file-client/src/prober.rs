@@ -13,15 +13,17 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, StatxFlags, chownat, statx};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, openat, statx};
+use rustix::io::Errno;
 use sk_fuse::{Probe, device_of, time_if_runnable};
-use sk_protocol::storage::InodeId;
+use sk_protocol::storage::{InodeId, Place};
 use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
 /// A reader unlocks its pages as soon as it runs again, and long before it has used this much of a CPU.
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
 const GROWTH_ATTEMPTS: u32 = 20;
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
 
 /// It is given the mount's path and device.
 type Order = Box<dyn FnOnce(&Path, (u32, u32)) + Send>;
@@ -131,6 +133,22 @@ impl Prober {
             _ = tell.send(touched.is_ok());
         });
         outcome.await.unwrap_or(false)
+    }
+
+    /// Has the kernel look a name up, until that is not `ESTALE` or this is dropped.
+    pub async fn look_up(&self, (parent, name): Place) {
+        let (waiter, ended) = oneshot::channel::<()>();
+        let parent = self.number_of(parent);
+        self.on_own_thread(move |root| {
+            let Ok(parent) = locate_fuse_inode(root.as_fd(), parent.0) else { return };
+            let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            while openat(&parent, &name[..], flags, Mode::empty()).err() == Some(Errno::STALE)
+                && !waiter.is_closed()
+            {
+                std::thread::sleep(LOOKUP_INTERVAL);
+            }
+        });
+        _ = ended.await;
     }
 
     /// `call` is given the top of the mount, or is dropped.

@@ -13,18 +13,16 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::MutexGuard;
-use sk_protocol::storage::{Attributes, FileKind, InodeId, Place};
+use sk_protocol::storage::{Attributes, FileKind, InodeId};
 
 use crate::Result;
 use crate::commit::Committer;
 use crate::inode::{Inode, Inodes, KernelCopy, State};
 use crate::kernel_cache::KernelCache;
 use crate::prober::Resize;
-use crate::system_calls;
 
 /// For a request whose sender may itself hold the inode's lock. After this long the kernel gets an ordinary answer.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
-const NAME_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct Revalidator {
     inodes: Arc<Inodes>,
@@ -76,20 +74,6 @@ impl Revalidator {
             })
             .await;
         }
-    }
-
-    /// For a lookup by `thread` that has found a directory here. The kernel moves a directory's old name to its new
-    /// place, but cannot during a rename, which would give `ESTALE` however often it was tried (`fs/dcache.c`).
-    pub async fn note_place(&self, id: InodeId, place: Place, thread: u32) {
-        let Ok(inode) = self.inodes.get(id) else { return };
-        let old = inode.state.lock().place.clone();
-        if let Some(old) = old.filter(|old| old.0 != place.0)
-            && system_calls::is_renaming(thread).await
-        {
-            // If the rename has the old parent locked, this ends when its first try has failed.
-            _ = tokio::time::timeout(NAME_TIMEOUT, self.kernel_cache.drop_name(&inode, old)).await;
-        }
-        inode.state.lock().place = Some(place);
     }
 
     /// The answer to a lookup that has found these attributes. The size can wait for an `open`.

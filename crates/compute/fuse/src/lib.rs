@@ -13,7 +13,7 @@ mod watchdog;
 
 pub use attributes::fresh_attributes;
 pub use ledger::Owner;
-pub use mount::{Mount, MountSettings, detach_dead_mounts, device_of, limit_dirty_bytes};
+pub use mount::{EmptyLoopDevice, Mount, MountSettings, detach_dead_mounts, device_of, limit_dirty_bytes};
 pub use page_cache::{PageCache, PageCacheLimits};
 pub use probe::{Probe, ProbeState, time_if_runnable};
 pub use read_ahead::{ReadAheadThread, ReadPattern};

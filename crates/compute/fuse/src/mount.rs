@@ -1,17 +1,22 @@
 //! Mounting and unmounting.
 
+use std::ffi::CString;
+use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use fuser::{BackgroundSession, Config, Filesystem, MountOption, Notifier, Session, SessionACL};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
-use rustix::mount::{MountAttrFlags, UnmountFlags};
+use rustix::mount::{MountAttrFlags, MountFlags, UnmountFlags};
+pub use sk_sys::loop_device::EmptyLoopDevice;
 
 use crate::replace;
 use crate::table::Place;
 use crate::watchdog::Watchdog;
 
-#[derive(Clone, Debug)]
+const MINOR_BITS: u32 = 20;
+
 pub struct MountSettings {
     /// The source that the mount table shows.
     pub name: &'static str,
@@ -21,12 +26,14 @@ pub struct MountSettings {
     /// The most that may be dirty in the kernel's cache before writers have to wait. Without it, only
     /// the host's own limit holds, and the file system must bound its cache by itself.
     pub dirty_bytes: Option<u64>,
+    /// The kernel passes `sync` and `syncfs` on to a file system that is mounted from a block device, since Linux 6.18.
+    pub block_device: Option<EmptyLoopDevice>,
 }
 
 /// A mounted file system. Dropping it fails whatever uses the mount, until [`detach_dead_mounts`].
 pub struct Mount {
     directory: PathBuf,
-    connection: u32,
+    device: (u32, u32),
     /// Where the mount that this one replaced was.
     dead_binds: Vec<Place>,
     // Fields drop in order: the watchdog ends the connection, so the session has nobody to wait for.
@@ -38,7 +45,7 @@ impl Mount {
     /// Mounts for all users, with the kernel checking permissions. A dead mount at `directory` is replaced.
     pub fn new(filesystem: impl Filesystem, directory: &Path, settings: &MountSettings) -> io::Result<Self> {
         let mount = Self::unwatched(filesystem, directory, settings)?;
-        let watchdog = Watchdog::start(mount.connection).inspect_err(|error| {
+        let watchdog = Watchdog::start(mount.connection()).inspect_err(|error| {
             tracing::warn!(%error, "no watchdog: if this process is killed, run `umount -f` on its mount");
         });
         Ok(Self { _watchdog: watchdog.ok(), ..mount })
@@ -60,10 +67,16 @@ impl Mount {
             MountOption::NoDev,
             MountOption::NoAtime,
         ];
-        let mount_at = |directory: &Path| Session::new(filesystem, directory, &config)?.spawn();
+        let mount_at = |directory: &Path| match &settings.block_device {
+            None => Session::new(filesystem, directory, &config)?.spawn(),
+            Some(device) => {
+                let channel = mount_from_device(device, directory, settings.name)?;
+                Session::from_fd(filesystem, channel.into(), config.acl, config.clone())?.spawn()
+            }
+        };
         let mut dead_binds = Vec::new();
         let session = if replace::is_dead(directory) {
-            dead_binds = replace::places_of(device_of(directory)?.1)?;
+            dead_binds = replace::places_of(device_of(directory)?)?;
             let stage = tempfile::tempdir()?.keep();
             let session = mount_at(&stage).and_then(|session| {
                 let root = rustix::fs::open(&stage, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
@@ -79,10 +92,11 @@ impl Mount {
         };
 
         let directory = directory.canonicalize()?;
-        let (_, connection) = device_of(&directory)?;
-        tune(connection, "read_ahead_kb", settings.read_ahead_bytes / 1024);
-        limit_dirty_bytes(connection, settings.dirty_bytes);
-        Ok(Self { directory, connection, dead_binds, _watchdog: None, session })
+        let device = device_of(&directory)?;
+        let mount = Self { directory, device, dead_binds, _watchdog: None, session };
+        tune(mount.connection(), "read_ahead_kb", settings.read_ahead_bytes / 1024);
+        limit_dirty_bytes(mount.connection(), settings.dirty_bytes);
+        Ok(mount)
     }
 
     /// Takes the place of the dead mount's binds too. This sends the file system requests.
@@ -98,8 +112,9 @@ impl Mount {
         }
     }
 
+    /// The device's number, as the kernel writes it inside.
     pub fn connection(&self) -> u32 {
-        self.connection
+        self.device.0 << MINOR_BITS | self.device.1
     }
 
     pub fn directory(&self) -> &Path {
@@ -108,12 +123,24 @@ impl Mount {
 
     /// False once somebody else has unmounted it.
     pub fn is_attached(&self) -> bool {
-        device_of(&self.directory).is_ok_and(|device| device == (0, self.connection))
+        device_of(&self.directory).is_ok_and(|device| device == self.device)
     }
 
     pub fn notifier(&self) -> Notifier {
         self.session.notifier()
     }
+}
+
+/// With the same options as any other mount. Gives the connection.
+fn mount_from_device(device: &EmptyLoopDevice, directory: &Path, name: &str) -> io::Result<File> {
+    let channel = File::options().read(true).write(true).open("/dev/fuse")?;
+    let options = CString::new(format!(
+        "fd={},rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions,blksize=4096,subtype={name}",
+        channel.as_raw_fd()
+    ))?;
+    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+    rustix::mount::mount(device.path(), directory, "fuseblk", flags, options.as_c_str())?;
+    Ok(channel)
 }
 
 /// With no fields wanted and no sync, this sends the file system no request.
@@ -137,7 +164,10 @@ pub fn limit_dirty_bytes(connection: u32, bytes: Option<u64>) {
 
 /// Sets a property of this one mount's backing device. FUSE's own handshake can only lower them.
 fn tune(connection: u32, property: &str, value: u64) {
-    let path = format!("/sys/class/bdi/0:{connection}/{property}");
+    let path = match (connection >> MINOR_BITS, connection % (1 << MINOR_BITS)) {
+        (0, minor) => format!("/sys/class/bdi/0:{minor}/{property}"),
+        (major, minor) => format!("/sys/class/bdi/{major}:{minor}-fuseblk/{property}"),
+    };
     if let Err(error) = std::fs::write(&path, value.to_string()) {
         tracing::warn!(%error, "cannot set {path}; the kernel's default stays");
     }

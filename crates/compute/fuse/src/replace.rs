@@ -39,7 +39,7 @@ pub fn locate(root: &Path, below: &Path) -> io::Result<impl AsFd + use<>> {
     )?)
 }
 
-/// Where the FUSE connection with this number is mounted.
-pub fn places_of(connection: u32) -> io::Result<Vec<Place>> {
-    Ok(table::places_in(&std::fs::read("/proc/self/mountinfo")?, connection).collect())
+/// Where the file system with this device number is mounted.
+pub fn places_of(device: (u32, u32)) -> io::Result<Vec<Place>> {
+    Ok(table::places_in(&std::fs::read("/proc/self/mountinfo")?, device).collect())
 }

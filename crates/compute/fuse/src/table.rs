@@ -15,8 +15,8 @@ pub struct Place {
 }
 
 /// From a table in the format of proc_pid_mountinfo(5).
-pub fn places_in(table: &[u8], connection: u32) -> impl Iterator<Item = Place> {
-    let wanted = format!("0:{connection}");
+pub fn places_in(table: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item = Place> {
+    let wanted = format!("{major}:{minor}");
     table.split(|&byte| byte == b'\n').filter_map(move |line| {
         let mut fields = line.split(|&byte| byte == b' ').skip(2);
         let (device, part, directory, options) =
@@ -35,12 +35,13 @@ pub fn places_in(table: &[u8], connection: u32) -> impl Iterator<Item = Place> {
     })
 }
 
-/// The source and the directory of each FUSE mount, oldest first, from a table in the format of fstab(5).
+/// The name and the directory of each FUSE mount, oldest first, from a table in the format of fstab(5).
 pub fn mounts_in(table: &[u8]) -> impl Iterator<Item = (&[u8], PathBuf)> {
     table.split(|&byte| byte == b'\n').filter_map(|line| {
         let mut fields = line.split(|&byte| byte == b' ');
         let (source, directory, kind) = (fields.next()?, fields.next()?, fields.next()?);
-        kind.starts_with(b"fuse").then(|| (source, unescape(directory)))
+        let name = kind.strip_prefix(b"fuseblk.").unwrap_or(source);
+        kind.starts_with(b"fuse").then(|| (name, unescape(directory)))
     })
 }
 

@@ -39,8 +39,13 @@ pub use crate::volume::PUNCHED;
 use crate::volume::Volume;
 
 /// Reading further ahead made no scan faster, and random access several times slower.
-const SETTINGS: MountSettings =
-    MountSettings { name: "splitkernel-shm", threads: 4, read_ahead_bytes: 32 << 10, dirty_bytes: None };
+const SETTINGS: MountSettings = MountSettings {
+    name: "splitkernel-shm",
+    threads: 4,
+    read_ahead_bytes: 32 << 10,
+    dirty_bytes: None,
+    block_device: None,
+};
 
 type Volumes = Arc<RwLock<HashMap<u64, Arc<Volume>>>>;
 

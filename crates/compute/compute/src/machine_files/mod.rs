@@ -97,6 +97,7 @@ impl MachineFiles {
             threads: 1,
             read_ahead_bytes: 128 << 10,
             dirty_bytes: None,
+            block_device: None,
         };
         Ok(Self { mount: Mount::new(server, directory, &settings)?, folders, opened: Mutex::new(0) })
     }

@@ -84,7 +84,7 @@ fn enter_namespace() -> anyhow::Result<()> {
 }
 
 fn rack_mounts(table: &[u8]) -> Vec<PathBuf> {
-    let ours = sk_fuse::mounts_in(table).filter(|(source, _)| source.starts_with(b"splitkernel"));
+    let ours = sk_fuse::mounts_in(table).filter(|(name, _)| name.starts_with(b"splitkernel"));
     ours.map(|(_, directory)| directory).collect()
 }
 
@@ -100,7 +100,8 @@ mod tests {
     fn only_the_mounts_of_racks_are_left_behind() {
         let table = "/dev/vda / ext4 rw 0 0\n\
                      splitkernel /srv/my\\040rack/files fuse.splitkernel rw 0 0\n\
+                     /dev/loop3 /rack fuseblk.splitkernel rw 0 0\n\
                      host:/ /mnt/far fuse.sshfs rw 0 0\n";
-        assert_eq!(rack_mounts(table.as_bytes()), [Path::new("/srv/my rack/files")]);
+        assert_eq!(rack_mounts(table.as_bytes()), ["/srv/my rack/files", "/rack"].map(Path::new));
     }
 }

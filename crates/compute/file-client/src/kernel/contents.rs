@@ -117,7 +117,7 @@ impl Volume {
         // Many programs look at no later call's error, so a write that may well be lost waits to find out.
         let waits = caller.is_changing()
             && write.source != Source::WriteBack
-            && self.client.session.is_short_of_room();
+            && (self.misses_syncs || self.client.session.is_short_of_room());
         let old_mode = file.inode.state.lock().attributes.mode;
         let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
 

@@ -28,7 +28,7 @@ impl Volume {
                 // Inode 0 tells the kernel that it may remember the name's absence.
                 Err(FileError::NotFound) if root.is_scratch() => Ok(directory(InodeId(0), 0)),
                 Ok(found) if found.kind == FileKind::Directory && !root.is_scratch() => {
-                    client.revalidator.note_place(found.inode, (parent, name), thread).await;
+                    client.moved_folders.note_lookup(thread, found.inode, (parent, name));
                     client.revalidator.for_lookup(found).await
                 }
                 outcome => client.revalidator.for_lookup(outcome?).await,
@@ -52,7 +52,9 @@ impl Volume {
             let attributes = self.client.revalidator.for_own_thread(&inode, request.pid());
             return self.root.answer_attr(reply, &attributes);
         }
+        let thread = request.pid();
         self.serve_attr(self.asking(request), reply, async move |client| {
+            client.moved_folders.catch_up(thread).await;
             let inode = client.inodes.get(id)?;
             client.namespace.refresh_attributes(&inode).await?;
             Ok(client.revalidator.for_getattr(&inode, names_a_handle).await)

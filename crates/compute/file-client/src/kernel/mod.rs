@@ -21,7 +21,7 @@ use fuser::{
 };
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
-use sk_fuse::{Mount, MountSettings, ReadAheadThread};
+use sk_fuse::{EmptyLoopDevice, Mount, MountSettings, ReadAheadThread};
 use sk_protocol::storage::{Attributes, Identity, InodeId, Lock, LockMode};
 use tokio::sync::Notify;
 
@@ -39,11 +39,17 @@ const REQUEST_BYTES_MAX: u32 = 1 << 20;
 const BACKGROUND_REQUESTS_MAX: u16 = 32;
 /// From this protocol version on, the kernel drops cached pages after a direct write as well as before it.
 const COHERENT_DIRECT_WRITES: Version = Version(7, 46);
+/// From this one on, it passes `sync` on to a mount of a block device.
+const SYNC_OF_BLOCK_DEVICES: Version = Version(7, 45);
+const MOUNT_NAME: &str = "splitkernel";
 
 pub struct Volume {
     client: Arc<Client>,
     root: Root,
     direct_writes: bool,
+    has_block_device: bool,
+    /// Nobody will tell us of a `sync`, so each write is saved before it returns.
+    misses_syncs: bool,
     colocation: Colocation,
     read_ahead: Option<ReadAheadThread>,
     lock_waiters: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
@@ -98,19 +104,23 @@ impl Volume {
         }
         // Only a compute node's shared mount has one. A login machine's would be busy when its user unmounts it.
         let read_ahead = (root.0 == InodeId::ROOT).then(|| ReadAheadThread::start(at.into())).transpose()?;
+        let block_device = root.is_unsupervised().then(|| EmptyLoopDevice::new(MOUNT_NAME).ok()).flatten();
         let volume = Self {
             client: client.clone(),
             root,
             direct_writes: false,
+            has_block_device: block_device.is_some(),
+            misses_syncs: false,
             colocation: Colocation::default(),
             read_ahead,
             lock_waiters: Arc::default(),
         };
         let settings = MountSettings {
-            name: "splitkernel",
+            name: MOUNT_NAME,
             threads: THREADS,
             read_ahead_bytes: client.budget.read_ahead_bytes,
             dirty_bytes: Some(client.budget.kernel_dirty_bytes),
+            block_device,
         };
         let mount = Mount::new(volume, at, &settings)?;
         client.kernel_cache.attach(root.is_scratch(), mount.notifier())?;
@@ -131,8 +141,14 @@ impl Volume {
         config
             .add_capabilities(wanted | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS)
             .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
-        // A kernel without it sends no `syncfs`, and the supervisor has to.
-        _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
+        let kernel_tells_of_syncs = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS).is_ok()
+            || (self.has_block_device && config.kernel_abi() >= SYNC_OF_BLOCK_DEVICES);
+        self.misses_syncs = self.root.is_unsupervised() && !kernel_tells_of_syncs;
+        if self.misses_syncs {
+            tracing::warn!(
+                "writes will be slow: to hear of `sync`, a mount needs Linux 6.18 and a loop device"
+            );
+        }
         // With it, the parts of one append could arrive out of order.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         config.set_max_write(REQUEST_BYTES_MAX).expect("FUSE allows this size");

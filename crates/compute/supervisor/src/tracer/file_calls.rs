@@ -34,6 +34,8 @@ pub struct FileCalls {
 #[derive(Clone, Copy)]
 pub enum Verdict {
     Allow,
+    /// The call returns 0 without being made.
+    Done,
     Refuse(i32),
     /// The thread stays stopped until [`FileCalls::take_ended`] gives it.
     Wait,
@@ -78,6 +80,14 @@ impl FileCalls {
 
     /// For every trapped call.
     pub fn judge(&mut self, tracee: Tracee, call: &Call) -> io::Result<Verdict> {
+        Ok(match self.consult(tracee, call)? {
+            // The kernel's would wait for every file system of the node, and the job can write to none of the others.
+            Verdict::Allow if matches!(call, Call::Sync(None)) => Verdict::Done,
+            verdict => verdict,
+        })
+    }
+
+    fn consult(&mut self, tracee: Tracee, call: &Call) -> io::Result<Verdict> {
         if let Some(&verdict) = self.outcomes.get(&tracee) {
             return Ok(verdict);
         }

@@ -58,14 +58,16 @@ impl Trap<'_> {
     pub fn handle(mut self) -> io::Result<()> {
         let (tracee, call) = (self.tracee, Call::decode(&self.entry));
         self.colocate(&call);
-        match self.file_calls.judge(tracee, &call)? {
-            Verdict::Allow => {}
+        let answer = match self.file_calls.judge(tracee, &call)? {
+            Verdict::Allow => None,
             Verdict::Wait => return Ok(()),
-            Verdict::Refuse(errno) => {
-                self.file_calls.forget(tracee);
-                tracee.set_registers(&answered(&self.entry, failure(errno)))?;
-                return self.tracees.resume(tracee, 0);
-            }
+            Verdict::Done => Some(0),
+            Verdict::Refuse(errno) => Some(failure(errno)),
+        };
+        if let Some(answer) = answer {
+            self.file_calls.forget(tracee);
+            tracee.set_registers(&answered(&self.entry, answer))?;
+            return self.tracees.resume(tracee, 0);
         }
         let may_go_on = match call {
             // We use the caller's memory for the others, and a fault where a stack has grown waits for any change.

@@ -130,6 +130,32 @@ fn a_folder_that_another_node_has_moved_can_be_moved_on() {
     first.run("rename('running/task', 'done/task')");
 }
 
+#[test]
+fn an_open_folder_that_another_node_has_moved_can_be_moved_on() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    for (case, goal) in ["done", "todo", "running"].into_iter().enumerate() {
+        first.run(&format!(
+            "chdir('/rack'); [makedirs('{case}/' + name) for name in ('todo/task', 'running', 'done')]"
+        ));
+        first.run(&format!("chdir('{case}/todo/task')"));
+        second.run(&format!("rename('{case}/todo/task', '{case}/running/task')"));
+        first.run(&format!("rename('/rack/{case}/running/task', '/rack/{case}/{goal}/moved')"));
+        assert_eq!(first.ask("getcwd()"), format!("'/rack/{case}/{goal}/moved'"));
+    }
+}
+
+#[test]
+fn moved_folders_can_be_found_while_their_node_renames_other_things() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run(
+        "[makedirs(f'todo/{n}') for n in range(40)]; [mkdir(name) for name in ('done', 'a', 'a/x', 'b')]",
+    );
+    first.run("kept = [open(f'todo/{n}', O_DIRECTORY) for n in range(40)]");
+    keep_doing(&mut first, "(rename('a/x', 'b/x'), rename('b/x', 'a/x'))");
+    second.run("[rename(f'todo/{n}', f'done/{n}') for n in range(40)]");
+    assert_eq!(first.ask("sum(len(listdir(f'done/{n}')) for n in range(40))"), "0");
+}
+
 /// The first puppet of a pair reads, and the one at `rewriter` keeps writing the file anew.
 fn assert_rewrites_show_no_zeros(rewriter: usize) {
     let (_rack, reader, other) = Puppet::pair();
@@ -149,17 +175,6 @@ fn a_reader_gets_no_zeros_from_a_file_that_is_cut_and_written_again() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    fn an_open_folder_that_another_node_has_moved_can_be_moved_on() {
-        let (_rack, mut first, mut second) = Puppet::pair();
-        first.run(
-            "makedirs('todo/task'); mkdir('running'); mkdir('done'); f = open('todo/task', O_DIRECTORY)",
-        );
-        second.run("rename('todo/task', 'running/task')");
-        let outcome = first.ask("rename('running/task', 'done/task')");
-        sk_testkit::expected_to_fail(|| assert_eq!(outcome, "None"));
-    }
 
     #[test]
     fn a_reader_gets_no_zeros_from_a_file_that_another_node_cuts_and_writes_again() {

@@ -63,18 +63,31 @@ fn sync_and_syncfs_save_open_closed_and_mapped_files() {
     }
 }
 
-/// A login machine's programs have no supervisor.
-mod known_issues {
-    use super::*;
+/// A new mount saves each write at once, until it has heard that the rack has room.
+const WAIT_FOR_NEWS_OF_ROOM: &str = "import time; time.sleep(2)";
 
-    #[test]
-    fn syncfs_on_a_login_machine_saves_files_that_are_still_open() {
-        let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-        let mut job = Puppet::on(&rack, "compute-0");
-        user.run(&format!("import ctypes; f = open({:?}, O_CREAT | O_WRONLY)", rack.files().join("file")));
-        // A new mount saves each write at once, until it has heard that the rack has room.
-        user.run("import time; time.sleep(2); write(f, b'saved'); ctypes.CDLL(None).syncfs(f)");
-        let found = job.ask("Path('file').read_text()");
-        sk_testkit::expected_to_fail(|| assert_eq!(found, "'saved'"));
-    }
+#[test]
+fn syncfs_on_a_login_machine_saves_open_and_mapped_files() {
+    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+    user.run(&format!("import ctypes; chdir({:?}); {WAIT_FOR_NEWS_OF_ROOM}", rack.files()));
+    user.run("f, g = (open(name, O_RDWR | O_CREAT) for name in ('open', 'mapped')); ftruncate(g, 5); m = mmap.mmap(g, 5)");
+    let mount = rack.pid("mount");
+    user.run(&format!("write(f, b'saved'); m[:] = b'saved'; ctypes.CDLL(None).syncfs(f); kill({mount}, 9)"));
+    assert_eq!(rack.shell("-D /rack", "cat open mapped"), "savedsaved");
+}
+
+#[test]
+fn a_login_machine_that_cannot_hear_of_syncs_saves_each_write_at_once() {
+    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+    let without_loop_devices =
+        r#"mount --bind /dev/null /dev/loop-control; mkdir "$2"; exec "$0" --rack "$1" mount "$2""#;
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--mount", "sh", "-ec", without_loop_devices]).arg(sk_testkit::binary());
+    let mount = sk_testkit::start(command.arg(rack.dir()).arg(rack.dir().join("other")));
+    let folder = format!("/proc/{}/root{}/other", mount.pid(), rack.dir().display());
+    std::fs::write(rack.files().join("open"), "").unwrap();
+    sk_testkit::wait_until("it is mounted", || std::path::Path::new(&folder).join("open").exists());
+    user.run(&format!("f = open('{folder}/open', O_RDWR | O_CREAT); {WAIT_FOR_NEWS_OF_ROOM}"));
+    user.run(&format!("write(f, b'saved'); kill({}, 9)", mount.pid()));
+    assert_eq!(rack.shell("-D /rack", "cat open"), "saved");
 }
