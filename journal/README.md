@@ -100,6 +100,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Lost data
 
 - [names-outgrow-the-disks](bugs/names-outgrow-the-disks.md): a full rack went on taking names until every storage node stopped for good
+- [full-disk-ends-a-replica](bugs/full-disk-ends-a-replica.md): a storage node or manager whose disk another program had filled exited, and could not start
 - [dead-storage-disk-still-counts](bugs/dead-storage-disk-still-counts.md): the copies on a dead or stuck disk went on counting
 - [empty-chunk-counts-as-a-copy](bugs/empty-chunk-counts-as-a-copy.md): a chunk file that a power loss left empty counted as a copy
 - [replica-from-before-recover](bugs/replica-from-before-recover.md): a member that returned after `recover` kept a state of its own, and erased newer files once it led

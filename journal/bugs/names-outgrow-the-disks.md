@@ -18,4 +18,4 @@ We also read the state machine for recursion, panics and other growth. It has no
 
 **Cost.** About 2 KB of each disk is kept free for each file. The snapshot's format.
 
-**Not covered.** The smallest of three or more limits does not count, so that one disk that something else fills cannot stop the rack. A member whose disk is truly full still exits, and needs some room to start.
+**Not covered.** The smallest of three or more limits does not count, so that one disk that something else fills cannot stop the rack. A member whose disk is truly full [waits for room](full-disk-ends-a-replica.md).

@@ -4,6 +4,13 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sk_sys::shortage;
+use tokio::sync::watch;
+
+use crate::status::GroupStatus;
 
 pub trait Disk: Send + Sync + 'static {
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
@@ -11,6 +18,11 @@ pub trait Disk: Send + Sync + 'static {
     fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()>;
     /// Durable on return. If power fails before then, any part of it may have been written.
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// For what is only evidence.
+    fn keep_if_possible(&self, name: &str, contents: &[u8]) {
+        _ = self.replace(name, contents);
+    }
 }
 
 pub struct Folder(PathBuf);
@@ -49,5 +61,56 @@ impl Disk for Folder {
         let file = File::options().write(true).open(self.0.join(name))?;
         file.write_all_at(bytes, offset)?;
         file.sync_data()
+    }
+}
+
+/// Raft cannot go on after a failed write, so to it a full disk is only a slow one. The status says why.
+pub struct Unfailing {
+    disk: Arc<dyn Disk>,
+    status: watch::Sender<GroupStatus>,
+    waiting_writes: Mutex<usize>,
+}
+
+impl Unfailing {
+    pub fn new(disk: Arc<dyn Disk>, status: watch::Sender<GroupStatus>) -> Self {
+        Self { disk, status, waiting_writes: Mutex::new(0) }
+    }
+
+    fn write(&self, attempt: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        let mut has_waited = false;
+        let outcome = shortage::outlast(attempt, |advice| {
+            tracing::error!("{advice}");
+            has_waited = true;
+            let mut waiting = self.waiting_writes.lock();
+            *waiting += 1;
+            self.status.send_modify(|status| status.shortage = Some(advice));
+        });
+        if has_waited {
+            let mut waiting = self.waiting_writes.lock();
+            *waiting -= 1;
+            if *waiting == 0 {
+                tracing::info!("the replica no longer waits for its disk");
+                self.status.send_modify(|status| status.shortage = None);
+            }
+        }
+        outcome
+    }
+}
+
+impl Disk for Unfailing {
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        self.disk.read(name)
+    }
+
+    fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        self.write(|| self.disk.replace(name, contents))
+    }
+
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write(|| self.disk.write_at(name, offset, bytes))
+    }
+
+    fn keep_if_possible(&self, name: &str, contents: &[u8]) {
+        self.disk.keep_if_possible(name, contents);
     }
 }

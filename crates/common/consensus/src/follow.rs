@@ -70,7 +70,7 @@ impl<S: StateMachine> Replica<S> {
                 *self.owed_log.lock() = None;
                 raft.runtime_config().elect(true);
             }
-            if self.machine.snapshot_is_due() {
+            if self.machine.snapshot_is_due() && !self.waits_for_its_disk() {
                 raft.trigger().snapshot().await?;
             }
             if let Some(end) = metrics.snapshot.filter(|&end| trimmed_for.replace(end) != Some(end))
@@ -141,11 +141,15 @@ impl<S: StateMachine> Replica<S> {
             lagging: lagging.map(|voter| self.name_of(*voter)).collect(),
             slow: self.succession.lock().slow_peers(self.started.elapsed()).collect(),
             waiting,
+            shortage: None,
         }
     }
 
-    fn publish(&self, status: GroupStatus) {
+    fn publish(&self, mut status: GroupStatus) {
         self.status.send_if_modified(|current| {
+            // The disk keeps that up to date, and it explains why no leader is heard.
+            status.shortage.clone_from(&current.shortage);
+            status.waiting.take_if(|_| status.shortage.is_some());
             if status.leader != current.leader {
                 tracing::info!(leader = ?status.leader, term = status.term, "the group's leader changed");
             }

@@ -56,7 +56,9 @@ impl<S: StateMachine> Replica<S> {
             let write = self.log.write_under_way();
             ticks_in_it = if write.is_some() && write == last_write { ticks_in_it + 1 } else { 0 };
             last_write = write;
-            self.succession.lock().set_disk_stuck(ticks_in_it > STUCK_AFTER_TICKS);
+            self.succession
+                .lock()
+                .set_disk_stuck(ticks_in_it > STUCK_AFTER_TICKS || self.waits_for_its_disk());
             let peers = self.other_voters(raft);
             let names: BTreeSet<_> = peers.keys().map(|&member| self.name_of(member)).collect();
             self.succession.lock().set_peers(&names);

@@ -93,8 +93,13 @@ impl Log {
             contents = contents.without_entries();
         }
         // Rewriting drops a torn tail, in which a later record might otherwise come back to life.
-        let writer = Writer::start(disk, &contents.to_file())?;
+        let writer = Writer::start(disk, contents.to_file())?;
         Ok(Self { contents: Arc::new(Mutex::new(contents)), writer })
+    }
+
+    /// Returns once all that the log shows is durable. What it read may only have been in the page cache.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.write_durably(Write::Append(Vec::new())).await
     }
 
     /// Of a log that is not open.

@@ -61,8 +61,7 @@ pub fn read_records<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Res
     };
     if rest.iter().any(|&byte| byte != 0) {
         tracing::warn!("the {name} file is torn or damaged; keeping the rest of it as {name}.damaged");
-        // It is only evidence, and the disk may be full.
-        _ = disk.replace(&format!("{name}.damaged"), rest);
+        disk.keep_if_possible(&format!("{name}.damaged"), rest);
     }
     Ok(records)
 }
@@ -87,10 +86,11 @@ struct Progress {
 }
 
 impl Writer {
-    pub fn start(disk: Arc<dyn Disk>, contents: &[u8]) -> io::Result<Self> {
-        disk.replace(LOG_FILE, contents)?;
+    /// The file is replaced by `contents` together with the first write, so this does not wait for a full disk.
+    pub fn start(disk: Arc<dyn Disk>, contents: Vec<u8>) -> io::Result<Self> {
         let mut file = LogFile { disk, end: contents.len(), size: contents.len() };
         let (sender, mut queue) = mpsc::channel::<(Write, IOFlushed<Types>)>(QUEUED_WRITES_MAX);
+        let mut first = Some(Write::Replace(contents));
         let progress = Arc::new(Progress { file_bytes: file.size.into(), steps: 0.into() });
         let shown = progress.clone();
         std::thread::Builder::new().name("raft-log".into()).spawn(move || {
@@ -98,7 +98,8 @@ impl Writer {
             while queue.blocking_recv_many(&mut batch, QUEUED_WRITES_MAX) > 0 {
                 let (writes, waiters): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
                 shown.steps.fetch_add(1, Ordering::Relaxed);
-                let result = file.write(writes).map_err(|error| error.to_string());
+                let result =
+                    file.write(first.take().into_iter().chain(writes)).map_err(|error| error.to_string());
                 shown.steps.fetch_add(1, Ordering::Relaxed);
                 shown.file_bytes.store(file.size, Ordering::Relaxed);
                 for waiter in waiters {
@@ -136,7 +137,7 @@ struct LogFile {
 }
 
 impl LogFile {
-    fn write(&mut self, writes: Vec<Write>) -> io::Result<()> {
+    fn write(&mut self, writes: impl Iterator<Item = Write>) -> io::Result<()> {
         let mut tail = Vec::new();
         for write in writes {
             match write {

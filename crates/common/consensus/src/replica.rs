@@ -17,7 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::census::{Answer, Census, Verdict};
-use crate::disk::Disk;
+use crate::disk::{Disk, Unfailing};
 use crate::log::Log;
 use crate::machine::{Driver, Machine, StateMachine};
 use crate::messages::{Call, Request, Response, SnapshotPart};
@@ -82,6 +82,8 @@ pub struct Replica<S: StateMachine> {
 
 impl<S: StateMachine> Replica<S> {
     pub fn open(name: NodeName, disk: Arc<dyn Disk>, state: S) -> io::Result<Self> {
+        let status = watch::Sender::default();
+        let disk: Arc<dyn Disk> = Arc::new(Unfailing::new(disk, status.clone()));
         if disk.read(OBSOLETE_FILE)?.is_some_and(|mark| !mark.is_empty()) {
             Log::drop_entries(&*disk)?;
             Machine::<S>::drop_snapshot(&*disk)?;
@@ -98,7 +100,7 @@ impl<S: StateMachine> Replica<S> {
             me: name.index.into(),
             role: name.role,
             machine: Arc::new(machine),
-            status: watch::Sender::default(),
+            status,
             raft: OnceLock::new(),
             log,
             owed_log: Mutex::default(),
@@ -119,11 +121,17 @@ impl<S: StateMachine> Replica<S> {
         NodeName::new(self.role, member as u16)
     }
 
+    pub fn waits_for_its_disk(&self) -> bool {
+        self.status.borrow().shortage.is_some()
+    }
+
     /// Fails if the replica can go on no longer, as when its disk does. Returns if it must be opened anew.
     pub async fn run(&self, network: Arc<dyn Network>, configured: Addresses) -> anyhow::Result<()> {
         let mut log = self.log.clone();
         let founders: Addresses = configured.clone().into_iter().take(FOUNDERS).collect();
-        let (group, newest_log) = match self.take_census(&*network, configured).await {
+        let census = async { Ok(self.take_census(&*network, configured).await) };
+        let (verdict, ()) = tokio::try_join!(census, log.flush())?;
+        let (group, newest_log) = match verdict {
             Verdict::Join { group, vote, newest_log } => {
                 if log.group().is_none() {
                     log.begin(group, None).await?;
@@ -156,7 +164,8 @@ impl<S: StateMachine> Replica<S> {
             failure = self.look_after_links(raft, connector) => failure,
             () = self.is_obsolete.notified() => {
                 tracing::warn!("this replica has changes that the group gave up in `recover`; it starts empty");
-                Ok(self.disk.replace(OBSOLETE_FILE, b"yes")?)
+                let disk = self.disk.clone();
+                Ok(tokio::task::spawn_blocking(move || disk.replace(OBSOLETE_FILE, b"yes")).await??)
             }
         }
     }
@@ -220,6 +229,9 @@ impl<S: StateMachine> Replica<S> {
     pub async fn handle(&self, request: Request) -> Response {
         let response = match (request, self.raft.get()) {
             (Request::Census, None) => Some(Response::Census(self.answer(false))),
+            (Request::Census, _) if self.waits_for_its_disk() => Some(Response::Census(self.answer(false))),
+            // Calls would pile up behind the write, and the lead must not come here.
+            (_, Some(_)) if self.waits_for_its_disk() => None,
             (Request::Census, Some(raft)) => {
                 let confirmation =
                     timeout(CONFIRMATION_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex));

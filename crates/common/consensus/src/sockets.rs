@@ -1,5 +1,6 @@
 //! Puts a replica on the rack's transport.
 
+use std::io::{Write, stderr};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
+use sk_sys::shortage;
 use sk_transport::{Client, Endpoint, NodeContext, Peer, Rpc};
 
 use crate::MemberId;
@@ -58,12 +60,14 @@ impl Connection for Client<ConsensusRpc> {
 
 impl<S: StateMachine> Group<S> {
     /// Starts this node's replica, and returns before it has caught up. If its disk fails, the process ends.
+    /// If that is only full, the replica waits for room.
     ///
     /// Every node of the role must do this. When all of them prove empty, the first three form the group, and the
     /// others are spares for [`Group::set_voters`].
     pub async fn start(context: &NodeContext, folder: &Path, state: S) -> anyhow::Result<Self> {
         let name = context.name;
-        let replica = Folder::open(folder).and_then(|disk| Replica::open(name, Arc::new(disk), state));
+        let replica = shortage::outlast(|| Folder::open(folder), |advice| tracing::error!("{advice}"))
+            .and_then(|disk| Replica::open(name, Arc::new(disk), state));
         let replica = Arc::new(replica.with_context(|| format!("cannot use {}", folder.display()))?);
 
         let served = replica.clone();
@@ -89,7 +93,8 @@ impl<S: StateMachine> Group<S> {
                 Ok(()) => sk_sys::restart::replace_this_process().into(),
                 Err(error) => error,
             };
-            eprintln!("splitkernel: {name} stops, because its replica cannot go on: {error:#}");
+            // The log may be on the same disk, and `eprintln!` would panic.
+            _ = writeln!(stderr(), "splitkernel: {name} stops, because its replica cannot go on: {error:#}");
             std::process::exit(1);
         });
         let group = Self(replica);

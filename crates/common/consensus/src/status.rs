@@ -20,6 +20,8 @@ pub struct GroupStatus {
     pub slow: BTreeSet<NodeName>,
     /// Why a member cannot serve, in plain words.
     pub waiting: Option<String>,
+    /// Why a write to its disk is waiting. To its peers, the replica is as good as down meanwhile.
+    pub shortage: Option<String>,
 }
 
 impl GroupStatus {

@@ -30,6 +30,7 @@ pub mod rack_files;
 pub mod restart;
 pub mod scheduling;
 pub mod seccomp;
+pub mod shortage;
 pub mod socket;
 pub mod splice;
 pub mod tunnel;

@@ -32,6 +32,7 @@ impl Monitor {
             self.heartbeats.report(NodeStatus {
                 ready: status.caught_up,
                 note: status.waiting,
+                warning: status.shortage,
                 ..NodeStatus::default()
             });
             if !status.is_leader {

@@ -123,6 +123,7 @@ impl Survey<'_> {
             }
         };
         match members.view.members.get(&name).map(|member| member.state) {
+            None if status.warning.is_some() => NodeState::Sick,
             None if status.ready && !self.group.lagging.contains(&name) => NodeState::Up,
             Some(MemberState::Up) if members.view.placement.has_failed_disk(name) => NodeState::Sick,
             Some(MemberState::Up) if status.ready && members.is_ready(name) => NodeState::Up,

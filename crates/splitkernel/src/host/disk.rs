@@ -1,6 +1,7 @@
 //! A node's disk folder: whose it is, and which format it has.
 
 use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -24,7 +25,7 @@ pub struct Disk {
 impl Disk {
     pub fn claim(dir: &Path, node: NodeName) -> Result<Self> {
         let claim = || {
-            trust::make_private_folder(dir)?;
+            once_there_is_room(|| trust::make_private_folder(dir))?;
             let folder = File::open(dir)?;
             let deadline = Instant::now() + LOCK_WAIT;
             while folder.try_lock().is_err() {
@@ -54,6 +55,13 @@ fn check_label(dir: &Path, node: NodeName) -> Result<()> {
             ensure!(owner == node.to_string(), "it belongs to {owner}; give each node a folder of its own");
         }
     }
-    File::create(dir.join(format!("{node}{LABEL_SEPARATOR}{ours}")))?;
+    let label = dir.join(format!("{node}{LABEL_SEPARATOR}{ours}"));
+    if !label.try_exists()? {
+        once_there_is_room(|| File::create(&label))?;
+    }
     Ok(())
+}
+
+fn once_there_is_room<T>(attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    sk_sys::shortage::outlast(attempt, |advice| _ = writeln!(io::stderr(), "splitkernel: {advice}"))
 }

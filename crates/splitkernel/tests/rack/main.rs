@@ -14,6 +14,7 @@ mod fencing;
 mod fetcher;
 mod files;
 mod forks;
+mod full_disks;
 mod garbage;
 mod home;
 mod inspect;

@@ -10,10 +10,10 @@ use sk_testkit::{Rack, Running, finish, wait_until};
 use crate::storage::{bring_back, lose, save, storage_rack, verify, with_detail};
 
 /// A file system of its own for a stopped node.
-struct OwnDisk(PathBuf);
+pub struct OwnDisk(pub PathBuf);
 
 impl OwnDisk {
-    fn mount(at: PathBuf, script: &str) -> Self {
+    pub fn mount(at: PathBuf, script: &str) -> Self {
         finish(Command::new("sh").args(["-ec", script]).arg(&at)).succeeded();
         Self(at)
     }
@@ -39,7 +39,7 @@ assert all(os.pread(file, 1 << 20, number << 20) == piece(number) for number in 
     job
 }
 
-fn wait_until_status_says(rack: &Rack, words: &str) {
+pub fn wait_until_status_says(rack: &Rack, words: &str) {
     wait_until(&format!("the status says `{words}`"), || rack.cli("status").stdout.contains(words));
 }
 

@@ -159,18 +159,18 @@ impl Machines {
         Ok(())
     }
 
-    /// The latest warnings of all nodes, and after those any panic.
+    /// The latest warnings of all nodes, and after those any panic or reason for an exit.
     pub fn last_complaints(&self) -> String {
         let mut lines = Vec::new();
         for node in Self::names() {
             let log = fs::read_to_string(self.logs.join(format!("{node}.log"))).unwrap_or_default();
-            let complaints = log
-                .lines()
-                .filter(|line| ["WARN", "ERROR", "panicked"].iter().any(|word| line.contains(word)));
+            let complaints = log.lines().filter(|line| {
+                ["WARN", "ERROR", "panicked", "splitkernel: "].iter().any(|word| line.contains(word))
+            });
             lines.extend(complaints.map(|line| (line.to_owned(), node.clone())));
         }
         // A log's line begins with its time.
-        lines.sort();
+        lines.sort_by_key(|(line, node)| (!line.starts_with('{'), line.clone(), node.clone()));
         let latest = &lines[lines.len().saturating_sub(COMPLAINTS_SHOWN)..];
         latest.iter().map(|(line, node)| format!("  {node}: {line:.200}\n")).collect()
     }

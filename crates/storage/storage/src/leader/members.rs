@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use sk_consensus::GroupStatus;
 use sk_protocol::ids::NodeName;
 use sk_protocol::size::ByteSize;
 use sk_protocol::storage::{COPIES, Disk, DiskState, Standing};
@@ -55,9 +56,10 @@ async fn follow_view(replica: &Replica) {
 async fn replace_voters(replica: &Replica) {
     loop {
         tokio::time::sleep(TICK).await;
-        let voters = replica.group.status().voters;
+        let GroupStatus { voters, lagging, .. } = replica.group.status();
         let Some(view) = replica.view.borrow().clone() else { continue };
-        let Some(better) = replica.group.read_local(|names| better_voters(names, &view, &voters)) else {
+        let Some(better) = replica.group.read_local(|names| better_voters(names, &view, &voters, &lagging))
+        else {
             continue;
         };
         tracing::info!(from = ?voters, to = ?better.keys(), "changing the members of the names group");
@@ -79,12 +81,11 @@ fn better_voters(
     names: &Names,
     view: &RackView,
     voters: &BTreeSet<NodeName>,
+    lagging: &BTreeSet<NodeName>,
 ) -> Option<BTreeMap<NodeName, String>> {
     let catalog = names.catalog();
     let disks = &catalog.map().disks;
-    let has_room = |name: &NodeName| {
-        catalog.record(Disk(name.index)).is_some_and(|record| record.names_limit >= Some(names.bytes() / 2))
-    };
+    let has_room = |name: &NodeName| Some(catalog.record(Disk(name.index))?.names_limit? > names.bytes() / 2);
     let state = |name: &NodeName| disks.get(&Disk(name.index)).map(|info| info.state);
     let seen = |name: &NodeName| seen_as(view, Disk(name.index));
     let has_failed =
@@ -94,7 +95,9 @@ fn better_voters(
     };
     let is_leaving = |name: &&NodeName| state(name) == Some(DiskState::Draining);
     let is_up = |name: &NodeName| state(name) == Some(DiskState::Up) && seen(name) == DiskState::Up;
-    let unwanted = voters.iter().find(is_gone).or(voters.iter().find(is_leaving));
+    let is_full = |name: &&NodeName| lagging.contains(name) && has_room(name) == Some(false);
+    let unwanted =
+        voters.iter().find(is_gone).or(voters.iter().find(is_full)).or(voters.iter().find(is_leaving));
     let mut better = voters.clone();
     if voters.len() > COPIES {
         better.remove(unwanted.or(voters.iter().find(|name| !is_up(name))).or(voters.last())?);
@@ -103,7 +106,7 @@ fn better_voters(
             disks
                 .keys()
                 .map(|disk| disk.name())
-                .find(|name| !voters.contains(name) && is_up(name) && has_room(name))?,
+                .find(|name| !voters.contains(name) && is_up(name) && has_room(name) == Some(true))?,
         );
         if voters.len() == COPIES {
             better.remove(unwanted?);

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::io::Errno;
+use sk_sys::shortage::is_shortage;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -47,10 +48,9 @@ impl Health {
         self.trouble.subscribe()
     }
 
-    /// A write has failed. Lack of space, memory or descriptors is not the disk's fault.
+    /// A write has failed.
     pub(super) fn note(&self, error: &io::Error) {
-        let blameless = [Errno::NOSPC, Errno::DQUOT, Errno::NOMEM, Errno::MFILE, Errno::NFILE, Errno::INTR];
-        if Errno::from_io_error(error).is_some_and(|errno| !blameless.contains(&errno)) {
+        if !is_shortage(error) && Errno::from_io_error(error).is_some_and(|errno| errno != Errno::INTR) {
             self.set(Some(Trouble::Failed(error.to_string())));
         }
     }

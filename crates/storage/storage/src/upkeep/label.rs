@@ -35,6 +35,8 @@ impl Label {
             File::open(folder)?.sync_all()?;
         }
         match old {
+            // An earlier attempt got this far.
+            _ if self.path(folder).try_exists()? => {}
             Some(old) => fs::rename(old.path(folder), self.path(folder))?,
             None => drop(File::create(self.path(folder))?),
         }

@@ -4,14 +4,17 @@ mod label;
 mod scrub;
 mod sweep;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, bail};
+use parking_lot::Mutex;
 use sk_protocol::ids::Role;
 use sk_protocol::storage::{ChunkId, Disk, DiskMap, DiskReport, Life, NamesReply, NamesRequest, Receipt};
 use sk_storage_client::StorageClient;
+use sk_sys::shortage;
 use sk_transport::{Counter, NodeContext};
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -36,6 +39,8 @@ pub struct LocalDisk {
     /// The names group has accepted this disk, so its chunks may be read.
     is_accepted: AtomicBool,
     keeps_unknown_chunks: AtomicBool,
+    /// Why the next life cannot begin yet.
+    shortage: Mutex<Option<String>>,
     pub sweep_queue: SweepQueue,
     /// Something has happened that the manager should hear of.
     news: Arc<Notify>,
@@ -53,7 +58,8 @@ pub struct Counters {
 impl LocalDisk {
     pub fn open(context: &NodeContext, client: StorageClient, news: Arc<Notify>) -> anyhow::Result<Self> {
         let folder = context.data_dir();
-        let store = ChunkStore::open(folder, context.node().capacity.map(|size| size.0))
+        let open = || ChunkStore::open(folder, context.node().capacity.map(|size| size.0));
+        let store = shortage::outlast(open, |advice| tracing::error!("{advice}"))
             .map(Arc::new)
             .with_context(|| format!("cannot keep chunks in {}", folder.display()))?;
         let metrics = &context.metrics;
@@ -79,6 +85,7 @@ impl LocalDisk {
             life: watch::Sender::new(None),
             is_accepted: AtomicBool::new(false),
             keeps_unknown_chunks: AtomicBool::new(false),
+            shortage: Mutex::default(),
             sweep_queue: SweepQueue::default(),
             news,
             copying_bytes: Semaphore::new(COPYING_BYTES_MAX),
@@ -113,7 +120,24 @@ impl LocalDisk {
             )
         };
         let trouble = self.store.health.trouble().map(|trouble| trouble.to_string());
+        let trouble = trouble.or_else(|| self.shortage.lock().clone());
         trouble.or_else(|| self.keeps_unknown_chunks.load(Ordering::Relaxed).then(keeps))
+    }
+
+    /// Like [`shortage::outlast`], but it ends with the life that it is for.
+    async fn outlast_shortage<T: Send + 'static>(
+        &self,
+        attempt: impl FnOnce() -> io::Result<T> + Clone + Send + 'static,
+    ) -> io::Result<T> {
+        loop {
+            let outcome = blocking(attempt.clone()).await;
+            let error = outcome.as_ref().err().filter(|error| shortage::is_shortage(error));
+            *self.shortage.lock() = error.map(shortage::advice);
+            if error.is_none() {
+                return outcome;
+            }
+            tokio::time::sleep(shortage::PAUSE).await;
+        }
     }
 
     /// Waits for as long as the names group has no leader. Not for those that can be refused.
@@ -171,7 +195,7 @@ async fn live(local: &LocalDisk) -> anyhow::Result<()> {
 
 async fn begin_life(local: &LocalDisk) -> anyhow::Result<Label> {
     let folder = local.folder.clone();
-    let old = blocking(move || Label::read(&folder)).await?;
+    let old = local.outlast_shortage(move || Label::read(&folder)).await?;
     let started = DiskReport::Started {
         address: local.address.clone(),
         capacity_bytes: local.store.room().capacity_bytes,
@@ -185,7 +209,7 @@ async fn begin_life(local: &LocalDisk) -> anyhow::Result<Label> {
     };
     let (label, folder, has_chunks) =
         (Label { group, life }, local.folder.clone(), local.store.used_bytes() > 0);
-    blocking(move || label.replace(old, &folder, has_chunks)).await?;
+    local.outlast_shortage(move || label.replace(old, &folder, has_chunks)).await?;
     let (store, folders) = (local.store.clone(), local.all_folders.clone());
     blocking(move || store.space.count_sharers(&folders)).await?;
     local.is_accepted.store(true, Ordering::Relaxed);
