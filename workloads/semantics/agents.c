@@ -185,3 +185,21 @@ PROMISE(a_job_outlives_a_spawner_that_a_timer_kills_while_it_maps_memory) {
         status_of(IN_CHILD(spawn_and_map(delay)));
     }
 }
+
+static char *replaced;
+
+static int be_killed_while_replacing(void *nanoseconds) {
+    for (die_in((long)nanoseconds);;) syscall(SYS_mmap, replaced, MIB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+}
+
+PROMISE(a_process_outlives_sharers_that_timers_kill_while_they_replace_its_memory) {
+    static char stack[16 * PAGE];
+    become_paged();
+    replaced = map(MIB, 0);
+    for (double end = now() + 2 * SECONDS; now() < end;) {
+        fill(replaced, PAGE, 1);
+        long delay = random() % 1500000;
+        status_of(clone(be_killed_while_replacing, stack + sizeof stack, CLONE_VM | SIGCHLD, (void *)delay));
+        CHECK(holds(replaced, PAGE, 1) || is_zero(replaced, PAGE));
+    }
+}

@@ -114,8 +114,10 @@ impl Tracee {
     /// No request makes the two steps one, so a kill just between them still costs that stop.
     pub fn resume_unless_killed(self, how: Resume, signal: i32) -> io::Result<()> {
         let at_exit = libc::PTRACE_EVENT_EXIT << 8 | libc::SIGTRAP;
-        // A program can send itself a signal with any code.
-        if signal == 0 && self.signal_information().is_ok_and(|[_, code, ..]| code as i32 == at_exit) {
+        let is_exit =
+            |[number, code, ..]: [u64; 16]| (number as i32, code as i32) == (libc::SIGTRAP, at_exit);
+        // A program can send itself that signal, with any code.
+        if signal != libc::SIGTRAP && self.signal_information().is_ok_and(is_exit) {
             return Err(io::Error::from_raw_os_error(libc::ESRCH));
         }
         self.resume(how, signal)

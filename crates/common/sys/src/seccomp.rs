@@ -17,6 +17,8 @@ pub fn install(program: &[Instruction]) -> io::Result<OwnedFd> {
     };
     // Without the first flag some kernels turn on speculation barriers, which slow the program down.
     let flags = libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW | libc::SECCOMP_FILTER_FLAG_NEW_LISTENER;
+    // Or a stop or a freeze would withdraw a call that we are in the middle of answering.
+    let flags = flags | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
     // SAFETY: the kernel only reads the program, which outlives the call.
     match unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) } {
         ..0 => Err(io::Error::last_os_error()),
@@ -54,8 +56,12 @@ impl NotificationFd {
         let id = loop {
             let mut sources = [PollFd::new(&self.0, PollFlags::IN), PollFd::new(&pidfd, PollFlags::IN)];
             retry_on_intr(|| poll(&mut sources, None))?;
+            if !sources[1].revents().is_empty() {
+                return Err(io::Error::other("the agent is dead"));
+            }
+            // A signal that ends the wait for the listener's lock shows as `POLLERR`.
             if !sources[0].revents().contains(PollFlags::IN) {
-                return Err(io::Error::from_raw_os_error(libc::ESRCH));
+                continue;
             }
             // SAFETY: it is all integers.
             let mut caller: libc::seccomp_notif = unsafe { std::mem::zeroed() };
@@ -94,5 +100,86 @@ impl NotificationFd {
                 _ => Ok(()),
             }
         })?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+    use std::sync::mpsc;
+    use std::time::{Duration, Instant};
+
+    use rustix::process::{Pid, PidfdFlags, pidfd_open};
+    use rustix::thread::{gettid, set_no_new_privs};
+
+    use super::*;
+    use crate::alarm::Alarm;
+
+    /// Asks for descriptors until the listener is closed, and is interrupted all the while.
+    fn keep_asking(report: mpsc::Sender<(OwnedFd, Pid)>) -> io::Result<()> {
+        let instruction = |code: u32, jf, k| Instruction { code: code as u16, jt: 0, jf, k };
+        let filter = [
+            instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+            instruction(libc::BPF_JMP | libc::BPF_JEQ, 1, NotificationFd::CALL as u32),
+            instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_USER_NOTIF),
+            instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+        ];
+        set_no_new_privs(true)?;
+        report.send((install(&filter)?, gettid())).unwrap();
+        // SAFETY: the call has no arguments, and the kernel does nothing for it.
+        let ask = || match unsafe { libc::syscall(NotificationFd::CALL) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        };
+        Alarm::for_this_thread()?.limit(Instant::now(), || {
+            while !ask().is_err_and(|error| error.kind() != io::ErrorKind::Interrupted) {}
+            Ok(())
+        })
+    }
+
+    fn start_asker() -> (NotificationFd, i32, OwnedFd) {
+        let (report, reported) = mpsc::channel();
+        std::thread::spawn(|| keep_asking(report));
+        let (listener, task) = reported.recv().unwrap();
+        let pidfd = pidfd_open(task, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)).unwrap();
+        (NotificationFd::new(listener), task.as_raw_pid(), pidfd)
+    }
+
+    #[test]
+    fn a_signal_during_the_wait_for_the_listeners_lock_is_not_taken_for_the_tasks_death() {
+        let (listener, pid, pidfd) = start_asker();
+        let (mut alarm, place) = (Alarm::for_this_thread().unwrap(), pidfd.try_clone().unwrap());
+        let file = (pidfd.as_fd(), place.as_raw_fd() as u64);
+        for newfd in [100, 200, 400, 800] {
+            // SAFETY: it is all integers.
+            let mut caller: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+            // SAFETY: this request fills a `seccomp_notif`.
+            while unsafe { listener.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut caller) }.is_err() {}
+            let (flags, srcfd) = (libc::SECCOMP_ADDFD_FLAG_SETFD as u32, pidfd.as_raw_fd() as u32);
+            let mut addition =
+                libc::seccomp_notif_addfd { id: caller.id, flags, srcfd, newfd, newfd_flags: 0 };
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    // The task grows its table of descriptors, and sleeps for milliseconds with the lock.
+                    // SAFETY: this request reads a `seccomp_notif_addfd`.
+                    _ = unsafe { listener.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut addition) };
+                    listener.answer(caller.id, 0)
+                });
+                alarm
+                    .limit(Instant::now(), || listener.add_descriptors(pid, pidfd.as_fd(), &[file]))
+                    .unwrap();
+            });
+        }
+    }
+
+    #[test]
+    fn a_task_gets_its_descriptors_though_it_is_interrupted_as_it_waits_for_them() {
+        let (listener, pid, pidfd) = start_asker();
+        let place = pidfd.try_clone().unwrap();
+        let files = [(pidfd.as_fd(), place.as_raw_fd() as u64)];
+        let end = Instant::now() + Duration::from_millis(500);
+        while Instant::now() < end {
+            listener.add_descriptors(pid, pidfd.as_fd(), &files).unwrap();
+        }
     }
 }

@@ -30,6 +30,12 @@ impl FutexWords {
         words
     }
 
+    /// Whether the thread holds a robust mutex, or is about to.
+    pub fn has_robust_ones(thread: &ThreadMemory) -> bool {
+        let Some(head) = thread.tracee.robust_list().ok().filter(|&head| head != 0) else { return false };
+        thread.read_words(head).is_ok_and(|[first, _, pending]| first & !1 != head || pending != 0)
+    }
+
     /// Fetches the word that a call is about to change.
     pub fn for_call(thread: &ThreadMemory, address: u64) -> Self {
         let mut words = Self::default();

@@ -141,7 +141,9 @@ promises! {
         a_process_that_is_killed_as_it_gets_its_agent_leaves_no_memory_behind,
         a_process_is_paged_however_many_sharers_of_its_memory_were_killed_in_that,
         a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call,
+        a_crash_ends_though_another_thread_is_in_a_supervised_call,
         a_job_outlives_a_spawner_that_a_timer_kills_while_it_maps_memory,
+        a_process_outlives_sharers_that_timers_kill_while_they_replace_its_memory,
     ],
     rarities: [
         forks_and_mappings_get_done_under_a_fast_timer,
@@ -345,23 +347,10 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_crash_ends_though_another_thread_is_in_a_supervised_call() {
-        sk_testkit::expected_to_fail(|| {
-            holds("agents", "a_crash_ends_though_another_thread_is_in_a_supervised_call");
-        });
-    }
-
-    /// It takes about a thousand kills.
-    #[test]
-    fn a_robust_mutex_reports_an_owner_that_a_timer_kills_as_it_is_resumed() {
-        sk_testkit::expected_to_fail(|| {
-            let (rack, promise) =
-                (Rack::up(""), "a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call");
-            rack.run(OPTIONS, &[&rack.install(build("agents").1), promise, "10"]).succeeded();
-        });
-    }
+/// Without care, about one kill in a thousand would leave it locked.
+#[test]
+fn a_robust_mutex_reports_an_owner_that_a_timer_kills_as_it_is_resumed() {
+    let (rack, promise) =
+        (Rack::up(""), "a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call");
+    rack.run(OPTIONS, &[&rack.install(build("agents").1), promise, "10"]).succeeded();
 }

@@ -98,6 +98,8 @@ pub struct Settings {
     pub may_write: bool,
     pub is_locked: bool,
     pub is_omitted_on_fork: bool,
+    /// With a userfaultfd, which only we can have asked for.
+    pub is_registered: bool,
     pub protection_key: u64,
 }
 
@@ -111,9 +113,15 @@ pub fn settings(pid: i32, address: u64) -> Option<Settings> {
         match line.split_once(':')? {
             ("ProtectionKey", key) => protection_key = key.trim().parse().ok()?,
             ("VmFlags", flags) => {
-                let [may_write, is_locked, is_omitted_on_fork] =
-                    [" mw", " lo", " dc"].map(|it| flags.contains(it));
-                return Some(Settings { may_write, is_locked, is_omitted_on_fork, protection_key });
+                let [may_write, is_locked, is_omitted_on_fork, is_registered] =
+                    [" mw", " lo", " dc", " um"].map(|it| flags.contains(it));
+                return Some(Settings {
+                    may_write,
+                    is_locked,
+                    is_omitted_on_fork,
+                    is_registered,
+                    protection_key,
+                });
             }
             _ => {}
         }

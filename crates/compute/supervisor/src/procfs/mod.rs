@@ -53,6 +53,12 @@ pub fn has_exited(pid: i32) -> bool {
     stat_field(pid, 3).map_or(true, |state| state == "Z" || state == "X")
 }
 
+/// Whether it has taken a fatal signal, which it does before its stop at its exit.
+pub fn is_dying(pid: i32) -> bool {
+    const PF_SIGNALED: u64 = 0x400;
+    stat_field(pid, 9).ok().and_then(|it| it.parse::<u64>().ok()).is_none_or(|flags| flags & PF_SIGNALED != 0)
+}
+
 /// Whether it is stopped for its tracer, or dead.
 pub fn is_still(pid: i32) -> bool {
     stat_field(pid, 3).map_or(true, |state| matches!(&*state, "t" | "Z" | "X"))

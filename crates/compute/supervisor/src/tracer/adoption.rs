@@ -85,7 +85,8 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
         paged.measure_unpaged(Instant::now(), tracees.count());
     }
     tracees.space_of_mut(tracee).memory = Memory::Paged(paged);
-    tracees.task_mut(tracee).must_pause |= thread.give_back()?;
+    let was_stopped = tracees.ready_for_exit(tracee, || thread.give_back())?;
+    tracees.task_mut(tracee).must_pause |= was_stopped;
     charges.update(tracees);
     Ok(())
 }

@@ -123,8 +123,8 @@ pub fn on_exit(
     Ok(())
 }
 
-/// For a thread that is gone with no stop at its exit, as when it was killed just before we resumed it. Nobody can say
-/// whether its call ran, which matters only if another process shares its memory.
+/// For a thread that is gone with no stop at its exit. If it was killed just before we resumed it, its call never ran.
+/// Only a second kill, as during a core dump, hides one that did, and that matters only if another process shares its memory.
 pub fn abandon(
     job: &Job,
     tracees: &mut Tracees,
@@ -134,8 +134,16 @@ pub fn abandon(
     let (task, space) = (tracees.task(tracee), tracees.space_of(tracee));
     let effect =
         space.layout_call.as_ref().filter(|it| it.tracee == tracee).and_then(|it| it.effect.as_ref());
-    if effect.is_some_and(|it| it.needs_result()) {
-        for &sharer in space.users.iter().filter(|&&user| tracees.task(user).process != task.process) {
+    let sharers: Vec<_> = match effect {
+        Some(_) => {
+            space.users.iter().copied().filter(|&it| tracees.task(it).process != task.process).collect()
+        }
+        None => Vec::new(),
+    };
+    if !sharers.is_empty()
+        && space.paged().zip(effect).is_some_and(|(paged, it)| paged.may_be_out_of_step(it))
+    {
+        for sharer in sharers {
             if !tracees.task(sharer).is_vfork_child {
                 return Err(io::Error::other(OutOfStep::Abandoned));
             }

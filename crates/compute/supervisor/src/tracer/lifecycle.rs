@@ -36,7 +36,8 @@ pub fn add_child(
     let process = if flags & libc::CLONE_THREAD != 0 { tracees.task(parent).process } else { child };
     let tid_address = if flags & libc::CLONE_CHILD_CLEARTID != 0 { call.r10 } else { 0 };
     let is_vfork_child = !is_fork && flags & libc::CLONE_VFORK != 0;
-    tracees.add(child, Task { tid_address, is_vfork_child, ..Task::new(process, space) });
+    let is_guest = !is_fork && process == child;
+    tracees.add(child, Task { tid_address, is_vfork_child, is_guest, ..Task::new(process, space) });
     Ok(is_fork)
 }
 

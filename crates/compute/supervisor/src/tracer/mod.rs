@@ -210,9 +210,8 @@ impl Tracer {
         work: impl FnOnce(&mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
         match work(self) {
-            Err(error) if layout_calls::is_out_of_step(&error) || !self.stops.was_killed(tracee) => {
-                Err(error)
-            }
+            Err(error) if layout_calls::is_out_of_step(&error) => Err(error),
+            Err(error) if !self.stops.was_killed(tracee) => Err(explain(tracee, error)),
             _ => Ok(()),
         }
     }
@@ -436,4 +435,13 @@ impl Tracer {
             stop.filter(|(_, stop)| *stop != Stop::Dead).into_iter().for_each(|(tracee, _)| finish(tracee));
         }
     }
+}
+
+/// An error of the kernel's says nothing by itself of what was being done.
+fn explain(tracee: Tracee, error: io::Error) -> io::Error {
+    if error.raw_os_error().is_none() {
+        return error;
+    }
+    let call = tracee.registers().map_or(-1, |registers| registers.orig_rax as i64);
+    io::Error::other(format!("one of its threads could not be followed through system call {call}: {error}"))
 }

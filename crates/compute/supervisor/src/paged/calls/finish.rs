@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use libc::*;
+use rangemap::RangeSet;
 use sk_pager::Change;
 use sk_shared_memory::Seals;
 use sk_sys::agent::checked;
@@ -12,7 +13,7 @@ use sk_sys::ptrace::Tracee;
 use super::{Effect, Held, Kind};
 use crate::job::Job;
 use crate::paged::Paged;
-use crate::procfs;
+use crate::procfs::{self, Mapping};
 use crate::registers::failure;
 
 impl Paged {
@@ -73,10 +74,28 @@ impl Paged {
         Ok(result)
     }
 
+    /// Whether a call whose result nobody has seen may have changed paged memory, in a way that only the result could tell.
+    ///
+    /// Memory that it has moved is gone from its place, and what it has put in a place is not registered.
+    pub fn may_be_out_of_step(&self, effect: &Effect) -> bool {
+        let is_registered = |it: &Mapping| {
+            procfs::settings(self.agent.pid(), it.range.start).is_some_and(|settings| settings.is_registered)
+        };
+        let is_as_it_was = |part: Range<u64>| {
+            let mappings = self.mappings_within(&part).unwrap_or_default();
+            let registered: RangeSet<u64> =
+                mappings.into_iter().filter(is_registered).map(|it| it.range).collect();
+            registered.gaps(&part).next().is_none()
+        };
+        let mut parts = effect.held().iter().flat_map(|range| self.space.paged_within(range));
+        effect.needs_result()
+            && (effect.remap().is_some_and(|it| it.keeps_source) || !parts.all(is_as_it_was))
+    }
+
     pub(super) fn forget_what_is_gone(&mut self, held: Option<Held>) -> io::Result<()> {
         let Some(Held { ranges, mut change }) = held else { return Ok(()) };
         for range in &ranges {
-            let present: rangemap::RangeSet<u64> = self
+            let present: RangeSet<u64> = self
                 .mappings_within(range)?
                 .into_iter()
                 .filter(|it| it.is_anonymous())

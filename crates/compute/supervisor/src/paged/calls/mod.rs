@@ -92,7 +92,7 @@ impl Effect {
     }
 
     /// Whether only its result can tell what it did. Any other is finished as if it had failed, by looking or by repeating it.
-    pub fn needs_result(&self) -> bool {
+    fn needs_result(&self) -> bool {
         match self.kind {
             Kind::Map { .. } => self.held.is_some(),
             Kind::Remap(_) | Kind::MoveIntoPlace(_) | Kind::Attach { .. } => true,

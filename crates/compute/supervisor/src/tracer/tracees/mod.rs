@@ -12,7 +12,9 @@ use sk_sys::ptrace::{Resume, Tracee};
 pub use self::light::Light;
 pub use self::space::{AddressSpace, CallInProgress, Memory, SpaceKey};
 pub use self::task::{ExitAction, Task};
+use crate::futex_words::FutexWords;
 use crate::paged::{OrphanedSpace, Paged};
+use crate::procfs;
 use crate::thread_memory::ThreadMemory;
 
 /// Every task is among the users of its space, and a space lasts as long as it has one.
@@ -160,13 +162,28 @@ impl Tracees {
     }
 
     /// Lets the thread go on, with `signal` unless that is 0, to the next stop that we need of it.
-    pub fn resume(&self, tracee: Tracee, signal: i32) -> io::Result<()> {
+    pub fn resume(&mut self, tracee: Tracee, signal: i32) -> io::Result<()> {
         let task = self.task(tracee);
         if task.must_pause {
             tracee.interrupt()?;
         }
         let is_followed =
             self.is_in_layout_call(tracee) || task.exit_action.is_some() || task.restart.is_following();
-        tracee.resume_unless_killed(if is_followed { Resume::ToSyscall } else { Resume::Freely }, signal)
+        let how = if is_followed { Resume::ToSyscall } else { Resume::Freely };
+        self.ready_for_exit(tracee, || tracee.resume_unless_killed(how, signal))
+    }
+
+    /// A kill can move a thread on to the stop at its exit just before `resume`, which then lets it past that.
+    /// So what the kernel would store to there is in the cache meanwhile, and stays there if that may have happened.
+    pub fn ready_for_exit<T>(&mut self, tracee: Tracee, resume: impl FnOnce() -> T) -> T {
+        let (task, thread) = (self.task(tracee), self.memory_of(tracee));
+        let is_needed = thread.space.is_some()
+            && (task.is_guest && task.tid_address != 0 || FutexWords::has_robust_ones(&thread));
+        let words = is_needed.then(|| FutexWords::for_exit(&thread, task.tid_address));
+        let outcome = resume();
+        if words.is_some() && procfs::is_dying(tracee.0) {
+            self.task_mut(tracee).resumed_words = words;
+        }
+        outcome
     }
 }

@@ -26,6 +26,10 @@ pub struct Task {
     pub must_pause: bool,
     /// It runs in its parent's address space until it executes a program.
     pub is_vfork_child: bool,
+    /// It is a process that was made in another's address space, so its [`Self::tid_address`] outlasts a kill.
+    pub is_guest: bool,
+    /// Present if it was killed as we resumed it, and so may exit with no further stop.
+    pub resumed_words: Option<FutexWords>,
     /// Present once it is exiting.
     pub exit_words: Option<FutexWords>,
     /// It waits at its exit until its process's core file is written.
@@ -68,6 +72,8 @@ impl Task {
             remote_write: None,
             must_pause: false,
             is_vfork_child: false,
+            is_guest: false,
+            resumed_words: None,
             exit_words: None,
             is_held_for_core: false,
         }
