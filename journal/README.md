@@ -199,6 +199,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [run-cannot-reach-its-node](bugs/run-cannot-reach-its-node.md): one failed try to attach, or one cut link, killed the job.
 - [incarnation-behind-fence](bugs/incarnation-behind-fence.md): new managers gave incarnations that storage had fenced.
 - [live-agent-taken-for-dead](bugs/live-agent-taken-for-dead.md): a signal at the wrong moment of a shared mapping ended the job with `No such process`
+- [shim-killed-with-its-node](bugs/shim-killed-with-its-node.md): a shim that was killed with its monitor and zygote stayed in state `D` for ever
+- [core-file-waits-for-its-lock](bugs/core-file-waits-for-its-lock.md): the supervisor waited for a lock that the job held in a page fault
 - [exit-stop-missed](bugs/exit-stop-missed.md): a killed thread was resumed past its exit: jobs died, crashes hung, and mutexes stayed locked
 - [killed-during-adoption](bugs/killed-during-adoption.md): a kill during adoption left an agent and its memory behind, and three of them killed the job
 - [stop-during-adoption](bugs/stop-during-adoption.md): `SIGSTOP` to a process group hung the job for ever

@@ -324,3 +324,24 @@ PROMISE(a_core_file_is_written_while_another_process_keeps_the_cache_in_a_call) 
         CHECK(kill(changer, SIGKILL) == 0 && WTERMSIG(status_of(changer)) == SIGKILL);
     }
 }
+
+static void *keep_writing_from(void *a) {
+    for (int file;; close(file)) {
+        file = open("core", O_WRONLY);
+        for (int i = 0; i < 8; i++) pwrite(file, (char *)a + random() % (64 * MIB / PAGE) * PAGE, PAGE, 0);
+    }
+}
+
+// The write holds the file's lock while it waits for a page, and that page waits for the other threads' calls.
+PROMISE(a_core_file_is_written_while_it_is_also_being_written_from_changing_memory) {
+    CHECK(chdir("/tmp") == 0 && setrlimit(RLIMIT_CORE, &(struct rlimit){8 * MIB, 8 * MIB}) == 0);
+    pid_t writer = IN_CHILD({
+        char *a = map(64 * MIB, 0);
+        fill(a, 64 * MIB, 1);
+        for (int i = 0; i < 2; i++) start_thread(keep_changing, a);
+        keep_writing_from(a);
+    });
+    fill(map(20 * MIB, 0), 20 * MIB, 2);
+    for (double end = now() + 4; now() < end;) CHECK(WTERMSIG(status_of(IN_CHILD(abort()))) == SIGABRT);
+    CHECK(kill(writer, SIGKILL) == 0 && WTERMSIG(status_of(writer)) == SIGKILL);
+}

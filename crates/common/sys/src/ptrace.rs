@@ -281,3 +281,28 @@ fn check(result: libc::c_long) -> io::Result<libc::c_long> {
 fn whole(done: usize, wanted: usize) -> io::Result<()> {
     if done == wanted { Ok(()) } else { Err(io::Error::from_raw_os_error(libc::EFAULT)) }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_is_killed_in_one_stop_is_not_resumed_past_the_next() {
+        for signal in [0, libc::SIGUSR1] {
+            let mut child = Command::new("sleep").arg("600").spawn().unwrap();
+            let tracee = Tracee::seize(child.id() as i32).unwrap();
+            tracee.interrupt().unwrap();
+            wait(Some(tracee), true).unwrap();
+            child.kill().unwrap();
+            while tracee.registers().is_err() {
+                std::thread::yield_now();
+            }
+            assert!(tracee.resume_unless_killed(Resume::Freely, signal).is_err());
+            assert_eq!(wait(Some(tracee), true).unwrap(), Some((tracee, Stop::Exiting)));
+            tracee.resume(Resume::Freely, 0).unwrap();
+            child.wait().unwrap();
+        }
+    }
+}

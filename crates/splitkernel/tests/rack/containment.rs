@@ -3,6 +3,7 @@
 //! The attacks are the functions in `workloads/hostile`, and an unprivileged user runs them.
 
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 
 use sk_protocol::size::{ByteSize, MIB};
@@ -256,6 +257,33 @@ fn a_shim_that_waits_for_itself_ends_with_its_monitor() {
         rack.start("compute-0");
         rack.wait_for_state("compute-0", "up");
     }
+}
+
+/// The kernel looks for requests that have timed out every 15 s.
+#[test]
+fn a_shim_that_waits_for_itself_ends_though_its_monitor_and_zygote_are_killed_with_it() {
+    let rack = with_attacks(Rack::up(""));
+    rack.reconfigure(|config| config.grace_seconds = 3);
+    rack.account(MALLORY);
+    let (monitor, (_job, shim)) = (rack.pid("compute-0"), job_whose_shim_waits_for_itself(&rack));
+    let victims = [shim, procfs::zygote(monitor).unwrap(), monitor];
+    for signal in [Signal::STOP, Signal::KILL] {
+        victims.into_iter().for_each(|pid| procfs::signal(pid, signal));
+    }
+    wait_until("the shim is gone", || !procfs::is_alive(shim));
+}
+
+#[test]
+fn a_job_whose_shared_memory_is_cut_off_is_killed_with_a_reason() {
+    let rack = with_attacks(Rack::up(""));
+    let mut job = rack.spawn("--cache 16M", &["/rack/hostile", "leave_shared_memory_dirty"]);
+    assert_eq!(job.read_line(), "ready");
+    let shim = procfs::shims(rack.pid("compute-0"))[0];
+    let mounts = fs::read_to_string(format!("/proc/{shim}/mountinfo")).unwrap();
+    let mount = mounts.lines().find(|line| line.contains("splitkernel-shm")).unwrap();
+    let connection = mount.split([' ', ':']).nth(3).unwrap().parse().unwrap();
+    sk_fuse::Connections::open().unwrap().abort_file(connection).unwrap().write_all(b"1").unwrap();
+    assert!(job.finish().refusal().contains("cut off its shared memory"));
 }
 
 #[test]
@@ -547,27 +575,6 @@ mod known_issues {
             let began = std::time::Instant::now();
             scene.rack.stranger(ALICE).shell("touch /rack/common/file").succeeded();
             assert!(began.elapsed().as_secs() < 3, "it waited until the other job was killed");
-        });
-    }
-
-    #[test]
-    fn a_shim_that_waits_for_itself_ends_though_its_monitor_and_zygote_are_killed_with_it() {
-        sk_testkit::expected_to_fail(|| {
-            let rack = with_attacks(Rack::up(""));
-            rack.account(MALLORY);
-            let (monitor, (_job, shim)) = (rack.pid("compute-0"), job_whose_shim_waits_for_itself(&rack));
-            let mounts = fs::read_to_string(format!("/proc/{shim}/mountinfo")).unwrap();
-            let mount = mounts.lines().find(|line| line.contains("splitkernel-shm")).unwrap();
-            let connection = mount.split([' ', ':']).nth(3).unwrap().parse().unwrap();
-            let mut abort = sk_fuse::Connections::open().unwrap().abort_file(connection).unwrap();
-            let victims = [shim, procfs::zygote(monitor).unwrap(), monitor];
-            for signal in [Signal::STOP, Signal::KILL] {
-                victims.into_iter().for_each(|pid| procfs::signal(pid, signal));
-            }
-            std::thread::sleep(std::time::Duration::from_secs(2));
-            let is_stuck = procfs::is_alive(shim);
-            _ = std::io::Write::write(&mut abort, b"1");
-            assert!(!is_stuck);
         });
     }
 }

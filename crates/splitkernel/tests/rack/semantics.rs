@@ -199,6 +199,7 @@ promises! {
         a_kill_cuts_a_core_file_short,
         a_core_file_is_created_in_a_folder_that_is_being_listed_into_changing_memory,
         a_core_file_is_written_while_another_process_keeps_the_cache_in_a_call,
+        a_core_file_is_written_while_it_is_also_being_written_from_changing_memory,
         mappings_and_forks_may_exceed_the_nodes_ram,
         populating_and_locking_everything_stay_within_the_cache,
         small_processes_are_paged_once_they_crowd_the_cache,

@@ -4,6 +4,7 @@ mod requests;
 
 use std::ffi::OsStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, Mode, OpenAccMode, OpenFlags,
@@ -21,6 +22,7 @@ const WRITING: FileHandle = FileHandle(1);
 
 pub struct Kernel {
     pub volumes: Volumes,
+    pub request_timeout: Duration,
 }
 
 impl Kernel {

@@ -2,9 +2,11 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{
     Errno, FallocateFlags, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, LockOwner,
@@ -13,6 +15,7 @@ use fuser::{
     WriteFlags, XattrFlags,
 };
 use sk_cache::table::PAGE;
+use sk_pager::KillReason;
 
 use super::{FOREVER, Kernel, NewInode, OPENED, WRITING, reply_attributes, reply_empty, reply_entry};
 use crate::seals;
@@ -23,6 +26,8 @@ use crate::writes::{self, CAPABILITY_ATTRIBUTE};
 const WRITE_BYTES_MAX: u32 = 256 << 10;
 /// Bounds the write-backs that wait in our memory for room.
 const WRITE_BACKS_MAX: u16 = 16;
+/// Those that the kernel can keep.
+const TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(15)..=Duration::from_secs(u16::MAX as u64);
 
 // The signatures are long and say nothing, so each is kept to a line or two.
 #[rustfmt::skip]
@@ -37,7 +42,17 @@ impl Filesystem for Kernel {
         _ = config.set_max_background(WRITE_BACKS_MAX);
         // A congested mount starts no write-back unless somebody waits, and eviction would then clean page by page.
         _ = config.set_congestion_threshold(WRITE_BACKS_MAX);
+        // A killed shim's own calls to the mount keep its connection open, and no signal ends them.
+        _ = config.set_request_timeout(self.request_timeout.clamp(*TIMEOUTS.start(), *TIMEOUTS.end()));
         Ok(())
+    }
+
+    /// The connection has ended, and with it the pages that had yet to be written back.
+    fn destroy(&self) {
+        for volume in self.volumes.read().values() {
+            let reason = "the kernel cut off its shared memory, as it does if the process that serves the job stalls";
+            volume.memory.kill(KillReason::Supervision(reason.into()));
+        }
     }
 
     fn lookup(&self, _: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {

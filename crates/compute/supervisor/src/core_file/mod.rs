@@ -4,17 +4,19 @@
 
 mod destination;
 mod elf;
+mod writer;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use sk_sys::ptrace::Tracee;
 
 pub use self::destination::{Pattern, own_id};
 use self::elf::{Notes, Segment};
+use self::writer::{Order, Writer};
 use crate::addresses::{PAGE, overlap};
 use crate::procfs::{self, DumpTraits, Mapping};
 use crate::thread_memory::ThreadMemory;
@@ -31,7 +33,8 @@ pub struct CrashedProcess<'a> {
 }
 
 pub struct CoreFile {
-    file: File,
+    writer: Writer,
+    is_finishing: bool,
     /// The memory that has yet to be copied.
     left: VecDeque<Range<u64>>,
     length: u64,
@@ -41,7 +44,7 @@ pub struct CoreFile {
 
 impl CoreFile {
     /// Writes all but the memory.
-    pub fn begin(crashed: &CrashedProcess, mut file: File) -> io::Result<Self> {
+    pub fn begin(crashed: &CrashedProcess, file: File) -> io::Result<Self> {
         let pid = crashed.threads[0].0;
         let mut mappings = procfs::mappings_for_dump(pid)?;
         mappings.retain(|(mapping, _)| crashed.hidden.iter().all(|it| overlap(it, &mapping.range).is_none()));
@@ -57,15 +60,27 @@ impl CoreFile {
         let mut front = elf::front(&notes, &segments)?;
         front.truncate(crashed.limit_bytes.try_into().unwrap_or(usize::MAX));
 
-        file.write_all(&front)?;
+        let (mut writer, length) = (Writer::start(file)?, front.len() as u64);
+        writer.give(Order::Write(vec![(0, front)]));
         let left = segments.into_iter().map(|segment| segment.range).collect();
         Ok(Self {
-            file,
+            writer,
+            is_finishing: false,
             left,
-            length: front.len() as u64,
+            length,
             limit_bytes: crashed.limit_bytes,
             buffer: Vec::new(),
         })
+    }
+
+    /// Waits for what has been copied to be written. Until it is, no more may be copied.
+    pub fn wait(&mut self, timeout: Duration) -> io::Result<bool> {
+        self.writer.wait(timeout)
+    }
+
+    /// It ends with what has been copied.
+    pub fn cut_short(&mut self) {
+        self.left.clear();
     }
 
     /// Copies up to `most_bytes` more, and gives those of its parts that held only zeros. `None` at the end.
@@ -80,7 +95,11 @@ impl CoreFile {
     ) -> io::Result<Option<Vec<Range<u64>>>> {
         let room = self.limit_bytes.saturating_sub(self.length) / PAGE * PAGE;
         let Some(range) = self.left.front_mut().filter(|_| room > 0) else {
-            return self.file.set_len(self.length).map(|()| None);
+            if std::mem::replace(&mut self.is_finishing, true) {
+                return Ok(None);
+            }
+            self.writer.give(Order::Finish(self.length));
+            return Ok(Some(Vec::new()));
         };
         let start = range.start;
         range.start = range.end.min(start + most_bytes.min(room));
@@ -98,16 +117,17 @@ impl CoreFile {
         }
         let is_zero: Vec<_> =
             self.buffer.chunks(PAGE as usize).map(|page| page == [0; PAGE as usize]).collect();
-        let (mut done, mut zeros) = (0, Vec::new());
+        let (mut done, mut zeros, mut runs) = (0, Vec::new(), Vec::new());
         for run in is_zero.chunk_by(|a, b| a == b) {
             let end = done + run.len() as u64 * PAGE;
             match run[0] {
                 true => zeros.push(start + done..start + end),
-                false => {
-                    self.file.write_all_at(&self.buffer[done as usize..end as usize], self.length + done)?
-                }
+                false => runs.push((self.length + done, self.buffer[done as usize..end as usize].to_vec())),
             }
             done = end;
+        }
+        if !runs.is_empty() {
+            self.writer.give(Order::Write(runs));
         }
         self.length += done;
         Ok(Some(zeros))

@@ -33,8 +33,8 @@ const NO_CORE: u64 = 1;
 const PIECE_BYTES: u64 = 256 << 10;
 /// Fewer zeros than this are not worth a call by the agent.
 const DISCARD_BYTES_MIN: u64 = 64 << 10;
-/// How long we wait for a file to be created before we take another stop.
-const CREATION_TIMEOUT: Duration = Duration::from_millis(1);
+/// How long we wait for a file to be created or written before we take another stop.
+const FILE_TIMEOUT: Duration = Duration::from_millis(1);
 
 pub struct Crashes {
     job: Rc<Job>,
@@ -165,7 +165,7 @@ impl Crashes {
                 Some(creation) => creation,
                 none => none.insert(crash.pattern.create(faulting.0, libc::WTERMSIG(status))?),
             };
-            let Ok(created) = creation.recv_timeout(CREATION_TIMEOUT) else { return Ok(true) };
+            let Ok(created) = creation.recv_timeout(FILE_TIMEOUT) else { return Ok(true) };
             let others = crash.held.iter().map(|(thread, _)| *thread).filter(|&thread| thread != faulting);
             let crashed = CrashedProcess {
                 threads: &[faulting].into_iter().chain(others).collect::<Vec<_>>(),
@@ -180,8 +180,11 @@ impl Crashes {
             crash.file = Some(CoreFile::begin(&crashed, created?)?);
             return Ok(true);
         };
+        if !file.wait(FILE_TIMEOUT)? {
+            return Ok(true);
+        }
         if crash.is_cut_short {
-            return Ok(false);
+            file.cut_short();
         }
         let Some(zeros) = file.copy_piece(&memory, most_bytes, || self.job.memory.is_killed())? else {
             return Ok(false);
@@ -202,9 +205,7 @@ fn may_hold_up_eviction(space: &AddressSpace) -> bool {
     space.layout_call.is_some() || matches!(space.memory, Memory::Forked(_))
 }
 
-fn release(tracees: &mut Tracees, Crash { held, file, .. }: Crash) {
-    // Closing publishes it, before the parent hears of the crash.
-    drop(file);
+fn release(tracees: &mut Tracees, Crash { held, .. }: Crash) {
     held.iter().for_each(|&(thread, _)| tracees.task_mut(thread).is_held_for_core = false);
     for (thread, _) in held {
         tracees.retire_if_ending(tracees.task(thread).space);
