@@ -11,7 +11,10 @@ const RECORD_BYTES: u64 = 106;
 pub const HANDLE_BYTES: u64 = 48;
 /// The program itself, its threads and its links.
 const IDLE_BYTES: u64 = 10 * MIB;
-/// Room for the largest read and the largest write at once.
+const MESSAGE_BYTES: u64 = MAX_PAGES as u64 * PAGE;
+/// For the largest read of cold pages, and the moves that go on beside it.
+const READS_BYTES: u64 = MESSAGE_BYTES + MIB;
+/// Room for the largest read and the largest write at once, and for moves to make more.
 const FRAMES_BYTES_MIN: u64 = 16 * MIB;
 
 /// The first five are amounts of frames and records together, from the highest down.
@@ -35,19 +38,19 @@ pub struct Budget {
 impl Budget {
     /// Takes at least [`Self::CAPACITY_BYTES_MIN`], and at most [`Self::spill_bytes_max`].
     pub fn new(capacity_bytes: u64, spill_bytes: u64) -> Self {
-        // Records for a huge disk must not take all the frames.
-        let records_bytes = ((capacity_bytes + spill_bytes) / PAGE * RECORD_BYTES).min(capacity_bytes / 2);
         let frames_bytes = capacity_bytes - buffers_bytes(capacity_bytes);
         let frames_bytes = frames_bytes / (2 * MIB) * (2 * MIB);
-        let step = (frames_bytes / 128 / PAGE * PAGE).max(2 * MIB);
-        let writes_bytes = frames_bytes - (step / 2).max(MAX_PAGES as u64 * PAGE);
+        let margin = frames_bytes / 64 / PAGE * PAGE;
+        let step = (margin / 2).max(2 * MIB);
+        let writes_bytes = frames_bytes - (margin / 4).max(READS_BYTES);
+        let repair_bytes = writes_bytes - margin.max(MESSAGE_BYTES);
         Self {
             frames_bytes,
             writes_bytes,
-            repair_bytes: writes_bytes - 2 * step,
+            repair_bytes,
             short_bytes: writes_bytes - 3 * step,
             target_bytes: writes_bytes - 4 * step,
-            promised_bytes: (writes_bytes - 2 * step - records_bytes) / PAGE * PAGE,
+            promised_bytes: (repair_bytes - spill_bytes / PAGE * RECORD_BYTES) / (PAGE + RECORD_BYTES) * PAGE,
             pull_pages: ((capacity_bytes / 1024 / PAGE) as usize).clamp(16, REGION_PAGES),
         }
     }
@@ -69,6 +72,14 @@ fn buffers_bytes(capacity_bytes: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Whoever has sized jobs to a rack must not find that they no longer fit.
+    #[test]
+    fn a_node_promises_no_less_than_it_used_to() {
+        for (capacity, spill, promised) in [(64, 448, 32), (128, 0, 102), (128, 384, 94), (256, 768, 202)] {
+            assert!(Budget::new(capacity * MIB, spill * MIB).promised_bytes >= promised * MIB, "{capacity}M");
+        }
+    }
 
     #[test]
     fn the_smallest_nodes_stay_within_their_capacity_with_the_largest_disk() {

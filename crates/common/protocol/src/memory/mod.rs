@@ -10,9 +10,10 @@ pub use reads::*;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{AttemptId, NodeId};
+use crate::page::REGION_PAGES;
 
-/// The most pages in one message of any kind.
-pub const MAX_PAGES: usize = 1024;
+/// The most pages in one message of any kind. A cache moves no more at once, and a node keeps frames free for them.
+pub const MAX_PAGES: usize = REGION_PAGES;
 /// The most mappings in one layout, which then takes at most 120 MiB on the wire. Linux usually allows a 64th or a quarter as many.
 pub const MAX_MAPPINGS: usize = 1 << 22;
 
