@@ -46,6 +46,21 @@ impl PageNumber {
     pub fn slot(self) -> usize {
         (self.0 % REGION_PAGES as u64) as usize
     }
+
+    /// The same page's number in another bank than the first.
+    pub fn in_bank(self, bank: Bank) -> Self {
+        Self(self.0 + u64::from(bank.0) * Bank::PAGES)
+    }
+}
+
+/// The top byte of a page's number. A page may be stored in any bank, and has the same digest in each.
+///
+/// Banks are placed apart, so forked processes' many versions of one page need not all lie on the same two nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Bank(pub u8);
+
+impl Bank {
+    pub const PAGES: u64 = 1 << 56;
 }
 
 /// Names one version of one page of one job: 96 bits of the GMAC of its contents, with its number as the nonce.
@@ -60,6 +75,8 @@ impl PageNumber {
     Default,
     PartialEq,
     Eq,
+    PartialOrd,
+    Ord,
     Hash,
     Serialize,
     Deserialize,
@@ -79,7 +96,7 @@ impl Digest {
         }
         assert_eq!(contents.len(), PAGE_BYTES);
         let mut nonce = [0; 12];
-        nonce[..8].copy_from_slice(&number.0.to_le_bytes());
+        nonce[..8].copy_from_slice(&(number.0 % Bank::PAGES).to_le_bytes());
         let tag = LAST_KEY.with_borrow_mut(|last| {
             last.take_if(|(last, _)| *last != key);
             let expand = || LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key.0).expect("it has 128 bits"));

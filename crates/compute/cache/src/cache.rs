@@ -31,6 +31,8 @@ pub struct Settings {
     pub shards: usize,
     pub digest_key: DigestKey,
     pub seed: u64,
+    /// So many versions of one page may share a bank, and so a pair of memory nodes.
+    pub versions_a_bank: usize,
     pub policies: Policies,
     /// Makes a buffer of so many bytes.
     pub allocate: fn(usize) -> Bytes,

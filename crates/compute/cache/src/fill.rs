@@ -105,8 +105,7 @@ impl Fill {
         cache.refaults.record(&cache.budget, region.entry(span.start), pages.len() as u64, now);
         let mut returns = Returns::default();
         for &page in pages {
-            let source =
-                match region.digest(page).map(|digest| PageVersion { number: extent.number(page), digest }) {
+            let source = match region.version(page).map(|stored| extent.version(page, stored)) {
                     Some(version) => {
                         let unsent = outgoing.iter().find_map(|batch| {
                             batch.find(&version).map(|at| Source::Unsent(batch.clone(), at))

@@ -19,10 +19,11 @@
 //! | `shard`, `shards` | A stripe's records, operations and waiters; the locks, and the barrier across them |
 //! | `cache` | One job's parts, together |
 //! | `fill`, `miss`, `lane` | Bringing pages in |
-//! | `sharing`, `reclaim` | Making room |
+//! | `sharing`, `banks`, `reclaim` | Making room |
 //! | `control` | Layout changes, forks and pins |
 //! | `shared` | Shared memory, as one more space |
 
+mod banks;
 mod budget;
 mod buffers;
 mod cache;

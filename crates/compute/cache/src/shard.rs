@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use sk_protocol::page::SpaceId;
+use sk_protocol::page::{Bank, SpaceId};
 
 use crate::outgoing::Outgoing;
 use crate::policy::prefetch::Prefetcher;
@@ -36,6 +36,8 @@ pub struct Traffic {
 #[derive(Default)]
 pub struct Part {
     pub table: PageTable,
+    /// Where it stores the pages of which its relatives have many other versions.
+    pub bank: Bank,
     /// Where an operation is setting or lifting write protection. No two may decide on the same page.
     protections: Vec<Protection>,
     /// Faults that met a busy page, a protection, a change or a fork.

@@ -253,7 +253,7 @@ fn moved_duplicates(all: &Barrier) -> Vec<u64> {
             versions.extend(parts.iter().filter_map(|(extent, region, place)| {
                 let page =
                     Some(number.wrapping_add(shift(extent))).filter(|page| extent.pages.contains(page))?;
-                Some((region.digest(page)?.0, page, *place))
+                Some((region.version(page)?, page, *place))
             }));
             versions.sort_unstable();
             versions.dedup();
@@ -273,7 +273,7 @@ fn distinct_versions(relatives: &[&Region]) -> u64 {
     let mut versions = Vec::with_capacity(relatives.len());
     let distinct_at = |page| {
         versions.clear();
-        versions.extend(relatives.iter().filter_map(|region| Some(region.digest(page)?.0)));
+        versions.extend(relatives.iter().filter_map(|region| region.version(page)));
         versions.sort_unstable();
         versions.dedup();
         versions.len() as u64

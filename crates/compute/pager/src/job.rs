@@ -72,6 +72,7 @@ impl Job {
             shards: (2 * cpus).clamp(2, MOST_SHARDS + 1) - 1,
             digest_key,
             seed: rand::random(),
+            versions_a_bank: 4,
             policies: study::policies(),
             allocate: |bytes| Box::new(PageBuffer::new(bytes)),
         };

@@ -81,6 +81,7 @@ pub fn run(recording: &Recording, cache_bytes: u64, without: &[Heuristic], machi
         shards: 2 * machine.cpus - 1,
         digest_key: DigestKey([1; 16]),
         seed: 1,
+        versions_a_bank: usize::MAX,
         policies: Policies::without(without),
         allocate: |bytes| Box::new(vec![0; bytes]),
     };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use sk_cache::{Fill, Outgoing, PageStore};
-use sk_protocol::page::{Digest, Mapping, PAGE_BYTES, PageNumber, PageVersion, SpaceId};
+use sk_protocol::page::{Bank, Digest, Mapping, PAGE_BYTES, PageNumber, PageVersion, SpaceId};
 
 use crate::contents::{KEY, Value, decode, encode};
 use crate::host::Host;
@@ -42,7 +42,7 @@ enum Edit {
 }
 
 fn group_of(number: PageNumber) -> usize {
-    number.region() as usize % GROUPS
+    (number.region() + number.0 / Bank::PAGES) as usize % GROUPS
 }
 
 impl MemoryNodes {
@@ -124,6 +124,9 @@ impl Store {
 impl PageStore for Store {
     fn write(&self, space: SpaceId, pages: Arc<Outgoing>) {
         tasks::count("writes");
+        if pages.versions().iter().any(|version| version.number.0 >= Bank::PAGES) {
+            tasks::count("writes to other banks");
+        }
         self.queue(Edit::Write(space, pages));
     }
 

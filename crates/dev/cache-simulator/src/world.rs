@@ -120,6 +120,7 @@ impl World {
             shards: scenario.shards,
             digest_key: KEY,
             seed: within(0..u64::MAX),
+            versions_a_bank: scenario.shards % 3,
             policies: Policies::default(),
             allocate: |bytes| Box::new(vec![0; bytes]),
         };

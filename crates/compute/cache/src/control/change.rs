@@ -3,6 +3,7 @@
 //! From [`begin`] to [`end`], nothing is filled or evicted in the change's ranges, and faults at unknown addresses
 //! wait. Pages may be edited once they have been [`include`]d and are quiet.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use sk_protocol::page::SpaceId;
@@ -114,17 +115,17 @@ pub fn set_inheritance(cache: &Cache, id: SpaceId, pages: &Range<Page>, inherita
 
 fn forget(cache: &Cache, id: SpaceId, pages: &Range<Page>, unmaps: bool) {
     let before = cache.budget.counts().cached;
-    let extents = edit(cache, id, |all| {
-        let had_stored =
-            all.parts(id).fold(false, |any, (part, ledger)| part.table.forget(pages, ledger) | any);
+    let (extents, banks) = edit(cache, id, |all| {
+        let banks = BTreeSet::from_iter(all.parts(id).flat_map(|(part, ledger)| part.table.forget(pages, ledger)));
         space(all, id).grown.retain(|page| !unmaps || !pages.contains(page));
         let layout = &mut space(all, id).layout;
-        let extents = if unmaps { layout.remove(pages) } else { layout.within(pages) };
-        if had_stored { extents } else { Vec::new() }
+        (if unmaps { layout.remove(pages) } else { layout.within(pages) }, banks)
     });
     let freed = before.saturating_sub(cache.budget.counts().cached);
     cache.budget.immovable.update(|immovable| immovable.saturating_sub(freed));
-    extents.iter().for_each(|extent| cache.store.discard(id, extent.numbers()));
+    for bank in banks {
+        extents.iter().for_each(|extent| cache.store.discard(id, extent.numbers_in(bank)));
+    }
 }
 
 /// Does nothing if the space has been closed.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use sk_protocol::page::SpaceId;
 
+use crate::banks;
 use crate::cache::Cache;
 use crate::host::lock_events;
 use crate::shard::Part;
@@ -73,13 +74,12 @@ pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<()
             let stored_before = ledger.stored();
             let mut table = part.table.fork(ledger);
             has_stored |= ledger.stored() > stored_before;
-            discards.extend(
-                omitted
-                    .iter()
-                    .filter(|extent| table.forget(&extent.pages, ledger))
-                    .map(|extent| extent.numbers()),
-            );
-            shard.parts.insert(child.id, Part::new(table));
+            for extent in &omitted {
+                discards.extend(table.forget(&extent.pages, ledger).into_iter().map(|bank| extent.numbers_in(bank)));
+            }
+            let (mut born, [parents, childs]) = (Part::new(table), banks::after_fork(child.id));
+            (part.bank, born.bank) = (parents, childs);
+            shard.parts.insert(child.id, born);
         }
         cache.budget.copies.lower_to(cache.budget.doubtful());
         cache.budget.copies.add(sure_before - sure(all));

@@ -4,15 +4,16 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sk_protocol::page::{Digest, PAGE_BYTES, PageNumber, PageVersion};
+use sk_protocol::page::{Bank, Digest, PAGE_BYTES, PageNumber};
 
 use super::victims::{Batch, Method, Victims};
+use crate::banks::Relatives;
 use crate::buffers::Buffer;
 use crate::cache::Cache;
 use crate::host::Fatal;
 use crate::outgoing::Outgoing;
 use crate::process::Process;
-use crate::table::{Entry, Origin, Page, Region, Tick, runs};
+use crate::table::{Entry, Origin, Page, REGION, Region, Stored, Tick, runs};
 use crate::trace::Event;
 
 /// What became of one page of a batch.
@@ -24,8 +25,8 @@ enum Fate {
     Unchanged,
     /// It holds its origin, so nobody need store it.
     Blank,
-    /// With its place in the buffer.
-    Version(Digest, usize),
+    /// With its place in the buffer. Its bank is chosen last.
+    Version(Stored, usize),
 }
 
 /// `buffer` has room for the batch's suspects.
@@ -48,8 +49,8 @@ pub fn run(cache: &Cache, batch: &Batch, mut buffer: Option<Buffer>) {
         batch.parts.iter().map(|part| part.protection.pages.clone()).collect()
     });
     let mut slots = contents.chunks(PAGE_BYTES).enumerate();
-    let fates: Vec<_> = batch.parts.iter().map(|part| judge(cache, part, &kept, &mut slots)).collect();
-    write_back(cache, batch, &fates, buffer);
+    let mut fates: Vec<_> = batch.parts.iter().map(|part| judge(cache, part, &kept, &mut slots)).collect();
+    write_back(cache, batch, &mut fates, buffer);
 }
 
 /// Puts the suspects side by side in `buffer`, and returns the pages that the process still has.
@@ -100,10 +101,10 @@ fn judge<'a>(
     let suspect = |(&page, (slot, contents)): (&Page, (usize, &[u8]))| match part.extent.origin {
         _ if is_kept(page) => (page, Fate::Untouched),
         Origin::Zero if contents == [0; PAGE_BYTES] => (page, Fate::Blank),
-        _ => (
-            page,
-            Fate::Version(Digest::of(cache.settings.digest_key, part.extent.number(page), contents), slot),
-        ),
+        _ => {
+            let digest = Digest::of(cache.settings.digest_key, part.extent.number(page), contents);
+            (page, Fate::Version(Stored { digest, bank: Bank::default() }, slot))
+        }
     };
     let clean =
         part.clean.iter().map(|&page| (page, if is_kept(page) { Fate::Untouched } else { Fate::Unchanged }));
@@ -111,25 +112,33 @@ fn judge<'a>(
 }
 
 /// Enters the fates in the table, queues what has changed, and ends the batch's operations.
-fn write_back(cache: &Cache, batch: &Batch, fates: &[Vec<(Page, Fate)>], buffer: Option<Buffer>) {
-    let (id, mut changed, mut blanked) = (batch.space.id, Vec::new(), Vec::new());
+fn write_back(cache: &Cache, batch: &Batch, fates: &mut [Vec<(Page, Fate)>], buffer: Option<Buffer>) {
+    let (id, mut changed, mut vacated) = (batch.space.id, Vec::new(), Vec::new());
     // Busy pages' digests hold still, so what has changed is known before any page is called absent.
-    for (part, fates) in batch.parts.iter().zip(fates).filter(|(part, _)| !part.suspects.is_empty()) {
+    for (part, fates) in batch.parts.iter().zip(&mut *fates).filter(|(part, _)| !part.suspects.is_empty()) {
         cache.shards.with(part.protection.pages.start, |locked| {
-            let (table, before) = (&locked.shard.part(id).0.table, changed.len());
-            for &(page, fate) in fates {
-                let (number, old) =
-                    (part.extent.number(page), table.region(page).and_then(|region| region.digest(page)));
-                match fate {
-                    Fate::Blank if old.is_some() => blanked.push(number.0),
-                    Fate::Version(digest, slot) if old != Some(digest) => {
-                        changed.push((PageVersion { number, digest }, slot))
+            let (table, before) = (&locked.shard.parts[&id].table, changed.len());
+            for fates in fates.chunk_by_mut(|a, b| a.0 / REGION == b.0 / REGION) {
+                let (region, mut relatives) = (table.region(fates[0].0), None);
+                for (page, fate) in fates {
+                    let (page, old) = (*page, region.and_then(|region| region.version(*page)));
+                    let old_number = old.map(|old| part.extent.version(page, old).number.0);
+                    match (fate, old) {
+                        (Fate::Blank, _) => vacated.extend(old_number),
+                        (Fate::Version(new, _), Some(old)) if new.digest == old.digest => *new = old,
+                        (Fate::Version(new, slot), _) => {
+                            let find = || Relatives::of(cache, locked.spaces, locked.shard, id, page);
+                            new.bank = relatives.get_or_insert_with(find).bank_for(page, old, new.digest);
+                            let version = part.extent.version(page, *new);
+                            vacated.extend(old_number.filter(|&number| number != version.number.0));
+                            changed.push((version, *slot));
+                        }
+                        (Fate::Untouched | Fate::Unchanged, _) => {}
                     }
-                    _ => {}
                 }
             }
             cache.host.record(id, &|| {
-                let numbers = changed[before..].iter().map(|(version, _)| version.number.0);
+                let numbers = changed[before..].iter().map(|(version, _)| version.number.0 % Bank::PAGES);
                 Event::Changed(
                     numbers.map(|it| part.extent.pages.start + it - part.extent.numbers().start.0).collect(),
                 )
@@ -149,12 +158,12 @@ fn write_back(cache: &Cache, batch: &Batch, fates: &[Vec<(Page, Fate)>], buffer:
                 &mut locked.shard.ledger,
                 cache.budget.now(),
             );
-            for &(page, fate) in fates {
+            for &(page, fate) in &*fates {
                 let region = ours.table.region_mut(page, ledger);
                 weigh_evidence(region, page, fate);
                 match fate {
                     Fate::Blank => region.set_digest(page, None, ledger),
-                    Fate::Version(digest, _) => region.set_digest(page, Some(digest), ledger),
+                    Fate::Version(stored, _) => region.set_version(page, Some(stored), ledger),
                     Fate::Untouched | Fate::Unchanged => {}
                 }
                 region.set(page, entry_after(region.entry(page), batch.method, fate, now), ledger);
@@ -169,8 +178,8 @@ fn write_back(cache: &Cache, batch: &Batch, fates: &[Vec<(Page, Fate)>], buffer:
     cache.settle();
 
     // The operations last until these are queued, so nothing newer for the same pages can overtake them.
-    blanked.sort_unstable();
-    runs(blanked)
+    vacated.sort_unstable();
+    runs(vacated)
         .into_iter()
         .for_each(|numbers| cache.store.discard(id, PageNumber(numbers.start)..PageNumber(numbers.end)));
     outgoing.into_iter().for_each(|outgoing| cache.store.write(id, outgoing));
@@ -187,7 +196,7 @@ fn write_back(cache: &Cache, batch: &Batch, fates: &[Vec<(Page, Fate)>], buffer:
 fn weigh_evidence(region: &mut Region, page: Page, fate: Fate) {
     let evidence = region.read_only_evidence;
     region.read_only_evidence = match fate {
-        Fate::Version(digest, _) if region.digest(page) != Some(digest) => {
+        Fate::Version(stored, _) if region.version(page) != Some(stored) => {
             (evidence.min(0).saturating_sub(4)).max(evidence.min(-16))
         }
         Fate::Version(..) | Fate::Unchanged => evidence.saturating_add(1),

@@ -268,7 +268,10 @@ pub fn next_to_flush(cache: &Cache, id: SpaceId, from: Page) -> Result<Batch, Op
         };
         let firsts = all.shards.iter_mut().filter_map(|shard| Some((first_in(shard)?, shard)));
         let Some((first, shard)) = firsts.min_by_key(|(first, _)| *first) else {
-            cache.store.set_layout(id, space.layout.mappings());
+            let tables = all.shards.iter().map(|shard| &shard.parts[&id].table);
+            let mut banked: Vec<_> = tables.flat_map(|table| table.banked(&ALL_PAGES)).collect();
+            banked.sort_unstable_by_key(|(pages, _)| pages.start);
+            cache.store.set_layout(id, space.layout.mappings(&banked));
             return Err(Some(()));
         };
         let end = aligned_around(first, REGION)

@@ -5,15 +5,16 @@ use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sk_protocol::page::{Mapping, PageNumber, SpaceId};
+use sk_protocol::page::{Bank, Mapping, PageNumber, PageVersion, SpaceId};
 
-use super::{ALL_PAGES, PAGE, Page, overlap, region_pages};
+use super::{ALL_PAGES, PAGE, Page, Stored, overlap, region_pages};
 
 /// A page's number is its first address, in the first generation where that is free. Addresses have 47 bits.
 const GENERATION: u64 = 1 << 36;
 /// Each space begins at a generation of its own. Numbers decide placement, so processes that use the same addresses
 /// would otherwise put all their pages on the same two memory nodes. The rest are left for `mremap` to use up.
-const FIRST_GENERATIONS: u64 = 1 << 24;
+const FIRST_GENERATIONS: u64 = GENERATIONS / 2;
+const GENERATIONS: u64 = Bank::PAGES / GENERATION;
 
 /// What a mapping's pages hold until the program writes them.
 #[derive(Clone, Debug)]
@@ -47,8 +48,17 @@ impl Extent {
         PageNumber(self.first + (page - self.pages.start))
     }
 
+    /// What the memory nodes know it by.
+    pub fn version(&self, page: Page, stored: Stored) -> PageVersion {
+        PageVersion { number: self.number(page).in_bank(stored.bank), digest: stored.digest }
+    }
+
     pub fn numbers(&self) -> Range<PageNumber> {
         PageNumber(self.first)..self.number(self.pages.end)
+    }
+
+    pub fn numbers_in(&self, bank: Bank) -> Range<PageNumber> {
+        self.numbers().start.in_bank(bank)..self.numbers().end.in_bank(bank)
     }
 
     /// Whether `mremap` has taken it from where it was numbered.
@@ -129,7 +139,7 @@ impl Layout {
             self.numbers.range(..first + length).next_back().is_none_or(|(_, end)| end <= first)
         };
         let first =
-            (self.first_generation..).map(|generation| generation * GENERATION + pages.start).find(is_free);
+            (self.first_generation..GENERATIONS).map(|generation| generation * GENERATION + pages.start).find(is_free);
         self.insert(Extent { pages, first: first.expect("generations do not run out"), origin, inheritance });
     }
 
@@ -179,15 +189,23 @@ impl Layout {
         }
     }
 
-    /// The layout as the memory nodes keep it.
-    pub fn mappings(&self) -> Vec<Mapping> {
-        self.extents()
-            .map(|extent| Mapping {
+    /// The layout as the memory nodes keep it. `banked` has the pages that are not in the first bank, by their starts.
+    pub fn mappings(&self, banked: &[(Range<Page>, Bank)]) -> Vec<Mapping> {
+        let (mut mappings, mut start) = (Vec::new(), ALL_PAGES.start);
+        let mut add = |pages: &Range<Page>, bank| {
+            mappings.extend(self.within(pages).into_iter().map(|extent| Mapping {
                 address: extent.pages.start * PAGE,
                 pages: extent.pages.end - extent.pages.start,
-                first: extent.numbers().start,
-            })
-            .collect()
+                first: extent.numbers_in(bank).start,
+            }))
+        };
+        for (pages, bank) in banked {
+            add(&(start..pages.start), Bank::default());
+            add(pages, *bank);
+            start = pages.end;
+        }
+        add(&(start..ALL_PAGES.end), Bank::default());
+        mappings
     }
 
     fn put(&mut self, extent: Extent) {
@@ -238,6 +256,6 @@ mod tests {
         for start in [10, 30, 20, 0] {
             layout.add(start..start + 10, Origin::Zero, Inheritance::Copy);
         }
-        assert_eq!(layout.mappings(), [Mapping { address: 0, pages: 40, first: PageNumber(0) }]);
+        assert_eq!(layout.mappings(&[]), [Mapping { address: 0, pages: 40, first: PageNumber(0) }]);
     }
 }

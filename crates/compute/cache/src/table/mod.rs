@@ -15,7 +15,7 @@ pub use entry::{Entry, Tick};
 pub use layout::{Extent, Inheritance, Layout, Origin};
 pub use ledger::{Counts, Ledger};
 pub use page_table::PageTable;
-pub use region::{Record, Region};
+pub use region::{Record, Region, Stored};
 use sk_protocol::page::{PAGE_BYTES, REGION_PAGES, SpaceId};
 
 /// The one space that has all of a job's shared objects. Processes' ids count up from 0.

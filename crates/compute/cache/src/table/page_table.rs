@@ -1,7 +1,9 @@
 //! The page records that one shard has of one address space.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+
+use sk_protocol::page::Bank;
 
 use super::{Entry, Ledger, Page, REGION, Region, overlap, region_pages, regions_of};
 
@@ -52,9 +54,25 @@ impl PageTable {
         })
     }
 
-    /// Sends `pages` back to their origin. Says whether any of them was stored.
-    pub fn forget(&mut self, pages: &Range<Page>, ledger: &mut Ledger) -> bool {
+    /// The runs of `pages` that are stored in other banks than the first.
+    pub fn banked(&self, pages: &Range<Page>) -> Vec<(Range<Page>, Bank)> {
+        let mut runs: Vec<(Range<Page>, Bank)> = Vec::new();
+        for (&index, region) in self.regions.range(regions_of(pages)).filter(|(_, it)| it.has_banks()) {
+            for page in overlap(&region_pages(index), pages) {
+                let bank = region.version(page).map(|it| it.bank).filter(|&bank| bank != Bank::default());
+                match (bank, runs.last_mut()) {
+                    (Some(bank), Some((run, last))) if (run.end, *last) == (page, bank) => run.end += 1,
+                    _ => runs.extend(bank.map(|bank| (page..page + 1, bank))),
+                }
+            }
+        }
+        runs
+    }
+
+    /// Sends `pages` back to their origin. Returns the banks in which some may have been stored.
+    pub fn forget(&mut self, pages: &Range<Page>, ledger: &mut Ledger) -> BTreeSet<Bank> {
         let stored_before = ledger.stored();
+        let mut banks = BTreeSet::from_iter(self.banked(pages).into_iter().map(|(_, bank)| bank));
         let touched: Vec<u64> = self.regions.range(regions_of(pages)).map(|(&index, _)| index).collect();
         for index in touched {
             let part = overlap(&region_pages(index), pages);
@@ -68,7 +86,8 @@ impl PageTable {
             self.regions.remove(&index).expect("it was just listed").release(ledger);
             ledger.regions -= 1;
         }
-        ledger.stored() < stored_before
+        banks.extend((ledger.stored() < stored_before).then(Bank::default));
+        banks
     }
 
     /// The child's table.

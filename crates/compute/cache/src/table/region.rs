@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sk_protocol::page::{Digest, REGION_PAGES};
+use sk_protocol::page::{Bank, Digest, REGION_PAGES};
 
 use super::{Entry, Ledger, Page, REGION, Tick};
 
@@ -10,6 +10,8 @@ pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
     /// Shared with relatives until one of them stores a page here.
     digests: Option<Arc<[Digest; REGION_PAGES]>>,
+    /// Those of its stored pages, once one has left the first. They change only with the digests.
+    banks: Option<Arc<[Bank; REGION_PAGES]>>,
     /// The frames of the `SHARED` pages.
     frames: Option<Box<[u32; REGION_PAGES]>>,
     cached: u16,
@@ -28,11 +30,18 @@ pub struct Region {
     pub owner: u32,
 }
 
+/// A version that the memory nodes have, and where.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stored {
+    pub digest: Digest,
+    pub bank: Bank,
+}
+
 /// All that is known of one page.
 #[derive(Clone, Copy)]
 pub struct Record {
     entry: Entry,
-    digest: Option<Digest>,
+    stored: Option<Stored>,
     frame: Option<u32>,
 }
 
@@ -45,6 +54,7 @@ impl Default for Region {
         Self {
             entries: Box::new([Entry::default(); REGION_PAGES]),
             digests: None,
+            banks: None,
             frames: None,
             cached: 0,
             stored: 0,
@@ -124,6 +134,16 @@ impl Region {
             .then(|| self.digests.as_ref().expect("a page is stored")[slot(page)])
     }
 
+    pub fn version(&self, page: Page) -> Option<Stored> {
+        let bank = self.banks.as_ref().map_or(Bank::default(), |banks| banks[slot(page)]);
+        Some(Stored { digest: self.digest(page)?, bank })
+    }
+
+    /// Whether a stored page may be in another bank than the first.
+    pub fn has_banks(&self) -> bool {
+        self.banks.is_some()
+    }
+
     /// Whether both regions are known to hold the same version of every page that both have stored.
     pub fn has_digests_of(&self, other: &Region) -> bool {
         self.digests.as_ref().zip(other.digests.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
@@ -167,18 +187,27 @@ impl Region {
         self.entries[slot(page)] = self.entry(page).stamped(used);
     }
 
-    /// Records which version the memory nodes have. `None` means that they have none.
+    /// For a page that stays in the first bank.
     pub fn set_digest(&mut self, page: Page, digest: Option<Digest>, ledger: &mut Ledger) {
-        let (entry, old) = (self.entry(page), self.digest(page));
-        if old == digest {
+        self.set_version(page, digest.map(|digest| Stored { digest, bank: Bank::default() }), ledger);
+    }
+
+    /// Records which version the memory nodes have. `None` means that they have none.
+    pub fn set_version(&mut self, page: Page, version: Option<Stored>, ledger: &mut Ledger) {
+        let (entry, old) = (self.entry(page), self.version(page));
+        if old == version {
             return;
         }
         if old.is_some() {
             ledger.version_dropped();
         }
-        let Some(digest) = digest else { return self.set(page, entry.without(Entry::STORED), ledger) };
+        let Some(Stored { digest, bank }) = version else { return self.set(page, entry.without(Entry::STORED), ledger) };
         let digests = self.digests.get_or_insert_with(|| Arc::new([Digest::default(); REGION_PAGES]));
         Arc::make_mut(digests)[slot(page)] = digest;
+        if self.has_banks() || bank != Bank::default() {
+            let banks = self.banks.get_or_insert_with(|| Arc::new([Bank::default(); REGION_PAGES]));
+            Arc::make_mut(banks)[slot(page)] = bank;
+        }
         self.set(page, entry.with(Entry::STORED), ledger);
     }
 
@@ -201,12 +230,12 @@ impl Region {
     }
 
     pub fn record(&self, page: Page) -> Record {
-        Record { entry: self.entry(page), digest: self.digest(page), frame: self.frame(page) }
+        Record { entry: self.entry(page), stored: self.version(page), frame: self.frame(page) }
     }
 
     /// Gives an empty page the record of one that `mremap` has moved there.
     pub fn restore(&mut self, page: Page, record: Record, ledger: &mut Ledger) {
-        self.set_digest(page, record.digest, ledger);
+        self.set_version(page, record.stored, ledger);
         self.set(page, record.entry.without(Entry::PROTECTED), ledger);
         if let Some(frame) = record.frame {
             self.share(page, frame, ledger);
@@ -222,6 +251,7 @@ impl Region {
     pub fn fork(&mut self, ledger: &mut Ledger) -> Region {
         let mut child = Region {
             digests: self.digests.clone(),
+            banks: self.banks.clone(),
             whole: self.whole,
             read_only_evidence: self.read_only_evidence,
             ..Region::default()
