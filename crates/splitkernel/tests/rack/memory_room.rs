@@ -116,6 +116,28 @@ fn a_full_node_stays_within_its_capacity_when_a_job_scatters_single_pages() {
 }
 
 #[test]
+fn all_that_a_rack_admits_fits_without_one_node_and_can_still_be_overwritten_and_read() {
+    let rack = Rack::up("--memory 3 --node-memory 64M --node-spill 64M");
+    let compute = stand_in(&rack);
+    let admitted = rack.json("status")["reservable_bytes"].as_u64().unwrap();
+    assert!(admitted >= 105 * MIB, "it admits only {}", ByteSize(admitted));
+    let job = compute.open_job(1, admitted);
+    // A job is charged two pages for each region's tables.
+    let pages = admitted / PAGE_BYTES as u64 * 512 / 514;
+    let generation = |generation| {
+        let region = |first: u64| Pages::new(first..pages.min(first + 512), generation);
+        Vec::from_iter((0..pages).step_by(512).map(region))
+    };
+    write(&job, &generation(1)).unwrap();
+    lose(&rack, "memory-0");
+    rack.wait_until_replicated();
+    let all = generation(2);
+    write(&job, &all).unwrap();
+    assert_right(&compute, &job, &all);
+    ["memory-1", "memory-2"].into_iter().for_each(|node| assert_within_capacity(&rack, node));
+}
+
+#[test]
 fn repair_that_lacks_room_says_so_and_ends_when_room_appears() {
     let rack = Rack::up("--memory 4 --node-memory 128M --node-spill 0");
     let compute = stand_in(&rack);

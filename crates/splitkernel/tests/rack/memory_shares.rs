@@ -8,7 +8,7 @@ use sk_protocol::size::MIB;
 use sk_testkit::stand_in::Pages;
 use sk_testkit::{Finished, Rack, finish, wait_for};
 
-use crate::memory_room::{PLENTY, assert_right, mebibyte, stand_in, write};
+use crate::memory_room::{PLENTY, assert_right, assert_within_capacity, lose, mebibyte, stand_in, write};
 
 const PARENT: SpaceId = SpaceId(0);
 
@@ -41,13 +41,34 @@ fn tables_of_many_forks_in_one_group_are_rebuilt_while_they_change() {
     assert_right(&compute, &job, &all);
 }
 
+/// A table that loses these slots has nothing left to share with its parent's.
+const SCATTERED: &[u64] = &[0, 64, 128, 192, 256, 320, 384, 448];
+
 /// Its pages, and two more for each table, come to under 300M, as a compute node counts them.
-fn fork_many_tables(hog: &JobPages) {
-    Pages::new((0..64).flat_map(|region| region * 512..region * 512 + 80), 0).write(hog, PARENT);
+fn fork_many_tables(hog: &JobPages, discarded_slots: &[u64]) {
+    let slots = || (0..512).filter(|slot| slot % 64 < 10);
+    Pages::new((0..64).flat_map(|region| slots().map(move |slot| region * 512 + slot)), 0).write(hog, PARENT);
     for child in (1..400).map(SpaceId) {
         hog.fork(PARENT, child);
-        (0..64).for_each(|region| hog.discard(child, PageNumber(region * 512)..PageNumber(region * 512 + 1)));
+        for page in (0..64).flat_map(|region| discarded_slots.iter().map(move |slot| region * 512 + slot)) {
+            hog.discard(child, PageNumber(page)..PageNumber(page + 1));
+        }
     }
+}
+
+#[test]
+fn forks_that_each_change_a_page_of_every_region_have_room_for_their_tables_also_after_repair() {
+    let rack = Rack::up("--memory 3 --node-memory 64M --node-spill 448M");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, 300 * MIB);
+    fork_many_tables(&job, &[0]);
+    job.flush().unwrap();
+    lose(&rack, "memory-0");
+    rack.wait_until_replicated();
+    let all: Vec<_> = (100..160).map(|index| mebibyte(index, 1, false)).collect();
+    write(&job, &all).unwrap();
+    assert_right(&compute, &job, &all);
+    ["memory-1", "memory-2"].into_iter().for_each(|node| assert_within_capacity(&rack, node));
 }
 
 #[test]
@@ -58,7 +79,7 @@ fn a_job_whose_tables_fill_a_node_is_ended_and_the_one_that_waits_is_not() {
     let (hog, bystander) = (compute.open_job(1, 300 * MIB), compute.open_job(2, 100 * MIB));
     let (tell, told) = std::sync::mpsc::channel();
     hog.on_failure(move |lost| tell.send(lost).unwrap());
-    fork_many_tables(&hog);
+    fork_many_tables(&hog, SCATTERED);
     let all: Vec<_> = (0..90).map(|index| mebibyte(index, 1, false)).collect();
     let lost = wait_for("the job is ended", || {
         write(&bystander, &all).unwrap();
@@ -75,7 +96,8 @@ fn a_memory_node_too_small_to_stay_within_its_capacity_does_not_start() {
     assert!(!refused.status.success() && refused.stderr.contains("at least 32M"), "{refused:?}");
 }
 
-/// Forks workers one by one. Each fills 2 MiB at the same addresses, which their parent has filled first if it is told to.
+/// Forks workers one by one. Each has 2 MiB of its own at the same addresses. It fills them, after its parent has if
+/// they are "inherited". If they are "refilled", its parent does it just before the fork.
 const POOL: &str = r#"
 #include <stdint.h>
 #include <stdio.h>
@@ -91,8 +113,10 @@ int main(int argc, char **argv) {
   if (pipe(done) || pipe(go)) return 2;
   for (uint64_t i = 0; argc > 1 && i < WORDS; i++) buffer[i] = mix(i);
   for (uint64_t me = 1; me <= WORKERS; me++) {
+    int is_refilled = argc > 1 && *argv[1] == 'r';
+    for (uint64_t i = 0; is_refilled && i < WORDS; i++) buffer[i] = mix(me << 40 | i);
     if (fork() == 0) {
-      for (uint64_t i = 0; i < WORDS; i++) buffer[i] = mix(me << 40 | i);
+      for (uint64_t i = 0; !is_refilled && i < WORDS; i++) buffer[i] = mix(me << 40 | i);
       close(go[1]), write(done[1], &byte, 1), read(go[0], &byte, 1);
       for (uint64_t i = 0; i < WORDS; i++) if (buffer[i] != mix(me << 40 | i)) _exit(1);
       _exit(0);
@@ -120,9 +144,13 @@ fn workers_that_fill_the_same_addresses_are_spread_over_the_memory_nodes() {
 }
 
 #[test]
-fn workers_that_crowd_one_memory_node_are_told_so() {
-    let pool = run_pool(&["inherited"]);
-    assert!(pool.status.success() || pool.refusal().contains("crowd the same addresses"), "{pool:?}");
+fn workers_that_overwrite_what_they_inherited_are_spread_over_the_memory_nodes() {
+    run_pool(&["inherited"]).succeeded();
+}
+
+#[test]
+fn what_a_parent_puts_in_one_buffer_for_each_of_its_workers_is_spread_over_the_memory_nodes() {
+    run_pool(&["refilled"]).succeeded();
 }
 
 mod known_issues {
@@ -134,7 +162,7 @@ mod known_issues {
         rack.reconfigure(|config| config.grace_seconds = 3);
         let compute = stand_in(&rack);
         let job = compute.open_job(1, 300 * MIB);
-        fork_many_tables(&job);
+        fork_many_tables(&job, SCATTERED);
         // A node counts its records once a second, so the first writes may get by.
         let deadline = std::time::Instant::now() + sk_testkit::TIMEOUT;
         sk_testkit::expected_to_fail(|| {
@@ -142,10 +170,5 @@ mod known_issues {
                 write(&job, &[mebibyte(100, 1, false)]).unwrap();
             }
         });
-    }
-
-    #[test]
-    fn workers_that_overwrite_what_they_inherited_are_spread_over_the_memory_nodes() {
-        sk_testkit::expected_to_fail(|| drop(run_pool(&["inherited"]).succeeded()));
     }
 }

@@ -97,7 +97,7 @@ impl<F: Page> Versions<F> {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.newest.heap_bytes()
+        self.newest.heap_bytes(true)
             + self.others.len() * OTHER_BYTES
             + self.all.capacity() * size_of::<Version<F>>()
     }
