@@ -183,7 +183,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [tiny-memory-node](bugs/tiny-memory-node.md): a memory node of under about 32M exceeded its capacity
 - [read-threads-wait-for-frames](bugs/read-threads-wait-for-frames.md): all read threads of a full memory node could wait for frames that only they free
 - [write-queued-for-a-suspect](bugs/write-queued-for-a-suspect.md): a write that was queued for a suspected memory node was not done until that was fenced
-- [workers-crowd-one-group](bugs/workers-crowd-one-group.md): forked workers' pages all went to one pair of memory nodes (still so for what they inherit and overwrite)
+- [workers-crowd-one-group](bugs/workers-crowd-one-group.md): forked workers' pages all went to one pair of memory nodes
+- [forks-copied-whole-tables](bugs/forks-copied-whole-tables.md): forks' page tables filled a memory node's DRAM, and others waited 10 s (lone pages on a huge disk still can)
+- [shrunk-or-slow-spill-disk](bugs/shrunk-or-slow-spill-disk.md): a full or slow spill disk killed a job that would have outlived its node
+- [rack-admitted-less](bugs/rack-admitted-less.md): small memory nodes promised 4M less than they used to
+- [what-each-process-and-job-costs](bugs/what-each-process-and-job-costs.md): hundreds of processes exceed a tiny cache, and tens of jobs the monitor's bound (open)
 - [the-waiting-job-was-ended](bugs/the-waiting-job-was-ended.md): a full memory node killed the job that waited, and not the one whose tables filled it
 - [storage-addresses](bugs/storage-addresses.md): storage nodes that had moved or been added could not be found
 - [override-votes-for-the-leader](bugs/override-votes-for-the-leader.md): `recover` without a leader that was only cut off left the group with no leader for ever

@@ -130,9 +130,9 @@ impl Pool {
         self.frames_bytes() + self.records_bytes.load(Ordering::Relaxed)
     }
 
-    /// Whether records alone leave no room for a write.
+    /// Whether records alone leave no room for the largest write.
     pub fn is_full_of_records(&self) -> bool {
-        self.less_records(self.budget.writes_bytes) == 0
+        self.less_records(self.budget.repair_bytes) == 0
     }
 
     fn needs_review(&self) -> bool {

@@ -59,9 +59,7 @@ fn describe(monitor: &Monitor) -> NodeStatus {
     };
     let trouble = match &monitor.disk {
         _ if is_full => Some("full, so writes wait; start a memory node, or cancel jobs"),
-        Some(disk) if disk.usable_bytes() < disk.size_bytes || disk.is_full() => {
-            Some("its disk is full, so it holds less")
-        }
+        Some(disk) if disk.has_shrunk() => Some("its disk is full, so it holds less"),
         _ => None,
     };
     let figures = &monitor.figures;

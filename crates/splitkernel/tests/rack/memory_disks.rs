@@ -94,6 +94,21 @@ fn a_dead_disk_costs_a_job_no_more_than_the_loss_of_its_node_even_with_one_other
 }
 
 #[test]
+fn a_full_disk_costs_a_job_no_more_than_the_loss_of_its_node_and_serves_again_once_it_has_room() {
+    let mut spilled = Spilled::on(2);
+    spilled.disk.fill();
+    spilled.write_more();
+    wait_until("status says why", || {
+        spilled.rack.json("status")["problems"].to_string().contains("memory-0: its disk is too full")
+    });
+    std::fs::remove_file(spilled.disk.0.join("a")).unwrap();
+    spilled.rack.wait_for_state("memory-0", "up");
+    spilled.rack.wait_until_replicated();
+    lose(&spilled.rack, "memory-1");
+    assert_right(&spilled.compute, &spilled.job, &spilled.all);
+}
+
+#[test]
 fn a_disk_that_hangs_is_named_and_keeps_no_write_waiting() {
     /// Thaws when its input ends, which it does however the test ends.
     const FREEZE: &str = r#"cd "$0"; fsfreeze -f .; echo frozen; read -r _ || fsfreeze -u ."#;

@@ -201,6 +201,12 @@ impl SmallDisk {
         finish(Command::new("sh").args(["-ec", script]).arg(&at)).succeeded();
         Self(at)
     }
+
+    /// With two files, a and b.
+    pub fn fill(&self) {
+        let fill = r#"fallocate -l $(df -B1 --output=avail "$0" | tail -1) "$0/a"; cat /dev/zero > "$0/b""#;
+        finish(Command::new("sh").args(["-c", fill]).arg(&self.0));
+    }
 }
 
 impl Drop for SmallDisk {
@@ -220,8 +226,7 @@ fn a_disk_that_fills_up_from_outside_is_named_and_costs_no_job() {
     let job = compute.open_job(1, PLENTY);
     let all: Vec<_> = (0..320).map(|index| mebibyte(index, 1, false)).collect();
     write(&job, &all[..160]).unwrap();
-    let fill = r#"fallocate -l $(df -B1 --output=avail "$0" | tail -1) "$0/a"; cat /dev/zero > "$0/b""#;
-    finish(Command::new("sh").args(["-c", fill]).arg(&disk.0));
+    disk.fill();
     write(&job, &all[160..]).unwrap();
     wait_until("status names it", || rack.json("status")["problems"].to_string().contains("memory-0"));
     assert_right(&compute, &job, &all);

@@ -70,6 +70,22 @@ fn calls_that_fail_at_the_limit_on_mappings_do_not_read_them_all() {
 }
 
 mod known_issues {
+    use super::*;
+
+    /// A node runs a job for each CPU, so this measures two and reckons with 64.
+    #[test]
+    fn a_small_job_for_each_of_many_cpus_leaves_the_monitor_within_its_bound() {
+        let rack = Rack::up("--compute 1");
+        let resident_bytes = [(); 2].map(|()| {
+            let mut job = rack.spawn("--mem 16M", &["sh", "-c", "echo started; read -r _"]);
+            job.read_line();
+            (job, rack.monitor_resident_bytes("compute-0"))
+        });
+        let [one, two] = [0, 1].map(|index| resident_bytes[index].1);
+        let reckoned = one + 63 * two.saturating_sub(one);
+        sk_testkit::expected_to_fail(|| assert!(reckoned <= (64 << 20) + 64 * (16 << 20) / 200, "{reckoned} bytes"));
+    }
+
     #[test]
     fn hundreds_of_processes_stay_within_a_small_cache() {
         const MAIN: &str = "
@@ -81,7 +97,7 @@ mod known_issues {
             close(go[1]);
             while (wait(0) > 0) {}";
         sk_testkit::expected_to_fail(|| {
-            let report = super::succeeds(&super::Rack::up(""), "-c 2 --cache 16M", MAIN);
+            let report = succeeds(&Rack::up(""), "-c 2 --cache 16M", MAIN);
             assert!(report["peak_cache_bytes"].as_u64().unwrap() <= 16 << 20, "{report}");
         });
     }

@@ -189,6 +189,7 @@ impl World {
             dram_bytes: frames,
             has_spilled: store.slots.used() > 0,
             takes_writes: used + 4 <= frames,
+            is_full_of_records: false,
         };
         let pressure = self.act_on_memory(name, |node| node.review_room(now, GRACE, fill));
         let machine = self.memory.get_mut(&name).expect("it is running");

@@ -20,6 +20,8 @@ pub struct Health {
     error: Option<String>,
     late_until: Duration,
     full_until: Duration,
+    /// It has less room than the node has promised, and the node could not give away enough of its groups.
+    is_too_small: bool,
     corrupt_pages: u32,
     corrupt_until: Duration,
 }
@@ -63,6 +65,15 @@ impl Health {
         self.full_until = self.now + REST;
     }
 
+    /// Each call may be in time, and all together far too slow.
+    pub fn note_slow(&mut self) {
+        self.late_until = self.now + REST;
+    }
+
+    pub fn set_too_small(&mut self, is_too_small: bool) {
+        self.is_too_small = is_too_small;
+    }
+
     pub fn is_full(&self) -> bool {
         self.now < self.full_until
     }
@@ -71,6 +82,7 @@ impl Health {
     pub fn failure(&self) -> Option<String> {
         match &self.error {
             Some(error) => Some(format!("its disk has failed ({error}); mend that, and restart it")),
+            None if self.is_too_small => Some("its disk is too full to hold its pages; make room there".into()),
             None => (self.now < self.late_until).then(|| "its disk is slow to answer, or does not".into()),
         }
     }

@@ -82,6 +82,25 @@ impl Disk {
         self.health.lock().is_full()
     }
 
+    /// Whether something else has taken room that the node counted on.
+    pub fn has_shrunk(&self) -> bool {
+        self.usable_bytes() < self.size_bytes || self.is_full()
+    }
+
+    /// The node has long refused a write. If that is this disk's fault, the job is better off without the node.
+    pub fn blame(&self, has_free_slots: bool) {
+        if self.has_shrunk() && (self.is_full() || !has_free_slots) {
+            self.health.lock().set_too_small(true);
+        } else if has_free_slots {
+            self.health.lock().note_slow();
+        }
+    }
+
+    /// It has its room back, or no page counts on that any more.
+    pub fn note_large_enough(&self) {
+        self.health.lock().set_too_small(false);
+    }
+
     /// See [`Health::failure`].
     pub fn failure(&self) -> Option<String> {
         self.health.lock().failure()

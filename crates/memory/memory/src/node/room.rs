@@ -18,6 +18,10 @@ use crate::store::{Holding, Page};
 
 /// A node that keeps filling up is spared for longer each time, up to this.
 const WARY_GRACE_TIMES: u32 = 20;
+/// Giving groups away has not helped a write that is still refused after this long.
+const STARVED_AFTER: Duration = Duration::from_secs(10);
+/// Longer than the time between two reviews.
+const JUST_NOW: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Shortage {
@@ -49,6 +53,8 @@ struct Overdrawn {
     excess_bytes: u64,
     /// By more than an uneven hash explains, and by enough to be what fills the node.
     is_gross: bool,
+    /// Its records fill the node, so waiting for pages to spill or move would only hold up the others.
+    is_hopeless: bool,
 }
 
 impl Overdrawn {
@@ -78,6 +84,7 @@ impl Overdrawn {
             overdraft,
             excess_bytes,
             is_gross,
+            is_hopeless: fill.is_full_of_records && overdraft.records_bytes > fill.dram_bytes / 2,
         })
     }
 }
@@ -92,6 +99,8 @@ pub struct Fill {
     pub has_spilled: bool,
     /// The largest write would fit now.
     pub takes_writes: bool,
+    /// It would not even if every page left DRAM.
+    pub is_full_of_records: bool,
 }
 
 impl<F: Page> Node<F> {
@@ -139,7 +148,7 @@ impl<F: Page> Node<F> {
         let is_due = |over: &Overdrawn| match starved {
             // A job that does not end when it is told to must not keep the others waiting for ever.
             Some((.., waited)) => waited < 3 * grace,
-            None => over.is_gross && now - since >= grace / 3,
+            None => over.is_gross && (over.is_hopeless || now - since >= grace / 3),
         };
         let over =
             shortage.furthest_over.filter(is_due).map(|over| (over.job, over.group, Some(over.overdraft)));
@@ -162,6 +171,16 @@ impl<F: Page> Node<F> {
             .iter()
             .filter_map(|(&job, holding)| Overdrawn::of(job, holding, fill, groups, all_groups));
         over.max_by_key(|over| (over.is_gross, over.excess_bytes))
+    }
+
+    /// Whether it has long refused a write, while other nodes serve and have room.
+    pub fn alone_starves_a_write(&self, now: Duration) -> bool {
+        let is_starved = |it: &Refusal| it.last - it.first >= STARVED_AFTER && now - it.last < JUST_NOW;
+        let map = &self.view.placement;
+        let mut others = map.rooms.iter().filter(|&(&name, _)| name != self.me.name && map.uses(name));
+        self.shortage.refused.values().any(is_starved)
+            && others.clone().next().is_some()
+            && others.all(|(_, room)| room.pressure < Pressure::Full)
     }
 
     pub fn is_short_of_room(&self) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeName};
 use sk_protocol::memory::{Edit, Session, Step};
 use sk_protocol::page::{DigestKey, PAGE_BYTES, PageNumber, SpaceId};
-use sk_protocol::placement::PlacementMap;
+use sk_protocol::placement::{PlacementMap, Pressure, Room};
 use sk_protocol::size::MIB;
 
 use super::*;
@@ -130,10 +130,12 @@ fn a_full_node_ends_the_idle_job_that_is_over_its_share_and_the_one_that_waits_o
         dram_bytes: 128 * MIB,
         has_spilled: true,
         takes_writes: false,
+        is_full_of_records: false,
     };
     for (pages_bytes, records_bytes, victim, when) in
-        [(100, 100, 1, 10), (480, 1, 1, 10), (340, 1, 1, 30), (290, 8, 2, 30)]
+        [(100, 120, 1, 1), (100, 100, 1, 10), (480, 1, 1, 10), (340, 1, 1, 30), (290, 8, 2, 30)]
     {
+        let fill = Fill { is_full_of_records: records_bytes > 110, ..fill };
         let (mut node, waiting) = (lone_holder(), link(Some(job(2))));
         assert!(node.greet(waiting));
         let holding = Holding {
@@ -163,4 +165,23 @@ fn a_writer_that_lies_can_neither_speak_for_another_job_nor_have_a_change_grow_o
     let stranger = Hello { node: NodeId { name: NodeName::new(Role::Compute, 1), ..COMPUTE }, ..link(None) };
     assert!(change(job(1), 1, Edit::Close).flaw(stranger).is_some());
     assert!(Change { steps: honest.steps.repeat(2), ..honest }.flaw(own).is_some());
+}
+
+#[test]
+fn a_node_may_blame_its_disk_only_for_a_write_that_it_still_refuses_while_the_others_have_room() {
+    const GRACE: Duration = Duration::from_secs(30);
+    for (pressure, when) in [(Pressure::High, Some(10)), (Pressure::Full, None), (Pressure::Failed, None)] {
+        let (mut node, waiting) = (lone_holder(), link(Some(job(2))));
+        let other = NodeId { name: NodeName::new(Role::Memory, 7), ..node.id() };
+        let map = &mut Arc::make_mut(&mut node.view).placement;
+        map.groups[0].holders.push(other);
+        map.rooms.insert(other.name, Room { space_bytes: 0, pressure });
+        assert!(node.greet(waiting));
+        let blamed = (0..20).find(|&seconds| {
+            node.refuse(Duration::from_secs(seconds), GRACE, waiting, &change(job(2), 1, write()));
+            node.alone_starves_a_write(Duration::from_secs(seconds))
+        });
+        assert_eq!(blamed, when);
+        assert!(!node.alone_starves_a_write(Duration::from_secs(25)));
+    }
 }

@@ -75,10 +75,20 @@ pub fn review_room(monitor: &Monitor) -> bool {
         dram_bytes: pool.budget.frames_bytes,
         has_spilled: slots.used() > 0,
         takes_writes: pool.used_bytes() <= pool.budget.repair_bytes,
+        is_full_of_records: pool.is_full_of_records(),
     };
     // All under the node's lock, so that an older review never replaces a newer one.
     monitor.act(|node| {
         let pressure = node.review_room(monitor.now(), monitor.grace, fill);
+        if let Some(disk) = &monitor.disk {
+            // No disk can help a node whose DRAM is taken by records.
+            let has_pages_to_spill = pool.frames_bytes() > pool.budget.frames_bytes / 4;
+            if has_pages_to_spill && node.alone_starves_a_write(monitor.now()) {
+                disk.blame(slots.free() > 0);
+            } else if !disk.has_shrunk() || !node.view().placement.uses(node.id().name) {
+                disk.note_large_enough();
+            }
+        }
         let failure = monitor.disk_failure();
         let room = Room { space_bytes, pressure: failure.as_ref().map_or(pressure, |_| Pressure::Failed) };
         if std::mem::replace(&mut *monitor.room.lock(), room) != room {
