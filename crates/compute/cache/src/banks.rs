@@ -51,6 +51,10 @@ impl<'a> Relatives<'a> {
                 self.seen.push(theirs.digest);
             }
         }
-        if self.seen.len() < self.versions_a_bank { old.map_or(Bank::default(), |old| old.bank) } else { self.own }
+        if self.seen.len() < self.versions_a_bank {
+            old.map_or(Bank::default(), |old| old.bank)
+        } else {
+            self.own
+        }
     }
 }

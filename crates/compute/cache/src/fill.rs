@@ -106,18 +106,18 @@ impl Fill {
         let mut returns = Returns::default();
         for &page in pages {
             let source = match region.version(page).map(|stored| extent.version(page, stored)) {
-                    Some(version) => {
-                        let unsent = outgoing.iter().find_map(|batch| {
-                            batch.find(&version).map(|at| Source::Unsent(batch.clone(), at))
-                        });
-                        unsent.unwrap_or_else(|| {
-                            self.wanted.push(version);
-                            Source::Loaded(self.wanted.len() - 1)
-                        })
-                    }
-                    None if is_file => Source::Loaded(self.pages.len()),
-                    None => Source::Zero,
-                };
+                Some(version) => {
+                    let unsent = outgoing
+                        .iter()
+                        .find_map(|batch| batch.find(&version).map(|at| Source::Unsent(batch.clone(), at)));
+                    unsent.unwrap_or_else(|| {
+                        self.wanted.push(version);
+                        Source::Loaded(self.wanted.len() - 1)
+                    })
+                }
+                None if is_file => Source::Loaded(self.pages.len()),
+                None => Source::Zero,
+            };
             self.pages.push((page, source));
             let mut entry = region.entry(page);
             let absence = if entry.has(Entry::STORED) { entry.age(now) } else { u64::MAX };

@@ -83,7 +83,9 @@ mod known_issues {
         });
         let [one, two] = [0, 1].map(|index| resident_bytes[index].1);
         let reckoned = one + 63 * two.saturating_sub(one);
-        sk_testkit::expected_to_fail(|| assert!(reckoned <= (64 << 20) + 64 * (16 << 20) / 200, "{reckoned} bytes"));
+        sk_testkit::expected_to_fail(|| {
+            assert!(reckoned <= (64 << 20) + 64 * (16 << 20) / 200, "{reckoned} bytes")
+        });
     }
 
     #[test]

@@ -116,7 +116,8 @@ pub fn set_inheritance(cache: &Cache, id: SpaceId, pages: &Range<Page>, inherita
 fn forget(cache: &Cache, id: SpaceId, pages: &Range<Page>, unmaps: bool) {
     let before = cache.budget.counts().cached;
     let (extents, banks) = edit(cache, id, |all| {
-        let banks = BTreeSet::from_iter(all.parts(id).flat_map(|(part, ledger)| part.table.forget(pages, ledger)));
+        let banks =
+            BTreeSet::from_iter(all.parts(id).flat_map(|(part, ledger)| part.table.forget(pages, ledger)));
         space(all, id).grown.retain(|page| !unmaps || !pages.contains(page));
         let layout = &mut space(all, id).layout;
         (if unmaps { layout.remove(pages) } else { layout.within(pages) }, banks)

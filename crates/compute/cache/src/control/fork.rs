@@ -75,7 +75,9 @@ pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<()
             let mut table = part.table.fork(ledger);
             has_stored |= ledger.stored() > stored_before;
             for extent in &omitted {
-                discards.extend(table.forget(&extent.pages, ledger).into_iter().map(|bank| extent.numbers_in(bank)));
+                discards.extend(
+                    table.forget(&extent.pages, ledger).into_iter().map(|bank| extent.numbers_in(bank)),
+                );
             }
             let (mut born, [parents, childs]) = (Part::new(table), banks::after_fork(child.id));
             (part.bank, born.bank) = (parents, childs);

@@ -138,8 +138,9 @@ impl Layout {
         let is_free = |first: &u64| {
             self.numbers.range(..first + length).next_back().is_none_or(|(_, end)| end <= first)
         };
-        let first =
-            (self.first_generation..GENERATIONS).map(|generation| generation * GENERATION + pages.start).find(is_free);
+        let first = (self.first_generation..GENERATIONS)
+            .map(|generation| generation * GENERATION + pages.start)
+            .find(is_free);
         self.insert(Extent { pages, first: first.expect("generations do not run out"), origin, inheritance });
     }
 

@@ -201,7 +201,9 @@ impl Region {
         if old.is_some() {
             ledger.version_dropped();
         }
-        let Some(Stored { digest, bank }) = version else { return self.set(page, entry.without(Entry::STORED), ledger) };
+        let Some(Stored { digest, bank }) = version else {
+            return self.set(page, entry.without(Entry::STORED), ledger);
+        };
         let digests = self.digests.get_or_insert_with(|| Arc::new([Digest::default(); REGION_PAGES]));
         Arc::make_mut(digests)[slot(page)] = digest;
         if self.has_banks() || bank != Bank::default() {

@@ -82,7 +82,9 @@ impl Health {
     pub fn failure(&self) -> Option<String> {
         match &self.error {
             Some(error) => Some(format!("its disk has failed ({error}); mend that, and restart it")),
-            None if self.is_too_small => Some("its disk is too full to hold its pages; make room there".into()),
+            None if self.is_too_small => {
+                Some("its disk is too full to hold its pages; make room there".into())
+            }
             None => (self.now < self.late_until).then(|| "its disk is slow to answer, or does not".into()),
         }
     }

@@ -189,7 +189,9 @@ impl<F: Page> Region<F> {
 
     /// What its tables and lists take, without the pages.
     pub fn heap_bytes(&self) -> usize {
-        let lists = |table: &Table| table.slots.heap_bytes(self.tables.len() == 1) + size_of_val(&*table.spaces) + OVERHEAD_BYTES;
+        let lists = |table: &Table| {
+            table.slots.heap_bytes(self.tables.len() == 1) + size_of_val(&*table.spaces) + OVERHEAD_BYTES
+        };
         let tables =
             self.tables.capacity() * size_of::<Table>() + self.tables.iter().map(lists).sum::<usize>();
         size_of::<Self>() + OVERHEAD_BYTES + self.versions.heap_bytes() + tables
@@ -252,7 +254,11 @@ impl<F: Page> Region<F> {
             }
         }
         // Or forks' tables would take many times more room after repair than before.
-        self.tables.last().into_iter().chain(self.tables.first()).for_each(|other| slots.share_with(&other.slots));
+        self.tables
+            .last()
+            .into_iter()
+            .chain(self.tables.first())
+            .for_each(|other| slots.share_with(&other.slots));
         self.tables.push(Table { spaces: image.spaces, slots });
     }
 }

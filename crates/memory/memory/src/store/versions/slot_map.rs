@@ -72,7 +72,11 @@ impl SlotMap {
             Self::Sparse(entries) => (&entries[..], &[][..]),
             Self::Dense(chunks) => (&[][..], &chunks[..]),
         };
-        let dense = dense.iter().flat_map(|chunk| chunk.iter()).enumerate().filter_map(|(slot, &index)| Some((slot, index?)));
+        let dense = dense
+            .iter()
+            .flat_map(|chunk| chunk.iter())
+            .enumerate()
+            .filter_map(|(slot, &index)| Some((slot, index?)));
         sparse.iter().map(|&(slot, index)| (slot.into(), index)).chain(dense)
     }
 
