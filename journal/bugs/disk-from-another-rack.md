@@ -5,7 +5,7 @@ away, or the queue was replaced and the other rack's jobs ran.
 
 **Cause.** Neither a log nor a disk said which rack it was from.
 
-**Fix.** The first node alone founds a group, and gives it a random id, which logs, snapshots and every Raft message carry. The id owes nothing to `rack.toml` or the
+**Fix.** The first node alone founds a group, and gives it a new id, which logs, snapshots and every Raft message carry. The id owes nothing to `rack.toml` or the
 credentials, which two racks may share and one rack may change. The census takes the id of a confirmed leader, or of most disks, and a node with another stops and says why.
 With a tie the group waits and names both sides.
 
@@ -17,4 +17,4 @@ a life again has forgotten history: the node then keeps all chunks that the grou
 
 **Cost.** New formats of log, snapshot and messages. Emptying all members' disks no longer resets the files unless the spares' are emptied too.
 
-**Not covered.** Most of a group's disks from one other rack outvote the rest, which stop but are not erased. A copy of a whole rack has the same id.
+**Not covered.** [Most of a group's disks](foreign-disks-outvote.md) from one other rack came later. A copy of a whole rack has the same id.

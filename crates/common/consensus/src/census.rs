@@ -22,6 +22,8 @@ use crate::{Addresses, LogId, MemberId, Vote, era};
 pub struct Answer {
     /// Only an empty disk has none.
     pub group: Option<GroupId>,
+    /// It has been in use under the rack's present credentials.
+    pub is_native: bool,
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
     /// The newest membership in its log.
@@ -81,7 +83,7 @@ impl Census {
 
     /// An operator may have `excused` members, and so accepted the loss of what only they knew.
     pub fn verdict(&self, excused: &BTreeSet<MemberId>, unix_seconds: u64) -> Result<Verdict, Obstacle> {
-        let Some(group) = self.true_group()? else { return self.found(excused) };
+        let Some(group) = self.true_group(excused)? else { return self.found(excused) };
         if self.answers[&self.me].group.is_some_and(|mine| mine != group) {
             return Ok(Verdict::Foreign);
         }
@@ -106,22 +108,28 @@ impl Census {
         Ok(Verdict::Join { group, vote, newest_log })
     }
 
-    /// The group of a confirmed leader, or the only one, or that of most disks.
-    fn true_group(&self) -> Result<Option<GroupId>, Obstacle> {
-        let groups = |answers: &mut dyn Iterator<Item = &Answer>| -> BTreeSet<GroupId> {
-            answers.filter_map(|answer| answer.group).collect()
+    /// The group of a confirmed leader, or the only one, or that of most disks if nothing speaks for another.
+    fn true_group(&self, excused: &BTreeSet<MemberId>) -> Result<Option<GroupId>, Obstacle> {
+        let groups = |counts: fn(&Answer) -> bool| -> BTreeSet<GroupId> {
+            self.answers.values().filter(|answer| counts(answer)).filter_map(|answer| answer.group).collect()
         };
-        let all = groups(&mut self.answers.values());
-        let led = groups(&mut self.answers.values().filter(|answer| answer.confirmed_leader));
-        if all.len() <= 1 || led.len() == 1 {
-            return Ok(led.first().or(all.first()).copied());
+        let (all, native) = (groups(|_| true), groups(|answer| answer.is_native));
+        let led = groups(|answer| answer.confirmed_leader);
+        if all.is_empty() || led.len() == 1 {
+            return Ok(led.first().copied());
         }
+        // Another rack has other credentials, and an earlier installation an older group.
+        let likeliest = *native.last().or(all.last()).expect("there is one");
         let unheard = self.unheard(self.listed());
         let disks = self.answers.values().filter(|answer| answer.group.is_some()).count() + unheard.len();
-        match all.iter().find(|&&group| 2 * self.shown_by(group).len() > disks) {
-            Some(&group) => Ok(Some(group)),
-            None => Err(Obstacle::Rivals(all.iter().map(|&group| self.shown_by(group)).collect())),
+        if all.len() > 1 && 2 * self.shown_by(likeliest).len() <= disks {
+            return Err(Obstacle::Rivals(all.iter().map(|&group| self.shown_by(group)).collect()));
         }
+        // Either the credentials are new, or the rack's own disks have yet to answer.
+        if native.is_empty() {
+            wait_for(&unheard - excused)?;
+        }
+        Ok(Some(likeliest))
     }
 
     /// One node founds the group, so that it has one id. The others join once they see its log.

@@ -28,11 +28,14 @@ enum Record {
     Purge(LogId),
     /// Always the first, so that no damage leaves entries without it.
     Group(GroupId),
+    /// The key of the rack's credentials, when this log was last found to be the rack's.
+    Authority(Vec<u8>),
 }
 
 #[derive(Default)]
 struct Contents {
     group: Option<GroupId>,
+    authority: Option<Vec<u8>>,
     vote: Option<Vote>,
     purged: Option<LogId>,
     entries: BTreeMap<u64, Entry>,
@@ -42,6 +45,7 @@ impl Contents {
     fn apply(&mut self, record: Record) {
         match record {
             Record::Group(group) => self.group = Some(group),
+            Record::Authority(key) => self.authority = Some(key),
             Record::Vote(vote) => self.vote = Some(vote),
             Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
             Record::TruncateAfter(last) => {
@@ -61,13 +65,17 @@ impl Contents {
     }
 
     fn without_entries(self) -> Self {
-        Self { group: self.group, vote: self.vote, ..Self::default() }
+        Self { group: self.group, authority: self.authority, vote: self.vote, ..Self::default() }
     }
 
     fn to_file(&self) -> Vec<u8> {
         let mut file = log_file::header();
-        let head =
-            [self.group.map(Record::Group), self.vote.map(Record::Vote), self.purged.map(Record::Purge)];
+        let head = [
+            self.group.map(Record::Group),
+            self.authority.clone().map(Record::Authority),
+            self.vote.map(Record::Vote),
+            self.purged.map(Record::Purge),
+        ];
         let entries = self.entries.values().cloned().map(Record::Entry);
         for record in head.into_iter().flatten().chain(entries) {
             log_file::push_record(&mut file, &record);
@@ -109,6 +117,17 @@ impl Log {
 
     pub fn group(&self) -> Option<GroupId> {
         self.contents.lock().group
+    }
+
+    pub fn has_served_under(&self, authority: &[u8]) -> bool {
+        self.contents.lock().authority.as_deref() == Some(authority)
+    }
+
+    pub async fn serve_under(&self, authority: &[u8]) -> io::Result<()> {
+        if self.has_served_under(authority) {
+            return Ok(());
+        }
+        self.write_durably(self.record([Record::Authority(authority.into())])).await
     }
 
     /// Names an empty log's group. A founder's first entry is written in the same step.

@@ -76,12 +76,14 @@ pub struct Replica<S: StateMachine> {
     pub vetted: Mutex<Option<Vote>>,
     pub is_obsolete: Notify,
     disk: Arc<dyn Disk>,
+    /// The key that signed this node's credential.
+    authority: Vec<u8>,
     excused: Mutex<BTreeSet<MemberId>>,
     incoming_snapshot: Mutex<Option<(Vote, SnapshotMeta, Vec<u8>)>>,
 }
 
 impl<S: StateMachine> Replica<S> {
-    pub fn open(name: NodeName, disk: Arc<dyn Disk>, state: S) -> io::Result<Self> {
+    pub fn open(name: NodeName, authority: Vec<u8>, disk: Arc<dyn Disk>, state: S) -> io::Result<Self> {
         let status = watch::Sender::default();
         let disk: Arc<dyn Disk> = Arc::new(Unfailing::new(disk, status.clone()));
         if disk.read(OBSOLETE_FILE)?.is_some_and(|mark| !mark.is_empty()) {
@@ -112,6 +114,7 @@ impl<S: StateMachine> Replica<S> {
             vetted: Mutex::default(),
             is_obsolete: Notify::new(),
             disk,
+            authority,
             excused: Mutex::default(),
             incoming_snapshot: Mutex::default(),
         })
@@ -142,7 +145,7 @@ impl<S: StateMachine> Replica<S> {
                 (group, Some(newest_log))
             }
             Verdict::Found => {
-                let group = GroupId(rand::random());
+                let group = new_group_id();
                 log.begin(group, Some(founding_entry(founders)?)).await?;
                 (group, None)
             }
@@ -151,6 +154,7 @@ impl<S: StateMachine> Replica<S> {
                 anyhow::bail!("its disk is from another rack; give it its own disk back, or an empty folder");
             }
         };
+        log.serve_under(&self.authority).await?;
         self.machine.group.get_or_init(|| group);
         *self.owed_log.lock() = newest_log;
         let config = Arc::new(config().validate()?);
@@ -217,7 +221,8 @@ impl<S: StateMachine> Replica<S> {
         let voters = members.voter_ids().filter_map(address).collect();
         // The log is read before the vote, so that the vote is at least as new.
         let last_log = self.log.last().max(applied);
-        Answer { group: Some(group), vote: self.log.vote(), last_log, voters, confirmed_leader }
+        let is_native = self.log.has_served_under(&self.authority);
+        Answer { group: Some(group), is_native, vote: self.log.vote(), last_log, voters, confirmed_leader }
     }
 
     pub async fn receive(&self, Call { group, request }: Call) -> Response {
@@ -298,6 +303,12 @@ impl<S: StateMachine> Replica<S> {
         let snapshot = Snapshot { meta, snapshot: bytes.into() };
         raft.install_full_snapshot(vote, snapshot).await.ok().map(Response::Snapshot)
     }
+}
+
+fn new_group_id() -> GroupId {
+    const RANDOM_BITS: u32 = 20;
+    let milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    GroupId(milliseconds << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS))
 }
 
 fn founding_entry(founders: Addresses) -> anyhow::Result<Entry> {

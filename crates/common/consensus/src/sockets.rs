@@ -65,9 +65,9 @@ impl<S: StateMachine> Group<S> {
     /// Every node of the role must do this. When all of them prove empty, the first three form the group, and the
     /// others are spares for [`Group::set_voters`].
     pub async fn start(context: &NodeContext, folder: &Path, state: S) -> anyhow::Result<Self> {
-        let name = context.name;
+        let (name, authority) = (context.name, context.credential.authority_key()?);
         let replica = shortage::outlast(|| Folder::open(folder), |advice| tracing::error!("{advice}"))
-            .and_then(|disk| Replica::open(name, Arc::new(disk), state));
+            .and_then(|disk| Replica::open(name, authority, Arc::new(disk), state));
         let replica = Arc::new(replica.with_context(|| format!("cannot use {}", folder.display()))?);
 
         let served = replica.clone();

@@ -133,7 +133,7 @@ typed_number! {
 }
 
 typed_number! {
-    /// Chosen at random when a rack's managers, or its storage nodes, first form their group.
+    /// Chosen when a rack's managers, or its storage nodes, first form their group. A later group has a higher one.
     ///
     /// Disks and messages carry it, so that another rack's disk is known even if all else is the same.
     GroupId(u64)

@@ -102,6 +102,13 @@ impl Credential {
         write_secret(path, &self.0)
     }
 
+    /// The public key of the authority that signed it, which all of a rack's credentials share.
+    pub fn authority_key(&self) -> Result<Vec<u8>, CredentialError> {
+        let ([_, authority], _) = self.parts()?;
+        let anchor = webpki::anchor_from_trusted_cert(&authority).map_err(damaged)?;
+        Ok(anchor.subject_public_key_info.to_vec())
+    }
+
     /// The holder's certificate, the authority's, and the holder's key.
     pub(crate) fn parts(
         &self,

@@ -85,6 +85,38 @@ fn a_disk_from_a_rack_with_the_same_file_and_credentials_is_refused() {
 }
 
 #[test]
+fn disks_from_an_earlier_installation_do_not_outvote_the_racks_last_own_one() {
+    let rack = storage_rack(3);
+    rack.cli("down").succeeded();
+    let foreign = ["storage-0", "storage-1", "manager-0", "manager-1"];
+    foreign.iter().for_each(|node| rack.back_up(node));
+    rack.config().nodes.keys().for_each(|node| rack.wipe(&node.to_string()));
+    rack.cli("up").succeeded();
+    wait_until_stored(&rack, 3 * save(&rack, 0..9));
+    for pair in foreign.chunks(2) {
+        rack.cli("down").succeeded();
+        pair.iter().for_each(|node| rack.restore(node));
+        rack.config().nodes.keys().for_each(|node| rack.start(&node.to_string()));
+        wait_until_a_problem_says(&rack, "are from different racks");
+        rack.cli("down").succeeded();
+        pair.iter().for_each(|node| rack.wipe(node));
+        rack.cli("up").succeeded();
+        rack.wait_until_replicated();
+    }
+    verify(&rack, 0..9);
+}
+
+#[test]
+fn a_rack_keeps_its_files_when_it_is_given_new_credentials() {
+    let rack = storage_rack(4);
+    save(&rack, 0..9);
+    rack.cli("down").succeeded();
+    fs::remove_dir_all(rack.dir().join("credentials")).unwrap();
+    rack.cli("up").succeeded();
+    verify(&rack, 0..9);
+}
+
+#[test]
 fn chunks_are_kept_if_the_names_group_has_forgotten_their_disks_history() {
     let rack = storage_rack(3);
     let names = |node: &str| rack.disk(node).join("names");

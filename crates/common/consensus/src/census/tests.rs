@@ -12,7 +12,15 @@ fn nodes(members: Range<MemberId>) -> Addresses {
 fn disk(group: GroupId, term: u64, voters: Range<MemberId>) -> Answer {
     let vote = Vote::new(term, voters.start);
     let last_log = Some(LogId::new(vote.leader_id, 9));
-    Answer { group: Some(group), vote: Some(vote), last_log, voters: nodes(voters), confirmed_leader: false }
+    let is_native = group == OURS;
+    Answer {
+        group: Some(group),
+        is_native,
+        vote: Some(vote),
+        last_log,
+        voters: nodes(voters),
+        confirmed_leader: false,
+    }
 }
 
 fn empty() -> Answer {
@@ -88,7 +96,25 @@ fn one_foreign_disk_is_outvoted_however_new_its_log() {
 
 #[test]
 fn no_group_is_founded_while_a_spare_remembers_another() {
-    let spare = Answer { group: Some(OURS), ..empty() };
+    let spare = Answer { group: Some(OURS), is_native: true, ..empty() };
     let census = census_at(0, 4, &[empty(), empty(), empty(), spare]);
     assert_eq!(verdict(&census), Err(Obstacle::LogLost([3].into())));
+}
+
+#[test]
+fn most_disks_do_not_outvote_one_with_the_racks_credentials_or_from_a_later_installation() {
+    let earlier = Answer { is_native: true, ..disk(GroupId(0), 99, 0..3) };
+    for foreign in [disk(THEIRS, 99, 0..3), earlier] {
+        let answers = [disk(OURS, 5, 0..3), foreign.clone(), foreign];
+        for me in 0..3 {
+            assert!(matches!(verdict(&census_at(me, 3, &answers)), Err(Obstacle::Rivals(_))));
+        }
+    }
+}
+
+#[test]
+fn members_that_never_had_the_racks_credentials_wait_for_every_spare() {
+    let census = census_at(0, 4, &[0, 1, 2].map(|_| disk(THEIRS, 5, 0..3)));
+    assert_eq!(verdict(&census), waits_for(3..4));
+    assert_eq!(joined(&census, &[3]), (THEIRS, 5));
 }

@@ -210,7 +210,8 @@ impl Cluster {
 
     pub fn start(&mut self, member: MemberId) {
         let disk = FragileDisk::with(self.shelf.remove(&member).unwrap_or_default());
-        let replica = Arc::new(Replica::open(name(member), disk.clone(), Ledger::default()).unwrap());
+        let replica =
+            Arc::new(Replica::open(name(member), Vec::new(), disk.clone(), Ledger::default()).unwrap());
         let runtime = runtime();
         self.wires.lock().running.insert(member, (Group(replica.clone()), runtime.handle().clone()));
         let network = Arc::new(Wire { wires: self.wires.clone(), from: member, to: member });
