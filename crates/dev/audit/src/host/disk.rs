@@ -47,6 +47,11 @@ impl Disk {
         shell(&format!("! fallocate --length {IMAGE_SIZE} {}/filler", self.mount_point)).map(drop)
     }
 
+    /// Also takes what the node has freed since [`Disk::fill`].
+    pub fn top_up(&self) -> Result<()> {
+        shell(&format!("! cat /dev/zero >> {}/filler", self.mount_point)).map(drop)
+    }
+
     pub fn make_room(&self) -> Result<()> {
         fs::remove_file(format!("{}/filler", self.mount_point))?;
         // Or a power loss would bring it back.

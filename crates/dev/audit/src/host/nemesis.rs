@@ -228,6 +228,13 @@ impl Nemesis<'_> {
                 self.flap(fault, Duration::from_secs_f64(HANG_SECONDS))?
             }
             _ if fault.kind == Kind::Flap => self.flap(fault, LASTING)?,
+            // Long enough for a log to use up the room that it has in hand.
+            Length::PastGrace if fault.kind == Kind::FullDisk => {
+                while now() < fault.struck + HANG_SECONDS {
+                    fault.nodes.iter().try_for_each(|node| self.machines.disks[node].top_up())?;
+                    sleep(Duration::from_millis(50));
+                }
+            }
             _ if fault.kind == Kind::ClockStep => {
                 sleep(LASTING / 2);
                 fault
