@@ -5,10 +5,9 @@
 **Cause.** A commit needs two receipts, and the third copy is counted later. So the leader allows every chunk a second before it tells the manager. To report each at once would
 mean that a rack that is being written to is never whole.
 
-**Fix.** Before `status` says that all copies are present, it asks the names group's leader to wait until the chunks committed so far have theirs, for at most a second.
+**Fix.** Before `status` or the dashboard says that all copies are present, it has a manager ask the names group's leader to wait until the chunks committed so far have theirs, for at most a second.
+If no answer comes, it does not claim them. At first the command asked by itself, which only root's credential may, and not from a job.
 
-**Test.** `status_never_shows_all_copies_while_a_file_that_was_saved_before_lacks_one`.
+**Tests.** `status_never_shows_all_copies_while_a_file_that_was_saved_before_lacks_one`, `other_users_are_not_shown_all_copies_while_a_saved_file_lacks_one`.
 
-**Cost.** While files are being written, `status` takes up to a second longer.
-
-**Not covered.** Only root's credential may ask storage nodes, so other users and the dashboard still get the manager's word. Those chunks survive any one failure meanwhile.
+**Cost.** While files are being written, `status`, a scrape and the dashboard's sample take up to a second longer. One more request in the protocol.

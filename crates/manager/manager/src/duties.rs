@@ -6,14 +6,12 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::ids::{JobId, NodeId, Role};
 use sk_protocol::manager::NodeStatus;
-use sk_protocol::storage::Disk;
-use sk_storage_client::StorageClient;
-use sk_transport::NodeContext;
+use sk_protocol::storage::{Disk, NamesReply, NamesRequest};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::monitor::Monitor;
-use crate::state::{Command, MemberChange, RackState};
+use crate::state::{Command, MemberChange, Past, RackState};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -23,8 +21,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 const KILLING_TIME: Duration = Duration::from_millis(1500);
 
 impl Monitor {
-    pub async fn do_duties(self: &Arc<Self>, context: &NodeContext) -> anyhow::Result<()> {
-        let storage = StorageClient::new(context.endpoint.clone(), &context.config);
+    pub async fn do_duties(self: &Arc<Self>) -> anyhow::Result<()> {
         let mut group = self.group.watch();
         let mut leading = JoinSet::new();
         loop {
@@ -40,7 +37,8 @@ impl Monitor {
             } else if leading.is_empty() {
                 self.watched.lock().clear();
                 leading.spawn(self.clone().act_on_verdicts());
-                leading.spawn(self.clone().confirm_fences(storage.clone()));
+                leading.spawn(self.clone().confirm_fences());
+                leading.spawn(self.clone().learn_of_earlier_managers());
                 leading.spawn(self.clone().outwait_fenced_nodes());
                 leading.spawn(self.clone().cancel_abandoned_jobs());
             }
@@ -57,7 +55,13 @@ impl Monitor {
         }
         loop {
             // The detector's lock is never held while waiting for the state's.
-            let changes = self.read(|state| self.detector.lock().verdicts(&state.members));
+            let (mut changes, past) =
+                self.read(|state| (self.detector.lock().verdicts(&state.members), state.past));
+            // So no job starts that the news of earlier managers would end.
+            changes.retain(|change| {
+                past == Past::Settled
+                    || !matches!(change, MemberChange::Ready(node, _) if node.name.role == Role::Storage)
+            });
             if changes.is_empty() {
                 self.alarm.notified().await;
                 continue;
@@ -81,15 +85,29 @@ impl Monitor {
         }
     }
 
+    /// If all replicas' disks were emptied, only the storage nodes know that job ids and epochs have been given out.
+    async fn learn_of_earlier_managers(self: Arc<Self>) {
+        let group = self.group.id().expect("a leader knows its group");
+        while self.read(|state| state.past) != Past::Settled {
+            if let Ok(NamesReply::HadOtherManagers(had_others)) =
+                self.storage.ask(NamesRequest::Introduce(group)).await
+            {
+                _ = self.propose(Command::Introduced { had_others }).await;
+                self.alarm.notify_one();
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
     /// A compute node's jobs are declared dead only once nothing that they do can reach a file.
-    async fn confirm_fences(self: Arc<Self>, storage: StorageClient) {
+    async fn confirm_fences(self: Arc<Self>) {
         let mut views = self.news.view.subscribe();
         let mut tasks = JoinSet::new();
         let mut under_way = BTreeMap::<NodeId, AbortHandle>::new();
         loop {
             let wanted = self.read(|state| {
                 for (node, member) in state.members.of_role(Role::Storage) {
-                    storage.learn_address(Disk(node.name.index), &member.address);
+                    self.storage.learn_address(Disk(node.name.index), &member.address);
                 }
                 state.members.unconfirmed_fences.clone()
             });
@@ -99,16 +117,14 @@ impl Monitor {
                 .for_each(|(_, task)| task.abort());
             while tasks.try_join_next().is_some() {}
             for node in wanted.into_iter().map(|(name, incarnation)| NodeId { name, incarnation }) {
-                under_way
-                    .entry(node)
-                    .or_insert_with(|| tasks.spawn(self.clone().confirm_fence(storage.clone(), node)));
+                under_way.entry(node).or_insert_with(|| tasks.spawn(self.clone().confirm_fence(node)));
             }
             views.changed().await.expect("the manager holds the sender");
         }
     }
 
-    async fn confirm_fence(self: Arc<Self>, storage: StorageClient, node: NodeId) {
-        storage.fence(node).await;
+    async fn confirm_fence(self: Arc<Self>, node: NodeId) {
+        self.storage.fence(node).await;
         while self.propose(Command::FenceHolds(node)).await.is_err() {
             sleep(RETRY_PAUSE).await;
         }

@@ -11,6 +11,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::ManagerRelayRpc;
+use sk_storage_client::StorageClient;
 use sk_transport::Client;
 use tokio::sync::Notify;
 
@@ -27,6 +28,7 @@ pub struct Monitor {
     /// Replicas hear from each other as from any node. They never join, so they have no real incarnation.
     pub heartbeats: Arc<Heartbeats>,
     pub relays: BTreeMap<NodeName, Client<ManagerRelayRpc>>,
+    pub storage: StorageClient,
     pub detector: Mutex<Detector>,
     /// The detector may have something that cannot wait for the next tick.
     pub alarm: Notify,

@@ -9,6 +9,7 @@ use sk_membership::Heartbeats;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::{ManagerRelayRpc, ManagerRpc};
 use sk_protocol::view::RackView;
+use sk_storage_client::StorageClient;
 use sk_transport::NodeContext;
 use tokio::sync::Notify;
 
@@ -30,6 +31,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         news,
         heartbeats: Heartbeats::start(&context, replica_id(context.name), RackView::default())?,
         relays: replicas().map(|(name, node)| (name, context.endpoint.client(name, &node.address))).collect(),
+        storage: StorageClient::new(context.endpoint.clone(), &context.config),
         detector: Mutex::new(Detector::new(context.name, replicas().count(), Timing::of(&context.config))),
         alarm: Notify::new(),
         watched: Mutex::default(),
@@ -44,5 +46,5 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     context
         .listener
         .serve_with_job::<ManagerRelayRpc, _>(move |peer, by, call| served.clone().relay(peer, by, call));
-    monitor.do_duties(&context).await
+    monitor.do_duties().await
 }

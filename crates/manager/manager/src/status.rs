@@ -1,17 +1,23 @@
 //! The rack as an operator sees it: what the replicas agree on, and what this one has heard since.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use sk_consensus::GroupStatus;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus};
 use sk_protocol::placement::COPIES;
+use sk_protocol::storage::NamesRequest;
 use sk_protocol::view::MemberState;
+use tokio::time::timeout;
 
 use crate::detector::{Detector, Sickness};
 use crate::monitor::{Monitor, replica_id};
 use crate::state::RackState;
+
+/// The names group itself gives up after a second.
+const COPIES_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Monitor {
     pub fn status(&self) -> RackStatus {
@@ -19,6 +25,14 @@ impl Monitor {
         self.read(|state| {
             Survey { config: &self.config, group: &group, state, detector: &self.detector.lock() }.status()
         })
+    }
+
+    pub async fn await_copies(&self) -> Result<(), &'static str> {
+        match timeout(COPIES_TIMEOUT, self.storage.ask(NamesRequest::AwaitCopies)).await {
+            Ok(Ok(_)) => Ok(()),
+            Ok(Err(_)) => Err("some new chunks are short of copies"),
+            Err(_) => Err("the storage nodes do not say whether new chunks have their copies"),
+        }
     }
 }
 

@@ -138,6 +138,21 @@ impl ManagerClient {
         }
     }
 
+    /// Like [`Self::status`], but it claims all copies only if every chunk that was committed before the call has them.
+    /// That takes up to a second longer while files are being written.
+    pub async fn confirmed_status(&self) -> Result<RackStatus, ManagerError> {
+        let mut status = self.status().await?;
+        if status.fully_replicated {
+            let shortfall = match self.ask(Request::AwaitCopies).await {
+                Ok(Response::Shortfall(shortfall)) => shortfall,
+                other => Some(other.err().unwrap_or_else(wrong_kind).to_string()),
+            };
+            status.fully_replicated = shortfall.is_none();
+            status.problems.extend(shortfall);
+        }
+        Ok(status)
+    }
+
     pub async fn view(&self) -> Result<RackView, ManagerError> {
         ask!(self, Request::View, Response::View(view) => view)
     }

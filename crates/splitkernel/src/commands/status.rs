@@ -1,21 +1,12 @@
 //! `splitkernel status`
 
-use std::time::Duration;
-
 use anyhow::Result;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::{NodeState, RackStatus};
 use sk_protocol::size::ByteSize;
-use sk_protocol::storage::{FileError, NamesRequest};
-use sk_storage_client::StorageClient;
-use sk_transport::Peer;
-use tokio::time::timeout;
 
 use crate::output;
 use crate::rack::{Rack, observer};
-
-/// After this the manager's word stands. It hears by itself of storage nodes that do not answer.
-const COPIES_TIMEOUT: Duration = Duration::from_millis(1300);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,17 +17,7 @@ pub struct Arguments {
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let (config, endpoint) = rack.connect()?;
-    let mut status = observer(&config, &endpoint).status().await?;
-    // Nodes allow a new chunk a second for its last copy before they tell the manager. Only root may ask them directly.
-    if status.fully_replicated && *endpoint.identity() == Peer::Admin && !rack.is_seen_from_a_job() {
-        let storage = StorageClient::new(endpoint, &config);
-        if timeout(COPIES_TIMEOUT, storage.ask(NamesRequest::AwaitCopies)).await
-            == Ok(Err(FileError::NotDurable))
-        {
-            status.fully_replicated = false;
-            status.problems.push("some new chunks are short of copies".into());
-        }
-    }
+    let status = observer(&config, &endpoint).confirmed_status().await?;
     if arguments.json { output::print_json(&status) } else { output::print(describe(&status)) }
 }
 

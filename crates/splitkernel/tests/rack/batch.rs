@@ -38,11 +38,14 @@ fn a_finished_job_has_a_log_a_summary_and_a_report() {
 }
 
 #[test]
-fn jobs_run_when_their_ids_begin_again_after_the_managers_were_emptied() {
+fn jobs_run_when_their_ids_begin_again_after_all_managers_were_given_old_disks() {
     let rack = Rack::up("");
+    rack.cli("down").succeeded();
+    (0..3).for_each(|index| rack.back_up(&format!("manager-{index}")));
+    rack.cli("up").succeeded();
     rack.cli("submit --wait -- echo old").succeeded();
     rack.cli("down").succeeded();
-    (0..3).for_each(|index| rack.wipe(&format!("manager-{index}")));
+    (0..3).for_each(|index| rack.restore(&format!("manager-{index}")));
     rack.cli("up").succeeded();
     rack.cli("submit --wait -- echo new").succeeded();
     assert_eq!(rack.cli("logs 1").succeeded(), "new\n");

@@ -194,3 +194,30 @@ fn job_ids_and_epochs_do_not_go_back_when_an_override_loses_the_end_of_the_log()
     assert_eq!(rack.cli(&format!("logs {id}")).succeeded(), "the later job\n");
     assert!(!lost.finish_without_closing_input().status.success());
 }
+
+#[test]
+fn job_ids_and_epochs_do_not_begin_again_when_all_managers_disks_are_emptied() {
+    let rack = Rack::up("");
+    let submit = |words: &str| rack.cli(&format!("submit --parsable --wait -- echo {words}")).succeeded();
+    let mut jobs = vec![submit("0")];
+    let managers = ["manager-0", "manager-1", "manager-2"];
+    // First while the other nodes run on, and then with a job that comes before they do.
+    let (epoch, lost) = (rack.json("status")["epoch"].as_u64(), start_echo(&rack));
+    managers.iter().for_each(|manager| rack.kill(manager));
+    managers.iter().for_each(|manager| rack.wipe(manager));
+    managers.iter().for_each(|manager| rack.start(manager));
+    jobs.push(submit("1"));
+    assert!(rack.json("status")["epoch"].as_u64() > epoch);
+    assert!(!lost.finish_without_closing_input().status.success());
+
+    rack.cli("down").succeeded();
+    managers.iter().for_each(|manager| rack.wipe(manager));
+    managers.iter().for_each(|manager| rack.start(manager));
+    jobs.push(rack.cli("submit --parsable -- echo 2").succeeded());
+    rack.cli("up").succeeded();
+    assert!(
+        jobs[0].trim() == "1" && jobs[1..].iter().all(|job| job.len() > 10) && jobs[1] != jobs[2],
+        "{jobs:?}"
+    );
+    wait_until("the last job has run", || rack.cli(&format!("logs {}", jobs[2])).stdout == "2\n");
+}

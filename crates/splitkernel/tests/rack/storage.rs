@@ -218,6 +218,17 @@ fn status_admits_that_copies_are_missing_while_repair_waits_on_a_cut_link() {
 
 #[test]
 fn status_never_shows_all_copies_while_a_file_that_was_saved_before_lacks_one() {
+    check_status_across_a_cut_link(|rack| rack.json("status"));
+}
+
+#[test]
+fn other_users_are_not_shown_all_copies_while_a_saved_file_lacks_one() {
+    check_status_across_a_cut_link(|rack| {
+        serde_json::from_str(&rack.account(4242).cli("status --json").succeeded()).unwrap()
+    });
+}
+
+fn check_status_across_a_cut_link(status_of: impl Fn(&Rack) -> serde_json::Value) {
     let rack = storage_rack(4);
     rack.wait_until_replicated();
     let link = CuttableLink::new(&rack, &names_leader(&rack), "storage-3");
@@ -231,7 +242,7 @@ fn status_never_shows_all_copies_while_a_file_that_was_saved_before_lacks_one() 
     // Until a large chunk, on its way from node to node, has had to cross that link.
     for files in 1.. {
         save(&rack, 8 * files..8 * files + 1);
-        let status = rack.json("status");
+        let status = status_of(&rack);
         if status["fully_replicated"] == false {
             return;
         }

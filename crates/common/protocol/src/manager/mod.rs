@@ -37,7 +37,10 @@ impl Rpc for ManagerRpc {
     type Response = Response;
 
     fn held_for(request: &Request) -> Duration {
-        let is_held = matches!(request, Request::Orders { .. } | Request::Watch { seen: Some(_), .. });
+        let is_held = matches!(
+            request,
+            Request::Orders { .. } | Request::AwaitCopies | Request::Watch { seen: Some(_), .. }
+        );
         if is_held { LONG_POLL } else { Duration::ZERO }
     }
 }
@@ -136,6 +139,8 @@ pub enum Request {
     Status {
         from_any_replica: bool,
     },
+    /// Nodes allow a new chunk a moment for its last copy before their status tells of it. This waits for those.
+    AwaitCopies,
     /// Any replica that has caught up answers this.
     View,
 }
@@ -181,6 +186,8 @@ pub enum Response {
         more: bool,
     },
     Status(RackStatus),
+    /// Why it cannot be said that the chunks committed so far have all their copies.
+    Shortfall(Option<String>),
     View(RackView),
     /// Asking again will not help.
     Refused(String),

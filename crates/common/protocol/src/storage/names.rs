@@ -57,6 +57,8 @@ pub enum NamesRequest {
     ConfirmLeader,
     /// Answered with `Done` once the chunks committed so far have all their copies, or after a second with `NotDurable`.
     AwaitCopies,
+    /// From the managers, who name their group. Answered with `HadOtherManagers`.
+    Introduce(GroupId),
 }
 
 impl NamesRequest {
@@ -86,6 +88,7 @@ impl NamesRequest {
             | Self::Disk(..)
             | Self::ReserveInodes
             | Self::AwaitCopies
+            | Self::Introduce(_)
             | Self::ConfirmLeader => None,
         }
     }
@@ -125,6 +128,7 @@ pub enum NamesReply {
     Incarnation(Incarnation),
     /// In place of a `Location`: the whole of a chunk that is still [inline](NewChunk::inline).
     Inline(Blocks),
+    HadOtherManagers(bool),
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

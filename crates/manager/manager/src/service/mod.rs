@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 
 use self::authorize::authorize;
 use crate::monitor::Monitor;
-use crate::state::{Application, Command, ROOT, RackState, Reply, check_spec, shortened};
+use crate::state::{Application, Command, Past, ROOT, RackState, Reply, check_spec, shortened};
 
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);
@@ -70,6 +70,9 @@ impl Monitor {
         let status = self.group.status();
         match request {
             Request::Status { from_any_replica: true } => Ok(Response::Status(self.status())),
+            Request::AwaitCopies => {
+                Ok(Response::Shortfall(self.await_copies().await.err().map(String::from)))
+            }
             Request::View if status.caught_up => {
                 Ok(Response::View(self.read(|state| (*state.members.view).clone())))
             }
@@ -93,6 +96,9 @@ impl Monitor {
                 // Checked here too, to keep what is oversized out of the log.
                 if let Err(refusal) = check_spec(&spec) {
                     return Ok(Response::Refused(refusal));
+                }
+                if self.read(|state| state.past) == Past::Unknown {
+                    self.propose(Command::LeapJobIds).await?;
                 }
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
                 command(Command::Submit { token, age, spec, all_nodes_known }, uid).await

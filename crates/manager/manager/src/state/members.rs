@@ -171,12 +171,12 @@ impl Members {
     }
 
     /// Fences every node, also as the incarnations that the lost part of the log may have made.
-    pub(super) fn begin_era(&mut self, era: u64, now: Timestamp) {
+    pub(super) fn begin_era(&mut self, began: Timestamp, now: Timestamp) {
         let members = self.view.members.iter();
         let nodes: Vec<_> =
             members.map(|(&name, member)| NodeId { name, incarnation: member.incarnation }).collect();
         let known = nodes.iter().map(|node| node.incarnation).chain([self.view.first_incarnation]);
-        let last = Incarnation(leap(known.fold(now.0 / 1000, |most, known| most.max(known.0)), era));
+        let last = Incarnation(leap(known.fold(now.0 / 1000, |most, known| most.max(known.0)), began));
         for node in nodes {
             self.set_state(node, MemberState::Fenced);
             if node.name.role == Role::Compute {
@@ -185,7 +185,7 @@ impl Members {
             }
         }
         let view = Arc::make_mut(&mut self.view);
-        (view.epoch.0, view.first_incarnation.0) = (leap(view.epoch.0, era), last.0 + 1);
+        (view.epoch.0, view.first_incarnation.0) = (leap(view.epoch.0, began), last.0 + 1);
         self.publish(Role::ALL.into());
     }
 

@@ -79,6 +79,12 @@ pub enum Command {
         node: NodeId,
         attempt: AttemptId,
     },
+    /// The storage nodes have said whether the rack had managers before these, whose disks were emptied.
+    Introduced {
+        had_others: bool,
+    },
+    /// A job needs an id before they have said so.
+    LeapJobIds,
 }
 
 /// An entry of the log.
@@ -106,13 +112,24 @@ pub struct RackState {
     pub members: Members,
     pub queue: Queue,
     pub era: u64,
+    pub past: Past,
+}
+
+/// What is known of the numbers that were given out before this log began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Past {
+    #[default]
+    Unknown,
+    JobIdsPassed,
+    /// There were none, or all have been passed.
+    Settled,
 }
 
 /// A number above all that a lost part of the log can have given out after `last`.
 ///
-/// Eras follow the clock, so this also passes the numbers of an era that was lost whole.
-fn leap(last: u64, era: u64) -> u64 {
-    last.saturating_add(1_000_000_000).max(era.saturating_mul(1000))
+/// It is no less than the milliseconds at which the era began, so it also passes the numbers of an era that was lost whole.
+fn leap(last: u64, began: Timestamp) -> u64 {
+    last.saturating_add(1_000_000_000).max(began.0)
 }
 
 impl RackState {
@@ -120,8 +137,9 @@ impl RackState {
         if era > self.era {
             // Nodes may hold jobs and views of which we know nothing, so all start afresh.
             self.era = era;
-            self.members.begin_era(era, now);
-            self.queue.begin_era(era);
+            let began = Timestamp(era.saturating_mul(1000));
+            self.members.begin_era(began, now);
+            self.queue.begin_era(began);
         }
         match by {
             Some(attempt)
@@ -142,9 +160,20 @@ impl RackState {
     }
 
     fn change(&mut self, now: Timestamp, command: Command) -> Result<Reply, String> {
-        let Self { members, queue, .. } = self;
+        let Self { members, queue, past, .. } = self;
         match command {
             Command::Join(application) => return members.join(now, application).map(Reply::Joined),
+            Command::Introduced { had_others } => {
+                if std::mem::replace(past, Past::Settled) != Past::Settled && had_others {
+                    members.begin_era(now, now);
+                    queue.begin_era(now);
+                }
+            }
+            Command::LeapJobIds if *past == Past::Unknown => {
+                *past = Past::JobIdsPassed;
+                queue.begin_era(now);
+            }
+            Command::LeapJobIds => {}
             Command::Members(changes) => members.change(changes),
             Command::FenceHolds(node) => {
                 members.fence_holds(node);

@@ -75,7 +75,7 @@ impl History {
     }
 
     async fn sample(&self, manager: &ManagerClient, compute: &Clients<ComputeRpc>) -> Result<()> {
-        let status = manager.status().await?;
+        let status = manager.confirmed_status().await?;
         *self.status.lock() = Some(status.clone());
         let busy = status.nodes.iter().filter(|node| node.name.role == Role::Compute && node.jobs > 0);
         for answer in compute.ask_all(busy.collect(), Request::LiveJobs).await {

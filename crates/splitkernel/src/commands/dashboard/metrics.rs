@@ -22,7 +22,7 @@ impl Scraper {
 
     /// A rack whose manager is silent shows as one with no leader and no nodes.
     pub async fn scrape(&self) -> String {
-        let status = self.manager.status().await.unwrap_or_default();
+        let status = self.manager.confirmed_status().await.unwrap_or_default();
         let mut texts = self.nodes.ask_all(status.nodes.iter().collect(), ()).await;
         texts.extend(status.nodes.iter().map(of_node));
         texts.push(of_rack(&status));

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
-use sk_protocol::ids::NodeId;
+use sk_protocol::ids::{GroupId, NodeId};
 use sk_protocol::storage::{
     Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, Identity, InodeId,
     LeaseUpdate, Life, NamesReply, NewChunk, Receipt, Room, SessionHolder, SessionId, Step,
@@ -45,6 +45,8 @@ pub struct Names {
     locks: Locks,
     leases: Leases,
     catalog: Catalog,
+    /// Each group of managers that the rack has had.
+    managers: BTreeSet<GroupId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +95,7 @@ pub enum Command {
     BeginEra(u64, FileTime),
     /// Chunk stores have these inline chunks now.
     Checkpoint(Vec<NewChunk>),
+    Introduce(GroupId),
 }
 
 impl StateMachine for Names {
@@ -104,6 +107,10 @@ impl StateMachine for Names {
             Command::OpenSession { holder, token, now } => return self.open_session(holder, token, now),
             Command::EndSession(session, now) => self.end_session(session, now),
             Command::BeginEra(era, now) => self.begin_era(era, now),
+            Command::Introduce(managers) => {
+                self.managers.insert(managers);
+                return Ok(NamesReply::HadOtherManagers(self.managers.len() > 1));
+            }
             Command::Fence(node, now) => self.fence(node, now),
             Command::Change(id, change, user, now) => {
                 let directory = change.directory();

@@ -303,8 +303,8 @@ impl Queue {
     }
 
     /// The lost part of the log may have given out ids, and let jobs begin.
-    pub(super) fn begin_era(&mut self, era: u64) {
-        self.last_job.0 = leap(self.last_job.0, era);
+    pub(super) fn begin_era(&mut self, began: Timestamp) {
+        self.last_job.0 = leap(self.last_job.0, began);
         self.jobs.values_mut().filter_map(|job| job.start.as_mut()).for_each(|start| start.has_begun = true);
     }
 
