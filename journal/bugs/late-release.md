@@ -10,8 +10,11 @@ release unlocked the new file's lock. By reading, shared locks that had been gra
 a descriptor of another lock's handle has been closed, a request first passes a barrier (`file-client/src/release_barrier.rs`), after which every queued release has been
 handled. So does a job's end. Locks under a lease are stored before any other. We found no way to have FUSE send a release synchronously.
 
+Another node could still be refused in the moment after `close`. So before a lock is refused, or reported by `F_GETLK`, the names group's leader has each holder pass that barrier
+(`storage/src/leader/inquiries.rs`). A holder that does not answer within a second is taken to have its lock still.
+
 An interrupt cannot overtake its request: the FUSE library holds it back.
 
-**Test.** `a_lock_has_one_holder_and_is_free_once_its_file_is_closed`. We could not make the race with a lease show, so it has none.
+**Tests.** `a_lock_has_one_holder_and_is_free_once_its_file_is_closed`, `a_lock_is_free_on_every_machine_once_its_file_is_closed`. We could not make the race with a lease show, so it has none.
 
-**Cost.** Such a request waits twice for the read-ahead that its node has queued. Another node can still be refused the lock in the moment after `close`.
+**Cost.** Such a request waits twice for the read-ahead that its node has queued. A refusal takes two more round trips, and every mount keeps one more request waiting at the leader.

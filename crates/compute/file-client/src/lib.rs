@@ -16,6 +16,7 @@ mod handles;
 mod housekeeping;
 mod identity;
 mod inode;
+mod inquiries;
 mod job_files;
 mod jobs;
 mod kernel;
@@ -101,6 +102,7 @@ impl FileClient {
             client.session.start_leasing(dependents, client.budget.unsaved_bytes as usize);
         }
         tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
+        tokio::spawn(inquiries::answer(Arc::downgrade(&client)));
         Ok(Self(client))
     }
 

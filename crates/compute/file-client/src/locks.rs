@@ -93,7 +93,7 @@ impl Locks {
         lock: Lock,
         interrupt: Option<&Notify>,
     ) -> Result<LockOutcome> {
-        let (inode, began) = (&file.inode, Instant::now());
+        let (inode, began, mut has_inquired) = (&file.inode, Instant::now(), false);
         loop {
             if lock.family == LockFamily::Record {
                 // Stored later, they would undo this lock.
@@ -115,6 +115,12 @@ impl Locks {
                         biased;
                         () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
                         outcome = self.session.await_lock(inode.id, lock, began.elapsed()) => outcome?,
+                    }
+                }
+                // Whoever has it after that has held it during this call.
+                (Err(FileError::Locked), None) if !std::mem::replace(&mut has_inquired, true) => {
+                    if self.session.confirm_conflict(inode.id, lock).await?.is_some() {
+                        return Err(FileError::Locked);
                     }
                 }
                 (Err(error), _) => return Err(error),

@@ -240,10 +240,14 @@ impl OpenFiles {
     /// Returns once the locks that other handles had on this file are free, if those were closed before the call. Until
     /// then the kernel may also have given a newer handle the same owner for its open file description locks.
     pub async fn await_closed_locks(&self, file: &OpenFile) {
-        let owners = file.inode.state.lock().lock_owners.clone();
-        let others = owners.iter().filter(|held| held.may_be_closed && held.handle != file.id);
+        self.await_closed_locks_of(&file.inode, Some(file.id)).await;
+    }
+
+    pub async fn await_closed_locks_of(&self, inode: &Inode, open_handle: Option<u64>) {
+        let owners = inode.state.lock().lock_owners.clone();
+        let others = owners.iter().filter(|held| held.may_be_closed && Some(held.handle) != open_handle);
         self.await_queued_releases(others.filter_map(|held| self.handles.find(held.handle)).collect()).await;
-        file.inode.await_releases().await;
+        inode.await_releases().await;
     }
 
     async fn await_queued_releases(&self, files: Vec<Arc<OpenFile>>) {

@@ -59,6 +59,18 @@ pub enum NamesRequest {
     AwaitCopies,
     /// From the managers, who name their group. Answered with `HadOtherManagers`.
     Introduce(GroupId),
+    /// Answered with the `Conflict` that is left once the other sessions in this lock's way have freed the locks of files
+    /// that were closed before, or after a second.
+    ConfirmConflict(SessionId, InodeId, Lock),
+    /// Says that the session has seen to these. Answered with further `Inquiries`, or after a second.
+    AwaitInquiries(SessionId, Vec<Inquiry>),
+}
+
+/// Asks a session to free its locks on those of the inode's handles that have been closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub inode: InodeId,
+    pub ticket: u64,
 }
 
 impl NamesRequest {
@@ -66,7 +78,12 @@ impl NamesRequest {
     pub fn held_for(&self) -> Duration {
         let is_held = matches!(
             self,
-            Self::AwaitLock { .. } | Self::Recall(..) | Self::AwaitRecalls(..) | Self::AwaitCopies
+            Self::AwaitLock { .. }
+                | Self::Recall(..)
+                | Self::AwaitRecalls(..)
+                | Self::AwaitCopies
+                | Self::ConfirmConflict(..)
+                | Self::AwaitInquiries(..)
         );
         if is_held { LONG_POLL } else { Duration::ZERO }
     }
@@ -89,6 +106,8 @@ impl NamesRequest {
             | Self::ReserveInodes
             | Self::AwaitCopies
             | Self::Introduce(_)
+            | Self::ConfirmConflict(..)
+            | Self::AwaitInquiries(..)
             | Self::ConfirmLeader => None,
         }
     }
@@ -129,6 +148,7 @@ pub enum NamesReply {
     /// In place of a `Location`: the whole of a chunk that is still [inline](NewChunk::inline).
     Inline(Blocks),
     HadOtherManagers(bool),
+    Inquiries(Vec<Inquiry>),
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

@@ -454,7 +454,10 @@ impl Filesystem for Volume {
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
         let work = async move |client: Arc<Client>| {
             client.files.await_closed_locks(&file).await;
-            client.session.test_lock(file.inode.id, lock).await
+            match client.session.test_lock(file.inode.id, lock).await? {
+                Some(_) => client.session.confirm_conflict(file.inode.id, lock).await,
+                None => Ok(None),
+            }
         };
         self.serve(self.asking(request), reply, work, move |reply, conflict| match conflict {
             Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),

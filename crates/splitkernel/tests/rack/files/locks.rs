@@ -89,6 +89,24 @@ fn a_lock_has_one_holder_and_is_free_once_its_file_is_closed() {
 }
 
 #[test]
+fn a_lock_is_free_on_every_machine_once_its_file_is_closed() {
+    let (rack, first, second) = Puppet::pair();
+    let mut puppets = [first, second, Puppet::on_login_machine()];
+    puppets[2].run(&format!("chdir({:?})", rack.files()));
+    let description_lock = "fcntl(f, F_OFD_SETLK, struct.pack('hhqqi4x', F_WRLCK, 0, 0, 0, 0)) and None";
+    for lock in ["flock(f, LOCK_EX | LOCK_NB)", description_lock] {
+        for turn in 0..90 {
+            let puppet = &mut puppets[turn % 3];
+            // The store is saved before the lock is freed, which widens the gap.
+            puppet.run(&format!(
+                "import struct; f = open('locked', O_CREAT | O_RDWR); {lock}; ftruncate(f, 1 << 20)"
+            ));
+            puppet.run("m = mmap.mmap(f, 0); close(f); m[:] = urandom(1 << 20); m.close()");
+        }
+    }
+}
+
+#[test]
 fn a_cycle_of_record_locks_fails_one_waiter_and_a_chain_fails_none() {
     let (_rack, mut first, mut second) = Puppet::pair();
     for (puppet, own) in [(&mut first, "a"), (&mut second, "b")] {

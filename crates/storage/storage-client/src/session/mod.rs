@@ -14,8 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, Commit, CommitMode, Extent, FileError,
-    FileTime, INLINE_BYTES_MAX, Identity, InodeId, LEASE_TERM, Layout, Listing, Lock, Name, NamesReply,
-    NamesRequest, NewInode, Query, SessionHolder, SessionId, Space, Step,
+    FileTime, INLINE_BYTES_MAX, Identity, InodeId, Inquiry, LEASE_TERM, Layout, Listing, Lock, Name,
+    NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space, Step,
 };
 use tokio::sync::watch;
 
@@ -299,6 +299,18 @@ impl Session {
     /// Finds a lock that is in the way of this one.
     pub async fn test_lock(&self, inode: InodeId, lock: Lock) -> Result<Option<Lock>, FileError> {
         expect_reply!(self.query(Query::TestLock { inode, lock }).await?, NamesReply::Conflict(found) => found)
+    }
+
+    /// For a lock that was found taken. Gives what is still in its way once other nodes have caught up with their `close`s.
+    pub async fn confirm_conflict(&self, inode: InodeId, lock: Lock) -> Result<Option<Lock>, FileError> {
+        let reply = self.ask(NamesRequest::ConfirmConflict(self.0.id, inode, lock)).await?;
+        expect_reply!(reply, NamesReply::Conflict(found) => found)
+    }
+
+    /// The other side of [`Session::confirm_conflict`]. It gives none after a second.
+    pub async fn await_inquiries(&self, answered: Vec<Inquiry>) -> Result<Vec<Inquiry>, FileError> {
+        let reply = self.ask(NamesRequest::AwaitInquiries(self.0.id, answered)).await?;
+        expect_reply!(reply, NamesReply::Inquiries(new) => new)
     }
 
     /// Returns when the lock is worth trying again, or after a second. It never takes the lock.

@@ -5,6 +5,7 @@ mod backlog;
 mod checkpoint;
 pub mod deadlocks;
 mod holdups;
+mod inquiries;
 mod leases;
 mod members;
 mod repair;
@@ -85,6 +86,7 @@ pub struct Leadership {
     repaired_losses: Mutex<Option<u64>>,
     backlog: Mutex<Backlog>,
     pub lock_waits: Mutex<deadlocks::Waits>,
+    pub inquiries: inquiries::Inquiries,
     /// Wakes the holders of leases, who are too many to wake for every command.
     pub recalls: watch::Sender<()>,
     /// Questions, changes and updates of leases, since this process started.

@@ -8,7 +8,7 @@ use std::time::{Instant, SystemTime};
 use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
-    Disk, DiskReport, FileError, InodeId, LONG_POLL, LockFamily, NamesCall, NamesReply, NamesRequest,
+    Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall, NamesReply, NamesRequest,
     NamesResponse, PAGE_ITEMS_MAX, Receipt, SessionHeartbeat, SessionHolder, SessionId,
 };
 use sk_transport::Peer;
@@ -106,6 +106,15 @@ async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
             let began = renewed.checked_sub(waited).unwrap_or(renewed);
             return await_lock(replica, Wait { session, inode, lock, began, renewed }).await;
         }
+        NamesRequest::ConfirmConflict(session, inode, lock) => {
+            return confirm_conflict(replica, session, inode, lock).await;
+        }
+        NamesRequest::AwaitInquiries(session, answered) => {
+            let inquiries = &replica.leadership.inquiries;
+            inquiries.note_answers(&answered);
+            long_poll(replica, inquiries.news(), |_| !inquiries.put_to(session).is_empty()).await;
+            return Ok(Ok(NamesReply::Inquiries(inquiries.put_to(session))));
+        }
         NamesRequest::Recall(session, inode) => return recall(replica, session, inode).await,
         NamesRequest::AwaitRecalls(session, known) => return await_recalls(replica, session, known).await,
         NamesRequest::UpdateLeases(id, mut update) => {
@@ -163,6 +172,17 @@ async fn await_lock(replica: &Replica, wait: Wait) -> Answer {
         closes_cycle
     };
     Ok(if replica.group.read_local(closes_cycle) { Err(FileError::Deadlock) } else { Ok(NamesReply::Done) })
+}
+
+async fn confirm_conflict(replica: &Replica, session: SessionId, inode: InodeId, lock: Lock) -> Answer {
+    let (group, inquiries) = (&replica.group, &replica.leadership.inquiries);
+    let holders =
+        |names: &Names| names.locks().conflicts(inode, session, lock).map(|(holder, _)| holder).collect();
+    let holders: BTreeSet<_> = group.read(holders).await?;
+    let others = holders.into_iter().filter(|&holder| holder != session);
+    let asked: Vec<_> = others.map(|holder| inquiries.ask(holder, inode)).collect();
+    long_poll(replica, inquiries.news(), |_| asked.iter().all(|question| question.is_answered())).await;
+    group.read(|names| Ok(NamesReply::Conflict(names.locks().conflict(inode, session, &lock)))).await
 }
 
 async fn await_copies(replica: &Replica) -> Answer {
