@@ -125,6 +125,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [release-between-two-records](bugs/release-between-two-records.md): a description lock had two holders, once, on a crowded host
+- [parent-of-a-moved-folder](bugs/parent-of-a-moved-folder.md): `..` led to the old parent of a working folder that another node had moved
 - [moved-folder-is-stale](bugs/moved-folder-is-stale.md): the rename of a folder that another node had moved gave `ESTALE`
 - [store-undone-by-a-write](bugs/store-undone-by-a-write.md): a store to a mapped file was undone by a `write` whose bytes it had already seen
 - [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once

@@ -71,7 +71,7 @@ impl Client {
             locks.clone(),
         ));
         let directories = Directories::new(session.clone(), inodes.clone(), kernel_cache.clone());
-        let moved_folders = MovedFolders::new(inodes.clone(), kernel_cache.clone());
+        let moved_folders = MovedFolders::new(session.clone(), inodes.clone(), kernel_cache.clone());
         let reader = Reader::new(session.clone(), kernel_cache.clone(), committer.clone(), &budget);
         let writer = Writer::new(
             inodes.clone(),

@@ -1,25 +1,34 @@
-//! Lets a call go through that has met a folder which another node has moved.
+//! Has the kernel follow folders that other nodes have moved.
 //!
-//! A folder has one name in the kernel's cache, and a lookup that finds it elsewhere moves that name. It only tries the
-//! locks for that, one of which every rename between folders holds (`fs/dcache.c`). If it fails, the kernel gives up its
-//! locks and makes the call once more, beginning with a folder's permissions, and then reports `ESTALE`. So before we
-//! answer that thread's next `getattr`, a thread of ours looks the new name up.
+//! A folder has one name in the kernel's cache, which moves only when a lookup finds it elsewhere (`fs/dcache.c`). That
+//! leaves two gaps, and in both the kernel asks for a folder's permissions first. So a thread of ours looks the new name
+//! up before we answer that `getattr`.
+//!
+//! - `..` is followed with no lookup, and would lead from a working folder to its old parent.
+//! - A lookup only tries the locks for the move, one of which every rename between folders holds. If that fails, the
+//!   kernel gives up its locks and makes the call once more, and then reports `ESTALE`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sk_protocol::storage::{InodeId, Place};
+use sk_protocol::storage::{Attributes, FileError, FileKind, InodeId, Name, PAGE_ITEMS_MAX, Place};
+use sk_storage_client::Session;
+use tokio::time::timeout;
 
-use crate::inode::Inodes;
+use crate::inode::{Inode, Inodes};
 use crate::kernel_cache::KernelCache;
+use crate::{Result, system_calls};
 
 /// A thread whose first try went through may never ask again.
 const SIGHTINGS_MAX: usize = 1024;
-/// Our lookup waits for the thread's own lock if its first try went through, and the folder has moved on since.
+/// Our lookup can wait for a lock that the asking thread holds, if the folder has moved in the middle of its call.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// That is no rarity for nodes that race to rename one folder, and holds up all renames of the loser's node.
+const LOOKUP_TIMEOUT_IN_RENAME: Duration = Duration::from_millis(250);
 
+/// A lookup that has found a folder away from where the kernel had it.
 struct Sighting {
     thread: u32,
     folder: InodeId,
@@ -27,34 +36,48 @@ struct Sighting {
 }
 
 pub struct MovedFolders {
+    session: Session,
     inodes: Arc<Inodes>,
     kernel_cache: Arc<KernelCache>,
     sightings: Mutex<VecDeque<Sighting>>,
 }
 
 impl MovedFolders {
-    pub fn new(inodes: Arc<Inodes>, kernel_cache: Arc<KernelCache>) -> Self {
-        Self { inodes, kernel_cache, sightings: Mutex::default() }
+    pub fn new(session: Session, inodes: Arc<Inodes>, kernel_cache: Arc<KernelCache>) -> Self {
+        Self { session, inodes, kernel_cache, sightings: Mutex::default() }
     }
 
     /// A lookup by `thread` has found the folder here.
     pub fn note_lookup(&self, thread: u32, folder: InodeId, place: Place) {
         let Ok(inode) = self.inodes.get(folder) else { return };
-        let has_moved = inode.state.lock().place.as_ref().is_some_and(|old| old.0 != place.0);
-        if !has_moved {
-            inode.state.lock().place = Some(place);
-        } else if !self.kernel_cache.prober().is_probing(thread) {
+        let has_moved = *inode.state.lock().kernel_parent.get_or_insert(place.0) != place.0;
+        if has_moved && !self.kernel_cache.prober().is_probing(thread) {
             let mut sightings = self.sightings.lock();
             sightings.truncate(SIGHTINGS_MAX - 1);
             sightings.push_front(Sighting { thread, folder, place });
         }
     }
 
-    /// Returns once the kernel has the new name of each moved folder that `thread` has met.
-    pub async fn catch_up(&self, thread: u32) {
-        while let Some(Sighting { folder, place, .. }) = self.take_sighting(thread) {
-            _ = tokio::time::timeout(LOOKUP_TIMEOUT, self.kernel_cache.prober().look_up(place.clone())).await;
-            _ = self.inodes.get(folder).map(|inode| inode.state.lock().place = Some(place));
+    /// Returns once the kernel has the new names of the folders that `thread` has met, and of the inode, if it is one.
+    pub async fn catch_up(&self, thread: u32, inode: &Inode) {
+        let prober = self.kernel_cache.prober();
+        while let Some(Sighting { folder, place: (parent, name), .. }) = self.take_sighting(thread) {
+            _ = timeout(LOOKUP_TIMEOUT, prober.look_up(parent, vec![name])).await;
+            _ = self.inodes.get(folder).map(|inode| inode.state.lock().kernel_parent = Some(parent));
+        }
+        let (folder, kernel_parent) = {
+            let state = inode.state.lock();
+            (state.attributes, state.kernel_parent)
+        };
+        if folder.links == 0 || kernel_parent.is_none_or(|parent| parent == folder.parent) {
+            return;
+        }
+        // It fails if something on the way has moved again, and then the next `getattr` tries anew.
+        let Ok((top, path)) = self.path_of(folder).await else { return };
+        let is_renaming = system_calls::is_renaming(thread).await;
+        let patience = if is_renaming { LOOKUP_TIMEOUT_IN_RENAME } else { LOOKUP_TIMEOUT };
+        if timeout(patience, prober.look_up(top, path)).await.is_ok() {
+            inode.state.lock().kernel_parent = Some(folder.parent);
         }
     }
 
@@ -62,5 +85,30 @@ impl MovedFolders {
         let mut sightings = self.sightings.lock();
         let index = sightings.iter().position(|sighting| sighting.thread == thread)?;
         sightings.remove(index)
+    }
+
+    /// From a folder that cannot move, since the kernel may have the wrong place for any other.
+    async fn path_of(&self, mut folder: Attributes) -> Result<(InodeId, Vec<Name>)> {
+        let mut path = Vec::new();
+        while folder.parent != InodeId::ROOT {
+            let name;
+            (folder, name) = self.find_in_parent(&folder).await?;
+            path.push(name);
+        }
+        path.reverse();
+        Ok((folder.inode, path))
+    }
+
+    /// Gives the parent, and the folder's name there.
+    async fn find_in_parent(&self, folder: &Attributes) -> Result<(Attributes, Name)> {
+        let mut after = Name::new();
+        loop {
+            let mut listing = self.session.list(folder.parent, after, PAGE_ITEMS_MAX).await?;
+            let wanted = (folder.inode, FileKind::Directory);
+            if let Some((name, ..)) = listing.entries.iter().find(|entry| (entry.1, entry.2) == wanted) {
+                return Ok((listing.directory, name.clone()));
+            }
+            after = listing.entries.pop().filter(|_| listing.more).ok_or(FileError::NotFound)?.0;
+        }
     }
 }

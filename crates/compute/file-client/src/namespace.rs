@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use sk_protocol::storage::{
     AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, Identity, InodeId, Name,
-    NewInode, Place, RenameMode, SetTime,
+    NewInode, RenameMode, SetTime,
 };
 use sk_storage_client::Session;
 
@@ -192,11 +192,11 @@ impl Namespace {
         Ok(self.inodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
     }
 
-    pub fn note_made_or_moved(&self, attributes: &Attributes, place: Place) {
-        if let Some(inode) =
-            self.inodes.get(attributes.inode).ok().filter(|_| attributes.kind == FileKind::Directory)
-        {
-            inode.state.lock().place = Some(place);
+    pub fn note_made_or_moved(&self, attributes: &Attributes) {
+        let is_shared_folder =
+            |inode: &Arc<Inode>| inode.is_shared() && attributes.kind == FileKind::Directory;
+        if let Some(inode) = self.inodes.get(attributes.inode).ok().filter(is_shared_folder) {
+            inode.state.lock().kernel_parent = Some(attributes.parent);
         }
     }
 
@@ -221,12 +221,12 @@ impl Namespace {
         mode: RenameMode,
         user: Option<&Identity>,
     ) -> Result<()> {
-        let ((parent, name), (new_parent, new_name)) = (from, to.clone());
+        let ((parent, name), (new_parent, new_name)) = (from, to);
         let asked_at = Instant::now();
         let outcome =
             self.session.change_for(Change::Rename { parent, name, new_parent, new_name, mode }, user).await;
         self.inodes.note_rename();
-        self.note_made_or_moved(&self.learn_change(outcome?, asked_at), to);
+        self.note_made_or_moved(&self.learn_change(outcome?, asked_at));
         // Many programs that save by `fsync` and `rename` never sync the directory, and any node may have made the `fsync`.
         if self.inodes.get(parent)?.is_shared() { self.session.flush().await } else { Ok(()) }
     }

@@ -265,16 +265,19 @@ impl OpenFiles {
 
     /// The end of a handle, after its last descriptor and mapping. Counts as under way from this call on.
     pub fn release(self: &Arc<Self>, id: u64) {
-        let Some(file) = self.handles.remove(id) else { return };
+        let Some(file) = self.handles.find(id) else { return };
         let state = file.inode.state.lock();
         // What a mapping wrote arrives after `close`.
         let must_commit = file.is_mappable() && !state.pending.is_empty();
         let must_unlock = state.lock_owners.iter().any(|held| held.handle == id);
         drop(state);
         if !must_commit && !must_unlock {
+            self.handles.remove(id);
             return Self::end_handle(&file);
         }
+        // In this order, so that a request for a lock always finds one or the other to wait for.
         file.inode.releases.send_modify(|count| *count += 1);
+        self.handles.remove(id);
         self.inodes.mark_unsettled(&file.inode);
         let files = self.clone();
         self.runtime.spawn(async move {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, openat, statx};
 use rustix::io::Errno;
 use sk_fuse::{Probe, device_of, time_if_runnable};
-use sk_protocol::storage::{InodeId, Place};
+use sk_protocol::storage::{InodeId, Name};
 use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
@@ -135,18 +135,21 @@ impl Prober {
         outcome.await.unwrap_or(false)
     }
 
-    /// Has the kernel look a name up, until that is not `ESTALE` or this is dropped.
-    pub async fn look_up(&self, (parent, name): Place) {
+    /// Has the kernel look up a path from `start`, each name until that is not `ESTALE` or this is dropped.
+    pub async fn look_up(&self, start: InodeId, path: Vec<Name>) {
         let (waiter, ended) = oneshot::channel::<()>();
-        let parent = self.number_of(parent);
+        let start = self.number_of(start);
         self.on_own_thread(move |root| {
-            let Ok(parent) = locate_fuse_inode(root.as_fd(), parent.0) else { return };
             let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            while openat(&parent, &name[..], flags, Mode::empty()).err() == Some(Errno::STALE)
-                && !waiter.is_closed()
-            {
-                std::thread::sleep(LOOKUP_INTERVAL);
-            }
+            let Ok(start) = locate_fuse_inode(root.as_fd(), start.0) else { return };
+            _ = path.iter().try_fold(start, |folder, name| {
+                loop {
+                    match openat(&folder, &name[..], flags, Mode::empty()) {
+                        Err(Errno::STALE) if !waiter.is_closed() => std::thread::sleep(LOOKUP_INTERVAL),
+                        outcome => return outcome,
+                    }
+                }
+            });
         });
         _ = ended.await;
     }

@@ -13,6 +13,11 @@ pub async fn appends(thread: u32) -> Option<bool> {
     (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
 }
 
+pub async fn is_renaming(thread: u32) -> bool {
+    let renames = [libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
+    call_of(thread).await.is_some_and(|(number, _)| renames.contains(&number))
+}
+
 /// Its number and its sixth argument: proc_pid_syscall(5).
 async fn call_of(thread: u32) -> Option<(i64, i32)> {
     let look = move || loop {

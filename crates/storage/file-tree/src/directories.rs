@@ -29,7 +29,7 @@ pub fn first_inodes() -> impl Iterator<Item = Inode> {
         ("logs", InodeId::LOGS, 0o700),
     ];
     let entries = folders.map(|(name, id, _)| (name.into(), id)).into();
-    root.body = Body::Directory(Directory { parent: InodeId::ROOT, entries });
+    root.body = Body::Directory(Directory { entries });
     root.attributes.links += folders.len() as u32;
     folders.into_iter().map(move |(_, id, mode)| directory(id, mode)).chain([root])
 }
@@ -202,7 +202,7 @@ impl Tree {
 
     pub fn is_within(&self, mut directory: InodeId, ancestor: InodeId) -> bool {
         while directory != ancestor && directory != InodeId::ROOT {
-            directory = self.inodes[&directory].directory().expect("a parent is a directory").parent;
+            directory = self.inodes[&directory].attributes.parent;
         }
         directory == ancestor
     }
@@ -225,8 +225,8 @@ impl Tree {
     fn attach(&mut self, parent: InodeId, name: Name, id: InodeId, now: FileTime) {
         let child = self.named(id);
         child.mark_changed(now);
-        if let Body::Directory(directory) = &mut child.body {
-            directory.parent = parent;
+        if child.is_directory() {
+            child.attributes.parent = parent;
             self.named(parent).attributes.links += 1;
         }
         self.text_bytes += entry_bytes(&name);

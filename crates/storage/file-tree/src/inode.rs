@@ -36,7 +36,6 @@ pub struct File {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Directory {
-    pub parent: InodeId,
     pub entries: BTreeMap<Name, InodeId>,
 }
 
@@ -45,7 +44,7 @@ impl Inode {
         let (links, size, body) = match new.kind {
             FileKind::Regular => (1, 0, Body::File(File::default())),
             FileKind::Directory => {
-                (2, DIRECTORY_SIZE, Body::Directory(Directory { parent, entries: BTreeMap::new() }))
+                (2, DIRECTORY_SIZE, Body::Directory(Directory { entries: BTreeMap::new() }))
             }
             FileKind::Symlink => (1, new.target.len() as u64, Body::Symlink(new.target)),
             _ => (1, 0, Body::Special),
@@ -57,6 +56,7 @@ impl Inode {
             uid: new.uid,
             gid: new.gid,
             links,
+            parent: if new.kind == FileKind::Directory { parent } else { InodeId::ROOT },
             device: new.device,
             size,
             stored_bytes: 0,

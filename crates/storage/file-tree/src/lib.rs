@@ -176,11 +176,6 @@ impl Tree {
         let entries = (rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize))
             .map(|(name, child)| (name.clone(), *child, self.inodes[child].attributes.kind))
             .collect();
-        Ok(Listing {
-            directory: inode.attributes,
-            parent: directory.parent,
-            entries,
-            more: rest.next().is_some(),
-        })
+        Ok(Listing { directory: inode.attributes, entries, more: rest.next().is_some() })
     }
 }

@@ -92,6 +92,8 @@ pub struct Attributes {
     pub gid: u32,
     /// Zero for an inode that has lost its last name, and lives on while a session holds it.
     pub links: u32,
+    /// Of a directory. Anything else may have several, and has the root here.
+    pub parent: InodeId,
     pub device: u32,
     pub size: u64,
     /// The size without holes.
@@ -194,7 +196,6 @@ impl Layout {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub directory: Attributes,
-    pub parent: InodeId,
     pub entries: Vec<(Name, InodeId, FileKind)>,
     pub more: bool,
 }

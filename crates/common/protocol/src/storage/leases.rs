@@ -73,7 +73,7 @@ pub struct Grant {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Contents {
     File { extents: Vec<Extent>, chunks: Vec<ChunkLocation> },
-    Directory { parent: InodeId, entries: Vec<(Name, InodeId, FileKind)> },
+    Directory { entries: Vec<(Name, InodeId, FileKind)> },
     Symlink(Vec<u8>),
     Special,
 }

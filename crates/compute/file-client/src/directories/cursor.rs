@@ -116,7 +116,7 @@ impl Cursor {
             InodeId::SCRATCH => (self.directory, Vec::new(), false),
             directory => {
                 let listing = session.list(directory, after, PAGE_ENTRIES).await?;
-                (listing.parent, listing.entries, listing.more)
+                (listing.directory.parent, listing.entries, listing.more)
             }
         };
         let last_name = entries.last().filter(|_| more).map(|(name, ..)| name.clone());

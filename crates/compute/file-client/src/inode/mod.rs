@@ -17,7 +17,7 @@ use std::time::{Instant, SystemTime};
 use parking_lot::Mutex;
 use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId, Place};
+use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId};
 use sk_storage_client::Hold;
 use tokio::sync::{oneshot, watch};
 
@@ -86,8 +86,8 @@ pub struct State {
     pub cached_version: Option<DataVersion>,
     /// No other node's mapping lacks this version.
     pub announced: DataVersion,
-    /// Where the kernel was last told that a shared directory is.
-    pub place: Option<Place>,
+    /// Where the kernel has a shared directory.
+    pub kernel_parent: Option<InodeId>,
     pub kernel_copy: KernelCopy,
     /// No less than the size that the kernel has, and seldom more.
     pub kernel_size: u64,
@@ -146,7 +146,7 @@ impl Inode {
             announced: DataVersion::default(),
             kernel_size: attributes.size,
             store_checks: StoreChecks::default(),
-            place: None,
+            kernel_parent: None,
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,
             lacks_twins: false,
@@ -317,6 +317,7 @@ pub fn directory(inode: InodeId, mode: u16) -> Attributes {
         gid: 0,
         // By convention, one link means that subdirectories are not counted.
         links: 1,
+        parent: InodeId::ROOT,
         device: 0,
         size: 0,
         stored_bytes: 0,

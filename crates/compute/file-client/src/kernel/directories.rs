@@ -54,9 +54,9 @@ impl Volume {
         }
         let thread = request.pid();
         self.serve_attr(self.asking(request), reply, async move |client| {
-            client.moved_folders.catch_up(thread).await;
             let inode = client.inodes.get(id)?;
             client.namespace.refresh_attributes(&inode).await?;
+            client.moved_folders.catch_up(thread, &inode).await;
             Ok(client.revalidator.for_getattr(&inode, names_a_handle).await)
         });
     }
@@ -79,8 +79,8 @@ impl Volume {
         let (parent, name) = (self.root.inode(parent), convert::name(name));
         let user = self.user(request);
         self.serve_entry(self.naming(request), reply, async move |client| {
-            let made = client.namespace.make(parent, name.clone(), inode, user.as_ref()).await?;
-            client.namespace.note_made_or_moved(&made, (parent, name));
+            let made = client.namespace.make(parent, name, inode, user.as_ref()).await?;
+            client.namespace.note_made_or_moved(&made);
             Ok(made)
         });
     }

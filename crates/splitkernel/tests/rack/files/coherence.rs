@@ -145,6 +145,29 @@ fn an_open_folder_that_another_node_has_moved_can_be_moved_on() {
 }
 
 #[test]
+fn the_parent_of_a_working_folder_that_another_node_has_moved_is_its_new_one() {
+    let (rack, first, mut second) = Puppet::pair();
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?})", rack.files()));
+    for (case, mut puppet) in [first, user].into_iter().enumerate() {
+        second.run(&format!(
+            "makedirs('/rack/{case}/old/work/inner'); chdir('/rack/{case}'); makedirs('new/deep')"
+        ));
+        second.run("[Path(name, 'who').write_text(name) for name in ('old', 'new/deep')]");
+        puppet.run(&format!("chdir('{case}/old/work/inner')"));
+        assert_eq!(puppet.ask("Path('../../who').read_text()"), "'old'");
+        second.run("rename('old/work', 'new/deep/work')");
+        assert_eq!(puppet.ask("Path('../../who').read_text()"), "'new/deep'");
+        // What the kernel has as its parent becomes its child.
+        second.run("rename('new/deep/work/inner', 'inner'); rename('new', 'inner/new'); Path('who').write_text('top')");
+        assert_eq!(
+            puppet.ask("Path('../who').read_text(), Path('new/deep/who').read_text()"),
+            "('top', 'new/deep')"
+        );
+    }
+}
+
+#[test]
 fn moved_folders_can_be_found_while_their_node_renames_other_things() {
     let (_rack, mut first, mut second) = Puppet::pair();
     first.run(

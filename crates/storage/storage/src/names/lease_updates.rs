@@ -146,7 +146,7 @@ impl Names {
     }
 
     fn place_of(&self, inode: &Inode) -> Option<(InodeId, &Name)> {
-        let parent = inode.directory().ok()?.parent;
+        let parent = inode.is_directory().then_some(inode.attributes.parent)?;
         let entries = &self.tree.inode(parent).ok()?.directory().ok()?.entries;
         entries.iter().find(|(_, id)| **id == inode.attributes.inode).map(|(name, _)| (parent, name))
     }
@@ -160,7 +160,7 @@ impl Names {
             Body::Directory(directory) => {
                 let kind = |id| self.tree.inode(id).expect("every name leads to an inode").attributes.kind;
                 let entries = directory.entries.iter().map(|(name, &id)| (name.clone(), id, kind(id)));
-                Contents::Directory { parent: directory.parent, entries: entries.collect() }
+                Contents::Directory { entries: entries.collect() }
             }
             Body::Symlink(target) => Contents::Symlink(target.clone()),
             Body::Special => Contents::Special,

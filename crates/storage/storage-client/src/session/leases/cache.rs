@@ -123,14 +123,14 @@ impl Cache {
                 extents.into_iter().for_each(|extent| drop(file.extents.overlay(extent)));
                 Body::File(file)
             }
-            Contents::Directory { parent, entries } => {
+            Contents::Directory { entries } => {
                 for &(_, child, kind) in &entries {
                     if self.tree.inode(child).is_err() {
                         self.tree.insert(stand_in(child, kind));
                     }
                 }
                 let entries = entries.into_iter().map(|(name, child, _)| (name, child)).collect();
-                Body::Directory(Directory { parent, entries })
+                Body::Directory(Directory { entries })
             }
             Contents::Symlink(target) => Body::Symlink(target),
             Contents::Special => Body::Special,
