@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [unlock-hides-a-lost-write](bugs/unlock-hides-a-lost-write.md): on a login machine, an unlock succeeded though the writes under the lock were lost
 - [names-outgrow-the-disks](bugs/names-outgrow-the-disks.md): a full rack went on taking names until every storage node stopped for good
 - [full-disk-ends-a-replica](bugs/full-disk-ends-a-replica.md): a storage node or manager whose disk another program had filled exited, and could not start
 - [foreign-disks-outvote](bugs/foreign-disks-outvote.md): two disks from another rack took over a group, and its last own disk was called foreign

@@ -11,7 +11,7 @@ a descriptor of another lock's handle has been closed, a request first passes a 
 handled. So does a job's end. Locks under a lease are stored before any other. We found no way to have FUSE send a release synchronously.
 
 Another node could still be refused in the moment after `close`. So before a lock is refused, or reported by `F_GETLK`, the names group's leader has each holder pass that barrier
-(`storage/src/leader/inquiries.rs`). A holder that does not answer within a second is taken to have its lock still.
+(`storage/src/leader/inquiries.rs`). A holder is taken to have its lock still if it is silent for a second, or busy with that for ten.
 
 An interrupt cannot overtake its request: the FUSE library holds it back.
 

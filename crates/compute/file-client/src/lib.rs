@@ -102,7 +102,7 @@ impl FileClient {
             client.session.start_leasing(dependents, client.budget.unsaved_bytes as usize);
         }
         tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
-        tokio::spawn(inquiries::answer(Arc::downgrade(&client)));
+        tokio::spawn(inquiries::listen(Arc::downgrade(&client)));
         Ok(Self(client))
     }
 

@@ -17,9 +17,10 @@ use sk_protocol::storage::{Attributes, FileError, FileKind, InodeId, Name, PAGE_
 use sk_storage_client::Session;
 use tokio::time::timeout;
 
+use crate::Result;
 use crate::inode::{Inode, Inodes};
 use crate::kernel_cache::KernelCache;
-use crate::{Result, system_calls};
+use crate::system_calls;
 
 /// A thread whose first try went through may never ask again.
 const SIGHTINGS_MAX: usize = 1024;

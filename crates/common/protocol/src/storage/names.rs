@@ -60,10 +60,11 @@ pub enum NamesRequest {
     /// From the managers, who name their group. Answered with `HadOtherManagers`.
     Introduce(GroupId),
     /// Answered with the `Conflict` that is left once the other sessions in this lock's way have freed the locks of files
-    /// that were closed before, or after a second.
+    /// that were closed before, or after a second. Fails with `Locked` if one is still at it, so that it is worth asking again.
     ConfirmConflict(SessionId, InodeId, Lock),
-    /// Says that the session has seen to these. Answered with further `Inquiries`, or after a second.
-    AwaitInquiries(SessionId, Vec<Inquiry>),
+    /// Answered with new `Inquiries`, or after a second. It also says that the session is seeing to the earlier ones.
+    AwaitInquiries(SessionId),
+    AnswerInquiry(Inquiry),
 }
 
 /// Asks a session to free its locks on those of the inode's handles that have been closed.
@@ -108,6 +109,7 @@ impl NamesRequest {
             | Self::Introduce(_)
             | Self::ConfirmConflict(..)
             | Self::AwaitInquiries(..)
+            | Self::AnswerInquiry(_)
             | Self::ConfirmLeader => None,
         }
     }

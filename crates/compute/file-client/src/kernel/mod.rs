@@ -220,8 +220,12 @@ impl Volume {
             let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await;
             waiters.lock().remove(&request);
             // Giving up a lock has committed the file's writes, and the next holder will build on them.
-            let unlocker = file.job().filter(|_| lock.mode == LockMode::Unlocked);
-            unlocker.map_or(Ok(()), |job| job.check_losses()).and(outcome)
+            match file.job() {
+                _ if lock.mode != LockMode::Unlocked => outcome,
+                Some(job) => job.check_losses().and(outcome),
+                None if file.access == OpenAccMode::O_RDONLY => outcome,
+                None => file.inode.state.lock().losses.since(file.losses_at_open).and(outcome),
+            }
         };
         self.serve(caller, reply, work, move |reply, outcome| match outcome {
             LockOutcome::Done => done(reply),

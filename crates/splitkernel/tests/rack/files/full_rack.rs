@@ -104,6 +104,17 @@ async fn a_write_that_fails_costs_the_files_readers_nothing_and_on_a_login_machi
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unlock_on_a_login_machine_fails_if_what_was_written_under_the_lock_is_lost() {
+    let rack = Rack::up("--node-disk 32M");
+    let _ballast = fill(&rack).await;
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("f = open({:?}, O_CREAT | O_RDWR); ftruncate(f, 600000)", rack.files().join("file")));
+    user.run("flock(f, LOCK_EX); m = mmap.mmap(f, 0); m[:] = b'x' * 600000");
+    assert_eq!(user.ask("flock(f, LOCK_UN)"), "ENOSPC");
+    rack.shell("", "flock -n /rack/file true");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_to_a_full_rack_fails_although_its_neighbour_keeps_removing_files() {
     let rack = Rack::up("--node-disk 32M");
     let _ballast = fill(&rack).await;

@@ -26,6 +26,8 @@ use self::prefetch::Prefetched;
 use crate::ledger::{Ledger, Uncommitted};
 use crate::{Hold, StorageClient, StoredChunk};
 
+/// Each takes a second. A job that holds up its own `close` must not hold up a call that is not meant to wait.
+const INQUIRIES_MAX: usize = 10;
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Deleted files keep their space until we answer the news of them, so answer it early.
 const HEARTBEAT_PERIOD_AFTER_NEWS: Duration = Duration::from_millis(200);
@@ -303,14 +305,22 @@ impl Session {
 
     /// For a lock that was found taken. Gives what is still in its way once other nodes have caught up with their `close`s.
     pub async fn confirm_conflict(&self, inode: InodeId, lock: Lock) -> Result<Option<Lock>, FileError> {
-        let reply = self.ask(NamesRequest::ConfirmConflict(self.0.id, inode, lock)).await?;
-        expect_reply!(reply, NamesReply::Conflict(found) => found)
+        for _ in 0..INQUIRIES_MAX {
+            match self.ask(NamesRequest::ConfirmConflict(self.0.id, inode, lock)).await {
+                Err(FileError::Locked) => {}
+                reply => return expect_reply!(reply?, NamesReply::Conflict(found) => found),
+            }
+        }
+        self.test_lock(inode, lock).await
     }
 
-    /// The other side of [`Session::confirm_conflict`]. It gives none after a second.
-    pub async fn await_inquiries(&self, answered: Vec<Inquiry>) -> Result<Vec<Inquiry>, FileError> {
-        let reply = self.ask(NamesRequest::AwaitInquiries(self.0.id, answered)).await?;
-        expect_reply!(reply, NamesReply::Inquiries(new) => new)
+    /// The other side of [`Session::confirm_conflict`]. It gives none after a second. Call it again at once.
+    pub async fn await_inquiries(&self) -> Result<Vec<Inquiry>, FileError> {
+        expect_reply!(self.ask(NamesRequest::AwaitInquiries(self.0.id)).await?, NamesReply::Inquiries(new) => new)
+    }
+
+    pub async fn answer_inquiry(&self, inquiry: Inquiry) -> Result<(), FileError> {
+        self.ask(NamesRequest::AnswerInquiry(inquiry)).await.map(drop)
     }
 
     /// Returns when the lock is worth trying again, or after a second. It never takes the lock.

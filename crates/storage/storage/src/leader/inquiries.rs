@@ -11,8 +11,16 @@ use tokio::sync::watch;
 
 #[derive(Default)]
 pub struct Inquiries {
-    open: Mutex<HashMap<Inquiry, SessionId>>,
+    open: Mutex<HashMap<Inquiry, (SessionId, Stage)>>,
     news: watch::Sender<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    New,
+    Sent,
+    /// The holder has been heard since, so it is alive.
+    InHand,
 }
 
 /// Dropping it withdraws the question.
@@ -22,22 +30,36 @@ impl Inquiries {
     pub fn ask(&self, holder: SessionId, inode: InodeId) -> Asked<'_> {
         // An answer that was meant for an earlier leader must fit no question of ours.
         let inquiry = Inquiry { inode, ticket: rand::random() };
-        self.open.lock().insert(inquiry, holder);
+        self.open.lock().insert(inquiry, (holder, Stage::New));
         self.news.send_replace(());
         Asked(self, inquiry)
     }
 
-    pub fn put_to(&self, holder: SessionId) -> Vec<Inquiry> {
-        let open = self.open.lock();
-        let theirs = open.iter().filter(|&(_, &asked)| asked == holder).map(|(&inquiry, _)| inquiry);
-        theirs.take(PAGE_ITEMS_MAX as usize).collect()
+    pub fn has_new(&self, holder: SessionId) -> bool {
+        self.open.lock().values().any(|&entry| entry == (holder, Stage::New))
     }
 
-    pub fn note_answers(&self, answered: &[Inquiry]) {
-        if !answered.is_empty() {
-            answered.iter().for_each(|inquiry| _ = self.open.lock().remove(inquiry));
-            self.news.send_replace(());
-        }
+    pub fn send_new(&self, holder: SessionId) -> Vec<Inquiry> {
+        self.advance(holder, Stage::New, Stage::Sent)
+    }
+
+    pub fn note_heard(&self, holder: SessionId) {
+        self.advance(holder, Stage::Sent, Stage::InHand);
+    }
+
+    fn advance(&self, holder: SessionId, from: Stage, to: Stage) -> Vec<Inquiry> {
+        let mut open = self.open.lock();
+        let chosen = open.iter_mut().filter(|(_, entry)| **entry == (holder, from));
+        let advance = |(&inquiry, entry): (_, &mut (_, _))| {
+            entry.1 = to;
+            inquiry
+        };
+        chosen.take(PAGE_ITEMS_MAX as usize).map(advance).collect()
+    }
+
+    pub fn note_answer(&self, inquiry: Inquiry) {
+        self.open.lock().remove(&inquiry);
+        self.news.send_replace(());
     }
 
     /// Changes with each question and answer.
@@ -49,6 +71,10 @@ impl Inquiries {
 impl Asked<'_> {
     pub fn is_answered(&self) -> bool {
         !self.0.open.lock().contains_key(&self.1)
+    }
+
+    pub fn is_in_hand(&self) -> bool {
+        self.0.open.lock().get(&self.1).is_some_and(|&(_, stage)| stage == Stage::InHand)
     }
 }
 

@@ -109,11 +109,15 @@ async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
         NamesRequest::ConfirmConflict(session, inode, lock) => {
             return confirm_conflict(replica, session, inode, lock).await;
         }
-        NamesRequest::AwaitInquiries(session, answered) => {
+        NamesRequest::AwaitInquiries(session) => {
             let inquiries = &replica.leadership.inquiries;
-            inquiries.note_answers(&answered);
-            long_poll(replica, inquiries.news(), |_| !inquiries.put_to(session).is_empty()).await;
-            return Ok(Ok(NamesReply::Inquiries(inquiries.put_to(session))));
+            inquiries.note_heard(session);
+            long_poll(replica, inquiries.news(), |_| inquiries.has_new(session)).await;
+            return Ok(Ok(NamesReply::Inquiries(inquiries.send_new(session))));
+        }
+        NamesRequest::AnswerInquiry(inquiry) => {
+            replica.leadership.inquiries.note_answer(inquiry);
+            return Ok(Ok(NamesReply::Done));
         }
         NamesRequest::Recall(session, inode) => return recall(replica, session, inode).await,
         NamesRequest::AwaitRecalls(session, known) => return await_recalls(replica, session, known).await,
@@ -182,7 +186,11 @@ async fn confirm_conflict(replica: &Replica, session: SessionId, inode: InodeId,
     let others = holders.into_iter().filter(|&holder| holder != session);
     let asked: Vec<_> = others.map(|holder| inquiries.ask(holder, inode)).collect();
     long_poll(replica, inquiries.news(), |_| asked.iter().all(|question| question.is_answered())).await;
-    group.read(|names| Ok(NamesReply::Conflict(names.locks().conflict(inode, session, &lock)))).await
+    let is_in_hand = asked.iter().any(|question| question.is_in_hand());
+    Ok(match group.read(|names| names.locks().conflict(inode, session, &lock)).await? {
+        Some(_) if is_in_hand => Err(FileError::Locked),
+        conflict => Ok(NamesReply::Conflict(conflict)),
+    })
 }
 
 async fn await_copies(replica: &Replica) -> Answer {
