@@ -1,14 +1,15 @@
-//! A wall clock for each manager and storage node. Time namespaces leave that clock alone, so a library shifts it.
+//! A wall clock for each node. Time namespaces leave that clock alone, so a library shifts it.
+//!
+//! On a compute node only the monitor gets it: shims and jobs keep the host's clock.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use crate::command::output_of;
-use crate::record::role;
 
 const LIBRARY: &str = "clock.so";
 
@@ -29,15 +30,10 @@ impl Clocks {
     }
 
     pub fn install(&self, node: &str, monitor: &mut Command) {
-        if has_its_own(node) {
-            monitor
-                .env("LD_PRELOAD", self.folder.join(LIBRARY))
-                .env("SK_AUDIT_CLOCK", self.offset_file(node));
-        }
+        monitor.env("LD_PRELOAD", self.folder.join(LIBRARY)).env("SK_AUDIT_CLOCK", self.offset_file(node));
     }
 
     pub fn set_offset(&self, node: &str, seconds: i64) -> Result<()> {
-        ensure!(has_its_own(node), "{node} has the host's clock");
         Ok(File::options()
             .write(true)
             .open(self.offset_file(node))?
@@ -47,9 +43,4 @@ impl Clocks {
     fn offset_file(&self, node: &str) -> PathBuf {
         self.folder.join(format!("{node}.clock"))
     }
-}
-
-/// These are the nodes that stamp the replicated logs.
-fn has_its_own(node: &str) -> bool {
-    matches!(role(node), "manager" | "storage")
 }

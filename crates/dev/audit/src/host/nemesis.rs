@@ -252,6 +252,7 @@ impl Nemesis<'_> {
             Length::Random | Length::Staggered | Length::Recovered => {
                 sleep(Duration::from_millis(self.random.random_range(100..4000)))
             }
+            Length::Borderline => sleep(Duration::from_millis(self.random.random_range(3200..5500))),
             Length::Long => {
                 sleep(LONG);
                 // The checker will have something to say about the second case.

@@ -33,7 +33,8 @@ pub const EVERY_KIND: &str = "\
     loss:memory:lasting,loss:paging:lasting,loss:storage:lasting,\
     full-disk:memory:lasting,full-disk:storage:lasting,full-disk:names-leader:lasting,full-disk:leader:lasting,\
     failed-disk:storage:lasting,failed-disk:names-leader:lasting,failed-disk:leader:lasting,\
-    clock-step:leader+names-leader:lasting,power-loss:all,power-loss:all:staggered";
+    crash:names-leader:borderline,freeze:names-leader:borderline,cut-off:compute:borderline,\
+    clock-step:compute+memory+storage:lasting,clock-step:leader+names-leader:lasting,power-loss:all,power-loss:all:staggered";
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -63,6 +64,8 @@ pub enum Target {
 pub enum Length {
     /// It ends before, while or just after the rack gives up on the node.
     Random,
+    /// About when a compute node is fenced, and a storage node's seat is given away.
+    Borderline,
     /// Well past the five seconds, and until no client is held up.
     Long,
     /// Long enough for a sick node to be taken back, if the rack is so inclined.

@@ -169,7 +169,10 @@ impl Client {
                     Work::Files(_) => {
                         format!("-- {folder}/sk-audit file-worker --scratch /tmp {folder}")
                     }
-                    Work::Churn | Work::Browse => format!("--cache {CACHE} -- {folder}/memory-worker"),
+                    Work::Churn | Work::Browse => {
+                        let seals = if shared.options.seals { "sealed" } else { "" };
+                        format!("--cache {CACHE} -- {folder}/memory-worker {seals}")
+                    }
                 };
                 let runs = runs.join(&format!(" -- {folder}/splitkernel "));
                 (shared.rack.command(&format!("{runs} {program}")), &nodes[..])

@@ -43,6 +43,9 @@ pub struct Options {
     /// Have every other batch job do its work in a step of `srun`
     #[arg(long)]
     steps: bool,
+    /// Seal the size of the memory jobs' memfds, so that their writes take another path
+    #[arg(long)]
+    seals: bool,
 }
 
 /// What all clients need.

@@ -154,10 +154,13 @@ static void map_counters(void) {
     if (mmap(counters[3 * QUARTER], QUARTER * PAGE, PROT_READ | PROT_WRITE, flags, file, 0) == MAP_FAILED) err(1, "mmap");
 }
 
-int main(void) {
+int main(int count, char **arguments) {
     map(0, PAGES);
     map_counters();
-    if ((shared_file = memfd_create("shared", 0)) < 0 || ftruncate(shared_file, SHARED_PAGES * PAGE)) err(1, "memfd");
+    int is_sealed = count > 1;
+    shared_file = memfd_create("shared", is_sealed ? MFD_ALLOW_SEALING : 0);
+    if (shared_file < 0 || ftruncate(shared_file, SHARED_PAGES * PAGE)) err(1, "memfd");
+    if (is_sealed && fcntl(shared_file, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK)) err(1, "seal");
     int flags = MAP_SHARED | MAP_FIXED_NOREPLACE;
     if (mmap(pages[FIRST_SHARED], SHARED_PAGES * PAGE, PROT_READ | PROT_WRITE, flags, shared_file, 0) == MAP_FAILED) err(1, "mmap");
     setlinebuf(stdout);
