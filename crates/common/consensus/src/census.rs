@@ -37,7 +37,7 @@ pub enum Verdict {
     /// Every node that could ever have been a member is empty, and this is the first of them.
     Found,
     /// Refuse leaders below `vote`. Until the log reaches `newest_log`, neither stand nor vote for less.
-    Join { group: GroupId, vote: Option<Vote>, newest_log: LogId },
+    Join { group: GroupId, vote: Option<Vote>, newest_log: LogId, is_voter: bool },
     /// This replica's disk is from another rack.
     Foreign,
 }
@@ -100,12 +100,13 @@ impl Census {
         wait_for(&skipped - excused)?;
         // Not as a committed vote: a replica that led must not simply carry on, with a log that may be short.
         let leader = answers().filter_map(|answer| Some(answer.vote?.leader_id)).max();
+        let is_voter = voters.contains_key(&self.me);
         // A spare that began an era of its own would end every session when it was promoted, long afterwards.
-        let vote = match !skipped.is_empty() && voters.contains_key(&self.me) {
+        let vote = match !skipped.is_empty() && is_voter {
             true => Some(era::first_vote_after(leader.map_or(0, |leader| leader.term), unix_seconds)),
             false => leader.map(|leader| Vote::new(leader.term, leader.node_id)),
         };
-        Ok(Verdict::Join { group, vote, newest_log })
+        Ok(Verdict::Join { group, vote, newest_log, is_voter })
     }
 
     /// The group of a confirmed leader, or the only one, or that of most disks if nothing speaks for another.

@@ -50,7 +50,10 @@ impl<S: StateMachine> Replica<S> {
                 list(witnesses, " and ")
             ),
         };
-        self.publish(GroupStatus { waiting: Some(waiting), ..GroupStatus::default() });
+        *self.obstacle.lock() = Some(waiting.clone());
+        if self.raft.get().is_none() {
+            self.publish(GroupStatus { waiting: Some(waiting), ..GroupStatus::default() });
+        }
     }
 
     /// Looks after a running Raft, until it fails.
@@ -65,7 +68,8 @@ impl<S: StateMachine> Replica<S> {
         loop {
             let metrics = metrics.borrow_watched().clone();
             metrics.running_state.clone()?;
-            if !may_stand && self.log.last() >= newest_log {
+            let owed = *self.owed_log.lock();
+            if !may_stand && self.log.last() >= owed {
                 may_stand = true;
                 *self.owed_log.lock() = None;
                 raft.runtime_config().elect(true);
@@ -140,7 +144,7 @@ impl<S: StateMachine> Replica<S> {
             voters: voters.iter().map(|voter| self.name_of(*voter)).collect(),
             lagging: lagging.map(|voter| self.name_of(*voter)).collect(),
             slow: self.succession.lock().slow_peers(self.started.elapsed()).collect(),
-            waiting,
+            waiting: self.obstacle.lock().clone().or(waiting),
             shortage: None,
         }
     }

@@ -23,11 +23,13 @@ use crate::machine::{Driver, Machine, StateMachine};
 use crate::messages::{Call, Request, Response, SnapshotPart};
 use crate::network::{Connection, Connector, Network};
 use crate::status::GroupStatus;
-use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Succession, Types, Vote};
+use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Succession, Types, Vote, era};
 
 pub const FOUNDERS: usize = 3;
 const CENSUS_TIMEOUT: Duration = Duration::from_millis(1000);
 const CENSUS_PAUSE: Duration = Duration::from_millis(50);
+/// Without a leader. It is time enough for several elections.
+const CENSUS_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A replica with a foreign disk goes on answering for this long, since the others may be waiting for it.
 const FAREWELL: Duration = Duration::from_secs(1);
 /// Unless it is empty, the next start drops the log and the snapshot. A running Raft cannot.
@@ -75,6 +77,8 @@ pub struct Replica<S: StateMachine> {
     /// The last leader whose history was found to go on from this replica's.
     pub vetted: Mutex<Option<Vote>>,
     pub is_obsolete: Notify,
+    /// What the census under way is waiting for, in plain words.
+    pub obstacle: Mutex<Option<String>>,
     disk: Arc<dyn Disk>,
     /// The key that signed this node's credential.
     authority: Vec<u8>,
@@ -113,6 +117,7 @@ impl<S: StateMachine> Replica<S> {
             roster: Mutex::default(),
             vetted: Mutex::default(),
             is_obsolete: Notify::new(),
+            obstacle: Mutex::default(),
             disk,
             authority,
             excused: Mutex::default(),
@@ -132,10 +137,11 @@ impl<S: StateMachine> Replica<S> {
     pub async fn run(&self, network: Arc<dyn Network>, configured: Addresses) -> anyhow::Result<()> {
         let mut log = self.log.clone();
         let founders: Addresses = configured.clone().into_iter().take(FOUNDERS).collect();
-        let census = async { Ok(self.take_census(&*network, configured).await) };
+        let census = async { Ok(self.take_census(&*network, configured.clone()).await) };
         let (verdict, ()) = tokio::try_join!(census, log.flush())?;
+        let is_voter = matches!(verdict, Verdict::Join { is_voter: true, .. });
         let (group, newest_log) = match verdict {
-            Verdict::Join { group, vote, newest_log } => {
+            Verdict::Join { group, vote, newest_log, .. } => {
                 if log.group().is_none() {
                     log.begin(group, None).await?;
                 }
@@ -158,11 +164,13 @@ impl<S: StateMachine> Replica<S> {
         self.machine.group.get_or_init(|| group);
         *self.owed_log.lock() = newest_log;
         let config = Arc::new(config().validate()?);
-        let connector = self.connector.get_or_init(|| Connector::new(network, group, log.clone()));
+        let connector = self.connector.get_or_init(|| Connector::new(network.clone(), group, log.clone()));
         let raft = Raft::new(self.me, config, connector.clone(), log, Driver(self.machine.clone())).await?;
         let raft = self.raft.get_or_init(|| raft);
+        self.end_census();
         tokio::select! {
             failure = self.follow(raft, newest_log) => failure,
+            failure = self.review_owed_log(raft, &*network, configured), if is_voter => failure,
             failure = self.finish_changes_of_members(raft) => failure,
             failure = self.yield_to_fitter(raft, connector) => failure,
             failure = self.look_after_links(raft, connector) => failure,
@@ -172,6 +180,51 @@ impl<S: StateMachine> Replica<S> {
                 Ok(tokio::task::spawn_blocking(move || disk.replace(OBSOLETE_FILE, b"yes")).await??)
             }
         }
+    }
+
+    /// The only member with the newest log may die or lose its disk before it is elected, and then nobody could be.
+    /// A later census bounds what this replica has forgotten as well as the first did. Returns only if Raft has stopped.
+    async fn review_owed_log(
+        &self,
+        raft: &Raft<Types, Driver<S>>,
+        network: &dyn Network,
+        configured: Addresses,
+    ) -> anyhow::Result<()> {
+        let mut status = self.status.subscribe();
+        while self.owed_log.lock().is_some() {
+            let census = async {
+                sleep(CENSUS_AGAIN_AFTER).await;
+                self.take_census(network, configured.clone()).await
+            };
+            let verdict = tokio::select! {
+                verdict = census => Some(verdict),
+                _ = status.wait_for(|status| status.leader.is_some()) => None,
+            };
+            self.end_census();
+            match verdict {
+                Some(Verdict::Join { is_voter: false, .. }) => break,
+                Some(Verdict::Join { group, vote, newest_log, .. })
+                    if self.machine.group.get() == Some(&group) =>
+                {
+                    let era_of = |vote: Option<Vote>| vote.map_or(0, |vote| era::of(vote.leader_id.term));
+                    if let Some(vote) = vote.filter(|_| era_of(vote) > era_of(self.log.vote())) {
+                        // Only by granting it can a running Raft be given a vote.
+                        if !raft.vote(VoteRequest::new(vote, self.log.last())).await?.vote_granted {
+                            continue;
+                        }
+                    }
+                    self.owed_log.lock().iter_mut().for_each(|owed| *owed = newest_log.min(*owed));
+                }
+                _ => sleep(CENSUS_PAUSE).await,
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// An override holds for one census.
+    fn end_census(&self) {
+        self.obstacle.lock().take();
+        self.excused.lock().clear();
     }
 
     async fn take_census(&self, network: &dyn Network, configured: Addresses) -> Verdict {
@@ -242,7 +295,7 @@ impl<S: StateMachine> Replica<S> {
                     timeout(CONFIRMATION_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex));
                 Some(Response::Census(self.answer(matches!(confirmation.await, Ok(Ok(_))))))
             }
-            (Request::ProceedWithout(member), None) => {
+            (Request::ProceedWithout(member), raft) if raft.is_none() || self.obstacle.lock().is_some() => {
                 tracing::warn!("the operator says to proceed without {}", self.name_of(member));
                 self.excused.lock().insert(member);
                 Some(Response::Done)

@@ -265,3 +265,48 @@ fn every_confirmed_command_keeps_its_place_through_power_loss_cuts_and_old_disks
         confirmed.iter().for_each(|&(place, number)| assert_eq!(ledger.get(place), Some(&number)));
     }
 }
+
+#[test]
+fn members_do_not_wait_for_ever_for_a_log_that_was_lost_after_their_census() {
+    for returns_empty in [true, false] {
+        let mut cluster = Cluster::new(3);
+        cluster.commit(7);
+        (0..3).for_each(|member| cluster.wait_until_it_has(member, 7));
+        let (ahead, one, other) = cluster.roles();
+        [one, other].into_iter().for_each(|member| cluster.cut(ahead, member));
+        cluster.switch_off(&[one, other]);
+        _ = cluster.clients.block_on(
+            cluster.group(ahead).0.raft.get().unwrap().client_write_ff(crate::Encoded::of(&8_u64), None),
+        );
+        let (log, machine) = (cluster.group(ahead).0.log.clone(), cluster.group(ahead).0.machine.clone());
+        wait_for("an entry that only it has", || (log.last() > machine.applied.read().last).then_some(()));
+        cluster.clients.block_on(log.flush()).unwrap();
+        cluster.switch_off(&[ahead]);
+        cluster.heal();
+
+        // It answers the census, and cannot be elected.
+        cluster.start(ahead);
+        cluster.set_disk_stuck(ahead, true);
+        [one, other].into_iter().for_each(|member| cluster.start(member));
+        wait_for("their census", || {
+            [one, other].iter().try_for_each(|&member| cluster.group(member).0.raft.get().map(drop))
+        });
+        cluster.switch_off(&[ahead]);
+        cluster.shelf.remove(&ahead);
+        if returns_empty {
+            cluster.start(ahead);
+        } else {
+            wait_for("the override to be offered", || {
+                cluster.group(one).status().waiting.filter(|words| words.contains("recover"))
+            });
+            wait_for("a leader", || {
+                cluster.proceed_without(ahead, &[one, other]);
+                cluster.has_leader().then_some(())
+            });
+            assert!(cluster.group(cluster.roles().0).status().era() > 0);
+        }
+        cluster.commit(9);
+        cluster.wait_until_it_has(one, 9);
+        assert_eq!(cluster.ledger(one)[0], 7);
+    }
+}
