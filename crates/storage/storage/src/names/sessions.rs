@@ -103,7 +103,7 @@ impl Names {
         let repeated =
             sessions.iter().find(|(_, session)| session.token == token && session.holder == holder);
         let id = repeated.map(|(id, _)| id).unwrap_or_else(|| {
-            // By the clock, so that chunk ids stay unique even if an operator's override loses the latest sessions.
+            // By the clock, so that chunk ids stay unique even if all members are given old disks.
             let milliseconds = now.seconds.max(0) as u64 * 1000 + u64::from(now.nanoseconds / 1_000_000);
             sessions.last.0 = milliseconds.max(sessions.last.0 + 1);
             let session = Session {
@@ -141,6 +141,8 @@ impl Names {
     pub(super) fn begin_era(&mut self, era: u64, now: FileTime) {
         if era > self.sessions.era {
             self.sessions.era = era;
+            // Disks keep the chunks of lost sessions, and would vouch for one of those in place of a new one with its id.
+            self.sessions.last.0 = (self.sessions.last.0 + (1 << 32)).max(era << 32);
             self.catalog.begin_era(era);
             let live: Vec<_> = self.sessions.live.keys().copied().collect();
             live.into_iter().for_each(|id| self.end_session(id, now));

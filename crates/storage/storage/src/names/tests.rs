@@ -387,3 +387,17 @@ fn a_change_under_a_leader_whose_clock_is_behind_still_looks_newer() {
     };
     assert!(change_at(100) < change_at(50));
 }
+
+#[test]
+fn no_session_gets_the_id_of_one_that_an_override_lost_though_the_clock_has_stepped_back() {
+    let mut rack = Rack::new(3);
+    let (holder, ahead) = (SessionHolder::Node(compute(0, 1)), FileTime { seconds: 1 << 31, ..NOW });
+    rack.apply(Command::OpenSession { holder, token: 0, now: ahead });
+    let (kept, mut given) = (rack.names.clone(), vec![rack.open(compute(1, 1)).unwrap()]);
+    for era in [1, 1_800_000_000, 1_800_000_001] {
+        rack.names = kept.clone();
+        rack.apply(Command::BeginEra(era, NOW));
+        given.push(rack.open(compute(1, 1)).unwrap());
+    }
+    assert!(given.is_sorted_by(|earlier, later| earlier < later), "{given:?}");
+}
