@@ -16,8 +16,8 @@ use crate::detector::{Detector, Sickness};
 use crate::monitor::{Monitor, replica_id};
 use crate::state::RackState;
 
-/// The names group itself gives up after a second.
-const COPIES_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The names group itself gives up after a second. The rest is for an election, or a busy host.
+const COPIES_TIMEOUT: Duration = Duration::from_millis(2500);
 
 impl Monitor {
     pub fn status(&self) -> RackStatus {
