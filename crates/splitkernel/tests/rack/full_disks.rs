@@ -3,9 +3,10 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use sk_testkit::{Rack, wait_until};
 
-use crate::storage::{lose, names_leader, save, verify, with_detail};
+use crate::storage::{lose, names_leader, save, storage_rack, verify, wait_until_stored, with_detail};
 use crate::storage_disks::{OwnDisk, wait_until_status_says};
 
 const WAITS: &str = "the disk is full, and the node waits for room";
@@ -126,4 +127,34 @@ fn nodes_that_start_on_a_full_disk_wait_for_room_whether_it_is_their_own_or_a_ne
         rack.wait_until_replicated();
     }
     verify(&rack, 0..9);
+}
+
+#[test]
+fn storage_nodes_that_run_out_of_descriptors_keep_running_and_call_no_copy_damaged() {
+    let rack = storage_rack(3);
+    wait_until_stored(&rack, 3 * save(&rack, 0..9));
+    let nodes = ["storage-0", "storage-1", "storage-2"];
+    let pids = nodes.map(|node| Pid::from_raw(rack.pid(node) as i32));
+    let limit = getrlimit(Resource::Nofile).maximum;
+    let allow = |current| {
+        pids.iter()
+            .for_each(|&pid| _ = prlimit(pid, Resource::Nofile, Rlimit { current, maximum: limit }).unwrap())
+    };
+    // So that the reader has its connections.
+    let mut reader =
+        rack.spawn("", &["sh", "-ec", "cat /rack/[1-7] >/dev/null; echo ready; read _; cat /rack/8 | wc -c"]);
+    assert_eq!(reader.read_line(), "ready");
+    allow(Some(3));
+    reader.write_line("");
+    std::thread::scope(|scope| {
+        scope.spawn(|| save(&rack, 9..10));
+        wait_until("a log has to wait", || {
+            nodes.iter().any(|node| rack.log(node).contains("the node waits"))
+        });
+        allow(limit);
+    });
+    assert_eq!(reader.finish().succeeded(), "700008\n");
+    rack.wait_until_replicated();
+    assert!(!nodes.iter().any(|node| rack.log(node).contains("damaged")));
+    verify(&rack, 0..10);
 }

@@ -80,10 +80,7 @@ async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
             space.set_names_bytes(replica.group.read_local(Names::bytes));
         }
         space.set_names_file_bytes(replica.group.disk_bytes());
-        let mut room = local.store.room();
-        if replica.group.status().shortage.is_some() {
-            room.names_bytes = 0;
-        }
+        let room = Room { replica_waits: replica.group.status().shortage.is_some(), ..local.store.room() };
         let is_near = |old: u64, new: u64, used| {
             old.abs_diff(new) <= ROOM_NOISE_BYTES.max(new.saturating_sub(used) / 16)
         };
@@ -91,7 +88,7 @@ async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
             local.receipt() == Some(receipt)
                 && at.elapsed() < MEASURE_AT_LEAST_EVERY
                 && is_near(old.capacity_bytes, room.capacity_bytes, local.store.used_bytes())
-                && (old.names_bytes == 0) == (room.names_bytes == 0)
+                && old.replica_waits == room.replica_waits
                 && is_near(old.names_bytes, room.names_bytes, space.names_bytes())
         };
         if let Some(receipt) = local.receipt().filter(|_| !reported.as_ref().is_some_and(is_known)) {

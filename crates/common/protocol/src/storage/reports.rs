@@ -34,6 +34,8 @@ pub struct Room {
     pub capacity_bytes: u64,
     /// Of the names group's state, as it is in memory.
     pub names_bytes: u64,
+    /// Its replica has a write that waits for room, whatever these figures say.
+    pub replica_waits: bool,
 }
 
 /// The chunks that are in none of these are needed where they are.

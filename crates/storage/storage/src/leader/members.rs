@@ -85,17 +85,20 @@ fn better_voters(
 ) -> Option<BTreeMap<NodeName, String>> {
     let catalog = names.catalog();
     let disks = &catalog.map().disks;
-    let has_room = |name: &NodeName| Some(catalog.record(Disk(name.index))?.names_limit? > names.bytes() / 2);
+    let record = |name: &NodeName| catalog.record(Disk(name.index));
+    let waits = |name: &NodeName| record(name).is_some_and(|record| record.replica_waits);
+    let has_room = |name: &NodeName| {
+        !waits(name) && record(name).is_some_and(|record| record.names_limit >= Some(names.bytes() / 2))
+    };
     let state = |name: &NodeName| disks.get(&Disk(name.index)).map(|info| info.state);
     let seen = |name: &NodeName| seen_as(view, Disk(name.index));
-    let has_failed =
-        |name: &NodeName| catalog.record(Disk(name.index)).is_some_and(|record| record.has_failed);
+    let has_failed = |name: &NodeName| record(name).is_some_and(|record| record.has_failed);
     let is_gone = |name: &&NodeName| {
         state(name) == Some(DiskState::Down) && (seen(name) == DiskState::Down || has_failed(name))
     };
     let is_leaving = |name: &&NodeName| state(name) == Some(DiskState::Draining);
     let is_up = |name: &NodeName| state(name) == Some(DiskState::Up) && seen(name) == DiskState::Up;
-    let is_full = |name: &&NodeName| lagging.contains(name) && has_room(name) == Some(false);
+    let is_full = |name: &&NodeName| lagging.contains(name) && waits(name);
     let unwanted =
         voters.iter().find(is_gone).or(voters.iter().find(is_full)).or(voters.iter().find(is_leaving));
     let mut better = voters.clone();
@@ -106,7 +109,7 @@ fn better_voters(
             disks
                 .keys()
                 .map(|disk| disk.name())
-                .find(|name| !voters.contains(name) && is_up(name) && has_room(name) == Some(true))?,
+                .find(|name| !voters.contains(name) && is_up(name) && has_room(name))?,
         );
         if voters.len() == COPIES {
             better.remove(unwanted?);

@@ -47,6 +47,7 @@ pub struct DiskRecord {
     /// As it last measured them. The map's capacity weights the placement of chunks, so it changes only seldom.
     pub capacity_bytes: u64,
     pub names_limit: Option<u64>,
+    pub replica_waits: bool,
 }
 
 impl DiskRecord {
@@ -282,9 +283,10 @@ impl Catalog {
         life
     }
 
-    pub(super) fn set_room(&mut self, disk: Disk, Room { capacity_bytes, names_bytes }: Room) {
+    pub(super) fn set_room(&mut self, disk: Disk, Room { capacity_bytes, names_bytes, replica_waits }: Room) {
         let Some((info, record)) = self.disk_mut(disk) else { return };
         (record.capacity_bytes, record.names_limit) = (capacity_bytes, Some(names_bytes));
+        record.replica_waits = replica_waits;
         if capacity_bytes / 2 > info.capacity_bytes {
             info.capacity_bytes = capacity_bytes;
             self.map.version += 1;

@@ -42,6 +42,8 @@ pub struct Pack {
     pub file_bytes: u64,
     /// Every chunk that was ever written to it.
     pub chunks: Vec<ChunkId>,
+    /// The scan failed, so it may have chunks that are not in the index. The next start may find them.
+    pub is_unread: bool,
     used_bytes: u64,
 }
 
@@ -94,7 +96,7 @@ impl Index {
 
     /// The packs that are at least half empty, but for the newest, which is still being filled.
     pub fn sparse_packs(&self) -> Vec<PackId> {
-        let sealed = self.packs.iter().rev().skip(1);
+        let sealed = self.packs.iter().rev().skip(1).filter(|(_, pack)| !pack.is_unread);
         sealed.filter(|(_, pack)| pack.used_bytes * 2 <= pack.file_bytes).map(|(number, _)| *number).collect()
     }
 

@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use sk_protocol::storage::{Blocks, CHUNK_BYTES_MAX, ChunkError, ChunkId, Room};
+use sk_sys::shortage::is_shortage;
 use tokio::sync::{MutexGuard, Semaphore};
 
 pub use self::health::Health;
@@ -250,7 +251,7 @@ impl ChunkStore {
             if intact { Ok(length) } else { Err(ErrorKind::InvalidData.into()) }
         };
         let outcome = self.read(id, check).await;
-        if let Some(entry) = self.index.lock().get_mut(id) {
+        if let Some(entry) = self.index.lock().get_mut(id).filter(|_| outcome != Err(ChunkError::NotReady)) {
             entry.condition = if outcome.is_ok() { Condition::Intact } else { Condition::Damaged };
         }
         outcome
@@ -270,8 +271,10 @@ impl ChunkStore {
                 return Err(ChunkError::Damaged);
             }
             let ((path, offset), read) = (self.find(id, entry.place), read.clone());
-            if let Ok(value) = blocking(move || read(&path, offset, entry.length)).await {
-                return Ok(value);
+            match blocking(move || read(&path, offset, entry.length)).await {
+                Ok(value) => return Ok(value),
+                Err(error) if is_shortage(&error) => return Err(ChunkError::NotReady),
+                Err(_) => {}
             }
         }
     }

@@ -39,9 +39,11 @@ impl Packs {
     pub fn open(folder: &Path, index: Arc<Mutex<Index>>) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         for file in fs::read_dir(folder)? {
+            let mut index = index.lock();
             if let Some(pack) = file?.file_name().to_str().and_then(PackId::parse)
-                && let Err(error) = scan(&path(folder, pack), pack, &mut index.lock())
+                && let Err(error) = scan(&path(folder, pack), pack, &mut index)
             {
+                index.packs.entry(pack).or_default().is_unread = true;
                 tracing::warn!(%pack, %error, "part of a pack is unreadable; its chunks will be repaired");
             }
         }

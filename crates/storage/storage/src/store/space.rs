@@ -77,6 +77,7 @@ impl Space {
                 .capacity_bytes
                 .min(used_bytes + free.saturating_sub(reserved + owed_to_names)),
             names_bytes: names_limits.into_iter().fold(NAMES_BYTES_MAX, u64::min),
+            replica_waits: false,
         })
     }
 }

@@ -158,3 +158,20 @@ async fn chunks_that_arrive_together_do_not_count_on_the_same_room() {
     futures::future::join_all(puts).await;
     assert_eq!(store.used_bytes(), 600);
 }
+
+#[tokio::test]
+async fn a_pack_that_could_not_be_read_at_one_start_is_still_there_at_the_next() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let id = put(&store, 0, 10).await;
+    let (pack, _) = store.find(id, store.index.lock().get(id).unwrap().place);
+    let [moved, link] = ["moved", "link"].map(|name| folder.path().join(name));
+    fs::rename(&pack, &moved).unwrap();
+    std::os::unix::fs::symlink(&link, &pack).unwrap();
+
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    put(&store, 1, 10).await;
+    store.compact_packs().await;
+    fs::rename(moved, link).unwrap();
+    assert_eq!(ChunkStore::open(folder.path(), None).unwrap().check(id).await, Ok(10));
+}
