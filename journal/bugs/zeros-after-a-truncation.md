@@ -5,14 +5,18 @@
 **Cause.** We answered a read with less than the kernel expected, and it filled the rest of the page with zeros. It then lowers its size, but not if anything has
 touched the file's attributes since it asked, nor during a truncation of its own. So the zeros counted as data.
 
-**Fix.** While the kernel's copy may be out of date, a short answer waits until the kernel's size is no larger. A thread of ours brings that about by a `getattr`, which needs no lock (`reader.rs`, `prober.rs`).
-A reader that was given a page from beyond the end looks at the size only afterwards, so the file does not grow again until that thread has gone on.
+It also takes a size from our answer whenever the asking thread runs, which may be after a further truncation. And since it reads through iomap, it makes a page of zeros itself
+for a reader that a truncation has overtaken, which a later size then covers.
 
-**Test.** `a_reader_gets_no_zeros_from_a_file_that_is_cut_and_written_again`.
+**Fix.** Each file has a ceiling that no answer can make the kernel's size exceed. A short answer waits until the ceiling is down, which takes a `getattr` of ours and no lock.
+An answer that raises it waits until all pages with such zeros are dropped, and their readers have gone on (`inode/ceiling.rs`, `resizer.rs`).
 
-**Cost.** A thread's call for each read that meets the end of a file which has just changed. If a local `write` that extends the file is waiting for the read's own page, the read can fail with `ESTALE` after half a second.
+**Tests.** `a_reader_gets_no_zeros_from_a_file_that_is_cut_and_written_again`, `a_reader_gets_no_zeros_from_a_file_that_another_node_cuts_and_writes_again`.
+
+**Cost.** A thread's call for each read that meets the end of a file which has shrunk. The next write waits until each other thread that has read the open file sleeps, or has run for 10 ms.
 
 **Not chosen.** A touch, which needs the inode's lock. Its holder may be waiting for the read's page.
 
-**Left.** A local append that began before the kernel heard of another node's truncation raises the size to its old end again, and readers there can get zeros until the next touch. They are never saved.
-The kernel also takes a touch's size whenever its thread runs, which may be after a further truncation. Voiding older answers made that rare: none in 40 runs of the test, where it was one in 32.
+**Failed first.** Looking at the kernel's size just before each short answer. That missed answers still on their way, and failed once in 32 runs. Appends needed [more](truncation-within-an-append.md).
+
+**As on a local disk.** A reader that loses its CPU between taking a page and looking at the size can still get zeros, if we have never heard from it or it waits for over 2 s. `filemap_read` takes no lock on any file system.

@@ -19,8 +19,10 @@ use crate::moved_folders::MovedFolders;
 use crate::namespace::Namespace;
 use crate::open_files::OpenFiles;
 use crate::reader::Reader;
+use crate::resizer::Resizer;
 use crate::revalidator::Revalidator;
 use crate::scratch::ScratchFolders;
+use crate::truncations::Truncations;
 use crate::writer::Writer;
 
 pub struct Client {
@@ -31,9 +33,11 @@ pub struct Client {
     pub inodes: Arc<Inodes>,
     pub kernel_cache: Arc<KernelCache>,
     pub committer: Arc<Committer>,
+    pub resizer: Arc<Resizer>,
     pub revalidator: Arc<Revalidator>,
     pub mappings: Arc<Mappings>,
     pub scratch: Arc<ScratchFolders>,
+    pub truncations: Arc<Truncations>,
     pub namespace: Arc<Namespace>,
     pub locks: Arc<Locks>,
     pub files: Arc<OpenFiles>,
@@ -49,11 +53,24 @@ impl Client {
         let inodes = Arc::new(Inodes::default());
         let kernel_cache = Arc::new(KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?);
         let committer = Arc::new(Committer::new(session.clone(), kernel_cache.clone()));
-        let revalidator = Arc::new(Revalidator::new(inodes.clone(), kernel_cache.clone(), committer.clone()));
+        let resizer = Arc::new(Resizer::new(kernel_cache.clone()));
+        let revalidator = Arc::new(Revalidator::new(
+            inodes.clone(),
+            kernel_cache.clone(),
+            committer.clone(),
+            resizer.clone(),
+        ));
         let mappings = Arc::new(Mappings::new(session.clone(), revalidator.clone()));
         let scratch = Arc::new(ScratchFolders::new(session.clone(), inodes.clone(), kernel_cache.clone()));
-        let namespace =
-            Arc::new(Namespace::new(session.clone(), inodes.clone(), committer.clone(), scratch.clone()));
+        let truncations =
+            Arc::new(Truncations::new(session.clone(), kernel_cache.clone(), committer.clone()));
+        let namespace = Arc::new(Namespace::new(
+            session.clone(),
+            inodes.clone(),
+            committer.clone(),
+            scratch.clone(),
+            truncations.clone(),
+        ));
         let locks = Arc::new(Locks::new(
             session.clone(),
             kernel_cache.clone(),
@@ -69,10 +86,17 @@ impl Client {
             committer.clone(),
             namespace.clone(),
             locks.clone(),
+            truncations.clone(),
         ));
         let directories = Directories::new(session.clone(), inodes.clone(), kernel_cache.clone());
         let moved_folders = MovedFolders::new(session.clone(), inodes.clone(), kernel_cache.clone());
-        let reader = Reader::new(session.clone(), kernel_cache.clone(), committer.clone(), &budget);
+        let reader = Reader::new(
+            session.clone(),
+            kernel_cache.clone(),
+            committer.clone(),
+            revalidator.clone(),
+            &budget,
+        );
         let writer = Writer::new(
             inodes.clone(),
             kernel_cache.clone(),
@@ -88,9 +112,11 @@ impl Client {
             inodes,
             kernel_cache,
             committer,
+            resizer,
             revalidator,
             mappings,
             scratch,
+            truncations,
             namespace,
             locks,
             files,

@@ -1,7 +1,7 @@
 //! An open file, and the table of handles.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub struct OpenFile {
     pub losses_at_open: u64,
     pub read_pattern: Mutex<ReadPattern>,
     job: OnceLock<Weak<JobRecord>>,
+    /// It has had `O_APPEND`, or has extended the file much as if it had.
+    appends: AtomicBool,
     pub reads: watch::Sender<Reads>,
     _hold: Hold,
 }
@@ -43,8 +45,8 @@ impl OpenFile {
             Sharing::Shared => inode.state.lock().losses.count,
             Sharing::Scratch(_) => 0,
         };
-        let (read_pattern, job, reads) = Default::default();
-        Self { id, inode, access, losses_at_open, read_pattern, job, reads, _hold: hold }
+        let (read_pattern, job, appends, reads) = Default::default();
+        Self { id, inode, access, losses_at_open, read_pattern, job, appends, reads, _hold: hold }
     }
 
     /// The first job to use it. A job's output is opened before the job is known.
@@ -66,6 +68,19 @@ impl OpenFile {
     /// The kernel's own name for its owner is an address, which it uses again before we hear that the file was closed.
     pub fn flock(&self, mode: LockMode, pid: u32) -> Lock {
         Lock { family: LockFamily::Flock, owner: self.id, pid, mode, first: 0, last: u64::MAX }
+    }
+
+    /// Says whether that is news.
+    pub fn note_appending(&self) -> bool {
+        let is_new = self.access != OpenAccMode::O_RDONLY && !self.appends.swap(true, Ordering::Relaxed);
+        if is_new {
+            self.inode.state.lock().appending_handles += 1;
+        }
+        is_new
+    }
+
+    pub fn has_appended(&self) -> bool {
+        self.appends.load(Ordering::Relaxed)
     }
 
     /// It may show a file without writes that were lost, as another node would.

@@ -1,6 +1,5 @@
 //! What the kernel caches of files: keeping its pages within the bound, and taking pages and attributes back.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -12,14 +11,14 @@ use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{FileKind, InodeId};
 use sk_storage_client::Session;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::inode::{Inode, Inodes, Sharing, State};
+use crate::inode::{HeldLock, Inode, Inodes, Sharing, State};
 use crate::prober::{Prober, Readers};
 
 /// Set in the page cache's ledger on the entries that stand for a file's twins.
 const TWIN_BIT: u64 = 1 << 63;
-const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
+pub const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
 /// Where no probe can be made, a drop that sleeps through this many looks in a row is taken to wait for the write itself.
 const UNPROBED_LOOKS: u32 = 100;
@@ -114,35 +113,42 @@ impl KernelCache {
     /// The evictor cannot do so, since the `write` may be waiting for it.
     pub async fn drop_all_between_writes(self: &Arc<Self>, inode: &Arc<Inode>) {
         if inode.state.lock().store_checks.first.is_some() {
-            let (done, is_done) = oneshot::channel();
-            let is_first = {
-                let waiting = &mut inode.state.lock().waiting_drops;
-                waiting.push(done);
-                waiting.len() == 1
-            };
-            if is_first {
-                let (this, inode) = (self.clone(), inode.clone());
-                self.runtime.spawn(async move {
-                    let _turn = inode.touching.lock().await;
-                    if !inode.state.lock().waiting_drops.is_empty() && !this.touch(&inode).await {
-                        this.carry_out_all(&inode).await;
-                    }
-                });
-            }
-            if tokio::time::timeout(WRITE_TIMEOUT, is_done).await.is_ok() {
-                return;
-            }
-            inode.state.lock().waiting_drops.retain(|waiting| !waiting.is_closed());
+            let _no_writes = tokio::time::timeout(WRITE_TIMEOUT, self.hold_lock(inode)).await;
+            return self.drop_all_pages(inode).await;
         }
         self.drop_all_pages(inode).await;
     }
 
-    /// For a touch.
-    pub async fn carry_out_all(&self, inode: &Arc<Inode>) {
-        let waiting = std::mem::take(&mut inode.state.lock().waiting_drops);
-        if !waiting.is_empty() {
-            self.drop_all_pages(inode).await;
+    /// Has a touch take the inode's lock, and wait. Gives nothing if no touch can be made.
+    pub async fn hold_lock(self: &Arc<Self>, inode: &Arc<Inode>) -> Option<HeldLock> {
+        let (tell, held) = oneshot::channel();
+        let is_first = {
+            let waiters = &mut inode.state.lock().lock_waiters;
+            let is_first = waiters.is_empty();
+            waiters.retain(|waiter| !waiter.is_closed());
+            waiters.push(tell);
+            is_first
+        };
+        if is_first {
+            let (this, inode) = (self.clone(), inode.clone());
+            self.runtime.spawn(async move {
+                let _turn = inode.touching.lock().await;
+                if !inode.state.lock().lock_waiters.is_empty() && !this.touch(&inode).await {
+                    inode.state.lock().lock_waiters.clear();
+                }
+            });
         }
+        held.await.ok()
+    }
+
+    /// For a touch. Returns when those who waited for the lock are done with it.
+    pub async fn lend_lock(inode: &Inode) {
+        let (held, mut released) = mpsc::channel(1);
+        for waiter in std::mem::take(&mut inode.state.lock().lock_waiters) {
+            _ = waiter.send(held.clone());
+        }
+        drop(held);
+        released.recv().await;
     }
 
     /// Once it has been polled, it goes on even if it is dropped.
@@ -166,19 +172,6 @@ impl KernelCache {
 
     pub fn prober(&self) -> &Prober {
         &self.prober
-    }
-
-    /// Call it before the kernel's size grows. A reader looks at the size only after its page has come (`mm/filemap.c`),
-    /// so one that was overtaken by a truncation would take its zeros for the new contents.
-    pub async fn outwait(inode: &Inode, empty_reads: BTreeSet<(u64, u32)>) {
-        let mut readers = Readers::new(empty_reads.iter().map(|&(_, thread)| thread));
-        for _ in 0..UNPROBED_LOOKS {
-            let is_busy = empty_reads.iter().any(|&(page, _)| inode.state.lock().exposure.is_busy(page));
-            if !is_busy && readers.have_let_go() {
-                return;
-            }
-            tokio::time::sleep(LOOK_PERIOD).await;
-        }
     }
 
     /// If the kernel has only the write's part of a page, that is not stale, and stays locked until we answer. Nothing in
@@ -248,14 +241,15 @@ impl Notifiers {
     /// Has the kernel write dirty pages and drop them all, and the attributes too. It waits for page locks,
     /// and so for our own reads and writes: never call it from a thread that serves them.
     fn drop_pages(&self, inode: &Inode, range: Range<u64>) {
-        let (before, ticket) = {
+        let (before, ticket, paddings) = {
             let mut state = inode.state.lock();
-            (state.twins.clock(), state.exposure.begin_drop())
+            (state.twins.clock(), state.exposure.begin_drop(), state.ceiling.tick())
         };
         let length = range.end.min(WHOLE_FILE.end) - range.start;
         self.invalidate(inode, range.start as i64, length as i64);
         let mut state = inode.state.lock();
         state.exposure.end_drop(&range, ticket);
+        state.ceiling.end_drop(&range, paddings);
         state.twins.remove_older(range, before);
     }
 

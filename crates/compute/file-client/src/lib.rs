@@ -27,15 +27,18 @@ mod mappings;
 mod moved_folders;
 mod namespace;
 mod open_files;
+mod pace;
 mod prober;
 mod quota;
 mod range_reader;
 mod reader;
 mod records;
 mod release_barrier;
+mod resizer;
 mod revalidator;
 mod scratch;
 mod system_calls;
+mod truncations;
 mod writer;
 
 use std::io;

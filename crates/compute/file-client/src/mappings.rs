@@ -6,23 +6,19 @@
 //! They meet in the file's locks of [`LockFamily::Mapping`]. The mapper has a shared lock on every version number that
 //! its pages may lack, and a writer waits until its version is free. Number 0 stands for the mapping itself.
 
-use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use sk_protocol::storage::{Change, DataVersion, FileError, Lock, LockFamily, LockMode};
 use sk_storage_client::Session;
 
 use crate::Result;
 use crate::handles::OpenFile;
 use crate::inode::{Inode, MappingClaim};
+use crate::pace::Paces;
 use crate::revalidator::Revalidator;
 
-/// How often a mapped file's version is asked for, and how often any of one job's is.
-const FILE_PERIOD: Duration = Duration::from_millis(40);
-const JOB_PERIOD: Duration = Duration::from_millis(4);
 const OWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node gives a file up a moment after its last close.
 const HANDOVER_TIME: Duration = Duration::from_secs(3);
@@ -30,11 +26,8 @@ const HANDOVER_TIME: Duration = Duration::from_secs(3);
 pub struct Mappings {
     session: Session,
     revalidator: Arc<Revalidator>,
-    /// One for each job, so that a job with many mapped files slows only those who write to its own.
-    paces: Mutex<HashMap<u64, Weak<Pace>>>,
+    paces: Paces,
 }
-
-type Pace = tokio::sync::Mutex<()>;
 
 fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
     Lock {
@@ -117,23 +110,11 @@ impl Mappings {
         Ok(())
     }
 
-    fn pace_for(&self, inode: &Inode) -> Arc<Pace> {
-        let owner = inode.state.lock().owner;
-        let mut paces = self.paces.lock();
-        paces.retain(|_, pace| pace.strong_count() > 0);
-        let pace = paces.get(&owner.0).and_then(Weak::upgrade).unwrap_or_default();
-        paces.insert(owner.0, Arc::downgrade(&pace));
-        pace
-    }
-
     /// Until no handle is left that could back a mapping.
     async fn follow(self: Arc<Self>, inode: Arc<Inode>) {
-        let (mut freed, pace) = (DataVersion::default(), self.pace_for(&inode));
+        let (mut freed, pace) = (DataVersion::default(), self.paces.of(&inode));
         loop {
-            tokio::time::sleep(FILE_PERIOD).await;
-            let turn = pace.lock().await;
-            tokio::time::sleep(JOB_PERIOD).await;
-            drop(turn);
+            pace.await_turn().await;
             if let Ok(mut claim) = inode.mapping_claim.try_lock()
                 && inode.state.lock().mappable_handles == 0
             {

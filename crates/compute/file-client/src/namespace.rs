@@ -16,6 +16,7 @@ use crate::handles::ORPHAN_LIFETIME_MIN;
 use crate::inode::{Inode, Inodes, Sharing};
 use crate::range_reader::RangeReader;
 use crate::scratch::ScratchFolders;
+use crate::truncations::Truncations;
 
 /// How old the attributes of an open file may be. A path always gives current ones.
 const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
@@ -30,6 +31,7 @@ pub struct Namespace {
     inodes: Arc<Inodes>,
     committer: Arc<Committer>,
     scratch: Arc<ScratchFolders>,
+    truncations: Arc<Truncations>,
 }
 
 impl Namespace {
@@ -38,8 +40,9 @@ impl Namespace {
         inodes: Arc<Inodes>,
         committer: Arc<Committer>,
         scratch: Arc<ScratchFolders>,
+        truncations: Arc<Truncations>,
     ) -> Self {
-        Self { session, inodes, committer, scratch }
+        Self { session, inodes, committer, scratch, truncations }
     }
 
     pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
@@ -122,8 +125,12 @@ impl Namespace {
             inode.state.lock().kernel_copy.forget();
         }
         let asked_at = Instant::now();
-        let attributes =
-            self.session.change_for(Change::SetAttributes { inode: id, changes }, user).await?.attributes;
+        let change = || self.session.change_for(Change::SetAttributes { inode: id, changes }, user);
+        let attributes = match change().await {
+            Err(FileError::Locked) => self.truncations.when_way_is_made(&inode, change).await,
+            outcome => outcome,
+        }?
+        .attributes;
         if let Some(size) = changes.size {
             let mut state = inode.state.lock();
             state.twins.zero(size..u64::MAX);

@@ -22,11 +22,12 @@ use crate::locks::Locks;
 use crate::mappings::Mappings;
 use crate::namespace::Namespace;
 use crate::release_barrier::ReleaseBarrier;
-use crate::revalidator::Revalidator;
+use crate::revalidator::{Answer, Revalidator};
+use crate::truncations::Truncations;
 
 const SAVES_AT_ONCE: usize = 32;
 
-type Opened = (Attributes, Arc<OpenFile>);
+type Opened = (Answer, Arc<OpenFile>);
 
 pub struct OpenFiles {
     session: Session,
@@ -37,6 +38,7 @@ pub struct OpenFiles {
     committer: Arc<Committer>,
     namespace: Arc<Namespace>,
     locks: Arc<Locks>,
+    truncations: Arc<Truncations>,
     handles: Handles<OpenFile>,
     pub release_barrier: ReleaseBarrier,
     runtime: Handle,
@@ -53,6 +55,7 @@ impl OpenFiles {
         committer: Arc<Committer>,
         namespace: Arc<Namespace>,
         locks: Arc<Locks>,
+        truncations: Arc<Truncations>,
     ) -> Self {
         Self {
             session,
@@ -63,6 +66,7 @@ impl OpenFiles {
             committer,
             namespace,
             locks,
+            truncations,
             handles: Handles::default(),
             release_barrier: ReleaseBarrier::default(),
             runtime: Handle::current(),
@@ -81,7 +85,7 @@ impl OpenFiles {
     pub async fn open(
         &self,
         id: InodeId,
-        access: OpenAccMode,
+        flags: OpenFlags,
         check: impl FnOnce(&Attributes) -> Result<()>,
     ) -> Result<Arc<OpenFile>> {
         let inode = self.inodes.get(id)?;
@@ -100,9 +104,21 @@ impl OpenFiles {
             }
             state.learn_layout(0, layout, asked_at);
         }
-        let file = self.add_handle(inode, access, hold);
+        let file = self.add_handle(inode, flags.acc_mode(), hold);
+        self.guard_size(&file, flags).await?;
         self.revalidator.revalidate(&file.inode).await;
         Ok(file)
+    }
+
+    /// The handle is released if it fails.
+    async fn guard_size(&self, file: &OpenFile, flags: OpenFlags) -> Result<()> {
+        if flags.0 & libc::O_APPEND != 0 {
+            file.note_appending();
+        }
+        self.truncations.guard(&file.inode).await.inspect_err(|_| {
+            self.handles.remove(file.id);
+            Self::end_handle(file);
+        })
     }
 
     /// Leaves the kernel's pages as they are.
@@ -119,6 +135,7 @@ impl OpenFiles {
         let (_, file) = self.handles.insert(|id| OpenFile::new(id, inode, access, hold));
         let mut state = file.inode.state.lock();
         state.open_handles += 1;
+        state.reading_handles += usize::from(access != OpenAccMode::O_WRONLY);
         state.writing_handles += usize::from(access != OpenAccMode::O_RDONLY);
         if file.is_mappable() {
             if std::mem::take(&mut state.lacks_twins) {
@@ -138,6 +155,7 @@ impl OpenFiles {
         new: NewInode,
         flags: OpenFlags,
         user: Option<&Identity>,
+        thread: u32,
     ) -> Result<Opened> {
         let sharing = self.inodes.get(parent)?.sharing;
         loop {
@@ -147,7 +165,10 @@ impl OpenFiles {
                     let attributes = self.namespace.learn_change(changed, asked_at);
                     let inode = self.inodes.remember(attributes, sharing, asked_at);
                     inode.state.lock().learn_layout(0, Layout::empty(attributes), asked_at);
-                    return Ok((attributes, self.add_handle(inode, flags.acc_mode(), hold)));
+                    let file = self.add_handle(inode, flags.acc_mode(), hold);
+                    let guarded = self.guard_size(&file, flags).await;
+                    guarded.inspect_err(|_| self.kernel_cache.forget(attributes.inode, 1))?;
+                    return Ok(((attributes, None), file));
                 }
                 Err(FileError::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
@@ -155,7 +176,7 @@ impl OpenFiles {
             // Another node was quicker. Leaving it to the kernel would do, but that tries only once more.
             match self.namespace.lookup(parent, &name).await {
                 Ok(found) => {
-                    let opened = self.open_existing(found, &new, flags, user).await;
+                    let opened = self.open_existing(found, &new, flags, user, thread).await;
                     return opened.inspect_err(|_| self.kernel_cache.forget(found.inode, 1));
                 }
                 Err(FileError::NotFound) => {}
@@ -171,6 +192,7 @@ impl OpenFiles {
         caller: &NewInode,
         flags: OpenFlags,
         user: Option<&Identity>,
+        thread: u32,
     ) -> Result<Opened> {
         // The kernel takes the size in our answer with no lock, which could cut off another handle's write.
         let is_being_written = self.inodes.get(found.inode)?.state.lock().writing_handles > 0;
@@ -183,8 +205,8 @@ impl OpenFiles {
                 .set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() }, user)
                 .await?;
         }
-        let file = self.open(found.inode, flags.acc_mode(), |_| Ok(())).await?;
-        Ok((self.revalidator.for_change(found, false).await?, file))
+        let file = self.open(found.inode, flags, |_| Ok(())).await?;
+        Ok((self.revalidator.for_change(found, false, thread).await?, file))
     }
 
     /// One descriptor's `close`.
@@ -293,6 +315,8 @@ impl OpenFiles {
     fn end_handle(file: &OpenFile) {
         let mut state = file.inode.state.lock();
         state.open_handles -= 1;
+        state.reading_handles -= usize::from(file.access != OpenAccMode::O_WRONLY);
+        state.appending_handles -= usize::from(file.has_appended());
         state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
         state.mappable_handles -= usize::from(file.is_mappable());
         if let Some(job) = file.job().filter(|_| file.is_mappable()) {
@@ -303,6 +327,7 @@ impl OpenFiles {
         }
         if state.open_handles == 0 {
             state.layouts.clear();
+            state.ceiling.note_last_close();
         }
     }
 

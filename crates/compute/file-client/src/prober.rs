@@ -20,9 +20,11 @@ use sk_protocol::storage::{InodeId, Name};
 use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
+use crate::inode::Descent;
+
 /// A reader unlocks its pages as soon as it runs again, and long before it has used this much of a CPU.
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
-const GROWTH_ATTEMPTS: u32 = 20;
+const RESIZE_ATTEMPTS: u32 = 20;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
 
 /// It is given the mount's path and device.
@@ -31,9 +33,8 @@ type Order = Box<dyn FnOnce(&Path, (u32, u32)) + Send>;
 /// What a thread's `getattr` is to make of the kernel's size.
 #[derive(Clone, Copy)]
 pub enum Resize {
-    /// The file's present size, if that is less than this.
-    Below(u64),
-    To(u64),
+    Down(Descent),
+    Up(u64),
 }
 
 #[derive(Default)]
@@ -73,27 +74,30 @@ impl Prober {
         self.threads.lock().get(&thread).copied().flatten()
     }
 
-    /// Says whether the kernel's size for the file is at most `end`, as far as we can tell. If not, has it ask for the
-    /// size, which unlike a touch needs no lock that a read's page could be holding up.
+    /// Says whether the kernel's size for the file is at most `end`, as far as we can tell.
     pub async fn ends_by(&self, inode: InodeId, end: u64) -> bool {
         let (tell, outcome) = oneshot::channel();
-        self.with_size(inode, move |size, resize| {
-            _ = tell.send(size <= end);
-            if size > end {
-                resize(Resize::Below(size));
-            }
-        });
+        self.with_size(inode, move |size, _| _ = tell.send(size <= end));
         outcome.await.unwrap_or(true)
     }
 
-    /// Has the kernel take a larger size by asking for it. Call it with the inode's lock held, so that no write interferes.
+    /// Has the kernel take a smaller size by asking for it, which unlike a touch needs no lock.
+    pub async fn shrink_to(&self, inode: InodeId, descent: Descent) {
+        self.resize(inode, Resize::Down(descent), move |size| size > descent.size).await;
+    }
+
+    /// The same for a larger size. Call it with the inode's lock held, so that no write interferes.
     pub async fn grow_to(&self, inode: InodeId, goal: u64) {
+        self.resize(inode, Resize::Up(goal), move |size| size < goal).await;
+    }
+
+    async fn resize(&self, inode: InodeId, how: Resize, is_due: impl Fn(u64) -> bool + Send + 'static) {
         let (tell, outcome) = oneshot::channel();
         self.with_size(inode, move |mut size, resize| {
             // An answer that we make void for somebody else takes this one with it.
-            for _ in 0..GROWTH_ATTEMPTS {
-                if size < goal {
-                    size = resize(Resize::To(goal));
+            for _ in 0..RESIZE_ATTEMPTS {
+                if is_due(size) {
+                    size = resize(how);
                 }
             }
             _ = tell.send(());
@@ -170,7 +174,7 @@ impl Prober {
     }
 }
 
-/// The threads that may not have run since their reads were answered, with their CPU times when we first looked.
+/// The threads that may not have run since their requests were answered, with their CPU times when we first looked.
 #[derive(Default)]
 pub struct Readers(Vec<(u32, Option<Duration>)>);
 
@@ -179,7 +183,7 @@ impl Readers {
         Self(threads.into_iter().map(|thread| (thread, None)).collect())
     }
 
-    /// Ask only once their reads have been answered.
+    /// Ask only once their requests have been answered.
     pub fn have_let_go(&mut self) -> bool {
         self.0.retain_mut(|(thread, first)| {
             time_if_runnable(*thread).is_some_and(|time| time < *first.get_or_insert(time) + TIME_TO_UNLOCK)

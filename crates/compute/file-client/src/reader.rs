@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use sk_protocol::storage::FileError;
@@ -16,11 +16,12 @@ use crate::handles::OpenFile;
 use crate::inode::{Inode, PageRequest};
 use crate::kernel_cache::KernelCache;
 use crate::range_reader::RangeReader;
+use crate::revalidator::Revalidator;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const SHRINK_PERIOD: Duration = Duration::from_millis(1);
 /// The kernel takes no size during a `write` that extends the file, and that may be waiting for the read's page.
-const SHRINK_ATTEMPTS: u32 = 500;
+const SHRINK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Says whether there were more than `bytes`.
 fn shorten(pieces: &mut Vec<Bytes>, bytes: u64) -> bool {
@@ -34,10 +35,15 @@ fn shorten(pieces: &mut Vec<Bytes>, bytes: u64) -> bool {
     was_longer
 }
 
+fn end_of(range: &Range<u64>, pieces: &[Bytes]) -> u64 {
+    range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>()
+}
+
 pub struct Reader {
     session: Session,
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
+    revalidator: Arc<Revalidator>,
     /// A permit is a byte.
     in_flight: Semaphore,
     prefetched_bytes_max: usize,
@@ -48,12 +54,14 @@ impl Reader {
         session: Session,
         kernel_cache: Arc<KernelCache>,
         committer: Arc<Committer>,
+        revalidator: Arc<Revalidator>,
         budget: &Budget,
     ) -> Self {
         Self {
             session,
             kernel_cache,
             committer,
+            revalidator,
             in_flight: Semaphore::new(budget.reads_in_flight_bytes as usize),
             prefetched_bytes_max: budget.prefetched_bytes as usize,
         }
@@ -72,6 +80,7 @@ impl Reader {
         let _request = into_cache.then(|| PageRequest::begin(inode, range.clone()));
         if into_cache {
             let mut state = inode.state.lock();
+            state.ceiling.note_read(&range, thread);
             state.exposure.note_end_of_read(range.end);
             if state.writing_handles > 0 {
                 state.exposure.note_read(&range, thread);
@@ -85,8 +94,13 @@ impl Reader {
         if into_cache {
             self.kernel_cache.wait_for_room().await;
         }
-        let mut contents =
-            self.fetch(inode, &range, (into_cache && inode.is_shared()).then_some(thread)).await;
+        let fills_shared_pages = into_cache && inode.is_shared();
+        let mut contents = match fills_shared_pages {
+            true => self.fetch_pages(inode, &range, thread).await,
+            false => RangeReader::with_pending(&self.session, inode).read(range.clone()).await,
+        };
+        let is_padded =
+            fills_shared_pages && contents.as_ref().is_ok_and(|it| end_of(&range, it) < range.end);
         let mut state = inode.state.lock();
         // The kernel would show zeros for lost bytes that its size still counts.
         let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size);
@@ -104,6 +118,9 @@ impl Reader {
         }
         drop(state);
         answer(contents);
+        if is_padded {
+            inode.state.lock().ceiling.note_padding_sent();
+        }
     }
 
     async fn place_appends(&self, inode: &Arc<Inode>) {
@@ -113,43 +130,43 @@ impl Reader {
     }
 
     /// The kernel shows zeros from the end of a short answer up to its own size. It should lower that size then, but
-    /// does not if anything has touched its attributes meanwhile. So the answer waits until it has.
-    async fn fetch(
-        &self,
-        inode: &Arc<Inode>,
-        range: &Range<u64>,
-        cached_for: Option<u32>,
-    ) -> Result<Vec<Bytes>> {
-        for _ in 0..SHRINK_ATTEMPTS {
-            let mut pieces = RangeReader::with_pending(&self.session, inode).read(range.clone()).await?;
-            let Some(thread) = cached_for else { return Ok(pieces) };
-            let is_current = {
+    /// does not if anything has touched its attributes meanwhile. So the answer waits until the ceiling allows it.
+    async fn fetch_pages(&self, inode: &Arc<Inode>, range: &Range<u64>, thread: u32) -> Result<Vec<Bytes>> {
+        let mut waiting_since = None;
+        let fetch = async || RangeReader::with_pending(&self.session, inode).read(range.clone()).await;
+        let mut pieces = fetch().await?;
+        loop {
+            let (has_grown, is_below_ceiling) = {
                 let mut state = inode.state.lock();
                 // When its size grows, the kernel zeroes what it has beyond the old one. Against a twin, that would be a store.
-                if shorten(&mut pieces, state.kernel_size.saturating_sub(range.start)) {
+                let limit = state.kernel_size.min(state.ceiling.limit_of_reads());
+                if shorten(&mut pieces, limit.saturating_sub(range.start)) {
                     state.cached_version = None;
                 }
-                state.kernel_is_current()
+                let end = end_of(range, &pieces);
+                // Only a thread that asks for a single page holds on to it while it waits.
+                let straggles = range.end - range.start <= PAGE_BYTES && end == range.start;
+                if end == range.end || state.ceiling.try_to_pad(end..range.end, straggles.then_some(thread)) {
+                    return Ok(pieces);
+                }
+                state.short_reads.push(range.clone());
+                (end < state.size().min(limit), end < state.ceiling.size())
             };
-            let end = range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-            if end < range.end && !is_current {
-                // An answer with the size from before may be on its way.
-                self.kernel_cache.drop_attributes(inode);
-            }
-            if end == range.end || is_current || self.kernel_cache.prober().ends_by(inode.id, end).await {
-                if end > range.start {
-                    return Ok(pieces);
+            if has_grown {
+                self.place_appends(inode).await;
+            } else {
+                if is_below_ceiling {
+                    self.revalidator.correct_size(inode);
                 }
-                let mut state = inode.state.lock();
-                if state.kernel_size <= end || state.size() <= end {
-                    state.exposure.note_empty_read(end, thread);
-                    return Ok(pieces);
-                }
+                tokio::time::sleep(SHRINK_PERIOD).await;
             }
-            tokio::time::sleep(SHRINK_PERIOD).await;
-            self.place_appends(inode).await;
+            inode.state.lock().short_reads.retain(|read| read != range);
+            if has_grown {
+                pieces = fetch().await?;
+            } else if waiting_since.get_or_insert_with(Instant::now).elapsed() > SHRINK_TIMEOUT {
+                return Err(FileError::InodeGone);
+            }
         }
-        Err(FileError::InodeGone)
     }
 
     /// `SEEK_DATA` and `SEEK_HOLE`. Programs expect holes of whole blocks, so a page with any data counts as data.

@@ -17,17 +17,21 @@ use sk_protocol::storage::{Attributes, FileKind, InodeId};
 
 use crate::Result;
 use crate::commit::Committer;
-use crate::inode::{Inode, Inodes, KernelCopy, State};
+use crate::inode::{Inode, Inodes, KernelCopy, SizePromise, State};
 use crate::kernel_cache::KernelCache;
 use crate::prober::Resize;
+use crate::resizer::Resizer;
 
 /// For a request whose sender may itself hold the inode's lock. After this long the kernel gets an ordinary answer.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+
+pub type Answer = (Attributes, Option<SizePromise>);
 
 pub struct Revalidator {
     inodes: Arc<Inodes>,
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
+    resizer: Arc<Resizer>,
 }
 
 fn has_current_access(state: &State) -> bool {
@@ -35,9 +39,19 @@ fn has_current_access(state: &State) -> bool {
         && state.kernel_copy.has_links_of(&state.attributes)
 }
 
+/// The file may have shrunk since they were chosen, and its pages been read again.
+fn within_ceiling(state: &State, attributes: Attributes) -> Attributes {
+    Attributes { size: attributes.size.min(state.ceiling.size()), ..attributes }
+}
+
 impl Revalidator {
-    pub fn new(inodes: Arc<Inodes>, kernel_cache: Arc<KernelCache>, committer: Arc<Committer>) -> Self {
-        Self { inodes, kernel_cache, committer }
+    pub fn new(
+        inodes: Arc<Inodes>,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        resizer: Arc<Resizer>,
+    ) -> Self {
+        Self { inodes, kernel_cache, committer, resizer }
     }
 
     /// Returns once the kernel has the size, pages and permissions that we knew at the call. It waits for the inode's lock.
@@ -76,6 +90,16 @@ impl Revalidator {
         }
     }
 
+    /// The kernel's size is too large. Never waits.
+    pub fn correct_size(self: &Arc<Self>, inode: &Arc<Inode>) {
+        if !inode.state.lock().ceiling.is_descending() {
+            let (resizer, inode) = (self.resizer.clone(), inode.clone());
+            tokio::spawn(async move { resizer.shrink(&inode).await });
+        }
+        // An append that has begun raises it again, and so does the next, until a touch comes between.
+        _ = self.try_to_revalidate(inode).now_or_never();
+    }
+
     /// The answer to a lookup that has found these attributes. The size can wait for an `open`.
     pub async fn for_lookup(self: &Arc<Self>, found: Attributes) -> Result<Attributes> {
         let inode = self.inodes.get(found.inode)?;
@@ -100,11 +124,12 @@ impl Revalidator {
             }
         }
         let attributes = self.drop_outdated_pages(inode).await;
-        {
-            let mut state = inode.state.lock();
+        let attributes = Resizer::when_quiet(inode, |state| {
             state.kernel_copy.forget();
             state.exposure.note_unexpected_size();
-        }
+            within_ceiling(state, attributes)
+        })
+        .await;
         _ = self.try_to_revalidate(inode).now_or_never();
         attributes
     }
@@ -114,10 +139,13 @@ impl Revalidator {
         let mut state = inode.state.lock();
         let attributes = state.visible_attributes();
         match self.kernel_cache.prober().resize_of(thread) {
-            Some(Resize::To(size)) => return Attributes { size: size.min(attributes.size), ..attributes },
-            Some(Resize::Below(size)) if attributes.size < size => {
+            Some(Resize::Up(size)) if !state.ceiling.is_falling() => {
+                return within_ceiling(&state, Attributes { size, ..attributes });
+            }
+            Some(Resize::Down(descent)) if state.ceiling.is_under_way(descent) => {
                 state.kernel_copy.forget();
                 state.exposure.note_unexpected_size();
+                return Attributes { size: descent.size, ..attributes };
             }
             // The kernel then ignores the answer, in which a new size would have it drop the file's pages.
             _ => MutexGuard::unlocked(&mut state, || self.kernel_cache.drop_attributes(inode)),
@@ -140,37 +168,50 @@ impl Revalidator {
     }
 
     /// The answer to the `setattr` of a touch.
-    pub async fn for_touch(&self, id: InodeId) -> Result<Attributes> {
+    pub async fn for_touch(&self, id: InodeId, thread: u32) -> Result<Answer> {
         let inode = self.inodes.get(id)?;
+        inode.state.lock().ceiling.note_promises_kept();
         self.committer.note_end_of_write(&inode);
-        self.kernel_cache.carry_out_all(&inode).await;
+        KernelCache::lend_lock(&inode).await;
         let attributes = self.catch_up(&inode).await;
-        let mut state = inode.state.lock();
-        (state.kernel_copy, state.kernel_size) = (KernelCopy::offered(&attributes), attributes.size);
-        // Somebody who could not wait for the lock may have begun to drop pages for a later version.
-        if attributes.size != state.size() || inode.revalidating.try_lock().is_err() {
-            state.kernel_copy.forget();
-        }
-        Ok(attributes)
+        let answer = |state: &mut State| {
+            let attributes = within_ceiling(state, attributes);
+            (state.kernel_copy, state.kernel_size) = (KernelCopy::offered(&attributes), attributes.size);
+            // Somebody who could not wait for the lock may have begun to drop pages for a later version.
+            if attributes.size != state.size() || inode.revalidating.try_lock().is_err() {
+                state.kernel_copy.forget();
+            }
+            (attributes, Some(SizePromise::make(&inode, state, attributes.size, thread)))
+        };
+        Ok(Resizer::when_quiet(&inode, answer).await)
     }
 
     /// The answer to a program's `setattr` or `link`, for which the kernel holds the inode's lock too.
-    pub async fn for_change(&self, changed: Attributes, is_truncation: bool) -> Result<Attributes> {
+    pub async fn for_change(&self, changed: Attributes, is_truncation: bool, thread: u32) -> Result<Answer> {
         let inode = self.inodes.get(changed.inode)?;
         if !inode.is_shared() {
-            return Ok(changed);
+            return Ok((changed, None));
         }
-        // A truncation holds write-backs up, so no page can be dropped. Nor need it be, since the size is the caller's.
-        let attributes = if is_truncation { changed } else { self.catch_up(&inode).await };
-        let mut state = inode.state.lock();
-        state.kernel_size = attributes.size;
-        // We never learn when the kernel has taken it in.
-        if !state.kernel_copy.has_permissions_of(&attributes) {
-            state.kernel_copy.forget();
-        } else if !state.kernel_copy.has_links_of(&attributes) {
-            state.kernel_copy.forget_links();
+        let answer = |state: &mut State, attributes: Attributes| {
+            state.kernel_size = attributes.size;
+            // We never learn when the kernel has taken it in.
+            if !state.kernel_copy.has_permissions_of(&attributes) {
+                state.kernel_copy.forget();
+            } else if !state.kernel_copy.has_links_of(&attributes) {
+                state.kernel_copy.forget_links();
+            }
+            (attributes, Some(SizePromise::make(&inode, state, attributes.size, thread)))
+        };
+        if is_truncation {
+            // It holds write-backs up, so no page can be dropped. Nor need it be, since the size is the caller's.
+            let mut state = inode.state.lock();
+            if changed.size < state.ceiling.size() {
+                state.ceiling.note_truncation(changed.size, Some(thread));
+            }
+            return Ok(answer(&mut state, changed));
         }
-        Ok(attributes)
+        let attributes = self.catch_up(&inode).await;
+        Ok(Resizer::when_quiet(&inode, |state| answer(state, within_ceiling(state, attributes))).await)
     }
 
     /// With the inode's lock held.
@@ -194,34 +235,41 @@ impl Revalidator {
             // last page. That may have been read again by now.
             self.kernel_cache.prober().grow_to(inode.id, attributes.size).await;
         }
-        let mut state = inode.state.lock();
-        state.exposure.settle();
-        // The file may have shrunk meanwhile, and its pages been read again.
-        Attributes { size: attributes.size.min(state.size()), ..attributes }
+        inode.state.lock().exposure.settle();
+        attributes
     }
 
     /// Gives attributes whose size is safe for the kernel to take: it has no page of an older version.
     async fn drop_outdated_pages(&self, inode: &Arc<Inode>) -> Attributes {
         let _turn = inode.revalidating.lock().await;
-        let size = {
-            let mut state = inode.state.lock();
+        let has_shrunk = {
+            let state = inode.state.lock();
+            state.size() < state.kernel_size
+        };
+        if has_shrunk {
+            self.resizer.shrink(inode).await;
+        }
+        let begin = |state: &mut State| {
             let size = state.size();
             state.let_kernel_grow(size);
-            if !state.has_outdated_pages() {
-                return state.visible_attributes();
+            state.ceiling.raise(size);
+            if !state.has_outdated_pages() && !state.ceiling.has_zeros_below(size, size) {
+                return Err(state.visible_attributes());
             }
             state.cached_version = Some(state.attributes.version);
             state.kernel_copy.forget();
             state.store_checks.last_outdated = u64::MAX;
-            size
+            Ok(size)
+        };
+        let size = match Resizer::when_quiet(inode, begin).await {
+            Ok(size) => size,
+            Err(current) => return current,
         };
         self.kernel_cache.drop_all_pages(inode).await;
-        let empty_reads = inode.state.lock().exposure.take_empty_reads();
-        KernelCache::outwait(inode, empty_reads).await;
         let mut state = inode.state.lock();
         state.store_checks.last_outdated = state.pending.newest_batch();
         let newest = state.visible_attributes();
-        let size = if state.has_outdated_pages() { size.min(newest.size) } else { newest.size };
+        let size = if state.has_outdated_pages() { size } else { newest.size };
         state.let_kernel_grow(size);
         Attributes { size, ..newest }
     }

@@ -1,6 +1,5 @@
 //! Taking writes into buffers.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -66,12 +65,11 @@ pub struct StalePages {
     /// The last, if the write covers only part of it.
     partial: Option<u64>,
     readers: Readers,
-    empty_reads: BTreeSet<(u64, u32)>,
 }
 
 impl StalePages {
     pub fn is_empty(&self) -> bool {
-        self.whole.is_empty() && self.partial.is_none() && self.empty_reads.is_empty()
+        self.whole.is_empty() && self.partial.is_none()
     }
 }
 
@@ -137,12 +135,11 @@ impl Writer {
     pub async fn drop_stale_pages(
         &self,
         inode: &Arc<Inode>,
-        StalePages { whole, partial, readers, empty_reads }: StalePages,
+        StalePages { whole, partial, readers }: StalePages,
     ) {
         let bytes = |first: u64, last: u64| first * PAGE_BYTES as u64..(last + 1) * PAGE_BYTES as u64;
         // A write-back has none of these, and does not hold the inode's lock.
         let is_in_write = !whole.is_empty() || partial.is_some();
-        KernelCache::outwait(inode, empty_reads).await;
         for run in whole.chunk_by(|page, next| page + 1 == *next) {
             self.kernel_cache.drop_pages(inode, bytes(run[0], run[run.len() - 1])).await;
         }
@@ -216,6 +213,9 @@ impl Writer {
         }
         let range = write.offset..write.offset + data.len() as u64;
         state.let_kernel_grow(range.end);
+        if write.source == Source::WriteThrough {
+            state.ceiling.note_cached_write(&range);
+        }
         let (mut whole, readers) = match write.source {
             Source::WriteThrough if kind == BatchKind::Append => {
                 (state.exposure.take_misplaced(&range, write.sequence), state.exposure.take_readers())
@@ -235,9 +235,7 @@ impl Writer {
         let page_bytes = PAGE_BYTES as u64;
         let is_partial = !range.end.is_multiple_of(page_bytes) || data.len() < PAGE_BYTES;
         let partial = whole.pop_if(|page| is_partial && *page == (range.end - 1) / page_bytes);
-        let empty_reads =
-            if kind == BatchKind::Patch { BTreeSet::new() } else { state.exposure.take_empty_reads() };
-        Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers), empty_reads }))
+        Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers) }))
     }
 
     fn push(

@@ -13,7 +13,14 @@ pub enum LockFamily {
     Mapping,
     /// On [`APPENDING`] or [`NEXT_TO_APPEND`]. Either keeps other sessions' appends out.
     Append,
+    /// On [`GUARDING`] or [`TRUNCATING`]. Either keeps other sessions from making the file shorter.
+    Size,
 }
+
+/// Shared by the sessions that must hear of a truncation before it is made.
+pub const GUARDING: u64 = 0;
+/// Taken by a session that waits for those to make way, and held until its truncation.
+pub const TRUNCATING: u64 = 1;
 
 /// Held from a session's [part of an append](super::CommitMode::AppendPart) until its rest.
 pub const APPENDING: u64 = 0;

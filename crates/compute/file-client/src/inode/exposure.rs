@@ -28,8 +28,6 @@ pub struct Exposure {
     furthest_read: Option<(u64, u64)>,
     /// The threads that made those reads.
     readers: BTreeSet<u32>,
-    /// Threads that were given a page of zeros from beyond the end, each with that page.
-    empty_reads: BTreeSet<(u64, u32)>,
     /// The pages of the reads and write-backs that we have not answered. The kernel keeps those locked meanwhile.
     busy: Vec<Range<u64>>,
 }
@@ -74,17 +72,6 @@ impl Exposure {
 
     pub fn is_busy(&self, page: u64) -> bool {
         self.busy.iter().any(|pages| pages.contains(&page))
-    }
-
-    pub fn note_empty_read(&mut self, offset: u64, thread: u32) {
-        if self.empty_reads.len() == READERS_MAX {
-            self.empty_reads.pop_last();
-        }
-        self.empty_reads.insert((offset / PAGE_BYTES, thread));
-    }
-
-    pub fn take_empty_reads(&mut self) -> BTreeSet<(u64, u32)> {
-        std::mem::take(&mut self.empty_reads)
     }
 
     /// For every read into the cache, even of a file that has no writer yet.

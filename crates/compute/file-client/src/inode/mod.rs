@@ -1,5 +1,6 @@
 //! What this machine knows of each inode, as plain values.
 
+mod ceiling;
 mod exposure;
 mod kernel_copy;
 mod layouts;
@@ -19,8 +20,9 @@ use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId};
 use sk_storage_client::Hold;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
+pub use self::ceiling::{Ceiling, Descent};
 use self::exposure::Exposure;
 pub use self::kernel_copy::KernelCopy;
 pub use self::layouts::Layouts;
@@ -69,6 +71,8 @@ pub struct Inode {
     /// Held while our own `setattr` brings the kernel up to date.
     pub touching: Arc<tokio::sync::Mutex<()>>,
     pub mapping_claim: tokio::sync::Mutex<MappingClaim>,
+    /// Whether other nodes tell us before they truncate the file.
+    pub is_guarded: tokio::sync::Mutex<bool>,
     pub fetching_layout: tokio::sync::Mutex<()>,
     /// Held while the lease ends, so that no lock is noted too late.
     pub noted_locks: tokio::sync::Mutex<NotedLocks>,
@@ -89,8 +93,11 @@ pub struct State {
     /// Where the kernel has a shared directory.
     pub kernel_parent: Option<InodeId>,
     pub kernel_copy: KernelCopy,
-    /// No less than the size that the kernel has, and seldom more.
+    /// The size that the kernel has once it has taken our answers, and seldom more.
     pub kernel_size: u64,
+    pub ceiling: Ceiling,
+    /// The reads that wait for the ceiling, with their pages locked.
+    pub short_reads: Vec<Range<u64>>,
     pub store_checks: StoreChecks,
     /// It has had more than one name.
     pub was_linked: bool,
@@ -108,12 +115,14 @@ pub struct State {
     pub losses: Losses,
     pub twins: Twins,
     pub exposure: Exposure,
-    /// Each closes once the next touch has dropped all pages.
-    pub waiting_drops: Vec<oneshot::Sender<()>>,
+    /// Those who want the next touch to keep the inode's lock for them.
+    pub lock_waiters: Vec<oneshot::Sender<HeldLock>>,
     /// A hole that is being punched.
     pub punching: Option<Range<u64>>,
     pub open_handles: usize,
+    pub reading_handles: usize,
     pub writing_handles: usize,
+    pub appending_handles: usize,
     /// Those of the handles that could back a writable shared mapping.
     pub mappable_handles: usize,
     pub lock_owners: Vec<LockOwner>,
@@ -145,6 +154,8 @@ impl Inode {
             cached_version: Some(attributes.version),
             announced: DataVersion::default(),
             kernel_size: attributes.size,
+            ceiling: Ceiling::new(attributes.size),
+            short_reads: Vec::new(),
             store_checks: StoreChecks::default(),
             kernel_parent: None,
             kernel_copy: KernelCopy::accepted(&attributes),
@@ -159,11 +170,13 @@ impl Inode {
             saving_times: false,
             losses: Losses::default(),
             twins: Twins::default(),
-            waiting_drops: Vec::new(),
+            lock_waiters: Vec::new(),
             exposure: Exposure::default(),
             punching: None,
             open_handles: 0,
+            reading_handles: 0,
             writing_handles: 0,
+            appending_handles: 0,
             mappable_handles: 0,
             lock_owners: Vec::new(),
         };
@@ -176,6 +189,7 @@ impl Inode {
             revalidating: Default::default(),
             touching: Default::default(),
             mapping_claim: Default::default(),
+            is_guarded: Default::default(),
             fetching_layout: Default::default(),
             noted_locks: Default::default(),
         }
@@ -304,6 +318,26 @@ impl PageRequest {
 impl Drop for PageRequest {
     fn drop(&mut self) {
         self.0.state.lock().exposure.end_request(&self.1);
+    }
+}
+
+/// The kernel holds the inode's lock until all of these are dropped.
+pub type HeldLock = mpsc::Sender<()>;
+
+/// An answer from which the kernel will take a size. Keep this until it has been sent.
+#[must_use]
+pub struct SizePromise(Arc<Inode>, u64);
+
+impl SizePromise {
+    pub fn make(inode: &Arc<Inode>, state: &mut State, size: u64, thread: u32) -> Self {
+        state.let_kernel_grow(size);
+        Self(inode.clone(), state.ceiling.promise(size, thread))
+    }
+}
+
+impl Drop for SizePromise {
+    fn drop(&mut self) {
+        self.0.state.lock().ceiling.note_sent(self.1);
     }
 }
 

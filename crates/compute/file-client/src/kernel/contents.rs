@@ -17,7 +17,9 @@ use crate::Result;
 use crate::buffers::Parked;
 use crate::client::Client;
 use crate::handles::OpenFile;
+use crate::inode::SizePromise;
 use crate::jobs::Caller;
+use crate::resizer::{Growth, Resizer};
 use crate::system_calls;
 use crate::writer::{Source, Write};
 
@@ -57,6 +59,24 @@ impl IncomingWrite {
             clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         }
     }
+}
+
+/// `fcntl` can set `O_APPEND` after the `open`. And during any `write` through the cache that extends the file, the kernel
+/// takes no smaller size, which matters if somebody else may be reading.
+fn is_like_an_append(file: &OpenFile, write: Write, length: u32) -> bool {
+    let state = file.inode.state.lock();
+    let has_company = state.open_handles > 1 || state.ceiling.has_reader_besides(write.thread);
+    match write.source {
+        Source::WriteBack => false,
+        Source::Direct => write.append,
+        Source::WriteThrough => {
+            write.append || (has_company && write.offset + u64::from(length) > state.kernel_size)
+        }
+    }
+}
+
+async fn promise_for(client: &Client, file: &OpenFile, growth: Option<Growth>) -> Option<SizePromise> {
+    Some(client.resizer.promise(&file.inode, growth?).await)
 }
 
 impl Volume {
@@ -122,30 +142,33 @@ impl Volume {
         let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
 
         let length = data.len() as u32;
+        let growth = (write.source != Source::WriteBack).then_some(Growth {
+            size: write.offset + u64::from(length),
+            thread: write.thread,
+            cached_from: (write.source == Source::WriteThrough).then_some(write.offset),
+        });
         let may_have_own_flags = self.root.is_unsupervised() && write.source != Source::WriteBack && {
             let end = file.inode.state.lock().kernel_size;
             if write.append { write.offset != end } else { write.offset + u64::from(length) > end }
         };
-        if !sync && !waits && !may_have_own_flags && mode.is_none() {
-            match self.client.writer.try_write(&file, write, data) {
-                Ok(Some(stale)) if !stale.is_empty() => {
+        let is_new_appender = is_like_an_append(&file, write, length) && file.note_appending();
+        if !is_new_appender && !sync && !waits && !may_have_own_flags && mode.is_none() {
+            // An error is met again below.
+            if let Ok(Some(stale)) = self.client.writer.try_write(&file, write, data) {
+                let promise = growth
+                    .filter(|_| stale.is_empty())
+                    .and_then(|growth| Resizer::try_to_promise(&file.inode, growth));
+                if !stale.is_empty() || (growth.is_some() && promise.is_none()) {
                     let work = async move |client: Arc<Client>| {
                         client.writer.drop_stale_pages(&file.inode, stale).await;
-                        Ok(())
+                        Ok(promise_for(&client, &file, growth).await)
                     };
-                    return self.serve(caller, reply, work, move |reply, ()| reply.written(length));
+                    return self.serve(caller, reply, work, move |reply, _promise| reply.written(length));
                 }
-                Ok(Some(_)) => {
-                    reply.written(length);
-                    let is_small = write.source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
-                    return if is_small {
-                        self.colocation.follow(caller.thread)
-                    } else {
-                        sk_colocation::unpin()
-                    };
-                }
-                // An error is met again below.
-                Ok(None) | Err(_) => {}
+                reply.written(length);
+                drop(promise);
+                let is_small = write.source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
+                return if is_small { self.colocation.follow(caller.thread) } else { sk_colocation::unpin() };
             }
         }
         let charge = caller.job().map(|job| job.parked_writes.charge(length.into()));
@@ -162,17 +185,21 @@ impl Volume {
                     .await?;
                 client.kernel_cache.drop_attributes(&file.inode);
             }
+            if is_new_appender {
+                client.truncations.guard(&file.inode).await?;
+            }
             if may_have_own_flags {
                 write.append = system_calls::appends(write.thread).await.unwrap_or(write.append);
             }
             client.writer.write(&file, write, &data).await?;
             match (sync, waits) {
-                (true, _) => client.files.fsync(&file).await,
-                (false, true) => client.committer.finish_write(&file).await,
-                (false, false) => Ok(()),
+                (true, _) => client.files.fsync(&file).await?,
+                (false, true) => client.committer.finish_write(&file).await?,
+                (false, false) => {}
             }
+            Ok(promise_for(&client, &file, growth).await)
         };
-        self.serve(caller, reply, work, move |reply, ()| reply.written(length));
+        self.serve(caller, reply, work, move |reply, _promise| reply.written(length));
     }
 
     pub(super) fn serve_fallocate(
@@ -183,16 +210,19 @@ impl Volume {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.serve_empty(caller, reply, async move |client| {
+        let growth = Growth { size: range.end, thread: caller.thread, cached_from: None };
+        let growth = (!mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).then_some(growth);
+        let work = async move |client: Arc<Client>| {
             if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
                 client.writer.punch(&file, range.clone()).await?;
             }
-            if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
+            if growth.is_some() {
                 client.committer.sync(&file).await?;
                 file.inode.state.lock().let_kernel_grow(range.end);
                 client.namespace.change(Change::Extend { inode: file.inode.id, size: range.end }).await?;
             }
-            Ok(())
-        });
+            Ok(promise_for(&client, &file, growth).await)
+        };
+        self.serve(caller, reply, work, |reply, _promise| reply.ok());
     }
 }

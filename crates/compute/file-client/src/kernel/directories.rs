@@ -55,16 +55,21 @@ impl Volume {
         let thread = request.pid();
         self.serve_attr(self.asking(request), reply, async move |client| {
             let inode = client.inodes.get(id)?;
+            if names_a_handle {
+                // A `read` asks so if it would pass the end.
+                inode.state.lock().ceiling.note_reader(thread);
+            }
             client.namespace.refresh_attributes(&inode).await?;
             client.moved_folders.catch_up(thread, &inode).await;
-            Ok(client.revalidator.for_getattr(&inode, names_a_handle).await)
+            Ok((client.revalidator.for_getattr(&inode, names_a_handle).await, None))
         });
     }
 
     /// The `setattr` of one of our own threads, which changes nothing.
     pub(super) fn serve_touch(&self, request: &Request, id: InodeId, reply: ReplyAttr) {
+        let thread = request.pid();
         self.serve_attr(self.asking(request), reply, async move |client| {
-            client.revalidator.for_touch(id).await
+            client.revalidator.for_touch(id, thread).await
         });
     }
 

@@ -10,6 +10,7 @@ use super::Volume;
 use crate::Result;
 use crate::client::Client;
 use crate::jobs::{Caller, Purpose};
+use crate::revalidator::Answer;
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// There is no fixed number of inodes, but programs want to see some free.
@@ -111,13 +112,13 @@ impl Volume {
         self.serve(caller, reply, work, move |reply, found| root.answer_entry(reply, &found));
     }
 
-    pub(super) fn serve_attr<Work: Future<Output = Result<Attributes>> + Send + 'static>(
+    pub(super) fn serve_attr<Work: Future<Output = Result<Answer>> + Send + 'static>(
         &self,
         caller: Caller,
         reply: ReplyAttr,
         work: impl FnOnce(Arc<Client>) -> Work,
     ) {
         let root = self.root;
-        self.serve(caller, reply, work, move |reply, attributes| root.answer_attr(reply, &attributes));
+        self.serve(caller, reply, work, move |reply, answer| root.answer_attr(reply, &answer.0));
     }
 }

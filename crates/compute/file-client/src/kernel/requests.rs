@@ -60,6 +60,7 @@ impl Filesystem for Volume {
         let is_open_for_writing = |handle| self.file(handle).access != OpenAccMode::O_RDONLY;
         let is_allowed = changes.size.is_some() && handle.is_some_and(is_open_for_writing);
         let user = if is_allowed { None } else { self.user(request) };
+        let thread = request.pid();
         self.serve_attr(self.changing(request), reply, async move |client| {
             // Earlier stores to a mapping must not move the time later. A truncation holds write-backs up.
             if changes.modified.is_some()
@@ -70,7 +71,7 @@ impl Filesystem for Volume {
                 client.kernel_cache.drop_all_pages(&known).await;
             }
             let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
-            client.revalidator.for_change(changed, changes.size.is_some()).await
+            client.revalidator.for_change(changed, changes.size.is_some(), thread).await
         });
     }
 
@@ -133,10 +134,13 @@ impl Filesystem for Volume {
 
     fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
-        let user = self.user(request);
-        self.serve_entry(self.naming(request), reply, async move |client| {
+        let (user, root, thread) = (self.user(request), self.root, request.pid());
+        let work = async move |client: Arc<Client>| {
             let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
-            client.revalidator.for_change(linked, false).await
+            client.revalidator.for_change(linked, false, thread).await
+        };
+        self.serve(self.naming(request), reply, work, move |reply, answer| {
+            root.answer_entry(reply, &answer.0)
         });
     }
 
@@ -189,7 +193,7 @@ impl Filesystem for Volume {
             if is_probe {
                 return client.files.open_for_probe(inode);
             }
-            let file = client.files.open(inode, flags.acc_mode(), check).await?;
+            let file = client.files.open(inode, flags, check).await?;
             if is_unsupervised {
                 client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
             }
@@ -215,20 +219,21 @@ impl Filesystem for Volume {
     ) {
         let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags.acc_mode()));
         let (inode, user) = (convert::new_inode(FileKind::Regular, mode, owner), self.user(request));
+        let thread = request.pid();
         let work = async move |client: Arc<Client>| {
-            let (attributes, file) =
-                client.files.create(root.inode(parent), name, inode, flags, user.as_ref()).await?;
+            let (answer, file) =
+                client.files.create(root.inode(parent), name, inode, flags, user.as_ref(), thread).await?;
             if root.is_unsupervised() {
                 client.mappings.claim_for(&file).await.inspect_err(|_| {
                     client.files.release(file.id);
                     client.kernel_cache.forget(file.inode.id, 1);
                 })?;
             }
-            Ok((attributes, file))
+            Ok((answer, file))
         };
         let caller = self.naming(request);
         let job = caller.job().cloned();
-        self.serve(caller, reply, work, move |reply, (attributes, file)| {
+        self.serve(caller, reply, work, move |reply, ((attributes, _promise), file)| {
             let (attr, handle) = (root.attr(&attributes), handle_for(&file, job));
             reply.created_with_ttls(
                 &root.lifetime(),

@@ -196,23 +196,27 @@ fn a_reader_gets_no_zeros_from_a_file_that_is_cut_and_written_again() {
     assert_rewrites_show_no_zeros(0);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_reader_gets_no_zeros_from_a_file_that_another_node_cuts_and_writes_again() {
+    assert_rewrites_show_no_zeros(1);
+}
 
-    #[test]
-    fn a_reader_gets_no_zeros_from_a_file_that_another_node_cuts_and_writes_again() {
-        sk_testkit::expected_to_fail(|| assert_rewrites_show_no_zeros(1));
-    }
+fn assert_emptying_shows_no_zeros(appender: &str) {
+    let rack = Rack::up("--compute 2");
+    std::fs::write(rack.files().join("log"), "").unwrap();
+    let jobs = [("read", 0), ("read", 0), ("read", 0), (appender, 0), ("empty", 1)].map(|(role, node)| {
+        let options = format!("-w compute-{node} --mem 80M -D /rack");
+        rack.spawn(&options, &["python3", "-c", include_str!("truncated_log.py"), role])
+    });
+    jobs.into_iter().for_each(|job| drop(job.finish().succeeded()));
+}
 
-    #[test]
-    fn a_reader_beside_an_appender_gets_no_zeros_when_another_node_empties_the_file() {
-        let rack = sk_testkit::Rack::up("--compute 2");
-        std::fs::write(rack.files().join("log"), "").unwrap();
-        let jobs =
-            [("read", 0), ("read", 0), ("read", 0), ("append", 0), ("empty", 1)].map(|(role, node)| {
-                let options = format!("-w compute-{node} --mem 80M -D /rack");
-                rack.spawn(&options, &["python3", "-c", include_str!("truncated_log.py"), role])
-            });
-        sk_testkit::expected_to_fail(|| jobs.into_iter().for_each(|job| drop(job.finish().succeeded())));
-    }
+#[test]
+fn a_reader_beside_an_appender_gets_no_zeros_when_another_node_empties_the_file() {
+    assert_emptying_shows_no_zeros("append");
+}
+
+#[test]
+fn a_reader_gets_no_zeros_beside_an_appender_that_could_read_too() {
+    assert_emptying_shows_no_zeros("append through the cache");
 }

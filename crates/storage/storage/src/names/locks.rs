@@ -54,6 +54,11 @@ impl Locks {
     pub fn bars_delegation(&self, inode: InodeId, to: SessionId) -> bool {
         self.of_family(inode, LockFamily::Mapping).any(|(holder, _)| *holder != to)
             || self.of_family(inode, LockFamily::Append).next().is_some()
+            || !self.may_truncate(inode, to)
+    }
+
+    pub fn may_truncate(&self, inode: InodeId, session: SessionId) -> bool {
+        self.of_family(inode, LockFamily::Size).all(|(holder, _)| *holder == session)
     }
 
     pub fn may_append(&self, inode: InodeId, session: SessionId) -> bool {

@@ -201,6 +201,13 @@ impl Names {
             names.check_change(id.session, &change)?;
             user.map_or(Ok(()), |user| names.tree.check_permission(&change, &user))?;
             names.check_room(&change)?;
+            if let Change::SetAttributes { inode, changes } = &change
+                && let Some(size) = changes.size
+                && size < names.tree.inode(*inode)?.attributes.size
+                && !names.locks.may_truncate(*inode, id.session)
+            {
+                return Err(FileError::Locked);
+            }
             names.change(id.session, Step { change, number: None, at: now })
         })
     }
