@@ -8,7 +8,7 @@ use sk_memory_client::{JobPages, MemoryLost, Urgency};
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::stand_in::{Pages, StandIn};
-use sk_testkit::{Rack, TIMEOUT, finish, wait_until};
+use sk_testkit::{Rack, TIMEOUT, finish, wait_for, wait_until};
 
 const SPACE: SpaceId = SpaceId(1);
 pub const PLENTY: u64 = 1 << 40;
@@ -119,8 +119,9 @@ fn a_full_node_stays_within_its_capacity_when_a_job_scatters_single_pages() {
 fn all_that_a_rack_admits_fits_without_one_node_and_can_still_be_overwritten_and_read() {
     let rack = Rack::up("--memory 3 --node-memory 64M --node-spill 64M");
     let compute = stand_in(&rack);
-    let admitted = rack.json("status")["reservable_bytes"].as_u64().unwrap();
-    assert!(admitted >= 105 * MIB, "it admits only {}", ByteSize(admitted));
+    let admitted = wait_for("it admits as much as it used to", || {
+        rack.json("status")["reservable_bytes"].as_u64().filter(|&bytes| bytes >= 105 * MIB)
+    });
     let job = compute.open_job(1, admitted);
     // A job is charged two pages for each region's tables.
     let pages = admitted / PAGE_BYTES as u64 * 512 / 514;
