@@ -13,6 +13,7 @@ mod world;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -34,8 +35,11 @@ struct Options {
     /// How many seeds to run
     #[arg(long, default_value_t = 100_000)]
     seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    first: u64,
     /// Run only this seed, and print what happens
-    #[arg(long, conflicts_with = "seeds")]
+    #[arg(long, conflicts_with_all = ["seeds", "first"])]
     replay: Option<u64>,
     /// Simulate the names group, leases and delegations instead
     #[arg(long)]
@@ -55,7 +59,7 @@ fn main() -> ExitCode {
     let subject = if options.files { Subject::Files } else { Subject::Memory };
     let outcome = match options.replay {
         Some(seed) => run_seed(subject, seed, true),
-        None => run_seeds(subject, options.seeds),
+        None => run_seeds(subject, options.first..options.first + options.seeds),
     };
     match outcome {
         Ok(tally) => {
@@ -79,16 +83,16 @@ fn run_seed(subject: Subject, seed: u64, is_traced: bool) -> Result<Tally, Strin
 }
 
 /// Stops at the first failure.
-fn run_seeds(subject: Subject, count: u64) -> Result<Tally, String> {
-    let next = AtomicU64::new(0);
+fn run_seeds(subject: Subject, seeds: Range<u64>) -> Result<Tally, String> {
+    let next = AtomicU64::new(seeds.start);
     let work = || {
         let mut total = Tally::new();
         while let seed = next.fetch_add(1, Ordering::Relaxed)
-            && seed < count
+            && seed < seeds.end
         {
             add(
                 &mut total,
-                run_seed(subject, seed, false).inspect_err(|_| next.store(count, Ordering::Relaxed))?,
+                run_seed(subject, seed, false).inspect_err(|_| next.store(seeds.end, Ordering::Relaxed))?,
             );
         }
         Ok::<_, String>(total)
@@ -120,7 +124,7 @@ mod tests {
 
     #[test]
     fn no_sampled_fault_schedule_loses_revives_or_leaks_a_page_or_costs_a_bystander_its_jobs() {
-        let tally = run_seeds(Subject::Memory, 2000).unwrap();
+        let tally = run_seeds(Subject::Memory, 0..2000).unwrap();
         let moves = sk_memory::store::Form::MOVES.map(|(.., name)| name);
         for what in [room::READS, room::PULLS, room::DAMAGE].concat().into_iter().chain(moves) {
             assert!(tally.contains_key(what), "no seed had any {what}");
@@ -129,7 +133,7 @@ mod tests {
 
     #[test]
     fn no_sampled_fault_schedule_gives_a_stale_answer_or_saves_steps_out_of_order() {
-        run_seeds(Subject::Files, 1000).unwrap();
+        run_seeds(Subject::Files, 0..1000).unwrap();
     }
 
     #[test]

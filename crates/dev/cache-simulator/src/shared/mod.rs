@@ -95,10 +95,14 @@ fn work(thread: &Thread, files: &[File]) -> Result<(), Killed> {
 fn serve(world: &World, kernel: &PageCache) {
     let mut lane = Lane::new(world.cache.clone(), Fetcher::new(world.nodes.clone(), world.host.clone()));
     let objects = &kernel.objects;
-    while !world.is_over() || !lane.is_idle() {
+    // A killed job's request may be tried again and again, until its shim ends.
+    let is_closed = || world.is_over() && world.is_killed();
+    while !is_closed() && (!world.is_over() || !lane.is_idle()) {
         let has_work = || world.host.has_requests.swap(false, Relaxed) || lane.fetcher.has_answer();
         wait_for("a request", || has_work() || world.is_over());
-        while objects.step(&mut lane, clock()) || (lane.prefetches < 4 && objects.prefetch(&mut lane)) {
+        while !is_closed()
+            && (objects.step(&mut lane, clock()) || (lane.prefetches < 4 && objects.prefetch(&mut lane)))
+        {
             sleep(0);
         }
         sleep(0);
