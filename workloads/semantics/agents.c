@@ -134,23 +134,51 @@ static void *exit_soon(void *microseconds) {
     _exit(0);
 }
 
-// The kernel finds the shared mutex only through the private one, which has been evicted.
-static void die_with_mutexes(pthread_mutex_t *shared, long delay, bool by_timer) {
+static void keep_mapping(void) {
+    for (;;) munmap(map(MIB, MAP_SHARED), MIB);
+}
+
+// The kernel finds the shared mutex only through the private one, which is to be evicted.
+static char *take_mutexes(pthread_mutex_t *shared) {
     char *own = map(PAGE, 0);
     take_robustly(shared), take_robustly((pthread_mutex_t *)own);
-    evict(own, PAGE);
-    by_timer ? die_in(delay * 1000) : (void)start_thread(exit_soon, (void *)delay);
-    for (;;) munmap(map(MIB, MAP_SHARED), MIB);
+    return own;
+}
+
+static void check_owner_died(pthread_mutex_t *shared) {
+    CHECK(pthread_mutex_trylock(shared) == EOWNERDEAD);
+    CHECK(pthread_mutex_consistent(shared) == 0 && pthread_mutex_unlock(shared) == 0);
 }
 
 PROMISE(a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call) {
     pthread_mutex_t *shared = (pthread_mutex_t *)map(PAGE, MAP_SHARED);
-    bool by_timer = argument != NULL;
-    for (double end = now() + (argument ? atoi(argument) : SECONDS); now() < end;) {
+    for (double end = now() + SECONDS; now() < end; check_owner_died(shared)) {
         long delay = 1000 + random() % 1000;
-        status_of(IN_CHILD(die_with_mutexes(shared, delay, by_timer)));
-        CHECK(pthread_mutex_trylock(shared) == EOWNERDEAD);
-        CHECK(pthread_mutex_consistent(shared) == 0 && pthread_mutex_unlock(shared) == 0);
+        status_of(IN_CHILD(evict(take_mutexes(shared), PAGE), start_thread(exit_soon, (void *)delay), keep_mapping()));
+    }
+}
+
+// Without care, about one kill in a thousand would leave it locked. So many owners are evicted at a time.
+PROMISE(a_robust_mutex_reports_an_owner_that_a_timer_kills_as_it_is_resumed) {
+    enum { OWNERS = 40 };
+    pthread_mutex_t *shared = (pthread_mutex_t *)map(PAGE, MAP_SHARED);
+    int ready[2], go[2];
+    char byte;
+    CHECK(pipe(ready) == 0 && pipe(go) == 0);
+    become_paged();
+    for (double end = now() + (on_rack() ? 10 : 1); now() < end;) {
+        for (int i = 0; i < OWNERS; i++) {
+            long delay = 1000000 + random() % 1000000;
+            IN_CHILD({
+                take_mutexes(shared + i);
+                CHECK(write(ready[1], "", 1) == 1 && read(go[0], &byte, 1) == 1);
+                for (die_in(delay);;) munmap(map(PAGE, 0), PAGE);
+            });
+            CHECK(read(ready[0], &byte, 1) == 1);
+        }
+        churn();
+        for (int i = 0; i < OWNERS; i++) CHECK(write(go[1], "", 1) == 1 && wait(NULL) > 0);
+        for (int i = 0; i < OWNERS; i++) check_owner_died(shared + i);
     }
 }
 
@@ -163,7 +191,7 @@ PROMISE(a_crash_ends_though_another_thread_is_in_a_supervised_call) {
     CHECK(chdir("/proc") == 0 && setrlimit(RLIMIT_CORE, &(struct rlimit){MIB, MIB}) == 0);
     for (double end = now() + SECONDS; now() < end;) {
         long delay = 5000 + random() % 500;
-        pid_t worker = IN_CHILD(start_thread(abort_soon, (void *)delay); for (;;) munmap(map(MIB, MAP_SHARED), MIB));
+        pid_t worker = IN_CHILD(start_thread(abort_soon, (void *)delay), keep_mapping());
         CHECK(waitpid(worker, NULL, 0) == worker);
     }
 }

@@ -183,6 +183,11 @@ impl Tracee {
         check(unsafe { libc::ptrace(libc::PTRACE_SETSIGINFO, self.0, 0usize, &information) }).map(drop)
     }
 
+    /// Whether it is at a [`Stop::Signal`], reported or not. The codes of other stops are above those of signals.
+    pub fn has_taken_signal(self) -> bool {
+        self.signal_information().is_ok_and(|[_, code, ..]| code as i32 <= libc::SI_KERNEL)
+    }
+
     /// At a [`Stop::Signal`]: its `siginfo_t`.
     pub fn signal_information(self) -> io::Result<[u64; 16]> {
         // SAFETY: this request fills a `siginfo_t`, which is 128 bytes.

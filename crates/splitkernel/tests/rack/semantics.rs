@@ -141,9 +141,16 @@ promises! {
         a_process_that_is_killed_as_it_gets_its_agent_leaves_no_memory_behind,
         a_process_is_paged_however_many_sharers_of_its_memory_were_killed_in_that,
         a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call,
+        a_robust_mutex_reports_an_owner_that_a_timer_kills_as_it_is_resumed,
         a_crash_ends_though_another_thread_is_in_a_supervised_call,
         a_job_outlives_a_spawner_that_a_timer_kills_while_it_maps_memory,
         a_process_outlives_sharers_that_timers_kill_while_they_replace_its_memory,
+    ],
+    endings: [
+        a_job_outlives_processes_that_end_in_any_way_during_any_call,
+        a_crash_ends_though_its_threads_punch_holes_and_write_remotely,
+        a_process_that_is_terminated_as_it_executes_a_program_dies,
+        a_process_that_is_stopped_and_continued_as_it_executes_a_program_goes_on,
     ],
     rarities: [
         forks_and_mappings_get_done_under_a_fast_timer,
@@ -346,12 +353,4 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
     for cache in ["8M", "12M"] {
         rack.run(&format!("-c 2 --cache {cache}"), &["/usr/bin/python3", "-c", program]).succeeded();
     }
-}
-
-/// Without care, about one kill in a thousand would leave it locked.
-#[test]
-fn a_robust_mutex_reports_an_owner_that_a_timer_kills_as_it_is_resumed() {
-    let (rack, promise) =
-        (Rack::up(""), "a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call");
-    rack.run(OPTIONS, &[&rack.install(build("agents").1), promise, "10"]).succeeded();
 }

@@ -77,12 +77,14 @@ impl Kills {
         let (now, mut ready) = (Instant::now(), Vec::new());
         for (&maker, kill) in kills.iter_mut().filter(|(_, kill)| kill.stop.is_some()) {
             let must_look = now >= kill.look_at;
-            let may_be_writing = |thread: &Tracee| {
-                !paused.contains_key(thread)
-                    && tracees.contains(*thread)
-                    && !(must_look && is_out_of_writes(*thread))
+            // A process outlives its `execve`, so a signal for it must not die with a thread, nor be sent again by that.
+            let has_signal = |thread: Tracee| kill.stop == Some(Stop::Trapped) && thread.has_taken_signal();
+            let is_ready = |thread: &mut Tracee| {
+                paused.contains_key(thread)
+                    || !tracees.contains(*thread)
+                    || must_look && is_out_of_writes(*thread) && !has_signal(*thread)
             };
-            while kill.running.pop_if(|thread| !may_be_writing(thread)).is_some() {}
+            while kill.running.pop_if(is_ready).is_some() {}
             kill.look_at = if must_look { now + LOOK_INTERVAL } else { kill.look_at };
             ready.extend(
                 kill.stop.take_if(|_| kill.running.is_empty() || now >= kill.deadline).map(|it| (maker, it)),

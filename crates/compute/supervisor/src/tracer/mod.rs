@@ -135,6 +135,7 @@ impl Tracer {
             self.advance_sealing()?;
             let now = Instant::now();
             if now >= self.scan.due() {
+                self.remote_writes.end_piece_of_the_dying();
                 self.scan.run(
                     now,
                     &mut self.tracees,

@@ -104,6 +104,12 @@ impl RemoteWrites {
         self.resizer.take_if(|resizer| *resizer == tracee);
     }
 
+    /// A core dump keeps its victims from the stops at their exits until all are out of their calls, and one of those
+    /// may be punching a hole, which waits for the piece.
+    pub fn end_piece_of_the_dying(&mut self) {
+        self.piece.take_if(|piece| procfs::is_dying(piece.writer.0));
+    }
+
     /// The kernel's pins move with their pages. Call this before those can be evicted from their new place.
     pub fn follow_move(&mut self, key: SpaceKey, remap: &Remap, to: u64) {
         let Some(target) = self.target().filter(|target| target.key == key) else { return };
@@ -147,7 +153,7 @@ impl RemoteWrites {
     }
 
     pub fn end_piece(&mut self, task: &mut Task, tracee: Tracee, result: i64) -> io::Result<()> {
-        self.piece = None;
+        self.piece.take_if(|piece| piece.writer == tracee);
         let write = task.remote_write.take().expect("a piece is part of one");
         task.remote_write = write.end_piece(tracee, result)?.map(Box::new);
         Ok(())
