@@ -214,6 +214,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [live-agent-taken-for-dead](bugs/live-agent-taken-for-dead.md): a signal at the wrong moment of a shared mapping ended the job with `No such process`
 - [shim-killed-with-its-node](bugs/shim-killed-with-its-node.md): a shim that was killed with its monitor and zygote stayed in state `D` for ever
 - [core-file-waits-for-its-lock](bugs/core-file-waits-for-its-lock.md): the supervisor waited for a lock that the job held in a page fault
+- [signal-lost-to-execve](bugs/signal-lost-to-execve.md): a process outlived `SIGTERM`, or stayed stopped, if a thread called `execve` just then
+- [crash-waits-for-a-remote-write](bugs/crash-waits-for-a-remote-write.md): a core dump waited for a punch, which waited for a killed thread's remote write
+- [shm-ignores-set-gid](bugs/shm-ignores-set-gid.md): files in `/dev/shm` did not get a set-gid folder's group
 - [exit-stop-missed](bugs/exit-stop-missed.md): a killed thread was resumed past its exit: jobs died, crashes hung, and mutexes stayed locked
 - [killed-during-adoption](bugs/killed-during-adoption.md): a kill during adoption left an agent and its memory behind, and three of them killed the job
 - [stop-during-adoption](bugs/stop-during-adoption.md): `SIGSTOP` to a process group hung the job for ever

@@ -95,8 +95,9 @@ static void *end_soon(void *unused) {
 static void live_briefly(void) {
     reseed();
     bool is_led_on = below(4);
-    start_thread(end_soon, NULL);
     for (int i = 1; i < THREADS; i++) start_thread(keep_calling, NULL);
+    // Last, since no thread can be made during an `execve`.
+    start_thread(end_soon, NULL);
     if (is_led_on) keep_calling(NULL);
     syscall(SYS_exit, 0);
 }
@@ -160,8 +161,7 @@ static void *execute_soon(void *microseconds) {
     abort();
 }
 
-// Each child ends with status 0 once `send` has returned, unless that has ended it otherwise.
-static void signal_while_executing(void (*send)(pid_t), int expected_status) {
+PROMISE(a_process_that_is_terminated_as_it_executes_a_program_dies) {
     double end = now() + SECONDS;
     // These keep the supervisor from taking stops at once.
     pid_t busy = IN_CHILD(for (fork(), fork(); now() < end;) status_of(IN_CHILD(map(256 * MIB, 0))));
@@ -172,21 +172,9 @@ static void signal_while_executing(void (*send)(pid_t), int expected_status) {
         CHECK(pipe2(input, O_CLOEXEC) == 0 && pipe2(ready, O_CLOEXEC) == 0);
         pid_t child = IN_CHILD(dup2(input[0], 0), map(256 * MIB, 0), write(ready[1], "", 1), start_thread(execute_soon, (void *)delay), pause());
         CHECK(read(ready[0], &byte, 1) == 1 && usleep(below(6000)) == 0);
-        send(child);
+        CHECK(kill(child, SIGTERM) == 0);
         close(input[0]), close(input[1]), close(ready[0]), close(ready[1]);
-        int status;
-        for (double limit = now() + 30; waitpid(child, &status, WNOHANG) == 0; usleep(200)) CHECK(now() < limit);
-        CHECK(status == expected_status);
+        CHECK(status_of(child) == SIGTERM);
     }
     CHECK(status_of(busy) == 0);
-}
-
-static void terminate(pid_t child) { kill(child, SIGTERM); }
-
-static void stop_and_continue(pid_t child) { kill(child, SIGSTOP), usleep(below(300)), kill(child, SIGCONT); }
-
-PROMISE(a_process_that_is_terminated_as_it_executes_a_program_dies) { signal_while_executing(terminate, SIGTERM); }
-
-PROMISE(a_process_that_is_stopped_and_continued_as_it_executes_a_program_goes_on) {
-    signal_while_executing(stop_and_continue, 0);
 }

@@ -24,7 +24,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use parking_lot::RwLock;
 use sk_fuse::{Mount, MountSettings};
@@ -48,9 +47,6 @@ const SETTINGS: MountSettings = MountSettings {
     block_device: None,
 };
 
-/// A read can wait for room, and so for a write-back, before it waits for its own page.
-const GRACES_FOR_A_REQUEST: u32 = 4;
-
 type Volumes = Arc<RwLock<HashMap<u64, Arc<Volume>>>>;
 
 pub struct SharedMemory {
@@ -61,13 +57,10 @@ pub struct SharedMemory {
 }
 
 impl SharedMemory {
-    /// If this process is killed, somebody else should abort [`SharedMemory::connection`]. If nobody is left to, the kernel
-    /// does once a request has waited several times `grace`, which is how long a job may wait for memory nodes.
-    pub fn mount(directory: &Path, grace: Duration) -> io::Result<Self> {
+    /// If this process is killed, somebody else must abort [`SharedMemory::connection`].
+    pub fn mount(directory: &Path) -> io::Result<Self> {
         let volumes = Volumes::default();
-        let request_timeout = grace.saturating_mul(GRACES_FOR_A_REQUEST);
-        let mount =
-            Mount::unwatched(Kernel { volumes: volumes.clone(), request_timeout }, directory, &SETTINGS)?;
+        let mount = Mount::unwatched(Kernel { volumes: volumes.clone() }, directory, &SETTINGS)?;
         Ok(Self { page_cache: Arc::new(PageCache::of(&mount)?), mount, volumes, opened: AtomicU64::new(0) })
     }
 

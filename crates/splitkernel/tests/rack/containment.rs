@@ -3,7 +3,6 @@
 //! The attacks are the functions in `workloads/hostile`, and an unprivileged user runs them.
 
 use std::fs;
-use std::io::Write;
 use std::process::Command;
 
 use sk_protocol::size::{ByteSize, MIB};
@@ -12,7 +11,7 @@ use sk_testkit::{Rack, Running, binary, finish, network, start, wait_until};
 
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
 const ALICE: u32 = 61_001;
-const MALLORY: u32 = 61_002;
+pub const MALLORY: u32 = 61_002;
 
 /// Says `ready`, waits for a line, and then checks memory that has been evicted.
 const BYSTANDER: &str = "import hashlib, os
@@ -74,7 +73,7 @@ impl Scene {
 }
 
 /// Puts the program in the rack's folder, and among its files.
-fn with_attacks(rack: Rack) -> Rack {
+pub fn with_attacks(rack: Rack) -> Rack {
     let program = rack.dir().join("hostile");
     let mut compile = Command::new("sh");
     compile.current_dir(SOURCES).args(["-c", "cc -O1 -pthread semantics/main.c hostile/*.c -o \"$0\""]);
@@ -189,7 +188,7 @@ fn a_job_whose_shim_crashes_is_the_only_one_to_end() {
 }
 
 /// Starts a job whose shim often waits for its own `/dev/shm`, and gives that shim too.
-fn job_whose_shim_waits_for_itself(rack: &Rack) -> (Running, u32) {
+pub fn job_whose_shim_waits_for_itself(rack: &Rack) -> (Running, u32) {
     let attack = "run --cache 16M -- /rack/hostile keep_the_shim_reading_its_own_files";
     let mut job = start(&mut rack.stranger(MALLORY).command(attack));
     assert_eq!(job.read_line(), "ready");
@@ -257,33 +256,6 @@ fn a_shim_that_waits_for_itself_ends_with_its_monitor() {
         rack.start("compute-0");
         rack.wait_for_state("compute-0", "up");
     }
-}
-
-/// The kernel looks for requests that have timed out every 15 s.
-#[test]
-fn a_shim_that_waits_for_itself_ends_though_its_monitor_and_zygote_are_killed_with_it() {
-    let rack = with_attacks(Rack::up(""));
-    rack.reconfigure(|config| config.grace_seconds = 3);
-    rack.account(MALLORY);
-    let (monitor, (_job, shim)) = (rack.pid("compute-0"), job_whose_shim_waits_for_itself(&rack));
-    let victims = [shim, procfs::zygote(monitor).unwrap(), monitor];
-    for signal in [Signal::STOP, Signal::KILL] {
-        victims.into_iter().for_each(|pid| procfs::signal(pid, signal));
-    }
-    wait_until("the shim is gone", || !procfs::is_alive(shim));
-}
-
-#[test]
-fn a_job_whose_shared_memory_is_cut_off_is_killed_with_a_reason() {
-    let rack = with_attacks(Rack::up(""));
-    let mut job = rack.spawn("--cache 16M", &["/rack/hostile", "leave_shared_memory_dirty"]);
-    assert_eq!(job.read_line(), "ready");
-    let shim = procfs::shims(rack.pid("compute-0"))[0];
-    let mounts = fs::read_to_string(format!("/proc/{shim}/mountinfo")).unwrap();
-    let mount = mounts.lines().find(|line| line.contains("splitkernel-shm")).unwrap();
-    let connection = mount.split([' ', ':']).nth(3).unwrap().parse().unwrap();
-    sk_fuse::Connections::open().unwrap().abort_file(connection).unwrap().write_all(b"1").unwrap();
-    assert!(job.finish().refusal().contains("cut off its shared memory"));
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod compute_faults;
 mod containment;
 mod core_files;
 mod dashboard;
+mod dead_shims;
 mod every_kind;
 mod fencing;
 mod fetcher;

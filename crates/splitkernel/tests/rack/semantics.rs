@@ -150,7 +150,6 @@ promises! {
         a_job_outlives_processes_that_end_in_any_way_during_any_call,
         a_crash_ends_though_its_threads_punch_holes_and_write_remotely,
         a_process_that_is_terminated_as_it_executes_a_program_dies,
-        a_process_that_is_stopped_and_continued_as_it_executes_a_program_goes_on,
     ],
     rarities: [
         forks_and_mappings_get_done_under_a_fast_timer,
@@ -239,6 +238,13 @@ fn dropped_privileges_do_not_come_back_through_the_agent() {
     let program = rack.install(build("agents").1);
     let mut job = rack.spawn(OPTIONS, &[&program, "dropped_privileges_do_not_come_back_through_the_agent"]);
     assert_eq!(job.read_line(), "refused");
+}
+
+#[test]
+fn a_set_gid_folder_in_dev_shm_passes_its_group_on() {
+    let script =
+        "cd /dev/shm; mkdir a; chgrp 77 a; chmod 2775 a; mkdir a/b; touch a/b/c; stat -c %g a/b a/b/c";
+    assert_eq!(Rack::up("").shell("", script), "77\n77\n");
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Context;
 use nix::sched::CloneFlags;
@@ -66,8 +65,6 @@ fn fork_init() -> anyhow::Result<Option<i32>> {
 fn prepare(init: i32, config: RackConfig, monitor: &UnixStream) -> anyhow::Result<Prepared> {
     sk_sys::agent::Area::keep_ours_empty().context("its own memory is where agents' areas go")?;
     let endpoint = Endpoint::new(&control::receive(monitor)?, config.trusted_network)?;
-    let grace = Duration::from_secs(config.grace_seconds);
-    let shared_memory =
-        SharedMemory::mount(Path::new(SHARED_MEMORY_DIR), grace).context("cannot mount /dev/shm")?;
+    let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR)).context("cannot mount /dev/shm")?;
     Ok(Prepared { init, endpoint, config, shared_memory })
 }

@@ -92,7 +92,6 @@ impl Running {
             .envs(std::env::vars_os().filter(|(name, _)| {
                 name == "SPLITKERNEL_LOG" || sk_pager::STUDY_VARIABLES.iter().any(|it| name == it)
             }))
-            .process_group(0)
             .stdin(far_end)
             .stdout(OwnedFd::from(its_socket))
             .spawn()?;
@@ -134,6 +133,8 @@ fn serve(shims: &mut Vec<WatchedShim>) -> anyhow::Result<Option<Inherited>> {
     let (lifeline, monitor) = take_standard_streams().inspect_err(|_| {
         eprintln!("splitkernel: job-shim is started by compute nodes; use `splitkernel run`")
     })?;
+    // In the monitor's session, its death would send us `SIGHUP` if we were stopped just then. See _exit(2).
+    rustix::process::setsid()?;
     rustix::thread::set_name(c"shim-zygote")?;
     let config: RackConfig = toml::from_str(&control::receive::<String>(&monitor)?)?;
     loop {

@@ -4,7 +4,6 @@ mod requests;
 
 use std::ffi::OsStr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, Mode, OpenAccMode, OpenFlags,
@@ -17,12 +16,12 @@ use crate::tree::{Inode, Tree};
 use crate::volume::{Asked, FOREVER, Volume};
 
 const OPENED: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE;
+const SET_GROUP: u16 = libc::S_ISGID as u16;
 const READING: FileHandle = FileHandle(0);
 const WRITING: FileHandle = FileHandle(1);
 
 pub struct Kernel {
     pub volumes: Volumes,
-    pub request_timeout: Duration,
 }
 
 impl Kernel {
@@ -87,7 +86,14 @@ impl Kernel {
             Inode::new(self.volume(folder)?.new_inode()?, new.kind, new.mode.bits(), owner.uid, owner.gid);
         inode.attributes.size = new.link_target.len() as u64;
         inode.link_target = new.link_target.into();
-        self.entry(folder, |tree| tree.create(inode, name.map(|name| (folder, name))))
+        self.entry(folder, |tree| {
+            let parent = tree.inode(folder)?.attributes;
+            if parent.perm & SET_GROUP != 0 {
+                inode.attributes.gid = parent.gid;
+                inode.attributes.perm |= if new.kind == FileType::Directory { SET_GROUP } else { 0 };
+            }
+            tree.create(inode, name.map(|name| (folder, name)))
+        })
     }
 }
 

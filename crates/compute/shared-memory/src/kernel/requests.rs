@@ -2,7 +2,6 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -26,8 +25,8 @@ use crate::writes::{self, CAPABILITY_ATTRIBUTE};
 const WRITE_BYTES_MAX: u32 = 256 << 10;
 /// Bounds the write-backs that wait in our memory for room.
 const WRITE_BACKS_MAX: u16 = 16;
-/// Those that the kernel can keep.
-const TIMEOUTS: RangeInclusive<Duration> = Duration::from_secs(15)..=Duration::from_secs(u16::MAX as u64);
+/// The longest that the kernel can keep, since write-backs wait for as long as the managers have no quorum.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(u16::MAX as u64);
 
 // The signatures are long and say nothing, so each is kept to a line or two.
 #[rustfmt::skip]
@@ -42,15 +41,15 @@ impl Filesystem for Kernel {
         _ = config.set_max_background(WRITE_BACKS_MAX);
         // A congested mount starts no write-back unless somebody waits, and eviction would then clean page by page.
         _ = config.set_congestion_threshold(WRITE_BACKS_MAX);
-        // A killed shim's own calls to the mount keep its connection open, and no signal ends them.
-        _ = config.set_request_timeout(self.request_timeout.clamp(*TIMEOUTS.start(), *TIMEOUTS.end()));
+        // A killed shim's own calls to the mount keep its connection open. This is for when nobody ever aborts that.
+        _ = config.set_request_timeout(REQUEST_TIMEOUT);
         Ok(())
     }
 
     /// The connection has ended, and with it the pages that had yet to be written back.
     fn destroy(&self) {
         for volume in self.volumes.read().values() {
-            let reason = "the kernel cut off its shared memory, as it does if the process that serves the job stalls";
+            let reason = "its shared memory was cut off, by an operator or after a wait of 18 hours";
             volume.memory.kill(KillReason::Supervision(reason.into()));
         }
     }
