@@ -17,8 +17,16 @@ use crate::trust;
 const INSTALLED_RACK: &str = "/etc/splitkernel";
 const HOST_RACK: &str = "/var/lib/splitkernel/rack";
 const CONFIG_FILE: &str = "rack.toml";
-const TRUSTED_PARTS: [&str; 6] =
-    [CONFIG_FILE, "credentials", "credentials/authority.key", "run", "logs", "disks"];
+const TRUSTED_PARTS: [&str; 8] = [
+    CONFIG_FILE,
+    "rack.toml.new",
+    "credentials",
+    "credentials/admin.pem",
+    "credentials/authority.key",
+    "run",
+    "logs",
+    "disks",
+];
 /// Any replica answers at once, so a longer silence means that none is there.
 const OBSERVER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -38,7 +46,7 @@ impl Rack {
         let dir = chosen.unwrap_or_else(|| if installed { INSTALLED_RACK } else { HOST_RACK }.into());
         // A stranger's link would leave no trace below.
         if is_root() {
-            trust::check_if_present(&dir)?;
+            return Ok(Self { dir: trust::resolve(&dir)? });
         }
         Ok(Self { dir: dir.canonicalize().or_else(|_| std::path::absolute(&dir))? })
     }

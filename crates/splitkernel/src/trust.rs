@@ -7,6 +7,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
+
 /// As in path_resolution(7).
 const LINKS_MAX: u32 = 40;
 
@@ -18,6 +20,41 @@ pub fn check(path: &Path) -> io::Result<()> {
 /// The same, for what need not exist.
 pub fn check_if_present(path: &Path) -> io::Result<()> {
     unless_absent(check(path))
+}
+
+/// Gives where a folder really is. One that is absent is not looked for again, as a stranger's link may be there by then.
+pub fn resolve(path: &Path) -> io::Result<PathBuf> {
+    match check(path) {
+        Ok(()) => path.canonicalize(),
+        absent => unless_absent(absent).and_then(|()| std::path::absolute(path)),
+    }
+}
+
+/// Makes a folder to mount on if need be. Whoever could put a link in its place could have `/etc` covered with their files.
+///
+/// A dead or frozen mount may be there, so its file system is asked nothing.
+pub fn make_mount_point(path: &Path) -> io::Result<()> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..LINKS_MAX {
+        let parent = path.parent().unwrap_or(&path);
+        unless_absent(check_way_to(parent).map(drop))?;
+        let mut folders = DirBuilder::new();
+        folders.mode(0o755).recursive(true).create(parent)?;
+        let parent = check_way_to(parent)?;
+        let point = parent.join(path.file_name().ok_or(ErrorKind::InvalidInput)?);
+        _ = folders.recursive(false).create(&point);
+        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+        let found = statx(CWD, &point, flags, StatxFlags::TYPE | StatxFlags::UID)?;
+        let is_link = FileType::from_raw_mode(found.stx_mode.into()).is_symlink();
+        if is_link || check_one(&parent, false).is_err() {
+            check_owner(&point, found.stx_uid)?;
+        }
+        if !is_link {
+            return Ok(());
+        }
+        path = parent.join(fs::read_link(point)?);
+    }
+    Err(rustix::io::Errno::LOOP.into())
 }
 
 /// Makes the folder if need be, closes it to others if it is open to all as a new tmpfs is, and checks what it holds.
@@ -32,7 +69,7 @@ pub fn make_private_folder(path: &Path) -> io::Result<()> {
         let entry = entry?;
         // The node's last incarnation may have left a dead mount.
         if let Ok(found) = entry.metadata() {
-            check_owner(&entry.path(), &found)?;
+            check_owner(&entry.path(), found.uid())?;
         }
     }
     Ok(())
@@ -72,7 +109,7 @@ fn follow(mut at: PathBuf, path: &Path, links: &mut u32) -> io::Result<PathBuf> 
 /// A sticky folder such as `/var/tmp` may be on the way, since others cannot replace what is ours in it.
 fn check_one(path: &Path, is_on_the_way: bool) -> io::Result<fs::Metadata> {
     let found = fs::symlink_metadata(path)?;
-    check_owner(path, &found)?;
+    check_owner(path, found.uid())?;
     let is_open = found.mode() & 0o022 != 0 && !found.is_symlink();
     let is_sticky = found.is_dir() && found.mode() & 0o1000 != 0;
     if is_open && !(is_sticky && is_on_the_way) {
@@ -85,8 +122,7 @@ fn check_one(path: &Path, is_on_the_way: bool) -> io::Result<fs::Metadata> {
 }
 
 /// Whoever called `sudo` may keep a rack in their own home.
-fn check_owner(path: &Path, found: &fs::Metadata) -> io::Result<()> {
-    let owner = found.uid();
+fn check_owner(path: &Path, owner: u32) -> io::Result<()> {
     let called_sudo = std::env::var("SUDO_UID").is_ok_and(|caller| caller.parse() == Ok(owner));
     if owner == 0 || owner == rustix::process::geteuid().as_raw() || called_sudo {
         return Ok(());

@@ -14,7 +14,7 @@ use sk_protocol::compute::{
     STREAM_PIECE_BYTES, Stream, ToJob,
 };
 use sk_protocol::ids::AttemptId;
-use sk_protocol::job::{JobState, Outcome, User};
+use sk_protocol::job::{JobState, Outcome, Program, User};
 use sk_transport::{AsyncLink, Link, Listener, Packet, Peer, Resumable};
 use tokio::net::unix::pipe;
 use tokio::sync::{mpsc, oneshot};
@@ -25,6 +25,9 @@ use crate::streams::Streams;
 
 /// How long a job and its `run` command wait for each other.
 pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Linux starts no program with more: see execve(2).
+const PROGRAM_BYTES_MAX: usize = 6 << 20;
 
 type Conversation = Resumable<FromJob, ToJob>;
 
@@ -70,6 +73,11 @@ impl Attachments {
         if attach.incarnation != job.node.compute.incarnation {
             return None;
         }
+        if bytes_to_execute(&attach.program) > PROGRAM_BYTES_MAX {
+            // Decoded, it may be many times its size, and from here on nobody is charged for it.
+            job.stop(JobState::Failed, "its arguments and environment are too long".into());
+            return None;
+        }
         let for_job = job.attach.lock().take()?;
         drop(job);
         let (links, taken) = mpsc::channel(1);
@@ -91,6 +99,13 @@ impl Attachments {
         room.send(link);
         Some(())
     }
+}
+
+/// Each string takes a pointer and a zero besides.
+fn bytes_to_execute(Program { arguments, environment, limits, .. }: &Program) -> usize {
+    let variables = environment.iter().map(|(key, value)| key.len() + 1 + value.len());
+    let strings = arguments.iter().map(|argument| argument.len()).chain(variables);
+    strings.map(|length| length + 9).sum::<usize>() + size_of_val(&limits[..])
 }
 
 fn prepare(link: Link) -> Option<AsyncLink> {

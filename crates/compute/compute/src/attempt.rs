@@ -301,7 +301,7 @@ impl Attempt {
 
     fn admit_to_files(&self, pid_namespace: u64) -> JobFiles {
         let job = Arc::downgrade(&self.job);
-        self.monitor.files.admit(pid_namespace, move |error| {
+        self.monitor.files.admit(self.job.node.user.uid, pid_namespace, move |error| {
             job.upgrade().inspect(|job| job.stop(JobState::Failed, lost_files(error)));
         })
     }

@@ -15,6 +15,7 @@ use crate::cpus::CpuPool;
 use crate::jobs::Jobs;
 use crate::machine_files::MachineFiles;
 use crate::sandbox::Sandbox;
+use crate::service::LogReads;
 use crate::shim::Spares;
 
 pub struct Monitor {
@@ -30,6 +31,7 @@ pub struct Monitor {
     pub mounts: Mounts,
     /// A mount of the folder of logs alone, for pid 1s.
     pub logs: OwnedFd,
+    pub log_reads: LogReads,
     pub machine_files: MachineFiles,
     pub cpus: Mutex<CpuPool>,
     pub jobs: Arc<Jobs>,

@@ -123,6 +123,7 @@ impl Monitor {
             sandbox,
             mounts,
             logs,
+            log_reads: Default::default(),
             machine_files,
             jobs,
         });

@@ -15,7 +15,7 @@ const SHARED_WRITE_DELAY: Duration = Duration::from_millis(500);
 /// Most scratch files are deleted sooner than this, and so are never sent.
 const SCRATCH_WRITE_DELAY: Duration = Duration::from_secs(5);
 /// Beyond this many inodes the kernel is asked to forget those that are not in use.
-const INODES_MAX: usize = 16_384;
+pub const INODES_MAX: usize = 16_384;
 /// Counting jobs' records may take this share of a CPU.
 const COUNTING_TIME_SHARE: u32 = 100;
 const LONGEST_COUNTING_INTERVAL: Duration = Duration::from_secs(2);

@@ -22,10 +22,13 @@ const KILL_POLL_PERIOD: Duration = Duration::from_millis(5);
 /// One job's dealings with files.
 pub struct JobRecord {
     pub owner: Owner,
+    pub uid: u32,
     pid_namespace: u64,
     on_loss: Box<dyn Fn(FileError) + Send + Sync>,
     activity: Mutex<Activity>,
     pub record_bytes: AtomicU64,
+    /// The inodes that it has looked up or made, and since when, until they are found to be forgotten.
+    pub inodes: Mutex<HashMap<InodeId, Instant>>,
     pub parked_writes: Arc<Quota>,
     /// The shared files that it may have mapped for writing.
     pub mappable_files: Mutex<BTreeSet<InodeId>>,
@@ -99,10 +102,17 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    pub fn admit(&self, pid_namespace: u64, on_loss: Box<dyn Fn(FileError) + Send + Sync>) -> Arc<JobRecord> {
+    pub fn admit(
+        &self,
+        uid: u32,
+        pid_namespace: u64,
+        on_loss: Box<dyn Fn(FileError) + Send + Sync>,
+    ) -> Arc<JobRecord> {
         let owner = Owner(self.admitted_ever.fetch_add(1, Ordering::Relaxed) + 1);
         let job = Arc::new(JobRecord {
             owner,
+            uid,
+            inodes: Mutex::default(),
             pid_namespace,
             on_loss,
             activity: Mutex::default(),
@@ -141,10 +151,8 @@ impl Jobs {
         self.by_thread.lock().clear();
     }
 
-    pub fn set_record_bytes(&self, bytes_of: impl Fn(Owner) -> u64) {
-        for job in self.admitted.lock().iter().filter_map(Weak::upgrade) {
-            job.record_bytes.store(bytes_of(job.owner), Ordering::Relaxed);
-        }
+    pub fn all(&self) -> Vec<Arc<JobRecord>> {
+        self.admitted.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     pub fn fail_those_that_changed_files(&self, since: Instant, error: FileError) {
@@ -161,8 +169,7 @@ impl Jobs {
     }
 
     fn fail_where(&self, reason: impl Fn(&Activity) -> Option<FileError>) {
-        let jobs: Vec<_> = self.admitted.lock().iter().filter_map(Weak::upgrade).collect();
-        for job in jobs {
+        for job in self.all() {
             let reason = reason(&job.activity.lock());
             reason.inspect(|&error| job.fail(error));
         }

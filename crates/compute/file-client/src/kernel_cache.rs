@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ pub struct KernelCache {
 struct Notifiers {
     shared: OnceLock<Notifier>,
     scratch: OnceLock<Notifier>,
+    has_pruned: AtomicBool,
 }
 
 impl KernelCache {
@@ -223,10 +225,16 @@ impl KernelCache {
             };
             let numbers: Vec<_> = inodes.iter().map(|inode| INodeNo(inode.id.0)).collect();
             // A kernel before 6.18 refuses, and forgets inodes only when it is short of memory.
+            let notifiers = self.notifiers.clone();
             self.runtime.spawn_blocking(move || {
-                numbers.chunks(PRUNE_BATCH).try_for_each(|batch| notifier.prune(batch))
+                let pruned = numbers.chunks(PRUNE_BATCH).try_for_each(|batch| notifier.prune(batch));
+                notifiers.has_pruned.fetch_or(pruned.is_ok(), Ordering::Relaxed);
             });
         }
+    }
+
+    pub fn has_pruned(&self) -> bool {
+        self.notifiers.has_pruned.load(Ordering::Relaxed)
     }
 }
 

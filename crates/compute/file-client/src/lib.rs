@@ -124,8 +124,13 @@ impl FileClient {
 
     /// Takes the requests from this pid namespace as one job's. `on_loss` must end the job: changes that it was
     /// told had succeeded could not be saved.
-    pub fn admit(&self, pid_namespace: u64, on_loss: impl Fn(FileError) + Send + Sync + 'static) -> JobFiles {
-        JobFiles::new(self.0.clone(), self.0.jobs.admit(pid_namespace, Box::new(on_loss)))
+    pub fn admit(
+        &self,
+        uid: u32,
+        pid_namespace: u64,
+        on_loss: impl Fn(FileError) + Send + Sync + 'static,
+    ) -> JobFiles {
+        JobFiles::new(self.0.clone(), self.0.jobs.admit(uid, pid_namespace, Box::new(on_loss)))
     }
 
     /// Seldom sends anything. It fails only if this client is fenced.

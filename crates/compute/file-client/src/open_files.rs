@@ -176,7 +176,7 @@ impl OpenFiles {
             // Another node was quicker. Leaving it to the kernel would do, but that tries only once more.
             match self.namespace.lookup(parent, &name).await {
                 Ok(found) => {
-                    let opened = self.open_existing(found, &new, flags, user, thread).await;
+                    let opened = self.open_existing(parent, found, &new, flags, user, thread).await;
                     return opened.inspect_err(|_| self.kernel_cache.forget(found.inode, 1));
                 }
                 Err(FileError::NotFound) => {}
@@ -188,6 +188,7 @@ impl OpenFiles {
     /// The kernel takes the file for a new one, so it neither checks permissions nor truncates.
     async fn open_existing(
         &self,
+        parent: InodeId,
         found: Attributes,
         caller: &NewInode,
         flags: OpenFlags,
@@ -196,7 +197,11 @@ impl OpenFiles {
     ) -> Result<Opened> {
         // The kernel takes the size in our answer with no lock, which could cut off another handle's write.
         let is_being_written = self.inodes.get(found.inode)?.state.lock().writing_handles > 0;
-        if found.kind != FileKind::Regular || is_being_written || !surely_permitted(&found, caller, flags) {
+        let folder = self.inodes.get(parent)?.state.lock().attributes;
+        if found.kind != FileKind::Regular
+            || is_being_written
+            || !surely_permitted(&folder, &found, caller, flags)
+        {
             // This has the kernel start again, with all its checks.
             return Err(FileError::InodeGone);
         }
@@ -397,7 +402,7 @@ impl OpenFiles {
 }
 
 /// We do not know the caller's other groups, so outside its own, the group and all others must both be allowed.
-fn surely_permitted(file: &Attributes, caller: &NewInode, flags: OpenFlags) -> bool {
+fn surely_permitted(folder: &Attributes, file: &Attributes, caller: &NewInode, flags: OpenFlags) -> bool {
     let wanted = match flags.acc_mode() {
         OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => 0o4,
         OpenAccMode::O_WRONLY => 0o2,
@@ -409,5 +414,24 @@ fn surely_permitted(file: &Attributes, caller: &NewInode, flags: OpenFlags) -> b
         _ => wanted << 3 | wanted,
     };
     let is_set_id = file.mode & 0o6000 != 0;
-    file.mode & wanted == wanted && !is_set_id
+    // The kernel refuses this if `fs.protected_regular` is set: see proc_sys_fs(5).
+    let may_be_planted = folder.mode & 0o1000 != 0 && ![caller.uid, folder.uid].contains(&file.uid);
+    file.mode & wanted == wanted && !is_set_id && !may_be_planted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inode::directory;
+
+    #[test]
+    fn the_kernel_judges_a_strangers_file_that_has_just_appeared_in_a_sticky_folder() {
+        let opens = |folder_mode, uid| {
+            let file = Attributes { kind: FileKind::Regular, uid, ..directory(InodeId(9), 0o666) };
+            let (folder, caller) =
+                (directory(InodeId(8), folder_mode), NewInode::new(file.kind, 0o600, 1, 1));
+            surely_permitted(&folder, &file, &caller, OpenFlags(libc::O_WRONLY))
+        };
+        assert_eq!([opens(0o1777, 2), opens(0o1777, 1), opens(0o777, 2)], [false, true, true]);
+    }
 }

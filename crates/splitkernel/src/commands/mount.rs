@@ -23,6 +23,9 @@ pub struct Arguments {
 }
 
 pub fn execute(rack: &Rack, Arguments { directory }: Arguments) -> Result<()> {
+    crate::trust::make_mount_point(&directory).with_context(|| {
+        format!("cannot mount on {}; it takes root and a folder of root's", directory.display())
+    })?;
     crate::logging::start();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKERS).enable_all().build()?;
     let outcome = runtime.block_on(serve(rack, &directory));

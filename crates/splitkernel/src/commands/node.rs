@@ -9,7 +9,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use sk_protocol::config::{NodeConfig, RackConfig};
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::size::ByteSize;
-use sk_transport::{Credential, Endpoint, Listener, Metrics, MetricsRpc, NodeContext, Peer};
+use sk_transport::{Credential, CredentialError, Endpoint, Listener, Metrics, MetricsRpc, NodeContext, Peer};
 
 use crate::cpus::Cpus;
 use crate::host::{self, Disk};
@@ -58,7 +58,7 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     setrlimit(Resource::Nofile, open_files)?;
 
     let path = arguments.credential.unwrap_or_else(|| Credential::path(rack.dir(), &Peer::Node(name)));
-    crate::trust::check_if_present(&path)?;
+    crate::trust::check(&path).map_err(|cause| CredentialError::File { path: path.clone(), cause })?;
     let credential = Credential::load(&path)?;
     let endpoint = Endpoint::new(&credential, config.trusted_network)?;
     let holder = endpoint.identity();

@@ -129,3 +129,13 @@ fn the_page_needs_a_token_or_stays_on_loopback() {
         assert_eq!(status("", &format!("Authorization: Bearer {token}")), 200);
     }
 }
+
+#[test]
+fn strangers_who_connect_and_say_nothing_cost_the_page_few_descriptors() {
+    let rack = Rack::up("");
+    let (server, address) = serve(&rack, "");
+    let _silent: Vec<_> = (0..500).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    assert_eq!(request(&address, "GET /", "Host: localhost").0, 200);
+    let descriptors = || std::fs::read_dir(format!("/proc/{}/fd", server.pid())).unwrap().count();
+    wait_until("the oldest have made way", || descriptors() < 400);
+}

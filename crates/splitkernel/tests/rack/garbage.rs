@@ -8,10 +8,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, FromJob, ToJob};
 use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
+use sk_protocol::job::{JobSpec, Program, Resources};
 use sk_protocol::manager::{self, ManagerRpc};
 use sk_protocol::memory::{self, MemoryRpc};
+use sk_protocol::size::ByteSize;
 use sk_protocol::storage::{ChunksRpc, NamesRpc};
-use sk_testkit::{Fuzzer, Rack, TIMEOUT};
+use sk_testkit::{Fuzzer, Rack, TIMEOUT, finish};
 use sk_transport::{MetricsRpc, Packet, Payload, Peer, Rpc, Service};
 
 /// A request that is held or ignored has still been delivered.
@@ -173,9 +175,54 @@ fn a_user_who_asks_much_and_reads_nothing_ties_up_bounded_memory() {
     });
 }
 
+#[test]
+fn a_user_who_asks_for_a_log_thousands_of_times_at_once_ties_up_bounded_memory() {
+    let rack = Rack::up("");
+    let (config, user) = (rack.config(), rack.account(61_002));
+    let write = "for _ in 1 2 3 4; do head -c 256K /dev/urandom; sleep 0.4; done";
+    finish(user.command("submit --wait -- sh -c").arg(write)).succeeded();
+    let (compute, attempt) = (NodeName::new(Role::Compute, 0), AttemptId { job: JobId(1), attempt: 0 });
+    let node = user.endpoint().client::<ComputeRpc>(compute, &config.nodes[&compute].address);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let read =
+            |_| async { _ = node.call(compute::Request::ReadLog { attempt, offset: 0 }, TIMEOUT).await };
+        futures::future::join_all((0..1500).map(read)).await;
+    });
+    let status = std::fs::read_to_string(format!("/proc/{}/status", rack.pid("compute-0"))).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+    assert!(peak.trim().parse::<u64>().unwrap() < 512 << 10, "the monitor held {peak} KiB");
+}
+
+#[test]
+fn a_program_that_is_too_long_to_execute_is_not_kept() {
+    let rack = Rack::up("");
+    let (config, user) = (rack.config(), rack.account(61_002));
+    let resources = Resources { cpus: 1, memory: ByteSize(1 << 30), ..Default::default() };
+    let program = Program { environment: vec![Default::default(); 1 << 20], ..Default::default() };
+    let ended = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let manager = sk_membership::ManagerClient::new(&user.endpoint(), &config);
+        let mut job =
+            manager.submit(JobSpec::new("long".into(), user.user.clone(), resources)).await.unwrap();
+        while job.compute.is_none() {
+            job = manager.watch(&job).await.unwrap();
+        }
+        let (node, address) = job.compute.clone().unwrap();
+        let link = user.endpoint().connect(node.name, &address, ATTACH_SERVICE).await.unwrap();
+        let (attempt, incarnation, mut link) = (job.attempt, node.incarnation, link.into_async().unwrap());
+        link.send(&Attach { attempt, incarnation, program, merge_output: false, terminal: None })
+            .await
+            .unwrap();
+        while !job.state.has_ended() {
+            job = manager.watch(&job).await.unwrap();
+        }
+        job
+    });
+    assert!(ended.reason.as_ref().is_some_and(|reason| reason.contains("too long")), "{ended:?}");
+}
+
 /// Chance alone would hardly ever get past admission, so half of these ask for something possible.
 fn submission(fuzzer: &mut Fuzzer) -> manager::Request {
-    let mut spec: sk_protocol::job::JobSpec = fuzzer.value();
+    let mut spec: JobSpec = fuzzer.value();
     if fuzzer.value() {
         spec.resources.cpus = 1;
         spec.resources.memory.0 = 64 << 20;

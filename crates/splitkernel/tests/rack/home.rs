@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::os::unix::fs::chown;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use sk_testkit::{Rack, finish};
 
@@ -36,4 +38,18 @@ fn nobody_is_given_a_home_that_another_user_has_prepared() {
     rack.reconfigure(|config| _ = config.mounts.insert("/home".into(), ".home".into()));
     let job = finish(rack.stranger(4001).command("run -- printenv HOME").env("HOME", "/home/4001"));
     assert_eq!(job.succeeded(), "/tmp\n");
+}
+
+#[test]
+fn a_user_who_comes_first_keeps_nobody_from_a_home() {
+    let rack = Rack::up("");
+    let as_mallory = |script: &str| {
+        finish(Command::new("sh").args(["-c", script]).current_dir(rack.files()).uid(4002).gid(4002))
+    };
+    as_mallory("mkdir .home; mkdir own; mv own .home; ln -s own .home; touch file; ln file .home");
+    assert!(!rack.files().join(".home").exists());
+
+    rack.reconfigure(|config| _ = config.mounts.insert("/home".into(), ".home".into()));
+    rack.account(4002).shell("! mkdir /home/4001").succeeded();
+    assert_eq!(rack.account(4001).shell("touch ~/note; echo $HOME").succeeded(), "/home/4001\n");
 }

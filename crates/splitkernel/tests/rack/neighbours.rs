@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use sk_testkit::{Rack, finish, start, wait_until};
+use sk_testkit::{Rack, finish, start, wait_for, wait_until};
 
 use crate::files::names_requests;
 
@@ -85,4 +85,47 @@ print('ready', flush=True); input()";
     std::fs::set_permissions(rack.files().join("top/0"), PermissionsExt::from_mode(0o600)).unwrap();
     let requests = names_requests(&rack) - before;
     assert!(requests < 600, "the recall took {requests} requests");
+}
+
+#[test]
+fn a_job_is_charged_for_the_folders_above_its_own() {
+    const DESCEND: &str = "import os
+os.chdir('/rack')
+for _ in range(60_000):
+    os.mkdir('a'), os.chdir('a')
+input()";
+    let rack = Rack::up("");
+    if !kernel_prunes_inodes() {
+        return;
+    }
+    let job = start(rack.account(MALLORY).command(&format!("run --mem 16M {PYTHON}")).arg(DESCEND));
+    let ended = job.finish_without_closing_input();
+    assert!(ended.stderr.contains("made its compute node hold"), "{}", ended.stderr);
+}
+
+fn kernel_prunes_inodes() -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split(['.', '-']).map_while(|part| part.parse().ok()).collect::<Vec<u32>>() >= vec![6, 18]
+}
+
+#[test]
+fn children_with_tiny_caches_do_not_crowd_a_node_without_bound() {
+    let rack = Rack::up("--node-cache 64M");
+    let most = rack
+        .json("nodes")
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter_map(|it| it["cpus"].as_u64())
+        .max()
+        .unwrap_or(0)
+        .max(4);
+    let script = format!(
+        "for _ in $(seq {most}); do /run/splitkernel-bin/splitkernel run --mem 8M --cache 4K -- sleep 1000 & done; wait"
+    );
+    let _parent = start(rack.account(MALLORY).command("run --mem 512M -- sh -c").arg(script));
+    let jobs = wait_for("all have been submitted", || {
+        Some(rack.json("jobs").as_array()?.clone()).filter(|jobs| jobs.len() as u64 > most)
+    });
+    assert!(jobs.iter().any(|job| job["state"] != "RUNNING"), "{jobs:?}");
 }

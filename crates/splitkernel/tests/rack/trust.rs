@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use sk_testkit::{Rack, finish};
+use sk_testkit::{Rack, finish, start, wait_until};
 
 #[test]
 fn root_refuses_a_rack_folder_that_a_stranger_could_have_prepared() {
@@ -36,4 +36,38 @@ fn a_node_refuses_a_disk_folder_that_a_stranger_could_have_prepared() {
     rack.kill("storage-0");
     std::os::unix::fs::chown(rack.disk("storage-0"), Some(61001), None).unwrap();
     assert!(rack.cli("start storage-0").refusal().contains("could take the rack over"));
+}
+
+#[test]
+fn root_mounts_nothing_where_a_stranger_could_have_led_it() {
+    let rack = Rack::up("");
+    std::fs::write(rack.files().join("mark"), "").unwrap();
+    let shell = |script| finish(Command::new("sh").args(["-ec", script]).current_dir(rack.dir())).succeeded();
+    let preparations = [
+        "ln -s ../ours public/files; chown -h 61001 public/files",
+        "mkdir public/files; chown 61001 public/files",
+        "chmod 777 public",
+        "chown 61001 public",
+        "ln -s next public/files; ln -s ../ours public/next; chown -h 61001 public/next",
+    ];
+    for preparation in preparations {
+        shell("rm -rf public ours; mkdir -m 1777 public; mkdir ours");
+        shell(preparation);
+        let mut mount = start(rack.command("mount").arg(rack.dir().join("public/files")));
+        wait_until("it has ended or mounted", || {
+            !mount.is_running() || rack.dir().join("public/files/mark").exists()
+        });
+        assert!(!mount.is_running(), "{preparation}");
+        assert!(mount.finish().refusal().contains("could take the rack over"), "{preparation}");
+    }
+}
+
+#[test]
+fn the_dashboard_takes_no_token_that_a_stranger_has_chosen() {
+    let rack = Rack::empty();
+    let token = rack.dir().join("token");
+    std::fs::write(&token, "0123456789abcdef").unwrap();
+    std::os::unix::fs::chown(&token, Some(61001), None).unwrap();
+    let server = finish(rack.command("dashboard --token-file").arg(token));
+    assert!(server.refusal().contains("could take the rack over"));
 }

@@ -162,6 +162,9 @@ impl Tree {
         inode.mark_changed(now);
         let attributes = &mut inode.attributes;
         attributes.mode = changes.mode.map_or(attributes.mode, |mode| mode & MODE_BITS);
+        if changes.clears_set_id {
+            attributes.mode = attributes.mode_without_set_id();
+        }
         attributes.uid = changes.uid.unwrap_or(attributes.uid);
         attributes.gid = changes.gid.unwrap_or(attributes.gid);
         attributes.accessed = changes.accessed.map_or(attributes.accessed, time);

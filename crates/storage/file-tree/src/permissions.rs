@@ -1,7 +1,8 @@
 //! Who may make a change, by the rules of `path_resolution(7)`, `inode(7)` and each call's own manual page.
 
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, Change, FileError, FileKind, Identity, InodeId, RenameMode, SetTime,
+    AttributeChanges, Attributes, Change, FileError, FileKind, HOMES_NAME, Identity, InodeId, RenameMode,
+    SetTime,
 };
 
 use crate::{Outcome, Tree};
@@ -14,6 +15,13 @@ impl Tree {
     /// that is taken or absent, since Linux gives that error first.
     pub fn check_permission(&self, change: &Change, user: &Identity) -> Outcome<()> {
         match change {
+            Change::Create { parent: InodeId::FILES, name, .. }
+            | Change::Link { parent: InodeId::FILES, name, .. }
+            | Change::Rename { new_parent: InodeId::FILES, new_name: name, .. }
+                if name == HOMES_NAME.as_bytes() && self.find(InodeId::FILES, name)?.is_none() =>
+            {
+                Err(FileError::NotPermitted)
+            }
             Change::Link { inode, parent, name } if self.find(*parent, name)?.is_none() => {
                 let file = &self.inode(*inode)?.attributes;
                 let may_use = || user.check_access(file, Identity::READ | Identity::WRITE).is_ok();
@@ -70,8 +78,12 @@ fn check_attributes(user: &Identity, old: &Attributes, changes: &AttributeChange
     permit_if(changes.uid.is_none_or(|uid| is_owner && uid == old.uid))?;
     permit_if(changes.gid.is_none_or(|gid| is_owner && (gid == old.gid || user.groups.contains(&gid))))?;
     // The kernel clears set-id bits in the name of whoever writes to a file.
-    let only_clears_set_id =
-        |mode: u16| mode & !old.mode == 0 && mode != old.mode && mode | SET_ID == old.mode | SET_ID;
+    let only_clears_set_id = |mode: u16| {
+        old.kind == FileKind::Regular
+            && mode & !old.mode == 0
+            && mode != old.mode
+            && mode | SET_ID == old.mode | SET_ID
+    };
     permit_if(changes.mode.is_none_or(|mode| is_owner || only_clears_set_id(mode)))?;
     let times = [changes.accessed, changes.modified];
     permit_if(is_owner || !times.iter().any(|time| matches!(time, Some(SetTime::To(_)))))?;

@@ -11,6 +11,8 @@ use crate::typed_number;
 pub const NAME_BYTES_MAX: usize = 255;
 pub const SYMLINK_BYTES_MAX: usize = 4095;
 pub const FILE_BYTES_MAX: u64 = i64::MAX as u64;
+/// The folder in [`InodeId::FILES`] that holds users' homes. Only root may give anything this name there.
+pub const HOMES_NAME: &str = ".home";
 
 /// One component of a path.
 pub type Name = Vec<u8>;
@@ -105,6 +107,17 @@ pub struct Attributes {
     pub version: DataVersion,
 }
 
+impl Attributes {
+    /// The mode that is left after a change of owner, or a write without `CAP_FSETID`, as `chmod(2)` describes.
+    pub fn mode_without_set_id(&self) -> u16 {
+        match self.kind {
+            FileKind::Directory => self.mode,
+            _ if self.mode & 0o010 != 0 => self.mode & !0o6000,
+            _ => self.mode & !0o4000,
+        }
+    }
+}
+
 /// What to create. In a set-group-id directory the group is inherited, and by a directory the bit too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewInode {
@@ -141,6 +154,8 @@ pub struct AttributeChanges {
     pub size: Option<u64>,
     pub accessed: Option<SetTime>,
     pub modified: Option<SetTime>,
+    /// Takes the set-id bits from whatever mode the file has by then, as a write or a change of owner does.
+    pub clears_set_id: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

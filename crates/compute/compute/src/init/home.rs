@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use sk_protocol::job::User;
+use sk_protocol::storage::HOMES_NAME;
 
 use super::privileges::create_for;
 use crate::control::Launch;
 
-/// Unless the rack has a folder at `/home`. The dot keeps it out of `/rack/*`.
-const DEFAULT_HOMES: &str = "/rack/.home";
+/// Where the homes are if the rack has a folder there, and not in `/rack`.
+pub const MOUNTED_HOMES: &str = "/home";
 
 /// The caller's own home if that is on the rack. Otherwise the user's folder among the homes, which is made if need be.
 pub fn find(launch: &Launch) -> anyhow::Result<PathBuf> {
@@ -21,8 +22,8 @@ pub fn find(launch: &Launch) -> anyhow::Result<PathBuf> {
     if let Some(home) = inherited.filter(|home| is_on_rack(home) && is_folder_of(home, launch.user.uid)) {
         return Ok(home.into());
     }
-    let homes =
-        Path::new(if launch.mounts.contains_key(Path::new("/home")) { "/home" } else { DEFAULT_HOMES });
+    let is_mounted = launch.mounts.contains_key(Path::new(MOUNTED_HOMES));
+    let homes = &if is_mounted { MOUNTED_HOMES.into() } else { Path::new("/rack").join(HOMES_NAME) };
     let home = homes.join(name_of(&launch.user));
     if !is_folder_of(&home, launch.user.uid) {
         rustix::process::umask(rustix::fs::Mode::empty());

@@ -10,7 +10,9 @@ use nix::sched::CloneFlags;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::mount::MountFlags;
 use sk_protocol::compute::SCRIPT_PATH;
+use sk_protocol::storage::HOMES_NAME;
 
+use super::home::MOUNTED_HOMES;
 use crate::bounds::limits;
 use crate::control::Launch;
 use crate::sandbox::mounts::{Access, bind, bind_open, make_read_only};
@@ -98,6 +100,10 @@ fn cover_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {
 /// Makes the folder if it is missing. Users may own its parents, so no link is followed on the way.
 fn bind_rack_folder(files: &Path, folder: &Path, path: &Path) -> anyhow::Result<()> {
     let mut reached = File::open(files)?;
+    // Like `/tmp`, until an operator says otherwise. But among the homes, one user could then take another's name.
+    let holds_homes =
+        path == Path::new(MOUNTED_HOMES) || folder.iter().find(|&it| it != "/") == Some(HOMES_NAME.as_ref());
+    let mode = Mode::from_bits_truncate(if holds_homes { 0o755 } else { 0o1777 });
     for name in folder.strip_prefix("/").unwrap_or(folder) {
         let open = || {
             let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
@@ -106,8 +112,8 @@ fn bind_rack_folder(files: &Path, folder: &Path, path: &Path) -> anyhow::Result<
         };
         let next = open().or_else(|_| {
             rustix::process::umask(Mode::empty());
-            // Like `/tmp`, until an operator says otherwise. Another job may have been quicker.
-            _ = rustix::fs::mkdirat(&reached, name, Mode::from_bits_truncate(0o1777));
+            // Another job may have been quicker.
+            _ = rustix::fs::mkdirat(&reached, name, mode);
             open()
         });
         reached = next?.into();

@@ -11,8 +11,8 @@ use fuser::{
 use futures::FutureExt;
 use sk_protocol::storage::{AttributeChanges, Change};
 
+use super::Volume;
 use super::replies::fail;
-use super::{Volume, convert};
 use crate::Result;
 use crate::buffers::Parked;
 use crate::client::Client;
@@ -138,8 +138,8 @@ impl Volume {
         let waits = caller.is_changing()
             && write.source != Source::WriteBack
             && (self.misses_syncs || self.client.session.is_short_of_room());
-        let old_mode = file.inode.state.lock().attributes.mode;
-        let mode = Some(convert::without_set_id(old_mode)).filter(|&mode| clears_set_id && mode != old_mode);
+        let known = file.inode.state.lock().attributes;
+        let clears_set_id = clears_set_id && known.mode != known.mode_without_set_id();
 
         let length = data.len() as u32;
         let growth = (write.source != Source::WriteBack).then_some(Growth {
@@ -152,7 +152,7 @@ impl Volume {
             if write.append { write.offset != end } else { write.offset + u64::from(length) > end }
         };
         let is_new_appender = is_like_an_append(&file, write, length) && file.note_appending();
-        if !is_new_appender && !sync && !waits && !may_have_own_flags && mode.is_none() {
+        if !is_new_appender && !sync && !waits && !may_have_own_flags && !clears_set_id {
             // An error is met again below.
             if let Ok(Some(stale)) = self.client.writer.try_write(&file, write, data) {
                 let promise = growth
@@ -178,10 +178,14 @@ impl Volume {
         let data = Parked::new(data);
         let work = async move |client: Arc<Client>| {
             let _charge = charge;
-            if mode.is_some() {
+            if clears_set_id {
                 client
                     .namespace
-                    .set_attributes(file.inode.id, AttributeChanges { mode, ..Default::default() }, None)
+                    .set_attributes(
+                        file.inode.id,
+                        AttributeChanges { clears_set_id, ..Default::default() },
+                        None,
+                    )
                     .await?;
                 client.kernel_cache.drop_attributes(&file.inode);
             }

@@ -66,8 +66,12 @@ pub fn attribute_changes(changes: SetAttr) -> AttributeChanges {
         TimeOrNow::Now => SetTime::Now,
         TimeOrNow::SpecificTime(time) => SetTime::To(time.into()),
     };
+    // No call sets a mode together with these. That is the kernel clearing set-id bits, from a mode that may be old.
+    let changes_owner = changes.uid.is_some() || changes.gid.is_some();
+    let clears_set_id = changes_owner || (changes.size.is_some() && changes.mode.is_some());
     AttributeChanges {
-        mode: changes.mode.map(|mode| mode.bits()),
+        clears_set_id,
+        mode: changes.mode.filter(|_| !clears_set_id).map(|mode| mode.bits()),
         uid: changes.uid,
         gid: changes.gid,
         size: changes.size,
@@ -98,10 +102,4 @@ pub fn lock_type(mode: LockMode) -> LockType {
         LockMode::Exclusive => LockType::Write,
         LockMode::Unlocked => LockType::Unlock,
     }
-}
-
-/// The mode that is left when somebody without `CAP_FSETID` writes, as `chmod(2)` describes.
-pub fn without_set_id(mode: u16) -> u16 {
-    let executable_by_group = mode & Mode::S_IXGRP.bits() != 0;
-    mode & !if executable_by_group { Mode::S_ISUID | Mode::S_ISGID } else { Mode::S_ISUID }.bits()
 }

@@ -1,6 +1,7 @@
 //! Running a request's work, and telling the kernel how it went.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::{Errno, ReplyAttr, ReplyEmpty, ReplyEntry, ReplyStatfs};
 use futures::FutureExt;
@@ -108,8 +109,11 @@ impl Volume {
         reply: ReplyEntry,
         work: impl FnOnce(Arc<Client>) -> Work,
     ) {
-        let root = self.root;
-        self.serve(caller, reply, work, move |reply, found| root.answer_entry(reply, &found));
+        let (root, job) = (self.root, caller.job().cloned());
+        self.serve(caller, reply, work, move |reply, found| {
+            job.inspect(|job| _ = job.inodes.lock().entry(found.inode).or_insert_with(Instant::now));
+            root.answer_entry(reply, &found)
+        });
     }
 
     pub(super) fn serve_attr<Work: Future<Output = Result<Answer>> + Send + 'static>(

@@ -6,7 +6,7 @@ use sk_protocol::job::Resources;
 use sk_protocol::size::MIB;
 use sk_protocol::view::Member;
 
-/// The cache set aside for a job that leaves the size to its node. The node shares the rest by need.
+/// The least cache that is set aside for a job, as for one that leaves the size to its node. The node shares the rest by need.
 const CACHE_FLOOR_BYTES: u64 = 16 * MIB;
 
 /// The most that these memory nodes can hold twice.
@@ -45,7 +45,8 @@ impl Share {
     pub fn needed(resources: &Resources, node: &Member) -> Self {
         // A small cache must not keep the node's CPUs idle.
         let floor = CACHE_FLOOR_BYTES.min(node.capacity_bytes / u64::from(node.cpus.max(4)));
-        Self { cpus: resources.cpus, cache_bytes: resources.cache.map_or(floor, |cache| cache.0) }
+        // Children need no free CPU, so only this bounds their number.
+        Self { cpus: resources.cpus, cache_bytes: resources.cache.map_or(floor, |cache| cache.0.max(floor)) }
     }
 
     pub fn covers(self, other: Self) -> bool {

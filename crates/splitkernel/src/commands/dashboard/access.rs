@@ -25,8 +25,9 @@ impl Access {
             ensure!(listen.ip().is_loopback(), "other machines could reach {listen}; give --token-file too");
             return Ok(Self::Loopback);
         };
-        let token =
-            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let token = crate::trust::check(path)
+            .and_then(|()| std::fs::read_to_string(path))
+            .with_context(|| format!("cannot read {}", path.display()))?;
         let token = token.trim();
         let fits_in_a_link =
             token.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_".contains(letter));

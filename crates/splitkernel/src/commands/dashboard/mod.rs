@@ -6,7 +6,9 @@ mod history;
 mod jobs;
 mod metrics;
 
-use std::net::SocketAddr;
+use std::collections::VecDeque;
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -15,6 +17,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
+use axum::serve::ListenerExt;
 use axum::{Json, Router, middleware};
 use sk_protocol::ids::JobId;
 
@@ -25,6 +28,7 @@ use self::metrics::Scraper;
 use crate::output;
 use crate::rack::{Rack, observer};
 
+const CONNECTIONS_MAX: usize = 128;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(clap::Args)]
@@ -59,7 +63,16 @@ pub async fn execute(rack: &Rack, Arguments { listen, token_file }: Arguments) -
     let port = tokio::net::TcpListener::bind(listen).await;
     let port = port.with_context(|| format!("choose another --listen, since {listen} cannot be used"))?;
     output::print(format_args!("http://{}/", port.local_addr()?))?;
-    Ok(axum::serve(port, routes).await?)
+    let mut connections = VecDeque::new();
+    Ok(axum::serve(port.tap_io(move |socket| make_way(&mut connections, socket)), routes).await?)
+}
+
+/// Ends the oldest connection, so that strangers who connect and say nothing cannot use up our descriptors or memory.
+fn make_way(connections: &mut VecDeque<OwnedFd>, new: impl AsFd) {
+    connections.extend(new.as_fd().try_clone_to_owned());
+    if connections.len() > CONNECTIONS_MAX {
+        _ = connections.pop_front().map(|oldest| TcpStream::from(oldest).shutdown(Shutdown::Both));
+    }
 }
 
 async fn rack_state(State(sources): State<Sources>, Query(filter): Query<Filter>) -> impl IntoResponse {

@@ -111,3 +111,47 @@ while saved < 100 and time.monotonic() < end:
     python(OTHER, "compute-1", SAVE).finish().succeeded();
     assert!(attacker.is_running());
 }
+
+#[test]
+fn clearing_a_set_id_bit_brings_no_old_mode_back() {
+    let rack = Rack::up("");
+    let mut writer = puppet_of(&rack.account(USER), "compute-0");
+    let changes = ["write(f, b'x')", "ftruncate(f, 5)", "fchown(f, -1, getgid())"];
+    for (number, change) in changes.into_iter().enumerate() {
+        let path = rack.files().join(number.to_string());
+        writer.run(&format!("f = open('{number}', O_CREAT | O_WRONLY); fchmod(f, 0o4777); fstat(f)"));
+        fs::set_permissions(&path, Permissions::from_mode(0o4600)).unwrap();
+        writer.run(change);
+        writer.run("close(f)");
+        assert_eq!(fs::metadata(path).unwrap().mode() & 0o7777, 0o600, "{change}");
+    }
+}
+
+#[test]
+fn a_file_that_is_given_away_keeps_no_set_id_bit_that_it_has_just_got() {
+    let rack = Rack::up("");
+    let (mut root, path) = (Puppet::on(&rack, "compute-0"), rack.files().join("file"));
+    root.run("f = open('file', O_CREAT | O_WRONLY, 0o755); fstat(f)");
+    fs::set_permissions(&path, Permissions::from_mode(0o6755)).unwrap();
+    root.run(&format!("fchown(f, {OTHER}, {OTHER})"));
+    assert_eq!(fs::metadata(path).unwrap().mode() & 0o7777, 0o755);
+}
+
+#[test]
+fn a_folder_that_was_closed_is_closed_to_whoever_is_busy_inside() {
+    let rack = Rack::up("");
+    let folder = rack.files().join("folder");
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("secret"), "").unwrap();
+    let mut guest = puppet_of(&rack.account(USER), "compute-0");
+    guest.run("import threading; chdir('folder')");
+    guest.run(
+        "threading.Thread(target=lambda: [access('.', R_OK) for _ in iter(int, 1)], daemon=True).start()",
+    );
+    for _ in 0..20 {
+        fs::set_permissions(&folder, Permissions::from_mode(0o777)).unwrap();
+        guest.run("close(open('secret', O_RDONLY)); listdir(); mkdir('own'); rmdir('own')");
+        fs::set_permissions(&folder, Permissions::from_mode(0o700)).unwrap();
+        assert_eq!([guest.ask("open('secret', O_RDONLY)"), guest.ask("listdir()")], ["EACCES"; 2]);
+    }
+}
