@@ -164,7 +164,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
-- [a-stalled-listing-locked-a-folder](bugs/a-stalled-listing-locked-a-folder.md): a job that stalled in a listing held up every change to that folder on its node; still for 10 s
+- [a-stalled-listing-locked-a-folder](bugs/a-stalled-listing-locked-a-folder.md): a job that stalled in a listing held up every change to that folder on its node; a slow holder of a lock still can
 - [a-busy-job-froze-a-folder](bugs/a-busy-job-froze-a-folder.md): a job that called `stat` on another user's folder and stayed busy kept everybody from changing it
 - [relayed-calls-to-any-address](bugs/relayed-calls-to-any-address.md): a job's calls to a deaf port used up its monitor's descriptors
 - [waiting-writes-grew-the-monitor](bugs/waiting-writes-grew-the-monitor.md): a job of 64M with 900 writing threads grew its monitor by 800 MB
@@ -173,6 +173,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [messages-grew-past-their-users-allowance](bugs/messages-grew-past-their-users-allowance.md): six attach messages grew a compute monitor by 2 GB
 - [a-grant-too-large-to-send](bugs/a-grant-too-large-to-send.md): a job that looked into folders of long links hung every `fsync` on its node
 - [privileges-back-through-the-agent](bugs/privileges-back-through-the-agent.md): a process that had dropped root got it back by taking over its agent
+- [set-id-bits-from-an-old-mode](bugs/set-id-bits-from-an-old-mode.md): a write, a truncation or a `chown` put back a mode that had been taken away
+- [strangers-mount-point](bugs/strangers-mount-point.md): `mount` followed a stranger's link, and the dashboard took a stranger's token
+- [a-user-took-anothers-home](bugs/a-user-took-anothers-home.md): whoever came first could keep everybody from getting a home
+- [children-without-number](bugs/children-without-number.md): a job could start any number of children on one node, by giving each a tiny cache
+- [deep-folders-grew-the-monitor](bugs/deep-folders-grew-the-monitor.md): a job that kept making a folder and entering it grew its monitor at no charge
+- [requests-that-grew-uncharged](bugs/requests-that-grew-uncharged.md): reads of a log, a long environment and silent connections to the dashboard took memory at no charge
 - [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root
 - [permissions-checked-only-by-an-old-view](bugs/permissions-checked-only-by-an-old-view.md): a rename replaced another user's file in a sticky folder, and a former owner took a folder back
 - [versions-of-one-slot](bugs/versions-of-one-slot.md): thousands of forked workers crashed both holders of a region, or made its repair endless

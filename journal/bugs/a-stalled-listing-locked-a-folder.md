@@ -4,12 +4,17 @@
 
 **Cause.** Linux keeps a folder locked while it copies names to the reader, and nothing ended a job whose faults stayed unanswered.
 
-**Fix.** A job that sits in one fault of such a copy for 10 s, while its memory nodes are well, is killed once somebody waits for it (`bounds/stalls.rs`).
+**First fix.** A job that sits in one fault of such a copy for 10 s, while its memory nodes are well, is killed once somebody waits for it (`bounds/stalls.rs`).
+It could still stall for less again and again, keep a starting job waiting for 70 s, or go unseen for ever by sending the stalled thread a signal: that thread then spins in its fault and never sleeps.
 
-**Tests.** `a_job_that_keeps_a_folder_locked_is_killed_once_another_waits_for_it`, `a_job_that_keeps_a_folder_locked_is_killed_in_the_end_whoever_waits`.
+**Second fix.** Threads are looked at every 0.25 s, starting jobs' too. Kernel stacks show whether a fault, asleep or spinning, is inside a listing or a write, and whether another user's thread waits in a call on a file.
+While both hold, the job runs up a debt, and at about a second it is killed (`watch.rs`). Faults are excused while a memory node or a write-back is late, and under load control only the 10 s hold.
 
-**Still open.** The others wait for those 10 s, and a job that answers its faults a little sooner can do it again and again:
-`a_job_that_stalls_in_a_listing_delays_nobody_who_changes_that_folder` is expected to fail. A shorter limit would kill honest jobs that page on a busy node. Touching the buffer
-first would not help, as the job can drop it again. A mount for each job would give each its own locks, but jobs on one node would then no longer share pages.
+**Tests.** `a_job_that_stalls_in_a_listing_is_killed_soon_after_another_user_waits`, `many_short_stalls_count_as_a_long_one`, `a_stall_counts_though_a_signal_keeps_its_thread_awake`,
+`a_job_that_is_still_starting_waits_no_longer_for_a_stalled_one`, `a_job_that_keeps_a_folder_locked_is_killed_once_another_waits_for_it`, `a_job_that_keeps_a_folder_locked_is_killed_in_the_end_whoever_waits`.
 
-**Cost.** None.
+**Still open.** A job can be slow with a lock in ways that honest jobs are too: by faults shorter than a look, by faults on mapped files, or with no fault at all, by starving its own writer of CPU time.
+`a_job_that_starves_its_own_write_delays_nobody_who_changes_that_folder` is expected to fail. It is the same on any Linux machine. Linux does not say who holds a lock, so to go by the waiter alone would kill any job with a large write.
+Having the supervisor make each listing would not do, since a write and an `unlink` lock the folder as well. A mount for each user would give each its own locks, but the file client knows only one kernel copy of a file.
+
+**Cost.** A thread in each shim, with at most 1% of a CPU up to about a thousand threads. A job whose faults take over 0.25 s on a starved host can be killed if another user waits meanwhile.

@@ -2,6 +2,7 @@
 #include "../semantics/check.h"
 
 #include <dirent.h>
+#include <sys/ptrace.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -215,10 +216,9 @@ static char *stalled_page;
 
 static void *list_the_common_folder(void *unused) {
     int folder = open("/rack/common", O_RDONLY);
-    for (char *page = stalled_page;; page += 2 * MIB) {
-        CHECK(page < stalled_page + 1024 * MIB && lseek(folder, 0, SEEK_SET) == 0);
-        CHECK(syscall(SYS_getdents64, folder, page, PAGE) > 0);
-    }
+    for (;; madvise(stalled_page, 1024 * MIB, MADV_DONTNEED))
+        for (char *page = stalled_page; page < stalled_page + 1024 * MIB; page += 2 * MIB)
+            CHECK(lseek(folder, 0, SEEK_SET) == 0 && syscall(SYS_getdents64, folder, page, PAGE) > 0);
     return unused;
 }
 
@@ -231,6 +231,61 @@ PROMISE(stall_a_listing) {
     start_thread(list_the_common_folder, NULL);
     while (read(faults, message, sizeof message) < 0) {}
     say("ready");
+    pause();
+}
+
+static void ignore(int signal) {}
+
+// While its agent is stopped, a lister's pager finds no room. This process is too small to be paged, and goes on.
+static void keep_stopping_a_listers_agent(int milliseconds, int signal_for_lister) {
+    int mapped[2];
+    char byte;
+    CHECK(pipe(mapped) == 0);
+    signal(SIGUSR1, ignore);
+    pid_t lister = fork();
+    if (lister == 0) {
+        stalled_page = map(1024 * MIB, 0);
+        CHECK(write(mapped[1], "", 1) == 1);
+        list_the_common_folder(NULL);
+    }
+    CHECK(read(mapped[0], &byte, 1) == 1);
+    for (pid_t agent = find_agent();; usleep(10000)) {
+        CHECK(ptrace(PTRACE_ATTACH, agent, 0, 0) == 0 && waitpid(agent, NULL, __WALL) == agent);
+        for (int passed = 0; passed < milliseconds; passed += 50) usleep(50000), kill(lister, signal_for_lister);
+        ptrace(PTRACE_DETACH, agent, 0, 0);
+    }
+}
+
+PROMISE(stall_a_listing_again_and_again) { keep_stopping_a_listers_agent(900, 0); }
+
+// A thread that has a signal to take spins in such a fault, and never sleeps.
+PROMISE(stall_a_listing_awake) { keep_stopping_a_listers_agent(20000, SIGUSR1); }
+
+static void *spin(void *unused) {
+    for (;;) {}
+    return unused;
+}
+
+static volatile bool is_writing;
+
+static void *write_at_the_lowest_priority(void *unused) {
+    static char piece[64 << 10];
+    struct iovec pieces[1024];
+    for (int index = 0; index < 1024; index++) pieces[index] = (struct iovec){piece, sizeof piece};
+    int file = open("/rack/common/own", O_CREAT | O_RDWR, 0600);
+    CHECK(sched_setscheduler(0, SCHED_IDLE, &(struct sched_param){0}) == 0);
+    is_writing = true;
+    CHECK(writev(file, pieces, 1024) > 0);
+    return unused;
+}
+
+// No page fault is needed. One thread is slow in a write, and another keeps the folder locked while it waits to remove that file.
+PROMISE(starve_a_write) {
+    start_thread(write_at_the_lowest_priority, NULL);
+    while (!is_writing) usleep(1000);
+    start_thread(spin, NULL), start_thread(spin, NULL);
+    say("ready");
+    unlink("/rack/common/own");
     pause();
 }
 

@@ -174,6 +174,7 @@ impl Attempt {
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let (shim, admitted) = Shim::admit(socket, admission, self.listener());
+        _ = self.job.shim.set(shim.clone());
         let machine_files = monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone());
         let (streams, terminal, batch) = match wiring {
             Wiring::Attached(streams, terminal) => (streams.into(), terminal, None),

@@ -26,6 +26,8 @@ pub struct Job {
     pub node: VirtualNode,
     /// Taken by the first `run` command that attaches.
     pub attach: Mutex<Option<oneshot::Sender<(Attach, Links)>>>,
+    /// It has one while it starts, too.
+    pub shim: OnceLock<Shim>,
     pub running: OnceLock<Running>,
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
     pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
@@ -70,6 +72,7 @@ impl Job {
             for_init: for_init.into(),
             to_init,
             attach: Mutex::new(Some(attach)),
+            shim: OnceLock::new(),
             running: OnceLock::new(),
             fate: watch::Sender::default(),
         }

@@ -1,13 +1,14 @@
 //! The bounds that only the monitor can keep, since they concern its own memory or other jobs.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use sk_protocol::job::JobState;
 
 use crate::bounds::Bounds;
 use crate::bounds::procfs::numbers_in;
-use crate::bounds::stalls::StallFinder;
+use crate::bounds::stalls::{StallFinder, Stalls};
 use crate::jobs::{Job, Jobs, Running};
 use crate::stop::Stop;
 
@@ -16,6 +17,10 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const FILE_RECORDS_SHARE: u64 = 2;
 /// A shim that is silent for this many rounds cannot say that its job is stuck, and may be what it is stuck on.
 const SILENT_ROUNDS_MAX: u32 = 120;
+/// A job may keep another user waiting for this many rounds, in faults that no memory node explains.
+const LINGERING_ROUNDS_MAX: u32 = 4;
+/// It takes this many other rounds to make up for one of those, so that many short stalls count as a long one.
+const ROUNDS_TO_FORGIVE: u32 = 40;
 
 /// `grace` is how long a job may wait for memory nodes.
 pub async fn keep_watching(
@@ -26,6 +31,7 @@ pub async fn keep_watching(
     grace: Duration,
 ) -> Infallible {
     let (mut answers, mut silent_rounds, mut stuck_rounds) = (0, 0, 0);
+    let mut debt = 0u32;
     let mut own_stalls = StallFinder::default();
     running.files.limit_waiting_writes(bounds.bytes / FILE_RECORDS_SHARE);
     loop {
@@ -40,11 +46,24 @@ pub async fn keep_watching(
         let has_answered = std::mem::replace(&mut answers, status.number) != status.number;
         silent_rounds = if has_answered { 0 } else { silent_rounds + 1 };
         stuck_rounds = if status.stalls.keeps_a_lock { stuck_rounds + 1 } else { 0 };
-        // We cannot see all who may wait, such as a job that is starting.
+        let is_suspect =
+            status.stalls.lingers_with_a_lock || stuck_rounds > 0 || silent_rounds > SILENT_ROUNDS_MAX;
+        let others = if is_suspect { stalls_of_others(job, jobs) } else { Vec::new() };
+        let is_victim =
+            |(uid, stalls): &(u32, Stalls)| *uid != job.node.user.uid && stalls.surely_awaits_a_lock;
+        let delays_another = status.stalls.lingers_with_a_lock && others.iter().any(is_victim);
+        debt = if delays_another { debt + ROUNDS_TO_FORGIVE } else { debt.saturating_sub(1) };
+        if debt > LINGERING_ROUNDS_MAX * ROUNDS_TO_FORGIVE {
+            let reason = "it kept a file or folder locked in page faults, while another user's job waited";
+            job.stop(JobState::Failed, reason.into());
+        }
+        // We cannot see all who may wait.
         if INTERVAL * stuck_rounds > 2 * grace {
             job.stop(JobState::Failed, "it was stuck in a page fault with a file or folder locked".into());
         }
-        if (stuck_rounds > 0 || silent_rounds > SILENT_ROUNDS_MAX) && another_waits(job, jobs) {
+        if (stuck_rounds > 0 || silent_rounds > SILENT_ROUNDS_MAX)
+            && others.iter().any(|(_, it)| it.awaits_a_lock)
+        {
             let reason =
                 "it was stuck in a page fault with a file or folder locked, while another job waited";
             job.stop(JobState::Failed, reason.into());
@@ -58,8 +77,20 @@ pub async fn keep_watching(
     }
 }
 
-fn another_waits(job: &Job, jobs: &Jobs) -> bool {
-    let others = jobs.all().into_iter().filter(|other| other.node.attempt != job.node.attempt);
-    let mut statuses = others.filter_map(|other| Some(other.running.get()?.shim.last_status()));
-    statuses.any(|status| status.stalls.awaits_a_lock)
+/// Each with its job's user.
+fn stalls_of_others(job: &Job, jobs: &Jobs) -> Vec<(u32, Stalls)> {
+    let stalls_of = |other: Arc<Job>| {
+        let shim = other.shim.get()?.clone();
+        let stalls = shim.last_status().stalls;
+        if other.running.get().is_none() {
+            // Nobody else asks the shim of a job that is starting.
+            tokio::spawn(async move { shim.refresh().await });
+        }
+        Some((other.node.user.uid, stalls))
+    };
+    jobs.all()
+        .into_iter()
+        .filter(|other| other.node.attempt != job.node.attempt)
+        .filter_map(stalls_of)
+        .collect()
 }

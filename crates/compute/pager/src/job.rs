@@ -78,12 +78,7 @@ impl Job {
         };
         let cache = Arc::new_cyclic(|cache| {
             signals.cache.get_or_init(|| cache.clone());
-            let store = Store {
-                pages: pages.clone(),
-                cache: cache.clone(),
-                signals: signals.clone(),
-                writes: Arc::default(),
-            };
+            let store = Store { pages: pages.clone(), cache: cache.clone(), signals: signals.clone() };
             Cache::new(settings, signals.clone(), Box::new(store))
         });
         let (reclaimer, cpus, processes, next_space) = Default::default();

@@ -1,6 +1,7 @@
 //! What the supervisor and the compute monitor may ask of a job's memory.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -149,6 +150,16 @@ impl JobMemory {
             written_back_bytes: traffic.written_pages * PAGE,
             ..self.job.signals.statistics.report()
         }
+    }
+
+    /// From the number of write-backs that have ended to the number that have begun. It takes no lock.
+    pub fn write_backs(&self) -> Range<u64> {
+        self.job.signals.write_backs()
+    }
+
+    /// Some threads' faults may then be held for seconds.
+    pub fn is_under_load_control(&self) -> bool {
+        load::is_in_force(&self.job.cache)
     }
 
     pub fn used_bytes(&self) -> u64 {

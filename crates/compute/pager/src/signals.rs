@@ -1,8 +1,9 @@
 //! How a job's threads in the pager wake each other, and how its own are woken or killed.
 
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
@@ -44,6 +45,8 @@ pub struct Signals {
     /// The threads that have the kernel drop shared pages, one for each [`Purpose`].
     pub invalidators: [OnceLock<Thread>; 2],
     pub statistics: Statistics,
+    pub write_backs_begun: AtomicU64,
+    pub write_backs_ended: AtomicU64,
     recorder: Option<Recorder>,
     watchers: AtomicU32,
     progress: (Mutex<()>, Condvar),
@@ -82,6 +85,8 @@ impl Signals {
             requests: Bell::new(bell()?),
             invalidators: Default::default(),
             statistics,
+            write_backs_begun: 0.into(),
+            write_backs_ended: 0.into(),
             recorder: Recorder::if_asked_for(),
             watchers,
             progress,
@@ -103,6 +108,10 @@ impl Signals {
 
     pub fn keep_unsent(&self, pages: Arc<Outgoing>) {
         self.unsent.lock().push(pages);
+    }
+
+    pub fn write_backs(&self) -> Range<u64> {
+        self.write_backs_ended.load(SeqCst)..self.write_backs_begun.load(SeqCst)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -1,8 +1,7 @@
 //! The memory nodes, as the cache sees them.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -16,8 +15,6 @@ pub struct Store {
     pub pages: JobPages,
     pub cache: Weak<Cache>,
     pub signals: Arc<Signals>,
-    /// Those that have yet to end.
-    pub writes: Arc<AtomicUsize>,
 }
 
 struct Source(Arc<Outgoing>);
@@ -39,12 +36,12 @@ impl PageStore for Store {
             pages: pages.versions(),
             data: Arc::new(Source(pages.clone())),
         };
-        let (cache, signals, writes) = (self.cache.clone(), self.signals.clone(), self.writes.clone());
-        writes.fetch_add(1, Relaxed);
+        let (cache, signals) = (self.cache.clone(), self.signals.clone());
+        signals.write_backs_begun.fetch_add(1, SeqCst);
         let done = move |outcome| match outcome {
             Ok(()) => {
                 drop(pages);
-                writes.fetch_sub(1, Relaxed);
+                signals.write_backs_ended.fetch_add(1, SeqCst);
                 cache.upgrade().inspect(|cache| cache.settle());
                 signals.note_progress();
             }
@@ -58,7 +55,7 @@ impl PageStore for Store {
     }
 
     fn is_writing(&self) -> bool {
-        self.writes.load(Relaxed) > 0
+        !self.signals.write_backs().is_empty()
     }
 
     fn discard(&self, space: SpaceId, pages: Range<PageNumber>) {

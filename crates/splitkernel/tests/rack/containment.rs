@@ -410,7 +410,7 @@ fn a_job_that_keeps_a_folder_locked_is_killed_once_another_waits_for_it() {
     scene.rack.shell("", "mkdir -m 777 /rack/common");
     let mut holder = scene.attack("-c 1 --mem 2G --cache 16M", "stall_a_listing");
     assert_eq!(holder.read_line(), "ready");
-    scene.rack.stranger(ALICE).shell("touch /rack/common/file").succeeded();
+    scene.rack.stranger(MALLORY).shell("touch /rack/common/file").succeeded();
     assert!(holder.finish().refusal().contains("while another job waited"));
     scene.assert_unharmed();
 }
@@ -531,22 +531,4 @@ fn a_job_that_keeps_a_listings_page_locked_is_killed_once_its_node_waits_for_it(
     finish(&mut scene.rack.stranger(ALICE).command("run --cache 16M -- cksum /rack/large")).succeeded();
     assert!(holder.finish().refusal().contains("while its node waited"));
     scene.assert_unharmed();
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_job_that_stalls_in_a_listing_delays_nobody_who_changes_that_folder() {
-        sk_testkit::expected_to_fail(|| {
-            let mut scene = Scene::new();
-            scene.end_bystander();
-            scene.rack.shell("", "mkdir -m 777 /rack/common");
-            let mut holder = scene.attack("-c 1 --mem 2G --cache 16M", "stall_a_listing");
-            assert_eq!(holder.read_line(), "ready");
-            let began = std::time::Instant::now();
-            scene.rack.stranger(ALICE).shell("touch /rack/common/file").succeeded();
-            assert!(began.elapsed().as_secs() < 3, "it waited until the other job was killed");
-        });
-    }
 }

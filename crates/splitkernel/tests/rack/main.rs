@@ -40,6 +40,7 @@ mod semantics;
 mod shared_memory;
 mod slurm;
 mod small_cache;
+mod stalls;
 mod storage;
 mod storage_disks;
 mod storage_histories;

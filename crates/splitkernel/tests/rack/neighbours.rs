@@ -19,8 +19,8 @@ print('ready', flush=True); input()
 def write(file):
     try:
         os.write(file, data)
-    except OSError:
-        pass
+    except OSError as error:
+        os.write(1, f'{error.strerror}\\n'.encode())
 for file in files:
     threading.Thread(target=write, args=[file]).start()
 input()";
@@ -35,6 +35,8 @@ input()";
     nodes.iter().for_each(|node| rack.resume(node));
     let ended = job.finish_without_closing_input();
     assert!(ended.stderr.contains("ask for more with --mem"), "{}", ended.stderr);
+    // It may have been killed before any thread could tell of its error.
+    assert!(ended.stdout.lines().all(|line| line == "Cannot allocate memory"), "{}", ended.stdout);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use sk_pager::JobMemory;
 use sk_sys::maps::Maps;
 use sk_sys::measuring::compare_address_spaces;
 
@@ -25,6 +26,8 @@ const TIME_SHARE: u32 = 100;
 /// Counting mappings, descriptors and threads one by one is slower, and holds the job's `mmap` up.
 const SURVEY_TIME_SHARE: u32 = 500;
 const LONGEST_SURVEY_INTERVAL: Duration = Duration::from_secs(10);
+const SHORTEST_LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(2);
 /// What the monitor gets to end the job in good order.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Roughly what the kernel holds for each.
@@ -45,6 +48,7 @@ struct Process {
 #[derive(Default)]
 pub struct Sampler {
     survey: Mutex<Survey>,
+    stalls: Mutex<Stalls>,
     memory_was_slow: AtomicBool,
 }
 
@@ -65,27 +69,46 @@ impl Sampler {
     }
 
     pub fn stalls(&self) -> Stalls {
-        self.survey.lock().stalls
+        *self.stalls.lock()
     }
 
     pub fn note_slow_memory_node(&self) {
         self.memory_was_slow.store(true, Ordering::Relaxed);
     }
 
+    /// Others may be waiting, so this has a thread that no survey holds up.
+    pub fn start_looking_for_stalls(self: &Arc<Self>, memory: JobMemory) -> io::Result<()> {
+        let (sampler, mut finder) = (self.clone(), StallFinder::default());
+        let (mut pause, mut write_backs) = (SHORTEST_LOOK_INTERVAL, 0..0);
+        let look = move || {
+            loop {
+                std::thread::sleep(pause);
+                let (began, earlier) =
+                    (Instant::now(), std::mem::replace(&mut write_backs, memory.write_backs()));
+                // A full memory node answers, and yet keeps faults waiting for room.
+                if sampler.memory_was_slow.swap(false, Ordering::Relaxed) || write_backs.start < earlier.end {
+                    finder.excuse_faults();
+                }
+                let mut stalls = finder.look(&job_threads());
+                stalls.lingers_with_a_lock &= !memory.is_under_load_control();
+                *sampler.stalls.lock() = stalls;
+                pause = (began.elapsed() * TIME_SHARE).clamp(SHORTEST_LOOK_INTERVAL, LONGEST_LOOK_INTERVAL);
+            }
+        };
+        std::thread::Builder::new().name("stall-finder".into()).spawn(look).map(drop)
+    }
+
     /// A job can make a survey take long, so they have a thread of their own. Unparking it starts one.
     fn start_surveys(self: &Arc<Self>, uid: u32) -> io::Result<JoinHandle<()>> {
-        let (sampler, mut stall_finder) = (self.clone(), StallFinder::default());
+        let sampler = self.clone();
         std::thread::Builder::new().name("surveyor".into()).spawn(move || {
             loop {
                 let began = Instant::now();
                 let (processes, threads) = (list_processes(), job_threads());
                 let mappings: u64 = spaces_of(&processes).iter().map(|space| count_mappings(space.pid)).sum();
                 let held = descriptors::count(&threads, uid);
-                if sampler.memory_was_slow.swap(false, Ordering::Relaxed) {
-                    stall_finder.excuse_faults();
-                }
-                let (bytes, stalls) = (mappings * MAPPING_BYTES + held.bytes, stall_finder.look(&threads));
-                *sampler.survey.lock() = Survey { began: Some(began), bytes, ports: held.ports, stalls };
+                let bytes = mappings * MAPPING_BYTES + held.bytes;
+                *sampler.survey.lock() = Survey { began: Some(began), bytes, ports: held.ports };
                 let pause = began.elapsed() * SURVEY_TIME_SHARE;
                 std::thread::park_timeout(pause.clamp(LONGEST_INTERVAL, LONGEST_SURVEY_INTERVAL));
             }
@@ -100,7 +123,6 @@ struct Survey {
     /// For mappings, and what lies behind descriptors.
     bytes: u64,
     ports: u64,
-    stalls: Stalls,
 }
 
 fn wait_for_excess(bounds: Bounds, uid: u32, sampler: &Arc<Sampler>) -> Stop {

@@ -13,6 +13,8 @@ use super::procfs::{read, sum_of};
 /// Counted in looks as well, since the whole machine may have stood still between two.
 const FAULT_TIME_MAX: Duration = Duration::from_secs(10);
 const FAULT_LOOKS_MIN: u32 = 3;
+/// Linux counts a thread's CPU time in hundredths of a second.
+const SPIN_TICKS_MIN: u64 = 2;
 const LOCKING_CALLS: [i64; 8] = [
     libc::SYS_io_submit,
     libc::SYS_getdents,
@@ -26,13 +28,35 @@ const LOCKING_CALLS: [i64; 8] = [
 /// Where a thread sleeps until its pager answers, and where it does until a FUSE server has, or its `vfork` child is done.
 const IN_FAULT: &str = "handle_userfault";
 const NOT_FOR_A_LOCK: [&str; 2] = ["request_wait_answer", "kernel_clone"];
+/// Parts of the names in a thread's kernel stack. A kernel that shows no stacks leaves only the slower judgement.
+const FAULTING: [&str; 3] = ["exc_page_fault", "handle_mm_fault", "get_user_pages"];
+const HOLDING: [&str; 2] = ["iterate_dir", "fuse_file_write_iter"];
+/// The functions that wait for a lock are themselves left out of a stack, so these are their callers.
+const LOCKING: [&str; 12] = [
+    "path_openat",
+    "lookup_slow",
+    "filename_",
+    "lock_rename",
+    "start_dirop",
+    "start_renaming",
+    "do_unlinkat",
+    "do_rmdir",
+    "iterate_dir",
+    "fuse_file_write_iter",
+    "do_truncate",
+    "vfs_utimes",
+];
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Stalls {
     /// A thread has been in one page fault for long, inside a call that may hold a file's lock.
     pub keeps_a_lock: bool,
+    /// One has been so since the last look, surely with such a lock, and not by the rack's doing.
+    pub lingers_with_a_lock: bool,
     /// A thread has slept through two looks, where it could be waiting for such a lock.
     pub awaits_a_lock: bool,
+    /// And it is in a call on a file or folder, where it waits for no page.
+    pub surely_awaits_a_lock: bool,
 }
 
 #[derive(Default)]
@@ -40,6 +64,7 @@ pub struct StallFinder {
     faults: HashMap<u32, Fault>,
     /// How often each had gone to sleep.
     sleepers: HashMap<u32, u64>,
+    runners: HashMap<u32, Stat>,
 }
 
 struct Fault {
@@ -49,6 +74,16 @@ struct Fault {
     looks: u32,
 }
 
+/// From proc_pid_stat(5).
+#[derive(Clone, Copy)]
+struct Stat {
+    state: char,
+    faults: u64,
+    user_ticks: u64,
+    system_ticks: u64,
+    cpu: usize,
+}
+
 impl StallFinder {
     /// For when memory nodes are slow to answer, which is not the job's doing.
     pub fn excuse_faults(&mut self) {
@@ -56,31 +91,84 @@ impl StallFinder {
     }
 
     pub fn look(&mut self, threads: &[u32]) -> Stalls {
-        let Self { mut faults, sleepers } = std::mem::take(self);
+        let Self { mut faults, sleepers, runners } = std::mem::take(self);
         let mut stalls = Stalls::default();
         for &thread in threads {
+            let Some(stat) = Stat::of(thread) else { continue };
             let place = read(thread, "wchan");
-            let is_in_fault = place.starts_with(IN_FAULT);
-            let known = faults.remove(&thread).filter(|fault| fault.number == faults_of(thread));
-            let new = || Fault { number: faults_of(thread), since: Instant::now(), looks: 0 };
-            if let Some(mut fault) = known.or_else(|| (is_in_fault && is_in_locking_call(thread)).then(new)) {
+            let is_asleep_in_fault = place.starts_with(IN_FAULT);
+            let is_spinning = stat.state == 'R' && self.is_spinning(thread, stat, runners.get(&thread));
+            let is_in_fault = is_spinning || (is_asleep_in_fault && is_in_locking_call(thread));
+            let known = faults.remove(&thread).filter(|fault| fault.number == stat.faults);
+            let new = || Fault { number: stat.faults, since: Instant::now(), looks: 0 };
+            if let Some(mut fault) = known.or_else(|| is_in_fault.then(new)) {
                 fault.looks += u32::from(is_in_fault);
                 stalls.keeps_a_lock |=
                     fault.looks >= FAULT_LOOKS_MIN && fault.since.elapsed() > FAULT_TIME_MAX;
+                stalls.lingers_with_a_lock = stalls.lingers_with_a_lock
+                    || (fault.looks > 1 && (is_spinning || faults_with_a_lock(&read(thread, "stack"))));
                 self.faults.insert(thread, fault);
             }
-            if is_in_fault || NOT_FOR_A_LOCK.iter().any(|it| place.starts_with(it)) {
-                continue;
-            }
-            let status = read(thread, "status");
-            if status.contains("\nState:\tD") {
-                let sleeps = sum_of(&status, &["voluntary_ctxt_switches:"]);
-                stalls.awaits_a_lock |= sleepers.get(&thread) == Some(&sleeps);
+            if stat.state == 'D'
+                && !is_asleep_in_fault
+                && !NOT_FOR_A_LOCK.iter().any(|it| place.starts_with(it))
+            {
+                let sleeps = sum_of(&read(thread, "status"), &["voluntary_ctxt_switches:"]);
+                if sleepers.get(&thread) == Some(&sleeps) {
+                    stalls.awaits_a_lock = true;
+                    stalls.surely_awaits_a_lock =
+                        stalls.surely_awaits_a_lock || waits_for_a_lock(&read(thread, "stack"));
+                }
                 self.sleepers.insert(thread, sleeps);
             }
         }
         stalls
     }
+
+    /// A thread that has a signal to take does not sleep in a fault of the kernel's, but tries it again and again.
+    fn is_spinning(&mut self, thread: u32, now: Stat, before: Option<&Stat>) -> bool {
+        let before = before.filter(|it| (it.faults, it.user_ticks) == (now.faults, now.user_ticks));
+        let before = *self.runners.entry(thread).or_insert(*before.unwrap_or(&now));
+        now.system_ticks >= before.system_ticks + SPIN_TICKS_MIN
+            && faults_with_a_lock(&stack_of_runner(thread, now.cpu))
+    }
+}
+
+impl Stat {
+    fn of(thread: u32) -> Option<Self> {
+        let stat = read(thread, &format!("task/{thread}/stat"));
+        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        let (state, faults) = (fields[0].chars().next()?, field(10)? + field(12)?);
+        Some(Self {
+            state,
+            faults,
+            user_ticks: field(14)?,
+            system_ticks: field(15)?,
+            cpu: field(39)? as usize,
+        })
+    }
+}
+
+/// The kernel shows no stack of a thread that is on a CPU, so we take that from it for a moment.
+fn stack_of_runner(thread: u32, cpu: usize) -> String {
+    let Ok(own_cpus) = sk_sys::cpus::allowed() else { return String::new() };
+    _ = sk_sys::cpus::confine_to([cpu]);
+    let stack = read(thread, "stack");
+    _ = sk_sys::cpus::confine_to(own_cpus);
+    stack
+}
+
+fn has_any(stack: &str, names: &[&str]) -> bool {
+    names.iter().any(|name| stack.contains(name))
+}
+
+fn faults_with_a_lock(stack: &str) -> bool {
+    has_any(stack, &FAULTING) && has_any(stack, &HOLDING)
+}
+
+fn waits_for_a_lock(stack: &str) -> bool {
+    has_any(stack, &LOCKING) && !has_any(stack, &FAULTING) && !has_any(stack, &["folio_wait", "dirty_pages"])
 }
 
 fn is_in_locking_call(thread: u32) -> bool {
@@ -89,11 +177,4 @@ fn is_in_locking_call(thread: u32) -> bool {
         .next()
         .and_then(|number| number.parse().ok())
         .is_some_and(|it| LOCKING_CALLS.contains(&it))
-}
-
-/// proc_pid_stat(5): `minflt` and `majflt` are the 8th and 10th fields after the name.
-fn faults_of(thread: u32) -> u64 {
-    let stat = read(thread, &format!("task/{thread}/stat"));
-    let fields: Vec<_> = stat.rsplit_once(") ").map_or("", |(_, rest)| rest).split(' ').collect();
-    [7, 9].into_iter().filter_map(|index| fields.get(index)?.parse::<u64>().ok()).sum()
 }

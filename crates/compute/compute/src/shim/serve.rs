@@ -161,6 +161,7 @@ impl Tenant {
         let init_account = memory.account();
         init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
         sampler.start(bounds, node.user.uid, move |reason| stop(reason))?;
+        sampler.start_looking_for_stalls(memory.clone())?;
         let memory_bytes = node.resources.memory.0;
         Ok(Self {
             init: prepared.init,
