@@ -14,7 +14,7 @@ use crate::jobs::JobRecord;
 
 /// A handle, its inode, and their entries in tables.
 const HANDLE_BYTES: u64 = 1024;
-const INODE_BYTES: u64 = 2048;
+const INODE_BYTES: u64 = 3 << 10;
 /// By then the kernel has been asked several times to forget an inode, if there are too many.
 const PRUNING_TIME: Duration = Duration::from_secs(3);
 

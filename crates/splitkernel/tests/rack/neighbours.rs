@@ -93,7 +93,7 @@ print('ready', flush=True); input()";
 fn a_job_is_charged_for_the_folders_above_its_own() {
     const DESCEND: &str = "import os
 os.chdir('/rack')
-for _ in range(60_000):
+for _ in range(45_000):
     os.mkdir('a'), os.chdir('a')
 input()";
     let rack = Rack::up("");
