@@ -13,9 +13,9 @@ use crate::bounds::Bounds;
 use crate::cache::NodeCache;
 use crate::cpus::CpuPool;
 use crate::jobs::Jobs;
+use crate::log_reads::LogReads;
 use crate::machine_files::MachineFiles;
 use crate::sandbox::Sandbox;
-use crate::service::LogReads;
 use crate::shim::Spares;
 
 pub struct Monitor {

@@ -1,13 +1,10 @@
 //! Answers the commands that call this node.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use sk_protocol::compute::{LiveJob, Request, Response};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_transport::Peer;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::control::ToInit;
@@ -17,19 +14,6 @@ use crate::monitor::Monitor;
 use crate::shim::Status;
 
 const LOG_PIECE_BYTES: u32 = 1 << 20;
-/// A piece counts against its user's allowance only once it is whole.
-const LOG_READS_A_USER_MAX: usize = 4;
-
-/// Each user's turns to read a log.
-#[derive(Default)]
-pub struct LogReads(Mutex<HashMap<Option<u32>, Arc<Semaphore>>>);
-
-impl LogReads {
-    fn of(&self, peer: &Peer) -> Arc<Semaphore> {
-        let uid = if let Peer::User(user) = peer { Some(user.uid) } else { None };
-        self.0.lock().entry(uid).or_insert_with(|| Semaphore::new(LOG_READS_A_USER_MAX).into()).clone()
-    }
-}
 
 pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Result<Response, String> {
     let visible_jobs = || monitor.jobs.all().into_iter().filter(|job| may_see(&peer, job.node.user.uid));

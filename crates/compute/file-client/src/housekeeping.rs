@@ -7,15 +7,13 @@ use sk_protocol::storage::{AttributeChanges, Change, SetTime};
 
 use crate::client::Client;
 use crate::inode::Inode;
-use crate::records::count_records;
+use crate::records::{INODES_MAX, count_records};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// How long writes may wait for company. Somebody may be following a shared file, such as a log.
 const SHARED_WRITE_DELAY: Duration = Duration::from_millis(500);
 /// Most scratch files are deleted sooner than this, and so are never sent.
 const SCRATCH_WRITE_DELAY: Duration = Duration::from_secs(5);
-/// Beyond this many inodes the kernel is asked to forget those that are not in use.
-pub const INODES_MAX: usize = 16_384;
 /// Counting jobs' records may take this share of a CPU.
 const COUNTING_TIME_SHARE: u32 = 100;
 const LONGEST_COUNTING_INTERVAL: Duration = Duration::from_secs(2);

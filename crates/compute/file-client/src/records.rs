@@ -9,9 +9,10 @@ use sk_fuse::Owner;
 use sk_protocol::storage::InodeId;
 
 use crate::client::Client;
-use crate::housekeeping::INODES_MAX;
 use crate::jobs::JobRecord;
 
+/// Beyond this many inodes the kernel is asked to forget those that are not in use.
+pub const INODES_MAX: usize = 16_384;
 /// A handle, its inode, and their entries in tables.
 const HANDLE_BYTES: u64 = 1024;
 const INODE_BYTES: u64 = 3 << 10;
