@@ -33,6 +33,7 @@ pub mod seccomp;
 pub mod shortage;
 pub mod socket;
 pub mod splice;
+pub mod tripwire;
 pub mod tunnel;
 pub mod userfaultfd;
 pub mod write_back;

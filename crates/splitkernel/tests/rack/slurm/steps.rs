@@ -62,3 +62,15 @@ fn a_step_fails_when_one_of_its_nodes_dies_and_leaves_nothing_when_its_job_dies(
         login.rack.cli(&format!("start {victim}")).succeeded();
     }
 }
+
+#[test]
+fn tasks_die_with_a_killed_srun_and_never_take_a_part_of_its_input_for_the_whole() {
+    let login = Login::up("--compute 2");
+    let script = "mkfifo /tmp/input; exec 3<> /tmp/input; echo first >&3
+        srun -l sh -c 'read line; touch began-$SLURM_PROCID; cat; touch finished' < /tmp/input 3>&- &
+        until [ $(ls | grep -c began) = 3 ]; do sleep 0.05; done
+        kill -KILL $!
+        while pgrep -f 'touch finished' > /dev/null || [ $(squeue -h | wc -l) != 1 ]; do sleep 0.05; done";
+    login.output_of("-N 2 -n 3", script);
+    assert!(!login.path("finished").exists());
+}

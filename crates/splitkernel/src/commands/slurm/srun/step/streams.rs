@@ -5,15 +5,15 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, IsTerminal, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use sk_compute::FileNaming;
+use sk_sys::tripwire::Tripwire;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::process::ChildStdin;
+use tokio::net::unix::pipe;
 use tokio::sync::watch;
 
 use super::Step;
@@ -60,13 +60,18 @@ impl Streams {
         Step { input: own(&step.input), output: own(&step.output), error, ..step.clone() }
     }
 
-    /// A pipe that is to go to [`Streams::broadcast`], unless the task can read the input itself.
-    pub fn input_for(&self, task: Option<&FileNaming>) -> Result<Stdio> {
+    /// Also gives a pipe that is to go to [`Streams::broadcast`], unless the task can read the input itself.
+    pub fn input_for(&self, task: Option<&FileNaming>) -> Result<(OwnedFd, Option<pipe::Sender>)> {
         Ok(match self.step.input.as_deref().filter(|pattern| is_for_each(pattern)).zip(task) {
-            Some((pattern, naming)) => open(&naming.expand(pattern))?.into(),
+            Some((pattern, naming)) => (open(&naming.expand(pattern))?.into(), None),
             // A task is in a process group of its own, which may not read the terminal.
-            None if self.step.tasks.count == 1 && !self.input.is_terminal() => self.input.try_clone()?.into(),
-            None => Stdio::piped(),
+            None if self.step.tasks.count == 1 && !self.input.is_terminal() => {
+                (self.input.try_clone()?.into(), None)
+            }
+            None => {
+                let (reader, writer) = io::pipe()?;
+                (reader.into(), Some(pipe::Sender::from_owned_fd(writer.into())?))
+            }
         })
     }
 
@@ -92,14 +97,16 @@ impl Streams {
         label.or((self.step.tasks.count > 1 && !self.step.is_unbuffered).then(String::new))
     }
 
-    /// Gives every task all the input, and then its end. After an error, their pipes stay open.
-    pub async fn broadcast(self, tasks: &mut Vec<ChildStdin>) -> io::Result<()> {
+    /// Gives every task all the input, and then its end. After an error, their tripwires keep the pipes open.
+    pub async fn broadcast(self, mut tasks: Vec<(pipe::Sender, Arc<Tripwire>)>) -> io::Result<()> {
         let input = Arc::new(self.input);
         while !tasks.is_empty() {
             let piece = stdio::read_piece(input.clone()).await?;
-            for mut task in std::mem::take(tasks) {
-                if !piece.is_empty() && task.write_all(&piece).await.is_ok() {
-                    tasks.push(task);
+            for (mut pipe, tripwire) in std::mem::take(&mut tasks) {
+                if piece.is_empty() {
+                    tripwire.release_input();
+                } else if pipe.write_all(&piece).await.is_ok() {
+                    tasks.push((pipe, tripwire));
                 }
             }
         }

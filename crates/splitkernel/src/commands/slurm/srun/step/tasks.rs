@@ -1,8 +1,10 @@
 //! The processes that one `srun` starts and waits for.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitCode, ExitStatus, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -10,7 +12,9 @@ use futures::FutureExt;
 use sk_compute::FileNaming;
 use sk_protocol::job::Program;
 use sk_sys::launch::send_signal;
-use tokio::process::{ChildStdin, Command};
+use sk_sys::tripwire::Tripwire;
+use tokio::net::unix::pipe;
+use tokio::process::Command;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -27,7 +31,9 @@ pub struct Children {
     signals: Signals,
     /// Each child leads a process group.
     groups: Groups,
-    inputs: Vec<ChildStdin>,
+    /// If we are killed, so are they.
+    tripwires: Vec<Arc<Tripwire>>,
+    inputs: Vec<(pipe::Sender, Arc<Tripwire>)>,
     ends: JoinSet<End>,
     copies: JoinSet<io::Result<()>>,
     cut_off: watch::Sender<bool>,
@@ -58,8 +64,17 @@ impl Drop for Groups {
 
 impl Children {
     pub fn new(streams: Streams, ignored_signals: u64) -> io::Result<Self> {
-        let (groups, inputs, ends, copies, cut_off) = Default::default();
-        Ok(Self { streams, signals: Signals::catch(ignored_signals)?, groups, inputs, ends, copies, cut_off })
+        let (groups, tripwires, inputs, ends, copies, cut_off) = Default::default();
+        Ok(Self {
+            streams,
+            signals: Signals::catch(ignored_signals)?,
+            groups,
+            tripwires,
+            inputs,
+            ends,
+            copies,
+            cut_off,
+        })
     }
 
     pub fn start_task(&mut self, program: &Program, naming: &FileNaming) -> Result<()> {
@@ -74,7 +89,9 @@ impl Children {
         let ([output, error], prefix) = (self.streams.outputs_for(task)?, self.streams.prefix_for(task));
         let mut command = Command::new(&program.arguments[0]);
         command.args(&program.arguments[1..]).env_clear().envs(program.environment.iter().cloned());
-        command.process_group(0).stdin(self.streams.input_for(task)?);
+        let (input, feed) = self.streams.input_for(task)?;
+        command.process_group(0).stdin(input);
+        let tripwire = Arc::new(Tripwire::for_child(command.as_std_mut(), feed.as_ref().map(AsFd::as_fd))?);
         match prefix {
             Some(_) => command.stdout(Stdio::piped()).stderr(Stdio::piped()),
             None => command.stdout(output.try_clone()?).stderr(error.try_clone()?),
@@ -87,7 +104,8 @@ impl Children {
         }
         let (pid, rank) = (child.id().expect("it was not waited for") as i32, task.map(|naming| naming.rank));
         self.groups.0.push(pid);
-        self.inputs.extend(child.stdin.take());
+        self.inputs.extend(feed.map(|feed| (feed, tripwire.clone())));
+        self.tripwires.push(tripwire);
         self.ends.spawn(async move { End { pid, rank, status: child.wait().await } });
         Ok(())
     }
@@ -99,7 +117,7 @@ impl Children {
         kill_wait: Duration,
         ends_on_failure: bool,
     ) -> ExitCode {
-        let mut broadcast = std::pin::pin!(self.streams.broadcast(&mut self.inputs).fuse());
+        let mut broadcast = std::pin::pin!(self.streams.broadcast(self.inputs).fuse());
         let mut next_blow = limit.map(|limit| (Instant::now() + limit, libc::SIGTERM));
         let (mut highest, mut is_ending) = (0, false);
         loop {
