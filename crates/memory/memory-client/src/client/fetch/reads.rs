@@ -29,7 +29,7 @@ pub struct Read {
     pub job: JobPages,
     pub urgency: Urgency,
     pub wanted: Vec<PageVersion>,
-    began: Instant,
+    clock: GraceClock,
     /// The places of the pages that no node is being asked for.
     missing: Vec<usize>,
     search: Search,
@@ -37,6 +37,25 @@ pub struct Read {
     open_requests: usize,
     /// The round asks only nodes that have let the read down, and none has made it wait. The next could spin.
     is_futile: bool,
+}
+
+/// How much of its grace time a read has used.
+struct GraceClock {
+    round_began: Instant,
+    spent: Duration,
+}
+
+impl GraceClock {
+    fn new(now: Instant) -> Self {
+        Self { round_began: now, spent: Duration::ZERO }
+    }
+
+    /// Call this as each round begins. One that took longer than its timeouts allow was this thread's own pause.
+    fn has_run_out(&mut self, now: Instant, grace: Duration) -> bool {
+        let round = now.saturating_duration_since(std::mem::replace(&mut self.round_began, now));
+        self.spent += round.min(3 * MAX_TIMEOUT).min(grace.max(MAX_TIMEOUT) / 2);
+        self.spent > grace
+    }
 }
 
 /// What one node is being asked for.
@@ -89,8 +108,16 @@ impl Reads {
 
     pub fn add(&mut self, now: Instant, job: JobPages, urgency: Urgency, wanted: Vec<PageVersion>) -> ReadId {
         let (missing, search) = ((0..wanted.len()).collect(), Search::default());
-        let read =
-            Read { job, urgency, wanted, began: now, missing, search, open_requests: 0, is_futile: false };
+        let read = Read {
+            job,
+            urgency,
+            wanted,
+            clock: GraceClock::new(now),
+            missing,
+            search,
+            open_requests: 0,
+            is_futile: false,
+        };
         ReadId(self.reads.insert(read))
     }
 
@@ -121,7 +148,8 @@ impl Reads {
     pub fn plan(&mut self, now: Instant, view: &RackView, id: ReadId) -> Vec<Request> {
         let read = &mut self.reads[id.0];
         // If no node can have the page any more, the search knows which were lost.
-        let late_group = (now > read.began + self.grace).then(|| read.group_of(view, read.missing[0]));
+        let late_group =
+            read.clock.has_run_out(now, self.grace).then(|| read.group_of(view, read.missing[0]));
         let requests = if let Some(group) = late_group.filter(|group| group.keepers().next().is_some()) {
             let nodes = group.failed.iter().copied().chain(group.holders.iter().map(|node| node.name));
             Err(MemoryLost::OutOfReach { nodes: nodes.collect(), seconds: self.grace.as_secs() })
@@ -280,5 +308,20 @@ impl Read {
     fn group_of<'a>(&self, view: &'a RackView, place: usize) -> &'a Group {
         let (map, region) = (&view.placement, self.wanted[place].number.region());
         map.group(GroupId::of(self.job.0.attempt, region, map.group_count()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_readers_own_pause_does_not_use_up_its_grace_time() {
+        let (start, grace) = (Instant::now(), Duration::from_secs(30));
+        let gives_up_at = |first_round_ends| {
+            let mut clock = GraceClock::new(start);
+            (first_round_ends..).find(|&second| clock.has_run_out(start + Duration::from_secs(second), grace))
+        };
+        assert_eq!([gives_up_at(1), gives_up_at(100)], [Some(31), Some(128)]);
     }
 }
