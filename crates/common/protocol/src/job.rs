@@ -372,7 +372,9 @@ pub struct OutputFiles {
 pub enum Order {
     /// The node must answer every start with an [`Outcome`], also if no `run` command ever attaches. It runs
     /// nothing before the manager has granted its [`Begin`](crate::manager::Request::Begin).
-    Start { virtual_node: VirtualNode, spec: Arc<JobSpec>, array_task: Option<ArrayTask> },
+    ///
+    /// A job `may_have_run` if it is older than an override that may have lost the end of the manager's log.
+    Start { virtual_node: VirtualNode, spec: Arc<JobSpec>, array_task: Option<ArrayTask>, may_have_run: bool },
     /// The job gets `SIGTERM` first, unless it is to die `at_once`. The attempt may have ended already.
     Stop { attempt: AttemptId, state: JobState, reason: String, at_once: bool },
 }

@@ -38,6 +38,7 @@ pub struct Attempt {
     pub job: Arc<Job>,
     pub spec: Arc<JobSpec>,
     pub array_task: Option<ArrayTask>,
+    pub may_have_run: bool,
 }
 
 /// Where a job's standard streams lead.
@@ -52,6 +53,9 @@ impl Attempt {
         let wired = match &self.spec.batch {
             Some(batch) => {
                 drop(attached);
+                if self.may_have_run {
+                    self.stop_if_it_has_run().await;
+                }
                 self.begin().await.map(|()| (batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
             }
             None => self.attach(attached, outcome_for_run).await,
@@ -86,14 +90,29 @@ impl Attempt {
         logs::prune_now_and_then(monitor, attempt.job).await;
     }
 
+    /// No batch job's program starts before its log is durable.
+    async fn stop_if_it_has_run(&self) {
+        let reason = match self.monitor.files.read_log(&logs::name_of(self.job.node.attempt), 0, 1).await {
+            Ok(None) => return,
+            Ok(Some(_)) => {
+                "it had already started, and `recover` has lost how it ended; see its output".into()
+            }
+            Err(error) => {
+                format!("it may have started before `recover`, and its log cannot be read: {error}")
+            }
+        };
+        self.job.stop(JobState::NodeFail, reason);
+    }
+
     /// Waits for the manager's leave to run the job, and starts its clock.
     async fn begin(&self) -> anyhow::Result<()> {
         let (manager, node, attempt) =
             (self.monitor.membership.manager().clone(), self.job.node.compute, self.job.node.attempt);
         // After a refusal comes an order to stop, or the news of a fence.
         tokio::select! {
-            Ok(()) = manager.begin(node, attempt) => {}
+            biased;
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
+            Ok(()) = manager.begin(node, attempt) => {}
         }
         if let Some(limit) = self.spec.time_limit_seconds.map(Duration::from_secs) {
             let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);

@@ -145,11 +145,14 @@ impl Monitor {
         let mut orders = self.membership.manager().orders(self.membership.id());
         loop {
             match orders.next().await {
-                Order::Start { virtual_node, spec, array_task } => {
+                Order::Start { virtual_node, spec, array_task, may_have_run } => {
                     let (attach, attached) = oneshot::channel();
                     let job = Arc::new(Job::new(virtual_node, attach));
                     if self.jobs.add(job.clone()) {
-                        tokio::spawn(Attempt { monitor: self.clone(), job, spec, array_task }.run(attached));
+                        tokio::spawn(
+                            Attempt { monitor: self.clone(), job, spec, array_task, may_have_run }
+                                .run(attached),
+                        );
                     }
                 }
                 Order::Stop { attempt, state, reason, at_once: true } => {

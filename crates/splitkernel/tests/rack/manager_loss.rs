@@ -178,6 +178,15 @@ fn job_ids_and_epochs_do_not_go_back_when_an_override_loses_the_end_of_the_log()
     }
     let epoch = || rack.json("status")["epoch"].as_u64().unwrap();
     let before = epoch();
+    go_on_from_the_disk_of_manager_2(&rack);
+
+    let id = rack.cli("submit --parsable --wait -- echo the later job").succeeded();
+    assert!(id.trim() != "1" && epoch() > before);
+    assert_eq!(rack.cli(&format!("logs {id}")).succeeded(), "the later job\n");
+    assert!(!lost.finish_without_closing_input().status.success());
+}
+
+fn go_on_from_the_disk_of_manager_2(rack: &Rack) {
     rack.kill("manager-0");
     rack.kill("manager-1");
     rack.wipe("manager-1");
@@ -188,11 +197,32 @@ fn job_ids_and_epochs_do_not_go_back_when_an_override_loses_the_end_of_the_log()
         rack.cli("recover --without manager-0");
         rack.cli("status --json").stdout.contains(r#""leader": "manager"#)
     });
+}
 
-    let id = rack.cli("submit --parsable --wait -- echo the later job").succeeded();
-    assert!(id.trim() != "1" && epoch() > before);
-    assert_eq!(rack.cli(&format!("logs {id}")).succeeded(), "the later job\n");
-    assert!(!lost.finish_without_closing_input().status.success());
+#[test]
+fn a_job_does_not_run_twice_when_an_override_loses_its_start() {
+    let rack = Rack::up("--compute 3");
+    let submit = |node: &str| {
+        rack.cli(&format!("drain {node}")).succeeded();
+        let mut submit = rack.command(&format!("submit --parsable --no-requeue -w {node} --wrap"));
+        sk_testkit::finish(submit.arg(format!("echo ran >> /rack/{node}"))).succeeded()
+    };
+    let (ran, queued) = (submit("compute-1"), submit("compute-2"));
+    // From here on no commit can do without manager-2, and what it commits it has saved.
+    rack.kill("manager-0");
+    rack.shell("", "true");
+    rack.start("manager-0");
+    rack.wait_for_state("manager-0", "up");
+    rack.kill("manager-2");
+    rack.cli("drain --undo compute-1").succeeded();
+    rack.cli(&format!("wait {ran}")).succeeded();
+    go_on_from_the_disk_of_manager_2(&rack);
+
+    rack.cli(&format!("wait {queued}")).succeeded();
+    assert!(!rack.cli(&format!("wait {ran}")).status.success());
+    for node in ["compute-1", "compute-2"] {
+        assert_eq!(rack.shell("", &format!("cat /rack/{node}")), "ran\n");
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Creates a batch job's log, once its program has been let go. That waits for the storage nodes, and the program need not.
+//! Creates a batch job's log, before its program is let go. It shows that the attempt has run, should the managers forget.
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -41,6 +41,8 @@ impl PlannedLog {
             }
             create()
         };
-        Ok(create().or_else(after_making_way).context("cannot create the job's log")?.into())
+        let log = File::from(create().or_else(after_making_way).context("cannot create the job's log")?);
+        log.sync_all().context("cannot save the job's log")?;
+        Ok(log)
     }
 }

@@ -131,8 +131,8 @@ impl Init {
             if self.wait_for_work(monitor)? {
                 match control::receive(monitor).context("the compute monitor is gone")? {
                     ToInit::Go => {
-                        _ = self.go.write_all(&[0]);
                         self.create_log()?;
+                        _ = self.go.write_all(&[0]);
                     }
                     ToInit::Signal(signal) => signals::pass_on(self.first_process, signal),
                     ToInit::SignalTo(recipients, signal) => {

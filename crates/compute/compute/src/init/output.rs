@@ -30,7 +30,7 @@ pub struct Outputs {
 
 struct Sink {
     pipe: Option<PipeReader>,
-    /// The log comes a moment after the job has begun. Until then its output waits in the pipe.
+    /// The log comes only just before the program starts.
     file: Option<File>,
 }
 

@@ -59,7 +59,8 @@ impl Queue {
                 let (user, resources) = (spec.user.clone(), spec.resources.clone());
                 let is_need_known = start.expected.known_cache_bytes > 0;
                 let virtual_node = VirtualNode { attempt, compute: node, user, resources, is_need_known };
-                orders.push((start.order, Order::Start { virtual_node, spec, array_task: job.array_task() }));
+                let (array_task, may_have_run) = (job.array_task(), self.is_from_an_earlier_era(job));
+                orders.push((start.order, Order::Start { virtual_node, spec, array_task, may_have_run }));
             }
             if let Some(stop) = job.stop.as_ref().filter(|stop| stop.order > after) {
                 orders.push((

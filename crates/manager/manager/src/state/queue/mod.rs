@@ -41,6 +41,8 @@ pub struct Queue {
     pub(super) usage: BTreeMap<u32, Usage>,
     pub(super) unfinished_jobs: usize,
     last_job: JobId,
+    /// The last job from before the present era.
+    last_of_earlier_eras: JobId,
     pub(super) tokens: BTreeMap<Token, JobId>,
     /// Pairs of a job or array, and a submission that waits for it.
     pub(super) dependents: BTreeSet<(JobId, JobId)>,
@@ -304,8 +306,14 @@ impl Queue {
 
     /// The lost part of the log may have given out ids, and let jobs begin.
     pub(super) fn begin_era(&mut self, began: Timestamp) {
+        self.last_of_earlier_eras = self.last_job;
         self.last_job.0 = leap(self.last_job.0, began);
         self.jobs.values_mut().filter_map(|job| job.start.as_mut()).for_each(|start| start.has_begun = true);
+    }
+
+    /// If so, a lost part of the log may have started it.
+    pub(super) fn is_from_an_earlier_era(&self, job: &Job) -> bool {
+        job.submission <= self.last_of_earlier_eras
     }
 
     pub(super) fn spec_of(&self, job: &Job) -> &Arc<JobSpec> {
