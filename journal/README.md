@@ -100,6 +100,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Lost data
 
 - [unlock-hides-a-lost-write](bugs/unlock-hides-a-lost-write.md): on a login machine, an unlock succeeded though the writes under the lock were lost
+- [tasks-outlive-a-killed-srun](bugs/tasks-outlive-a-killed-srun.md): the tasks of a killed `srun` ran on, and took a part of their input for the whole.
 - [names-outgrow-the-disks](bugs/names-outgrow-the-disks.md): a full rack went on taking names until every storage node stopped for good
 - [full-disk-ends-a-replica](bugs/full-disk-ends-a-replica.md): a storage node or manager whose disk another program had filled exited, and could not start
 - [foreign-disks-outvote](bugs/foreign-disks-outvote.md): two disks from another rack took over a group, and its last own disk was called foreign
@@ -131,6 +132,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 - [release-between-two-records](bugs/release-between-two-records.md): a description lock had two holders, once, on a crowded host
 - [parent-of-a-moved-folder](bugs/parent-of-a-moved-folder.md): `..` led to the old parent of a working folder that another node had moved
+- [second-run-after-recover](bugs/second-run-after-recover.md): a job whose start was lost with the managers' log ran again, without `--requeue`.
 - [moved-folder-is-stale](bugs/moved-folder-is-stale.md): the rename of a folder that another node had moved gave `ESTALE`
 - [store-undone-by-a-write](bugs/store-undone-by-a-write.md): a store to a mapped file was undone by a `write` whose bytes it had already seen
 - [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once
@@ -186,6 +188,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [cut-of-callers-not-shown](bugs/cut-of-callers-not-shown.md): `status` showed no cut between a compute node and those who start jobs on it.
+- [run-takes-a-dropped-link-for-the-end](bugs/run-takes-a-dropped-link-for-the-end.md): a `run` that was starved or stopped as it made a new link gave its job up.
+- [readers-pause-uses-its-grace](bugs/readers-pause-uses-its-grace.md): a job that got no CPU for 30 s was killed as if its memory had been out of reach.
+- [starved-nodes-taken-for-sick](bugs/starved-nodes-taken-for-sick.md): on a host with far too much work, healthy nodes kept going out of service.
 - [down-leaves-a-shim](bugs/down-leaves-a-shim.md): `down` failed, as a shim that was just starting could not die
 - [search-for-a-port-at-each-miss](bugs/search-for-a-port-at-each-miss.md): a job crawled while its node had no free port
 - [attach-for-an-earlier-incarnation](bugs/attach-for-an-earlier-incarnation.md): a `run` just after the rack's start was cancelled, as if it had gone away

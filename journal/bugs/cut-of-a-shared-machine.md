@@ -5,9 +5,11 @@ three in the rack no job started anywhere while the cut lasted.
 
 **Cause.** Every bad link between a compute and a memory node was blamed on the memory node, even if too few were then left.
 
-**Fix.** In that case one memory node and one compute node are blamed, if they explain all the links. The compute node is fenced after 3 s.
-With enough memory nodes both still go out, and no job dies.
+**First attempt.** One memory node and one compute node were blamed, and the latter was fenced. But the two ends look the same, so whose jobs died was decided by a name.
 
-**Test.** `a_cut_between_two_shared_machines_costs_only_one_of_them`.
+**Fix.** One memory node goes out, and nobody else. The compute node on its machine still misses one memory node, but writers speak only to a chain's head, and readers go to the other copy.
+So the third memory node becomes the head of all their chains. Only with two memory nodes is there no way round, and the compute node is fenced after 3 s.
 
-**Cost.** With three memory nodes, one machine's jobs die of such a cut. The two ends look the same, so it is the one whose memory node has the lower name.
+**Tests.** `a_cut_between_two_shared_machines_costs_one_memory_node_and_no_job`, `jobs_at_both_ends_outlive_a_cut_between_two_machines_with_a_compute_and_a_memory_node_each`.
+
+**Cost.** That compute node waits until the pages that only the node which it misses had are copied: 1.4 s in all for three jobs of 96M.

@@ -9,4 +9,4 @@ not begun. `srun` prefers nodes that answer it.
 
 **Test.** `jobs_and_steps_keep_off_a_node_that_their_callers_cannot_reach`, `run_tries_again_to_attach`.
 
-**Cost.** Such a start takes 2 s longer. A step makes one more connection to each node if it has a choice. `status` still does not show the cut.
+**Cost.** Such a start takes 2 s longer. A step makes one more connection to each node if it has a choice.

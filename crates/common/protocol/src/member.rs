@@ -14,7 +14,8 @@ pub struct Member {
     pub state: MemberState,
     pub capacity_bytes: u64,
     pub cpus: u32,
-    /// For a suspected memory node, the memory nodes that it has no working link with, and so cannot copy to.
+    /// For a suspected memory node, the memory nodes that it has no working link with, and so cannot copy to. For
+    /// any, the compute nodes that must reach it by way of its partners.
     pub cut_from: BTreeSet<NodeName>,
 }
 

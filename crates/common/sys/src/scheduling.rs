@@ -25,7 +25,11 @@ fn set_policy(thread: i32, policy: i32, priority: i32) -> io::Result<()> {
 
 /// Gives a thread a short time slice. Since Linux 6.12 it then runs soon after waking, but gets no more time.
 pub fn set_slice(thread: i32, slice: Duration) -> io::Result<()> {
-    let attributes: [u64; 6] = [48, libc::SCHED_FLAG_KEEP_POLICY as u64, 0, slice.as_nanos() as u64, 0, 0];
+    // The call also sets the niceness.
+    let niceness =
+        rustix::process::getpriority_process(rustix::process::Pid::from_raw(thread))?.cast_unsigned();
+    let attributes: [u64; 6] =
+        [48, libc::SCHED_FLAG_KEEP_POLICY as u64, niceness.into(), slice.as_nanos() as u64, 0, 0];
     // SAFETY: the kernel reads one `sched_attr`, whose first field says that it has these 48 bytes.
     match unsafe { libc::syscall(libc::SYS_sched_setattr, thread, attributes.as_ptr(), 0) } {
         0 => Ok(()),

@@ -66,6 +66,11 @@ impl Survey<'_> {
         let fully_replicated = problems.is_empty() && self.group.leader.is_some();
         problems.extend(nodes.iter().filter_map(|node| self.sickness(node)));
         problems.extend(self.bad_links(&nodes));
+        let missed =
+            members.usable(Role::Compute).filter(|&(node, _)| self.detector.is_missed_by_command(node));
+        problems.extend(without_repeats(
+            missed.map(|(node, _)| format!("{}: a login machine has lately failed to reach it", node.name)),
+        ));
         problems.extend(
             self.group.slow.iter().map(|name| format!("{name} is slow to answer, and is not given the lead")),
         );

@@ -1,6 +1,7 @@
 //! The manager as others see it: [`Membership`] for nodes, and [`ManagerClient`] for anyone.
 
 mod client;
+mod exchange;
 mod heartbeat;
 mod membership;
 mod observer;

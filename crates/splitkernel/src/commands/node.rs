@@ -15,8 +15,8 @@ use crate::cpus::Cpus;
 use crate::host::{self, Disk};
 use crate::rack::Rack;
 
-/// A replica that waits a second for a CPU loses its leader or its seat, and the whole rack waits with it.
-const REPLICA_NICENESS: i32 = -10;
+/// A node that waits a second for a CPU is taken for sick or loses its seat, and the whole rack waits with it.
+const NICENESS: i32 = -10;
 
 /// Options replace what the rack's file says about this node.
 #[derive(clap::Args)]
@@ -69,9 +69,10 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         // Its heap counts towards its capacity.
         sk_sys::heap::limit_arenas(2);
     }
-    if matches!(name.role, Role::Manager | Role::Storage) {
+    // A compute monitor goes further still.
+    if name.role != Role::Compute {
         // Without root's rights it takes its chances.
-        _ = sk_sys::scheduling::set_niceness(REPLICA_NICENESS);
+        _ = sk_sys::scheduling::set_niceness(NICENESS);
     }
     crate::logging::start();
     let runtime = tokio::runtime::Builder::new_multi_thread()

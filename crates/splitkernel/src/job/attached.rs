@@ -12,7 +12,9 @@ use futures::FutureExt;
 use sk_protocol::compute::{
     ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, FromJob, REATTACH_SERVICE, Reattach,
 };
+use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{Exit, JobInfo, JobState, Outcome, Program};
+use sk_protocol::manager::MOVE_AFTER;
 use sk_transport::{AsyncLink, Packet, Service};
 
 use super::conversation::{ToItsJob, converse};
@@ -24,8 +26,6 @@ const DRAIN_TICKS: u64 = 3;
 /// A dead node is fenced well within this. After it, the node lives and only our link to it is cut.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A node that has not answered by then may be cut off from us alone, so we ask for another.
-const MOVE_AFTER: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub enum Reached {
@@ -119,7 +119,7 @@ pub async fn follow(
         let mut talk = std::pin::pin!(converse(&to_job, signals, has_terminal, silence_ticks));
         tokio::select! {
             outcome = &mut talk => return outcome,
-            () = use_links(queue, &job, &to_job, link) => to_job.end(),
+            () = use_links(&to_job, job.attempt, link, async || dial(queue, &job, REATTACH_SERVICE).await) => to_job.end(),
         }
         talk.await
     };
@@ -197,8 +197,13 @@ async fn dial(queue: &Queue, job: &JobInfo, service: Service) -> io::Result<Asyn
 }
 
 /// Replaces a link that has gone silent, since TCP's backoff could miss every spell between two outages. Returns when
-/// the latest has ended.
-async fn use_links(queue: &Queue, job: &JobInfo, to_job: &ToItsJob, first: AsyncLink) {
+/// one that the node has taken up has ended.
+async fn use_links(
+    to_job: &ToItsJob,
+    attempt: AttemptId,
+    first: AsyncLink,
+    dial: impl AsyncFn() -> io::Result<AsyncLink>,
+) {
     let mut link = first.split();
     // The node may still be on one of these, and would take its closing for our death.
     let mut earlier = Vec::new();
@@ -206,19 +211,69 @@ async fn use_links(queue: &Queue, job: &JobInfo, to_job: &ToItsJob, first: Async
         let replacement = async {
             loop {
                 to_job.falls_silent(ALIVE_INTERVAL).await;
-                if let Ok(next) = dial(queue, job, REATTACH_SERVICE).await {
+                if let Ok(next) = dial().await {
                     return next;
                 }
             }
         };
+        let ends = async {
+            _ = to_job.carry(&mut link).await;
+            // The node drops a link on which we were slow to speak, and stays on the one before.
+            if !to_job.has_resumed() {
+                std::future::pending().await
+            }
+        };
         let mut next = tokio::select! {
-            _ = to_job.carry(&mut link) => return,
+            () = ends => return,
             next = replacement => next,
         };
         if to_job.has_resumed() {
             earlier.clear();
         }
-        _ = next.send(&Reattach { attempt: job.attempt, number }).await;
+        _ = next.send(&Reattach { attempt, number }).await;
         earlier.push(std::mem::replace(&mut link, next.split()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::compute::ToJob;
+    use sk_protocol::ids::{JobId, NodeName, Role};
+    use sk_transport::{Authority, Endpoint, Listener, Peer, Resumable};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_job_outlives_a_new_link_that_its_node_drops_unused() {
+        let name = NodeName::new(Role::Compute, 0);
+        let credential = Authority::generate().unwrap().issue(&Peer::Node(name)).unwrap();
+        let endpoint = Endpoint::new(&credential, false).unwrap();
+        let listener = Listener::bind(&endpoint, "127.0.0.1:0").unwrap();
+        let (mut links, address) = (listener.accept(REATTACH_SERVICE), listener.local_address().to_string());
+        let dial = async || endpoint.connect(name, &address, REATTACH_SERVICE).await?.into_async();
+        let mut accept = async || links.recv().await.unwrap().1.into_async().unwrap();
+
+        let (to_job, first) = (ToItsJob::default(), dial().await.unwrap());
+        let node = async {
+            let to_run = Resumable::<FromJob, ToJob>::default();
+            let pass_one_message = async |link: AsyncLink| {
+                let mut link = link.split();
+                tokio::select! {
+                    _ = to_run.carry(&mut link) => panic!("a link in use has ended"),
+                    _ = async { tokio::join!(to_run.send(FromJob::Alive), to_job.receive()) } => {}
+                }
+                link
+            };
+            let _silent = pass_one_message(accept().await).await;
+            drop(accept().await);
+            let mut third = accept().await;
+            third.receive::<Reattach>().await.unwrap();
+            pass_one_message(third).await
+        };
+        let attempt = AttemptId { job: JobId(1), attempt: 0 };
+        tokio::select! {
+            () = use_links(&to_job, attempt, first, dial) => panic!("it gave the job up"),
+            _ = node => {}
+        }
     }
 }

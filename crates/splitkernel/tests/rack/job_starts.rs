@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 
 use sk_membership::ManagerClient;
+use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::{Incarnation, NodeId};
 use sk_storage_client::StorageClient;
 use sk_testkit::procfs::{self, Signal};
@@ -106,17 +107,19 @@ fn a_compute_node_starts_though_storage_has_fenced_far_later_incarnations() {
     assert_eq!(rack.shell("", "echo ran"), "ran\n");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn status_names_a_compute_node_that_callers_cannot_reach() {
-        sk_testkit::expected_to_fail(|| {
-            let cut = cut_off_callers();
-            let rack = Rack::up("--compute 2");
-            cut(&rack, Some("compute-0"));
-            rack.shell("", "true");
-            assert!(rack.json("status")["problems"].to_string().contains("compute-0"));
-        });
-    }
+#[test]
+fn status_names_a_compute_node_that_callers_cannot_reach() {
+    let cut = cut_off_callers();
+    let rack = Rack::up("--compute 2");
+    let says = |words| rack.json("status")["problems"].to_string().contains(words);
+    cut(&rack, Some("compute-0"));
+    wait_until("it names a login machine", || {
+        rack.shell("", "true");
+        says("compute-0: a login machine has lately failed to reach it")
+    });
+    let nested = format!("{JOB_COMMANDS_DIR}/splitkernel run --mem 32M -w compute-0 -- true");
+    let _caller = rack.spawn("--mem 64M -w compute-1", &["sh", "-c", &nested]);
+    wait_until("it names the link", || says("compute-1: the link to compute-0 is cut"));
+    cut(&rack, None);
+    wait_until("it sees the link heal", || !says("the link to compute-0"));
 }

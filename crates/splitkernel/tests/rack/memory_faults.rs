@@ -7,7 +7,7 @@ use std::os::unix::process::ExitStatusExt;
 use sk_protocol::page::{REGION_PAGES, SpaceId};
 use sk_protocol::size::{ByteSize, KIB};
 use sk_testkit::stand_in::{Pages, StandIn};
-use sk_testkit::{Rack, Running, procfs, wait_until};
+use sk_testkit::{CuttableLink, Rack, Running, procfs, wait_until};
 
 /// Never rests: it overwrites, discards, moves and forks, and checks every block before it changes it.
 /// It answers each line when it has been through all its memory once more.
@@ -101,6 +101,30 @@ fn corrupt(rack: &Rack, node: &str, numbers: std::ops::Range<u32>) -> usize {
             && memory.write_all_at(&[start[16] ^ 1], page + 16).is_ok()
     };
     procfs::resident_pages(pid).into_iter().filter(flip).count()
+}
+
+/// The two ends look the same, so neither may lose its jobs.
+#[test]
+fn jobs_at_both_ends_outlive_a_cut_between_two_machines_with_a_compute_and_a_memory_node_each() {
+    let rack = Rack::up("--compute 2 --memory 3");
+    let links = [("compute-0", "memory-1"), ("compute-1", "memory-0")].map(|(from, to)| {
+        let link = CuttableLink::new(&rack, from, to);
+        rack.wait_until_replicated();
+        link
+    });
+    let mut jobs = ["compute-0", "compute-1"]
+        .map(|node| rack.spawn(&format!("-w {node} --mem 256M --cache 24M"), &["python3", "-c", CHURNER]));
+    jobs.iter_mut().for_each(assert_right);
+    links.iter().for_each(CuttableLink::cut);
+    for _ in 0..2 {
+        jobs.iter_mut().for_each(assert_right);
+    }
+    for node in ["compute-0", "compute-1"] {
+        rack.shell(&format!("-w {node} --mem 32M"), "true");
+    }
+    links.iter().for_each(CuttableLink::heal);
+    wait_until("all are up", || rack.nodes().iter().all(|node| node.state == "up"));
+    jobs.iter_mut().for_each(assert_right);
 }
 
 #[test]

@@ -210,11 +210,11 @@ fn the_debian_package_has_a_manual_page_for_every_command_with_every_option() {
 }
 
 #[test]
-fn managers_and_storage_nodes_get_a_busy_machines_cpus_before_other_work() {
+fn nodes_get_a_busy_machines_cpus_before_other_work() {
     let rack = Rack::up("");
     let niceness =
         |stat: String| stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().parse::<i32>().unwrap();
-    for node in ["manager-0", "storage-0"] {
+    for node in ["manager-0", "storage-0", "memory-0"] {
         let process = format!("/proc/{}", rack.pid(node));
         let threads = std::fs::read_dir(format!("{process}/task")).unwrap().flatten();
         let stats = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("stat")).ok());

@@ -27,6 +27,8 @@ typed_number! {
 
 /// The longest that the manager holds a request that waits for news.
 pub const LONG_POLL: Duration = Duration::from_millis(1000);
+/// A node that has not answered `run` by then may be cut off from that alone, which then asks for another.
+pub const MOVE_AFTER: Duration = Duration::from_secs(2);
 
 pub struct ManagerRpc;
 

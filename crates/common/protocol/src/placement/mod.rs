@@ -248,7 +248,6 @@ impl PlacementMap {
                 let leaving = group.leaving.take();
                 group.holders.retain(|&holder| Some(holder) != leaving);
                 group.holders.extend(group.incoming.take());
-                group.choose_head();
                 group.former.clear();
                 group.failed.clear();
                 group.changed = epoch;

@@ -24,6 +24,7 @@ impl PlacementMap {
             rack.relieve_incoming(id, group);
             rack.repair(id, group);
             rack.relieve_holder(id, group);
+            rack.choose_head(group);
         }
         if self.fully_replicated() {
             for (id, group) in (0..).map(GroupId).zip(&mut self.groups) {
@@ -90,6 +91,12 @@ impl Rack {
     /// Whether the group's holders can send it to this node.
     fn is_in_reach(&self, group: &Group, node: NodeId) -> bool {
         group.holders.iter().all(|holder| !self.0[holder].cut_from.contains(&node.name))
+    }
+
+    /// Writers speak only to a chain's head, so that should be a node which all of them reach.
+    fn choose_head(&self, group: &mut Group) {
+        group.choose_head();
+        group.holders.sort_by_key(|node| self.0[node].cut_from.iter().any(|peer| peer.role == Role::Compute));
     }
 
     fn pressure(&self, node: NodeId) -> Pressure {

@@ -20,6 +20,8 @@ use crate::{CallError, Endpoint, Link};
 
 /// The request and its answer each have this size. After them the socket carries the link's own bytes.
 const MESSAGE_BYTES: usize = 1024;
+/// A connection that takes this long has its link probed.
+const LATE_AFTER: Duration = Duration::from_millis(500);
 
 /// The node, its address as far as the job knows, and the service.
 type Request = (NodeName, String, String);
@@ -58,7 +60,14 @@ impl Endpoint {
         // An address of the job's choice could tie up our sockets, or the threads that resolve names.
         let (name, _, service): Request = decode(&request)?;
         let link = match address_of(name) {
-            Some(address) => self.connect_for(caller, name, &address, service).await,
+            Some(address) => {
+                let mut connecting = std::pin::pin!(self.connect_for(caller, name, &address, service));
+                let link = tokio::time::timeout(LATE_AFTER, &mut connecting).await;
+                if !matches!(link, Ok(Ok(_))) {
+                    self.had_trouble_with(name);
+                }
+                if let Ok(link) = link { link } else { connecting.await }
+            }
             None => Err(CallError::Unreachable(format!("the rack has no node {name}"))),
         };
         job.write_all(&encode(&link.as_ref().map(drop))?).await?;

@@ -34,29 +34,53 @@ impl BadLink {
 /// Each node that is at fault, with the links that show it.
 pub type Blame = BTreeMap<NodeName, Vec<BadLink>>;
 
-pub fn assign(links: &[BadLink], view: &RackView) -> Blame {
+/// `silent` are the members that are not heard, and so have no links to judge.
+pub fn assign(links: &[BadLink], view: &RackView, silent: &BTreeSet<NodeName>) -> Blame {
     let mut blame = compute_nodes_at_fault(links);
     for role in [Role::Memory, Role::Storage] {
         let left =
             links.iter().filter(|link| link.accused.role == role && !blame.contains_key(&link.reporter));
-        let left: Vec<_> = left.copied().collect();
-        let cover = cover(left.clone(), role, view);
+        let mut left: Vec<_> = left.copied().collect();
         let members = view.members.iter().filter(|(name, _)| name.role == role);
-        let count = members.filter(|(_, member)| member.state != MemberState::Fenced).count();
-        let leaves_too_few = role == Role::Memory && cover.len() > 1 && count < cover.len() + COPIES;
-        if let Some(machine) = leaves_too_few.then(|| one_machine_at_fault(&left)).flatten() {
-            blame.extend(machine);
-        } else if cover.len() <= count.div_ceil(2).min(BLAMED_MAX) && cover.len() < count {
-            blame.extend(cover);
+        let members = members.filter(|(_, member)| member.state != MemberState::Fenced);
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            members.map(|(&name, _)| name).partition(|name| !silent.contains(name));
+        let count = heard.len() + silent.len();
+        let mut at_fault = cover(left.clone(), role, view);
+        if at_fault.len() + silent.len() > 1 && heard.len() < at_fault.len() + COPIES {
+            let is_ambiguous = role == Role::Memory && at_fault.len() > 1;
+            if let Some(machine) = is_ambiguous.then(|| one_machine_at_fault(&left, &heard, view)).flatten() {
+                blame.extend(machine);
+                continue;
+            }
+            // The rack would stop for want of nodes, which is worse than slow links.
+            left.retain(|link| link.is_cut);
+            at_fault = cover(left, role, view);
+        }
+        if at_fault.len() <= count.div_ceil(2).min(BLAMED_MAX) && at_fault.len() < count {
+            blame.extend(at_fault);
         }
     }
     blame
 }
 
+/// The compute nodes' links to memory nodes that are left over when one of the latter has been taken out.
+pub fn detours<'a>(links: &'a [BadLink], blame: &'a Blame) -> impl Iterator<Item = &'a BadLink> {
+    let has_culprit = blame.keys().any(|name| name.role == Role::Memory);
+    links.iter().filter(move |link| {
+        has_culprit
+            && (link.reporter.role, link.accused.role) == (Role::Compute, Role::Memory)
+            && !blame.contains_key(&link.reporter)
+            && !blame.contains_key(&link.accused)
+    })
+}
+
 /// Those that miss two nodes of one role which no other compute node misses. One sick peer cannot cause that.
 fn compute_nodes_at_fault(links: &[BadLink]) -> Blame {
     let mut by_accused = BTreeMap::<NodeName, Vec<BadLink>>::new();
-    for &link in links.iter().filter(|link| link.reporter.role == Role::Compute) {
+    let is_telling =
+        |link: &&BadLink| link.reporter.role == Role::Compute && link.accused.role != Role::Compute;
+    for &link in links.iter().filter(is_telling) {
         by_accused.entry(link.accused).or_default().push(link);
     }
     let mut lone = BTreeMap::<(NodeName, Role), Vec<BadLink>>::new();
@@ -74,15 +98,19 @@ fn compute_nodes_at_fault(links: &[BadLink]) -> Blame {
 
 /// A memory node and a compute node that explain all the links, as they would if they shared a sick machine.
 ///
-/// A cut between two such machines looks the same from both. The lower name then goes, whichever was noticed first, so
-/// that every replica makes the same choice.
-fn one_machine_at_fault(links: &[BadLink]) -> Option<Blame> {
-    let accused: BTreeSet<_> = links.iter().map(|link| link.accused).collect();
-    accused.into_iter().find_map(|memory| {
+/// A cut between two such machines looks the same from both, so it must cost neither its jobs. The compute node is spared
+/// if it misses only one other memory node, and a third can head that one's chains.
+fn one_machine_at_fault(links: &[BadLink], heard: &[NodeName], view: &RackView) -> Option<Blame> {
+    let accused: BTreeSet<_> =
+        links.iter().map(|link| (!view.is_suspected(link.accused), link.accused)).collect();
+    accused.into_iter().find_map(|(_, memory)| {
         let (own, rest): (Vec<_>, Vec<_>) = links.iter().partition(|link| link.other_end(memory).is_some());
         let compute =
             rest.first().map(|link: &BadLink| link.reporter).filter(|name| name.role == Role::Compute)?;
-        rest.iter().all(|link| link.reporter == compute).then(|| [(memory, own), (compute, rest)].into())
+        let has_detour = rest.len() == 1 && heard.len() > COPIES;
+        let is_one_machine = rest.iter().all(|link| link.reporter == compute);
+        is_one_machine
+            .then(|| [(memory, own)].into_iter().chain((!has_detour).then_some((compute, rest))).collect())
     })
 }
 

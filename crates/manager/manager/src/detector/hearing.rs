@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sk_protocol::ids::{NodeId, NodeName, Role};
-use sk_protocol::manager::{HEARTBEAT_INTERVAL, Heartbeat, NodeStatus, Unheard, Unreachable};
+use sk_protocol::manager::{HEARTBEAT_INTERVAL, Heartbeat, MOVE_AFTER, NodeStatus, Unheard, Unreachable};
 use sk_protocol::view::RackView;
 
 use super::Timing;
@@ -14,6 +14,8 @@ use super::blame::BadLink;
 const GAP_MAX: Duration = Duration::from_millis(150);
 /// Longer than this without a leader is no mere election. This replica may be the one that is cut off.
 const OUTAGE: Duration = Duration::from_secs(3);
+/// A command complains once, and nobody probes its link. So its word stands for this long.
+const COMMANDS_WORD: Duration = Duration::from_secs(15);
 
 /// Times are on a clock of its own, which stands still while the replica does not run.
 pub struct Hearing {
@@ -38,6 +40,8 @@ struct Heard {
     /// When it last took a complaint back. The rest may be about to follow.
     withdrew: Duration,
     testimony: BTreeMap<NodeId, Unheard>,
+    /// When a command on a login machine last said that it cannot reach the node.
+    missed_by_command: Option<Duration>,
 }
 
 impl Hearing {
@@ -81,7 +85,7 @@ impl Hearing {
             heard.withdrew = clock;
         }
         if was_silent {
-            heard.returned = clock;
+            (heard.returned, heard.missed_by_command) = (clock, None);
         }
         (heard.complaints, heard.testimony) = (complaints, beat.unheard.into_iter().collect());
         (heard.at, heard.status, heard.refused) = (clock, Some(beat.status), false);
@@ -91,6 +95,19 @@ impl Hearing {
         if let Some(heard) = self.entry(node) {
             heard.refused = true;
         }
+    }
+
+    /// Counts only if the node has been heard for as long as the command can have tried.
+    pub fn note_missed_by_command(&mut self, node: NodeId) {
+        let clock = self.clock;
+        if let Some(heard) = self.entry(node).filter(|heard| clock - heard.returned >= MOVE_AFTER) {
+            heard.missed_by_command = Some(clock);
+        }
+    }
+
+    pub fn is_missed_by_command(&self, node: NodeId) -> bool {
+        let since = self.get(node).and_then(|heard| heard.missed_by_command);
+        since.is_some_and(|since| self.clock - since < COMMANDS_WORD) && self.status(node).is_some()
     }
 
     /// `None` for an incarnation that has been succeeded.
@@ -104,6 +121,7 @@ impl Hearing {
             complaints: BTreeMap::new(),
             withdrew: Duration::ZERO,
             testimony: BTreeMap::new(),
+            missed_by_command: None,
         };
         let heard = self.nodes.entry(node.name).or_insert_with(fresh);
         if heard.node < node {

@@ -93,7 +93,7 @@ impl Detector {
     pub fn tick(&mut self, now: Duration, view: &RackView, has_leader: bool) {
         self.hearing.tick(now, view, has_leader);
         self.bad_links = self.hearing.bad_links(view);
-        self.blame = blame::assign(&self.bad_links, view);
+        self.blame = self.assign_blame(&self.bad_links, view);
         for (&name, member) in &view.members {
             let node = NodeId { name, incarnation: member.incarnation };
             if self.hearing.unheard(node) == Unheard::Refused {
@@ -105,6 +105,11 @@ impl Detector {
         }
     }
 
+    fn assign_blame(&self, links: &[BadLink], view: &RackView) -> Blame {
+        let silent = self.hearing.members(view).filter(|&node| self.status(node).is_none());
+        blame::assign(links, view, &silent.map(|node| node.name).collect())
+    }
+
     pub fn heard(&mut self, beat: Heartbeat) {
         self.hearing.heard(beat);
     }
@@ -112,6 +117,15 @@ impl Detector {
     /// The node's machine refused a connection to its port.
     pub fn refused(&mut self, node: NodeId) {
         self.hearing.refused(node);
+    }
+
+    /// A command on a login machine cannot reach the node. That is for operators to know, and condemns nobody.
+    pub fn note_missed_by_command(&mut self, node: NodeId) {
+        self.hearing.note_missed_by_command(node);
+    }
+
+    pub fn is_missed_by_command(&self, node: NodeId) -> bool {
+        self.hearing.is_missed_by_command(node)
     }
 
     /// The node's own latest word, if it seems alive.
@@ -160,7 +174,7 @@ impl Detector {
                     && !self.probation.is_behind(node)
                     && !self.blame.contains_key(&name);
                 changes.extend(progress(node, status, members, is_in_service));
-                changes.extend(self.judge_repair_links(node, member));
+                changes.extend(self.judge_routes(node, member));
                 match standing {
                     Some(MemberChange::Suspect(_)) if name.role == Role::Memory => sick.extend(standing),
                     _ => changes.extend(standing),
@@ -243,16 +257,20 @@ impl Detector {
         let links = self.hearing.bad_links(view);
         let is_in =
             |peer| view.members.get(&peer).is_some_and(|member| member.state != MemberState::Suspected);
+        let memory_nodes = view.members.iter().filter(|(name, _)| name.role == Role::Memory);
+        let is_needed = memory_nodes.filter(|(_, member)| member.state == MemberState::Up).count() < COPIES;
+        let stalling = links.iter().filter(|link| link.is_cut || !is_needed);
         // Its peer may be the one at fault, but until that is out of service their chains would stall.
         let stalls_a_chain = node.name.role == Role::Memory
-            && links.iter().filter_map(|link| link.other_end(node.name)).any(is_in);
+            && stalling.filter_map(|link| link.other_end(node.name)).any(is_in);
         self.hearing.is_prompt(node)
             && !stalls_a_chain
-            && !blame::assign(&links, view).contains_key(&node.name)
+            && !self.assign_blame(&links, view).contains_key(&node.name)
     }
 
-    /// A sick memory node may be left with a last copy, which must then go to a node that it can reach.
-    fn judge_repair_links(&self, node: NodeId, member: &Member) -> Option<MemberChange> {
+    /// A sick memory node may be left with a last copy, which must then go to a node that it can reach. And one that
+    /// stays in service though a compute node cannot reach it must not head chains.
+    fn judge_routes(&self, node: NodeId, member: &Member) -> Option<MemberChange> {
         let applies = node.name.role == Role::Memory && member.state == MemberState::Suspected;
         let ends = self
             .bad_links
@@ -260,7 +278,11 @@ impl Detector {
             .filter(|_| applies)
             .filter_map(|link| Some((link, link.other_end(node.name)?)));
         let is_cut = |(link, peer): &(&BadLink, NodeName)| peer.role == Role::Memory && link.is_cut;
-        let cut_from: BTreeSet<_> = ends.filter(is_cut).map(|(_, peer)| peer).collect();
+        let mut cut_from: BTreeSet<_> = ends.filter(is_cut).map(|(_, peer)| peer).collect();
+        let detours = blame::detours(&self.bad_links, &self.blame).filter(|link| {
+            link.accused == node.name && (self.is_lasting(link) || member.cut_from.contains(&link.reporter))
+        });
+        cut_from.extend(detours.map(|link| link.reporter));
         (cut_from != member.cut_from).then_some(MemberChange::CutFrom(node, cut_from))
     }
 

@@ -107,7 +107,15 @@ impl Monitor {
             Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
             Request::CancelTask { job, uid } => command(Command::CancelTask { job, uid }, uid).await,
             Request::Requeue { attempt, uid } => command(Command::Requeue { attempt, uid }, uid).await,
-            Request::Move { attempt, uid } => command(Command::Move { attempt, uid }, uid).await,
+            Request::Move { attempt, uid } => {
+                // Inside a job, the compute node probes the link itself.
+                if let Some(node) =
+                    self.read(|state| state.queue.node_to_begin_on(attempt, uid)).filter(|_| by.is_none())
+                {
+                    self.detector.lock().note_missed_by_command(node);
+                }
+                command(Command::Move { attempt, uid }, uid).await
+            }
             Request::PartLost { reason } => match by {
                 Some(attempt) => {
                     command(Command::PartLost { attempt, reason: shortened(reason) }, ROOT).await

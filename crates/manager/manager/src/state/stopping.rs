@@ -59,6 +59,12 @@ impl Queue {
         Err(format!("job {} is not a running batch job; submit it again", attempt.job))
     }
 
+    /// The node that the user's job has been given, if it has yet to begin there.
+    pub fn node_to_begin_on(&self, attempt: AttemptId, uid: u32) -> Option<NodeId> {
+        let start = self.find(attempt.job, uid).ok()?.start.as_ref()?;
+        self.node_of(attempt).filter(|_| !start.has_begun)
+    }
+
     /// Does nothing if the job has begun, or no other node could take it.
     pub(super) fn move_elsewhere(
         &mut self,
@@ -67,10 +73,7 @@ impl Queue {
         members: &Members,
     ) -> Result<(), String> {
         let job = self.find(attempt.job, uid)?;
-        let Some(node) = job.start.as_ref().filter(|start| !start.has_begun).map(|start| start.node.name)
-        else {
-            return Ok(());
-        };
+        let Some(NodeId { name: node, .. }) = self.node_to_begin_on(attempt, uid) else { return Ok(()) };
         let is_untried = |other| other != node && !job.out_of_reach.contains(&other);
         let has_another =
             self.rooms(members).iter().any(|room| is_untried(room.node.name) && self.suits(room, job));

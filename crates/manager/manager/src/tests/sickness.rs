@@ -223,19 +223,59 @@ fn a_node_with_a_last_copy_is_not_held_out() {
 }
 
 #[test]
-fn a_cut_between_two_shared_machines_costs_only_one_of_them() {
-    let mut watched = Watched::of(Rack::new(3, &[4, 4, 4]), 3);
+fn a_cut_between_two_shared_machines_costs_one_memory_node_and_no_job() {
+    for (near, far) in [(0, 1), (1, 0)] {
+        let [near_compute, near_memory, far_compute, far_memory] =
+            [("compute", near), ("memory", near), ("compute", far), ("memory", far)]
+                .map(|(role, index)| format!("{role}-{index}"));
+        let mut watched = Watched::of(Rack::new(3, &[4, 4, 4]), 3);
+        for (from, to) in
+            [(&near_compute, &far_memory), (&near_memory, &far_memory), (&far_compute, &near_memory)]
+        {
+            watched.cut(from, to);
+            watched.run(400);
+        }
+        watched.run(1000);
+        watched.rack.finish_copying();
+        watched.run(60_000);
+        assert_eq!(watched.out(), only(&far_memory, Suspected));
+        assert_eq!(watched.rack.state.members.admission_hold(), None);
+        assert_says(&watched, &format!("{far_compute}: the link to {near_memory} is cut"));
+        let groups = &watched.rack.state.members.view.placement.groups;
+        assert!(
+            groups
+                .iter()
+                .all(|group| group.holders == ["memory-2", &near_memory].map(|it| watched.rack.id(it)))
+        );
+
+        watched.cuts.clear();
+        watched.run(200);
+        assert_eq!(watched.out(), []);
+        assert!(watched.rack.state.members.view.members.values().all(|member| member.cut_from.is_empty()));
+    }
+}
+
+#[test]
+fn a_compute_node_that_has_no_way_round_such_a_cut_is_fenced() {
+    let mut watched = Watched::of(Rack::new(3, &[4, 4]), 3);
     for (from, to) in [("compute-0", "memory-1"), ("memory-0", "memory-1"), ("compute-1", "memory-0")] {
         watched.cut(from, to);
-        watched.run(300);
     }
     watched.run(4000);
     assert_eq!(watched.out(), [("compute-0".into(), Fenced), ("memory-0".into(), Suspected)]);
+}
 
-    watched.rack.join("compute-0", 1);
-    watched.rack.change(MemberChange::Ready(watched.rack.id("compute-0"), false));
-    watched.run(60_000);
+#[test]
+fn slow_links_never_leave_too_few_nodes_for_new_jobs() {
+    let mut watched = Watched::of(Rack::new(3, &[4, 4, 4]), 3);
+    for peer in ["memory-0", "memory-1"] {
+        (0..3).for_each(|compute| watched.slow_down(&format!("compute-{compute}"), peer));
+        watched.run(2000);
+    }
     watched.rack.finish_copying();
-    assert_eq!(watched.out(), [("compute-0".into(), Suspected), ("memory-0".into(), Suspected)]);
-    assert_eq!(watched.rack.state.members.admission_hold(), None);
+    assert_eq!(watched.out(), only("memory-0", Suspected));
+
+    watched.silent.insert(name("memory-2"));
+    watched.run(4000);
+    assert_eq!(watched.out(), only("memory-2", Suspected));
 }
