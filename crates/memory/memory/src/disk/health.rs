@@ -20,8 +20,8 @@ pub struct Health {
     error: Option<String>,
     late_until: Duration,
     full_until: Duration,
-    /// It has less room than the node has promised, and the node could not give away enough of its groups.
-    is_too_small: bool,
+    /// Since when it has had less room than the node's groups need, which the node could not give away.
+    too_small_since: Option<Duration>,
     corrupt_pages: u32,
     corrupt_until: Duration,
 }
@@ -70,8 +70,13 @@ impl Health {
         self.late_until = self.now + REST;
     }
 
-    pub fn set_too_small(&mut self, is_too_small: bool) {
-        self.is_too_small = is_too_small;
+    pub fn note_too_small(&mut self) {
+        self.too_small_since = Some(self.now);
+    }
+
+    /// It rests first, or a node that was only coming in would be given the same groups at once, and stall them again.
+    pub fn note_large_enough(&mut self) {
+        self.too_small_since.take_if(|since| self.now - *since >= REST);
     }
 
     pub fn is_full(&self) -> bool {
@@ -82,7 +87,7 @@ impl Health {
     pub fn failure(&self) -> Option<String> {
         match &self.error {
             Some(error) => Some(format!("its disk has failed ({error}); mend that, and restart it")),
-            None if self.is_too_small => {
+            None if self.too_small_since.is_some() => {
                 Some("its disk is too full to hold its pages; make room there".into())
             }
             None => (self.now < self.late_until).then(|| "its disk is slow to answer, or does not".into()),
@@ -106,6 +111,17 @@ mod tests {
         health.pass(REST / 2);
         assert!(health.failure().is_some());
         health.pass(REST / 2);
+        assert!(health.failure().is_none());
+    }
+
+    #[test]
+    fn a_disk_that_was_too_small_rests_even_if_no_page_counts_on_it() {
+        let mut health = Health::default();
+        health.note_too_small();
+        health.note_large_enough();
+        health.pass(REST);
+        assert!(health.failure().is_some());
+        health.note_large_enough();
         assert!(health.failure().is_none());
     }
 

@@ -90,7 +90,7 @@ impl Disk {
     /// The node has long refused a write. If that is this disk's fault, the job is better off without the node.
     pub fn blame(&self, has_free_slots: bool) {
         if self.has_shrunk() && (self.is_full() || !has_free_slots) {
-            self.health.lock().set_too_small(true);
+            self.health.lock().note_too_small();
         } else if has_free_slots {
             self.health.lock().note_slow();
         }
@@ -98,7 +98,7 @@ impl Disk {
 
     /// It has its room back, or no page counts on that any more.
     pub fn note_large_enough(&self) {
-        self.health.lock().set_too_small(false);
+        self.health.lock().note_large_enough();
     }
 
     /// See [`Health::failure`].
