@@ -208,6 +208,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [forks-copied-whole-tables](bugs/forks-copied-whole-tables.md): forks' page tables filled a memory node's DRAM, and others waited 10 s (lone pages on a huge disk still can)
 - [shrunk-or-slow-spill-disk](bugs/shrunk-or-slow-spill-disk.md): a full or slow spill disk killed a job that would have outlived its node
 - [rack-admitted-less](bugs/rack-admitted-less.md): small memory nodes promised 4M less than they used to
+- [reads-went-to-a-suspect](bugs/reads-went-to-a-suspect.md): reads went back to a throttled memory node that was out of service
 - [what-each-process-and-job-costs](bugs/what-each-process-and-job-costs.md): hundreds of processes exceed a tiny cache, and tens of jobs the monitor's bound (open)
 - [the-waiting-job-was-ended](bugs/the-waiting-job-was-ended.md): a full memory node killed the job that waited, and not the one whose tables filled it
 - [storage-addresses](bugs/storage-addresses.md): storage nodes that had moved or been added could not be found

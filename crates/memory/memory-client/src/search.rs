@@ -4,9 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sk_protocol::ids::{Epoch, NodeId};
 use sk_protocol::page::PageNumber;
-use sk_protocol::placement::{Group, PlacementMap};
+use sk_protocol::placement::Group;
+use sk_protocol::view::RackView;
 
 use crate::MemoryLost;
+
+/// How often a holder that is in service may be late before a read turns to a node that is not. That may be sick, and
+/// an answer that trickles in never times out.
+const STRIKES_BEFORE_A_SUSPECT: usize = 8;
 
 /// What one read has learned about the nodes that might have its pages.
 #[derive(Default)]
@@ -30,12 +35,13 @@ impl Search {
     /// `page` is the page's place in the read, and `is_slow` what earlier reads have learned.
     pub fn next(
         &mut self,
-        map: &PlacementMap,
+        view: &RackView,
         group: &Group,
         page: usize,
         number: PageNumber,
         is_slow: impl Fn(NodeId) -> bool,
     ) -> Next {
+        let map = &view.placement;
         if map.epoch > self.map_epoch {
             self.map_epoch = map.epoch;
             self.denials.clear();
@@ -43,10 +49,14 @@ impl Search {
         }
         let holders = group.holders.len();
         let first_copy = group.first_copy(number.region()).filter(|_| map.spills(group));
+        let is_suspected = |node: NodeId| view.is_suspected(node.name);
         let rank = |&(position, node): &(usize, NodeId)| {
             // The others have only some pages, so a holder gets a second chance before they get a first.
             let is_partial = position >= holders;
-            let strikes = self.strikes(node) + usize::from(is_partial);
+            let is_shunned =
+                is_partial && is_suspected(node) && !group.holders.iter().copied().all(is_suspected);
+            let handicap = if is_shunned { STRIKES_BEFORE_A_SUSPECT } else { usize::from(is_partial) };
+            let strikes = self.strikes(node) + handicap;
             // Both regions and pages alternate between holders, which spreads even one hot region over both.
             let turn = position as u64 + number.region() + number.slot() as u64;
             // However slow the first copy's node has lately been, the other's disk is likely to be slower.
@@ -61,7 +71,7 @@ impl Search {
             None => {
                 self.denials.clear();
                 self.is_last_pass = true;
-                self.next(map, group, page, number, is_slow)
+                self.next(view, group, page, number, is_slow)
             }
         }
     }
@@ -95,5 +105,38 @@ impl Search {
         } else {
             MemoryLost::Failed(group.lost_with.clone())
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::ids::{Incarnation, NodeName, Role};
+    use sk_protocol::view::{Member, MemberState};
+
+    use super::*;
+
+    #[test]
+    fn a_suspected_node_is_asked_only_if_the_holder_lacks_the_page_is_suspected_too_or_stays_silent() {
+        let incarnation = Incarnation(1);
+        let [holder, former] =
+            [0, 1].map(|index| NodeId { name: NodeName::new(Role::Memory, index), incarnation });
+        let group = Group { holders: vec![holder], former: vec![former], ..Group::default() };
+        let asked = |suspects: &[NodeId], silences: usize, is_denied: bool| {
+            let (mut view, mut search) = (RackView::default(), Search::default());
+            for node in suspects {
+                let (state, address, cut_from) = (MemberState::Suspected, String::new(), BTreeSet::new());
+                let member = Member { incarnation, address, state, capacity_bytes: 0, cpus: 0, cut_from };
+                view.members.insert(node.name, member);
+            }
+            (0..silences).for_each(|_| search.silent(holder));
+            if is_denied {
+                search.denied(0, holder, Epoch(0));
+            }
+            search.next(&view, &group, 0, PageNumber(0), |_| false)
+        };
+        assert_eq!(asked(&[former], 4, false), Next::Ask(holder));
+        assert_eq!(asked(&[former], 0, true), Next::Ask(former));
+        assert_eq!(asked(&[former, holder], 2, false), Next::Ask(former));
+        assert_eq!(asked(&[former], STRIKES_BEFORE_A_SUSPECT + 1, false), Next::Ask(former));
     }
 }

@@ -189,13 +189,7 @@ impl World {
         let (job, version) = (JobKey { attempt: read.attempt, owner }, read.page.version);
         let region = version.number.region();
         let group = GroupId::of(read.attempt, region, view.placement.group_count());
-        let node = match read.search.next(
-            &view.placement,
-            view.placement.group(group),
-            0,
-            version.number,
-            |_| false,
-        ) {
+        let node = match read.search.next(&view, view.placement.group(group), 0, version.number, |_| false) {
             Next::Ask(node) => node,
             Next::GiveUp(loss) => return self.check_loss(job, group, version, &loss),
         };

@@ -284,7 +284,7 @@ impl Read {
             let is_asked = |node| requests.iter().any(|request| request.node == node) && !is_slow(node);
             let joins = places.len() <= FEW_PAGES && group.holders.iter().copied().any(is_asked);
             let costs_more = |node| if joins { !is_asked(node) } else { is_slow(node) };
-            let node = match self.search.next(&view.placement, group, run[0], number, costs_more) {
+            let node = match self.search.next(view, group, run[0], number, costs_more) {
                 Next::Ask(node) => node,
                 Next::GiveUp(loss) => return Err(loss),
             };
