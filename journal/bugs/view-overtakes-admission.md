@@ -9,6 +9,6 @@ go first. The shim took that for an error and exited, and both its error and its
 **Fix.** `Shim::admit` is the only way to make the link, and queues the job before anybody else can send. A shim logs why it
 gives up, and the monitor logs the exit status of every shim that it did not end itself.
 
-**Test.** `jobs_start_while_views_change`, `a_nodes_log_says_how_a_shim_died`.
+**Test.** `a_shim_gets_its_job_before_a_view_that_is_sent_first`, `jobs_start_while_views_change`, `a_nodes_log_says_how_a_shim_died`.
 
 **Cost.** None.

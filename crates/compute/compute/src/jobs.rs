@@ -219,22 +219,25 @@ pub fn may_see(peer: &Peer, owner: u32) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use sk_protocol::ids::{Incarnation, JobId, NodeId};
     use sk_protocol::job::{Resources, User};
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_job_that_hangs_as_it_ends_still_meets_its_time_limit() {
-        let node = VirtualNode {
+    pub fn virtual_node() -> VirtualNode {
+        VirtualNode {
             attempt: AttemptId { job: JobId(1), attempt: 0 },
             compute: NodeId { name: "compute-0".parse().unwrap(), incarnation: Incarnation(1) },
             user: User { uid: 1, gid: 1, groups: Vec::new() },
             resources: Resources::default(),
             is_need_known: false,
-        };
-        let job = Arc::new(Job::new(node, oneshot::channel().0));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_job_that_hangs_as_it_ends_still_meets_its_time_limit() {
+        let job = Arc::new(Job::new(virtual_node(), oneshot::channel().0));
         job.limit_time(Duration::from_millis(1), Duration::from_millis(1), async {});
         job.note_exit();
         let stop = tokio::time::timeout(Duration::from_secs(60), job.stopped()).await;

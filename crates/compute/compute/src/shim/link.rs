@@ -159,3 +159,27 @@ async fn converse(
         ended = receive => ended,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bounds::Bounds;
+    use crate::jobs::tests::virtual_node;
+
+    #[tokio::test]
+    async fn a_shim_gets_its_job_before_a_view_that_is_sent_first() {
+        let ((ours, mut theirs), views) = (UnixStream::pair().unwrap(), watch::Sender::default());
+        let (node, bounds) = (virtual_node(), Bounds::of_node(0));
+        let admission = Admission { node, cpus: Vec::new(), cache_bytes: 0, bounds, view: Arc::default() };
+        let (shim, admitted) = Shim::admit(ours, admission, drop);
+        let mut news = views.subscribe();
+        news.mark_changed();
+        let first = tokio::select! {
+            biased;
+            never = shim.keep_showing(news) => match never {},
+            _ = admitted => panic!("nobody has answered"),
+            first = control::receive_async::<ToShim>(&mut theirs) => first.unwrap(),
+        };
+        assert!(matches!(first, ToShim::Ask(_, Question::Admit(_))));
+    }
+}

@@ -147,6 +147,10 @@ impl RackState {
             {
                 Reply::Refused(format!("job {}, which asks for this, has ended", attempt.job))
             }
+            // One that has not begun goes back to the queue with no regard for children.
+            Some(attempt) if !self.queue.has_begun(attempt.job) => {
+                Reply::Refused(format!("job {}, which asks for this, has not begun", attempt.job))
+            }
             _ => self.apply(now, command),
         }
     }

@@ -231,3 +231,13 @@ fn a_task_with_no_partner_waits_for_the_whole_of_the_other_job() {
         assert_eq!(later.map(|job| rack.state_of(job)), [then; 3]);
     }
 }
+
+#[test]
+fn a_job_that_has_not_begun_can_ask_for_nothing() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    rack.nodes_are_deaf = true;
+    let attempt = AttemptId { job: rack.submit(batch(|_| ())), attempt: 0 };
+    assert!(matches!(rack.submit_from(0, Some(attempt)), Reply::Refused(_)));
+    rack.apply(Command::Begin { node: rack.id("compute-0"), attempt });
+    assert!(matches!(rack.submit_from(0, Some(attempt)), Reply::Submitted(_)));
+}

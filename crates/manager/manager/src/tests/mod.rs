@@ -6,6 +6,7 @@ mod bounds;
 mod dependencies;
 mod expectations;
 mod failures;
+mod histories;
 mod queue;
 mod sickness;
 mod watched;

@@ -293,6 +293,10 @@ impl Queue {
         job.start.as_ref().filter(|start| start.ending.is_none()).map(|start| start.node)
     }
 
+    pub(super) fn has_begun(&self, job: JobId) -> bool {
+        self.jobs[&job].start.as_ref().is_some_and(|start| start.has_begun)
+    }
+
     pub(super) fn begin(&mut self, node: NodeId, attempt: AttemptId) -> Result<(), String> {
         if self.node_of(attempt) == Some(node)
             && let Job { start: Some(start), stop, .. } = self.job_mut(attempt.job)
