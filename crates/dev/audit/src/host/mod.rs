@@ -50,6 +50,9 @@ pub struct Options {
     /// First make both groups' logs so long that a member with an empty or old disk needs a snapshot
     #[arg(long)]
     snapshots: bool,
+    /// Restart a node that has failed so often that it is kept out for long, as `status` advises
+    #[arg(long)]
+    end_probations: bool,
     /// Chooses the faults and the requests, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -122,6 +125,9 @@ fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: S
         for burst in scenarios.chunks(options.burst.get()) {
             load.wait_until_all_are_served()?;
             burst.iter().try_for_each(|scenario| nemesis.inflict(scenario))?;
+            if options.end_probations {
+                nemesis.end_long_probations()?;
+            }
             nemesis.wait_until_whole()?;
         }
         load.wait_until_all_are_served().and_then(|()| load.wait_for_a_withdrawal())

@@ -40,6 +40,25 @@ pub struct Nemesis<'a> {
 impl Nemesis<'_> {
     pub fn inflict(&mut self, scenario: &Scenario) -> Result<()> {
         let nodes = self.choose(&scenario.targets, Vec::new())?;
+        self.inflict_on(scenario, nodes)
+    }
+
+    /// As `status` advises, since a probation can outlast our patience. Each restart is a fault in the record.
+    pub fn end_long_probations(&mut self) -> Result<()> {
+        let restart = Scenario { kind: Kind::Crash, targets: vec![], peers: vec![], length: Length::Random };
+        loop {
+            sleep(Duration::from_secs_f64(NEWS_SECONDS));
+            let held =
+                Status::wait_for(&self.machines.rack, "the rack is whole but for probations", |status| {
+                    let held = status.on_probation_beyond(LONG).filter(|_| status.fully_replicated);
+                    (held.is_some() || status.is_whole()).then_some(held)
+                })?;
+            let Some(node) = held else { return Ok(()) };
+            self.inflict_on(&restart, vec![node])?;
+        }
+    }
+
+    fn inflict_on(&mut self, scenario: &Scenario, nodes: Vec<String>) -> Result<()> {
         let name = format!("{:?} of {} ({:?})", scenario.kind, nodes.join("+"), scenario.length);
         println!("{:.1} {name}", now());
         self.history.push(name);

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
@@ -53,6 +54,15 @@ impl Status {
 
     pub fn is_whole(&self) -> bool {
         self.fully_replicated && self.nodes.iter().all(|node| node.state == "up")
+    }
+
+    /// A node that is well, but is kept out of service for so much longer because it kept failing.
+    pub fn on_probation_beyond(&self, time: Duration) -> Option<String> {
+        self.problems.iter().find_map(|problem| {
+            let (node, rest) = problem.split_once(" is sick: it keeps failing")?;
+            let seconds: u64 = rest.split(' ').find_map(|word| word.parse().ok())?;
+            (seconds > time.as_secs()).then(|| node.into())
+        })
     }
 
     pub fn nodes_of(&self, role: &str) -> impl Iterator<Item = &NodeStatus> {
