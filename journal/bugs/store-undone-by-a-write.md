@@ -4,13 +4,15 @@
 
 **Cause.** FUSE copies a `write` into the page, and sends the request afterwards. A write-back of the store could reach us first. Or the page could be dropped and read again in between, without the bytes.
 
-**Fix.** A write takes its bytes from the twin of any page whose write-back has overtaken it (`inode/twins.rs`). An unlock or a `sync` drops a mapped file's pages under the inode's lock, when no copy is ahead of its request (`kernel_cache.rs`).
+**Fix.** A write takes its bytes from the twin of any page whose write-back has overtaken it (`inode/twins.rs`). And no page is dropped while a copy may be ahead of its request (`gate.rs`).
+The kernel asks for a file's capabilities before each write, which tells us that one begins. A drop then waits until the write awaits our answer, or another request has the inode's lock.
 
-**Tests.** `a_store_over_a_write_is_kept_if_it_is_written_back_first`, `a_store_over_a_write_is_kept_while_the_files_pages_are_dropped`.
+**Tests.** `a_store_over_a_write_is_kept_if_it_is_written_back_first`, `a_store_over_a_write_is_kept_while_the_files_pages_are_dropped`, `a_write_that_stalls_is_not_seen_and_then_unseen`, `a_write_that_stalls_is_not_unseen_when_its_page_is_evicted`.
 
-**Cost.** A touch for each such drop.
+**Cost.** Each `write` through a descriptor that can also read takes two requests, where it took one. So does every `getxattr` take one. An unlock or a `sync` waits for a `write` that stalls.
+Its file's pages stay cached meanwhile, beyond the bound if need be, and reads of that file are slowed.
 
-**Left.** We tried the same for eviction. A long `write` then waited for room while the evictor waited for its lock, and 1.5 s of work had not ended in 20.
-Nor can another drop wait for ever, since the `write` may be stuck, or its node's `fsync` for another node that waits for the drop. So [a narrow exception](../../docs/status.md#known-defects) remains.
-So does the loss of a `write` that was seen, if the kernel itself kills its thread while the request is queued; other kills are held back until the `write` is over.
-The kernel's write-back cache would cure both, but then it ignores other nodes' sizes and hides where an append goes. Direct I/O would too, but it corrupts reads into paged memory.
+**Failed first.** Dropping only under the inode's lock. A long `write` then waited for room while the evictor waited for its lock, and 1.5 s of work had not ended in 20. So eviction was left out, and other drops gave up after 0.5 s.
+Now a write waits for room only once we have its bytes, when its pages may go.
+
+**Left.** Another node's truncation makes the kernel drop all pages. That cannot wait for a write, which may be waiting for a read that waits for the new size. And [a killed write](killed-write-is-withdrawn.md) can still vanish.

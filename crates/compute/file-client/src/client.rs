@@ -4,12 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use sk_protocol::size::ByteSize;
+use sk_protocol::storage::InodeId;
 use sk_storage_client::Session;
 use tokio::runtime::Handle;
 
 use crate::budget::Budget;
 use crate::commit::Committer;
 use crate::directories::Directories;
+use crate::gate::{Gate, Locked};
 use crate::inode::Inodes;
 use crate::jobs::Jobs;
 use crate::kernel_cache::KernelCache;
@@ -125,5 +127,10 @@ impl Client {
             reader,
             writer,
         })
+    }
+
+    /// For a request for which the kernel holds the inode's lock.
+    pub fn note_locked(&self, id: InodeId) -> Option<Locked> {
+        self.inodes.get(id).ok().map(|inode| Gate::note_locked(&inode))
     }
 }

@@ -13,7 +13,9 @@ use sk_protocol::storage::{FileKind, InodeId};
 use sk_storage_client::Session;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
 
+use crate::gate::{Gate, STALL_TIME};
 use crate::inode::{HeldLock, Inode, Inodes, Sharing, State};
 use crate::prober::{Prober, Readers};
 
@@ -23,8 +25,7 @@ pub const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
 /// Where no probe can be made, a drop that sleeps through this many looks in a row is taken to wait for the write itself.
 const UNPROBED_LOOKS: u32 = 100;
-/// A drop waits no longer for a `write`, which may be stuck in a page fault, or be waiting for room.
-const WRITE_TIMEOUT: Duration = Duration::from_millis(500);
+const STALLED_DROPS_MAX: usize = 4;
 const PRUNE_BATCH: usize = 512;
 
 pub struct KernelCache {
@@ -32,7 +33,8 @@ pub struct KernelCache {
     inodes: Arc<Inodes>,
     pages: Arc<PageCache>,
     notifiers: Arc<Notifiers>,
-    prober: Prober,
+    prober: Arc<Prober>,
+    gate: Arc<Gate>,
     runtime: Handle,
 }
 
@@ -44,24 +46,45 @@ struct Notifiers {
     has_pruned: AtomicBool,
 }
 
+async fn drop_between_writes(
+    gate: Arc<Gate>,
+    notifiers: Arc<Notifiers>,
+    inode: Arc<Inode>,
+    range: Range<u64>,
+) {
+    let _pass = gate.pass(&inode, range.clone()).await;
+    _ = notifiers.begin_drop(&inode, range).await;
+}
+
 impl KernelCache {
     pub fn start(session: Session, inodes: Arc<Inodes>, limits: PageCacheLimits) -> io::Result<Self> {
         let (notifiers, runtime) = (Arc::new(Notifiers::default()), Handle::current());
+        let prober = Arc::new(Prober::default());
+        let gate = Arc::new(Gate::new(prober.clone()));
         let evict = {
-            let (inodes, notifiers, runtime) = (inodes.clone(), notifiers.clone(), runtime.clone());
+            let (inodes, notifiers, gate, runtime) =
+                (inodes.clone(), notifiers.clone(), gate.clone(), runtime.clone());
             move |key: u64, range| {
                 let Ok(inode) = inodes.get(InodeId(key & !TWIN_BIT)) else { return };
                 if inode.state.lock().attributes.kind == FileKind::Directory {
                     // A listing's page is locked while it is copied to a job, which may be stalled. Everybody waits for us.
                     let notifiers = notifiers.clone();
                     runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range));
-                } else {
+                } else if let Some(_pass) = Gate::try_pass(&inode, &range) {
                     notifiers.drop_pages(&inode, range);
+                } else {
+                    // A `write` may stall too. Its file's pages then leave later, and reads of it are slowed meanwhile.
+                    let timeout = if Gate::is_stalled(&inode) { Duration::ZERO } else { STALL_TIME };
+                    let dropping =
+                        runtime.spawn(drop_between_writes(gate.clone(), notifiers.clone(), inode, range));
+                    let (tell, dropped) = std::sync::mpsc::channel();
+                    runtime.spawn(async move { tell.send(dropping.await.is_ok()) });
+                    _ = dropped.recv_timeout(timeout);
                 }
             }
         };
         let pages = Arc::new(PageCache::start(limits, evict)?);
-        Ok(Self { session, inodes, pages, notifiers, prober: Prober::default(), runtime })
+        Ok(Self { session, inodes, pages, notifiers, prober, gate, runtime })
     }
 
     pub fn attach(&self, is_scratch: bool, notifier: Notifier) -> io::Result<()> {
@@ -96,6 +119,13 @@ impl KernelCache {
         });
     }
 
+    /// Eviction has had to leave the file's pages alone, and the `write` that is to blame may be waiting for this read.
+    pub async fn slow_down_if_stalled(inode: &Inode) {
+        if Gate::is_stalled(inode) && inode.state.lock().waiting_passes.len() > STALLED_DROPS_MAX {
+            tokio::time::sleep(STALL_TIME).await;
+        }
+    }
+
     pub async fn wait_for_room(&self) {
         if self.pages.is_full() {
             let pages = self.pages.clone();
@@ -104,21 +134,11 @@ impl KernelCache {
         }
     }
 
+    /// It waits at the [`Gate`]. Once it has been polled, it goes on even if it is dropped.
     pub async fn drop_all_pages(&self, inode: &Arc<Inode>) {
-        self.drop_pages(inode, WHOLE_FILE).await;
-    }
-
-    /// Like [`KernelCache::drop_all_pages`], for a caller that cannot be holding the inode's lock.
-    ///
-    /// A page that is dropped and read again during a `write` lacks its bytes until we have them. A mapping would show
-    /// the new bytes and then the old, and lose a store to them. So a mapped file's pages are dropped under its lock.
-    /// The evictor cannot do so, since the `write` may be waiting for it.
-    pub async fn drop_all_between_writes(self: &Arc<Self>, inode: &Arc<Inode>) {
-        if inode.state.lock().store_checks.first.is_some() {
-            let _no_writes = tokio::time::timeout(WRITE_TIMEOUT, self.hold_lock(inode)).await;
-            return self.drop_all_pages(inode).await;
-        }
-        self.drop_all_pages(inode).await;
+        let (gate, notifiers) = (self.gate.clone(), self.notifiers.clone());
+        sk_colocation::unpin();
+        _ = self.runtime.spawn(drop_between_writes(gate, notifiers, inode.clone(), WHOLE_FILE)).await;
     }
 
     /// Has a touch take the inode's lock, and wait. Gives nothing if no touch can be made.
@@ -153,23 +173,19 @@ impl KernelCache {
         released.recv().await;
     }
 
-    /// Once it has been polled, it goes on even if it is dropped.
+    /// For a request that keeps writes out itself. Once it has been polled, it goes on even if it is dropped.
     pub async fn drop_pages(&self, inode: &Arc<Inode>, range: Range<u64>) {
-        let (notifiers, inode) = (self.notifiers.clone(), inode.clone());
         sk_colocation::unpin();
-        _ = self.runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range)).await;
+        _ = self.notifiers.begin_drop(inode, range).await;
     }
 
     /// See [`Prober::touch`]. Call it with the inode's turn to be touched.
     pub async fn touch(&self, inode: &Inode) -> bool {
-        let is_taken = self.prober.touch(inode.id).await;
-        let copy = &mut inode.state.lock().kernel_copy;
-        if is_taken {
-            copy.confirm()
-        } else {
-            copy.forget()
-        }
-        is_taken
+        self.gate.touch(inode).await
+    }
+
+    pub fn gate(&self) -> &Arc<Gate> {
+        &self.gate
     }
 
     pub fn prober(&self) -> &Prober {
@@ -185,12 +201,11 @@ impl KernelCache {
         mut readers: Readers,
     ) {
         let (offset, thread) = (page.start, Arc::new(OnceLock::new()));
-        let (notifiers, of_drop, dropped) = (self.notifiers.clone(), thread.clone(), inode.clone());
+        let of_drop = thread.clone();
         sk_colocation::unpin();
-        let mut dropping = self.runtime.spawn_blocking(move || {
-            of_drop.get_or_init(sk_colocation::this_thread);
-            notifiers.drop_pages(&dropped, page);
-        });
+        let mut dropping = self
+            .notifiers
+            .begin_drop_after(inode, page, move || _ = of_drop.set(sk_colocation::this_thread()));
         let (mut probe, mut looks) = (None, 0);
         while looks < UNPROBED_LOOKS && tokio::time::timeout(LOOK_PERIOD, &mut dropping).await.is_err() {
             let probe = probe.get_or_insert_with(|| self.prober.probe(inode.id, offset));
@@ -244,6 +259,26 @@ impl Notifiers {
             Sharing::Shared => self.shared.get(),
             Sharing::Scratch(_) => self.scratch.get(),
         }
+    }
+
+    /// On another thread. No `write` begins meanwhile.
+    fn begin_drop(self: &Arc<Self>, inode: &Arc<Inode>, range: Range<u64>) -> JoinHandle<()> {
+        self.begin_drop_after(inode, range, || ())
+    }
+
+    fn begin_drop_after(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        range: Range<u64>,
+        first: impl FnOnce() + Send + 'static,
+    ) -> JoinHandle<()> {
+        let (notifiers, inode) = (self.clone(), inode.clone());
+        inode.drops.send_modify(|drops| drops.under_way += 1);
+        tokio::task::spawn_blocking(move || {
+            first();
+            notifiers.drop_pages(&inode, range);
+            inode.drops.send_modify(|drops| drops.under_way -= 1);
+        })
     }
 
     /// Has the kernel write dirty pages and drop them all, and the attributes too. It waits for page locks,

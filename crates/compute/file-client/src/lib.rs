@@ -12,6 +12,7 @@ mod buffers;
 mod client;
 mod commit;
 mod directories;
+mod gate;
 mod handles;
 mod housekeeping;
 mod identity;

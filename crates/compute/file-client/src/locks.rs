@@ -188,12 +188,15 @@ impl Locks {
     async fn publish_for(&self, inode: &Arc<Inode>, lock: &Lock) {
         let may_have_dirty_mappings = {
             let state = inode.state.lock();
+            // A database's readers, which lock single bytes, would otherwise lose its pages with every query.
+            let is_mapped = state.store_checks.first.is_some();
+            let may_store = |held: &LockOwner| held.was_exclusive || (is_mapped && !held.has_shared_one_byte);
             state.mappable_handles > 0
-                && state.lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
+                && state.lock_owners.iter().any(|held| held.owns(lock) && may_store(held))
         };
         if may_have_dirty_mappings {
             // FUSE has no other way to ask the kernel for its dirty pages.
-            self.kernel_cache.drop_all_between_writes(inode).await;
+            self.kernel_cache.drop_all_pages(inode).await;
         }
         self.committer.commit_all(inode).await;
     }

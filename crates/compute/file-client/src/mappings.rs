@@ -142,7 +142,7 @@ impl Mappings {
             let is_outdated = inode.state.lock().has_outdated_pages();
             let is_known = |&count: &u64| count >= sealed || !is_outdated;
             _ = tokio::time::timeout(OWN_COMMIT_TIMEOUT, settled.wait_for(is_known)).await;
-            self.revalidator.for_getattr(inode, false).await;
+            self.revalidator.refresh_pages(inode).await;
             // A claim may have yet to lock these.
             let _claim = inode.mapping_claim.lock().await;
             self.set(inode, lock_on(1..=version.0, LockMode::Unlocked)).await?;

@@ -1,7 +1,7 @@
 //! Opening, creating and closing files.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fuser::{OpenAccMode, OpenFlags};
 use futures::future::join_all;
@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 
 use crate::Result;
 use crate::commit::Committer;
+use crate::gate::Gate;
 use crate::handles::{Handles, ORPHAN_LIFETIME_MIN, OpenFile};
 use crate::inode::{Inode, Inodes, Layouts};
 use crate::jobs::JobRecord;
@@ -25,6 +26,8 @@ use crate::release_barrier::ReleaseBarrier;
 use crate::revalidator::{Answer, Revalidator};
 use crate::truncations::Truncations;
 
+/// For a request that must not depend on another thread's `write`, or may itself hold the lock that shows its end.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const SAVES_AT_ONCE: usize = 32;
 
 type Opened = (Answer, Arc<OpenFile>);
@@ -254,7 +257,7 @@ impl OpenFiles {
         };
         if may_have_dirty_pages {
             // FUSE has no other way to ask the kernel for them.
-            self.kernel_cache.drop_all_between_writes(&inode).await;
+            self.kernel_cache.drop_all_pages(&inode).await;
         }
         self.committer.commit_all(&inode).await;
         inode.state.lock().losses.since(losses)?;
@@ -336,12 +339,18 @@ impl OpenFiles {
         }
     }
 
-    /// Has the kernel send what the job has stored to its mappings of the chosen files. FUSE has no other way to ask.
-    pub async fn collect_stores_of(&self, job: &JobRecord, chosen: impl Fn(InodeId) -> bool) {
-        let files: Vec<_> = job.mappable_files.lock().iter().copied().filter(|&id| chosen(id)).collect();
+    /// Has the kernel send what the job has stored to its mappings of files. FUSE has no other way to ask.
+    pub async fn collect_stores_of(&self, job: &JobRecord) {
+        let files: Vec<_> = job.mappable_files.lock().iter().copied().collect();
         for inode in files.into_iter().filter_map(|id| self.inodes.get(id).ok()) {
-            self.kernel_cache.drop_all_pages(&inode).await;
+            _ = tokio::time::timeout(WRITE_TIMEOUT, self.kernel_cache.drop_all_pages(&inode)).await;
         }
+    }
+
+    /// The kernel holds the lock of a file that it renames.
+    async fn collect_stores_for_rename(&self, inode: &Arc<Inode>) {
+        let _locked = Gate::note_locked(inode);
+        self.kernel_cache.drop_all_pages(inode).await;
     }
 
     /// A file that is still open or mapped must not replace a good one and then lose its writes.
@@ -352,7 +361,7 @@ impl OpenFiles {
                 return Ok(());
             };
             if inode.state.lock().mappable_handles > 0 {
-                self.kernel_cache.drop_all_pages(&inode).await;
+                self.collect_stores_for_rename(&inode).await;
             }
             self.committer.commit_all(&inode).await;
             let losses = &mut inode.state.lock().losses;
@@ -360,7 +369,10 @@ impl OpenFiles {
         };
         if !job.mappable_files.lock().is_empty() {
             let moving = self.session.lookup(*parent, name).await?.inode;
-            self.collect_stores_of(job, |file| file == moving).await;
+            let is_mappable = job.mappable_files.lock().contains(&moving);
+            if let Some(inode) = self.inodes.get(moving).ok().filter(|_| is_mappable) {
+                self.collect_stores_for_rename(&inode).await;
+            }
         }
         self.commit_writes_of(job).await;
         job.check_losses()

@@ -86,7 +86,7 @@ impl Prober {
         self.resize(inode, Resize::Down(descent), move |size| size > descent.size).await;
     }
 
-    /// The same for a larger size. Call it with the inode's lock held, so that no write interferes.
+    /// The same for a larger size. No write may be under way.
     pub async fn grow_to(&self, inode: InodeId, goal: u64) {
         self.resize(inode, Resize::Up(goal), move |size| size < goal).await;
     }

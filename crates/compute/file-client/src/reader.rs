@@ -92,6 +92,7 @@ impl Reader {
         }
         let _in_flight = self.in_flight.acquire_many((range.end - range.start) as u32).await;
         if into_cache {
+            KernelCache::slow_down_if_stalled(inode).await;
             self.kernel_cache.wait_for_room().await;
         }
         let fills_shared_pages = into_cache && inode.is_shared();

@@ -17,13 +17,18 @@ use sk_protocol::storage::{Attributes, FileKind, InodeId};
 
 use crate::Result;
 use crate::commit::Committer;
+use crate::gate::Gate;
 use crate::inode::{Inode, Inodes, KernelCopy, SizePromise, State};
-use crate::kernel_cache::KernelCache;
+use crate::kernel_cache::{KernelCache, WHOLE_FILE};
 use crate::prober::Resize;
 use crate::resizer::Resizer;
+use crate::system_calls;
 
 /// For a request whose sender may itself hold the inode's lock. After this long the kernel gets an ordinary answer.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+
+/// For a sender that holds the lock in some other call than `lseek`, and needs no size.
+const GATE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub type Answer = (Attributes, Option<SizePromise>);
 
@@ -105,24 +110,41 @@ impl Revalidator {
         let inode = self.inodes.get(found.inode)?;
         if found.kind == FileKind::Directory {
             // A rename may look up the very directory that it has locked.
-            return Ok(self.for_getattr(&inode, false).await);
+            return Ok(self.for_getattr(&inode, None).await);
         }
         self.touch_unless(&inode, has_current_access).await;
         Ok(self.for_show(&inode))
     }
 
-    /// The answer to a `getattr`. One that `names_a_handle` may be from `lseek`, which holds the inode's lock.
-    pub async fn for_getattr(self: &Arc<Self>, inode: &Arc<Inode>, names_a_handle: bool) -> Attributes {
+    /// The answer to a `getattr`. One that names a handle comes with its thread, which may be in `lseek` and hold the inode's lock.
+    pub async fn for_getattr(self: &Arc<Self>, inode: &Arc<Inode>, handle_of: Option<u32>) -> Attributes {
         if !inode.is_shared() || inode.state.lock().kernel_is_current() {
             return self.for_show(inode);
         }
         // With no writer, an ordinary answer can neither be overtaken nor cut off a write.
-        if !names_a_handle || inode.state.lock().writing_handles > 0 {
+        if handle_of.is_none() || inode.state.lock().writing_handles > 0 {
             _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
             if inode.state.lock().kernel_is_current() {
                 return self.for_show(inode);
             }
         }
+        let may_be_written = {
+            let state = inode.state.lock();
+            state.mappable_handles > 0 || !state.cached_writes.is_idle()
+        };
+        let _locked = match handle_of {
+            _ if !may_be_written => None,
+            Some(thread) if system_calls::is_seeking(thread).await => Some(Gate::note_locked(inode)),
+            _ => {
+                // The kernel drops all pages when an answer changes its size, and would not wait for a write.
+                _ = tokio::time::timeout(
+                    GATE_TIMEOUT,
+                    tokio::spawn(self.clone().grow_between_writes(inode.clone())),
+                )
+                .await;
+                return self.for_show(inode);
+            }
+        };
         let attributes = self.drop_outdated_pages(inode).await;
         let attributes = Resizer::when_quiet(inode, |state| {
             state.kernel_copy.forget();
@@ -132,6 +154,24 @@ impl Revalidator {
         .await;
         _ = self.try_to_revalidate(inode).now_or_never();
         attributes
+    }
+
+    /// Returns once the kernel has no page of an older version than we knew at the call. It does without the inode's
+    /// lock, whose holder may be waiting for another node.
+    pub async fn refresh_pages(self: &Arc<Self>, inode: &Arc<Inode>) {
+        if !inode.state.lock().kernel_is_current() {
+            _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
+        }
+        if !inode.state.lock().kernel_is_current() {
+            self.drop_outdated_pages(inode).await;
+            _ = self.try_to_revalidate(inode).now_or_never();
+        }
+    }
+
+    async fn grow_between_writes(self: Arc<Self>, inode: Arc<Inode>) {
+        let size = self.drop_outdated_pages(&inode).await.size;
+        let _pass = self.kernel_cache.gate().pass(&inode, WHOLE_FILE).await;
+        self.kernel_cache.prober().grow_to(inode.id, size).await;
     }
 
     /// The answer to a `getattr` of one of our own threads.
@@ -171,6 +211,7 @@ impl Revalidator {
     pub async fn for_touch(&self, id: InodeId, thread: u32) -> Result<Answer> {
         let inode = self.inodes.get(id)?;
         inode.state.lock().ceiling.note_promises_kept();
+        let _locked = Gate::note_locked(&inode);
         self.committer.note_end_of_write(&inode);
         KernelCache::lend_lock(&inode).await;
         let attributes = self.catch_up(&inode).await;

@@ -18,6 +18,10 @@ pub async fn is_renaming(thread: u32) -> bool {
     call_of(thread).await.is_some_and(|(number, _)| renames.contains(&number))
 }
 
+pub async fn is_seeking(thread: u32) -> bool {
+    call_of(thread).await.is_some_and(|(number, _)| number == libc::SYS_lseek)
+}
+
 /// Its number and its sixth argument: proc_pid_syscall(5).
 async fn call_of(thread: u32) -> Option<(i64, i32)> {
     let look = move || loop {

@@ -115,21 +115,20 @@ impl Writer {
         Ok(self.buffer_write(file, write, data, None)?.ok())
     }
 
-    pub async fn write(&self, file: &OpenFile, write: Write, data: &[u8]) -> Result<()> {
+    /// A `write` through the cache must wait for room afterwards, when eviction no longer waits for it.
+    pub async fn write(&self, file: &OpenFile, write: Write, data: &[u8]) -> Result<StalePages> {
         let bytes = write.offset..write.offset + data.len() as u64;
         let _request = (write.source == Source::WriteBack).then(|| PageRequest::begin(&file.inode, bytes));
-        if write.waits_for_cache_room(data.len()) {
+        if write.source == Source::WriteBack && write.waits_for_cache_room(data.len()) {
             self.kernel_cache.wait_for_room().await;
         }
         let mut spare = None;
-        let stale = loop {
+        loop {
             match self.buffer_write(file, write, data, spare)? {
-                Ok(stale) => break stale,
+                Ok(stale) => return Ok(stale),
                 Err(NeedsBuffer(bytes)) => spare = Some(self.wait_for_buffer(&file.inode, bytes).await),
             }
-        };
-        self.drop_stale_pages(&file.inode, stale).await;
-        Ok(())
+        }
     }
 
     pub async fn drop_stale_pages(

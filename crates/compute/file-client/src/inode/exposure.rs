@@ -1,7 +1,8 @@
 //! Finds the pages that the kernel may have read again behind the back of a write.
 //!
 //! `write` copies into the cached page, unlocks it, and only then sends us the bytes (`fs/fuse/file.c`). If the page is
-//! dropped and read again in between, the kernel keeps a copy that lacks them. A file has one such write at a time, so
+//! dropped and read again in between, the kernel keeps a copy that lacks them. Our drops wait at [`crate::gate`], but
+//! those for another node's truncation cannot. A file has one such write at a time, so
 //! only a page that was read after a drop, both since the last write, can be stale.
 //!
 //! A write-back that the kernel sent after a write can also be taken first. The write keeps that one's stores, as far

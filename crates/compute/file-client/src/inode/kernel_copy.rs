@@ -44,3 +44,22 @@ impl KernelCopy {
         attributes.kind == FileKind::Directory || self.links == Some(attributes.links)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::storage::InodeId;
+
+    use super::*;
+
+    #[test]
+    fn an_answer_counts_only_once_its_call_has_returned_and_nothing_has_overtaken_it() {
+        let attributes = crate::inode::directory(InodeId::ROOT, 0o755);
+        let mut copy = KernelCopy::offered(&attributes);
+        assert!(!copy.has_permissions_of(&attributes));
+        copy.confirm();
+        assert!(copy.has_permissions_of(&attributes));
+        copy.forget();
+        copy.confirm();
+        assert!(!copy.has_permissions_of(&attributes));
+    }
+}

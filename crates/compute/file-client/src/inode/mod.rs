@@ -1,5 +1,6 @@
 //! What this machine knows of each inode, as plain values.
 
+mod cached_writes;
 mod ceiling;
 mod exposure;
 mod kernel_copy;
@@ -22,6 +23,7 @@ use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId}
 use sk_storage_client::Hold;
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use self::cached_writes::CachedWrites;
 pub use self::ceiling::{Ceiling, Descent};
 use self::exposure::Exposure;
 pub use self::kernel_copy::KernelCopy;
@@ -73,6 +75,7 @@ pub struct Inode {
     pub mapping_claim: tokio::sync::Mutex<MappingClaim>,
     /// Whether other nodes tell us before they truncate the file.
     pub is_guarded: tokio::sync::Mutex<bool>,
+    pub drops: watch::Sender<Drops>,
     pub fetching_layout: tokio::sync::Mutex<()>,
     /// Held while the lease ends, so that no lock is noted too late.
     pub noted_locks: tokio::sync::Mutex<NotedLocks>,
@@ -115,6 +118,11 @@ pub struct State {
     pub losses: Losses,
     pub twins: Twins,
     pub exposure: Exposure,
+    pub cached_writes: CachedWrites,
+    /// Each with its pages, and since when it has waited.
+    pub waiting_passes: Vec<(Range<u64>, Instant, oneshot::Sender<Pass>)>,
+    /// A touch for those is on its way.
+    pub awaits_touch: bool,
     /// Those who want the next touch to keep the inode's lock for them.
     pub lock_waiters: Vec<oneshot::Sender<HeldLock>>,
     /// A hole that is being punched.
@@ -170,6 +178,9 @@ impl Inode {
             saving_times: false,
             losses: Losses::default(),
             twins: Twins::default(),
+            cached_writes: CachedWrites::default(),
+            waiting_passes: Vec::new(),
+            awaits_touch: false,
             lock_waiters: Vec::new(),
             exposure: Exposure::default(),
             punching: None,
@@ -190,6 +201,7 @@ impl Inode {
             touching: Default::default(),
             mapping_claim: Default::default(),
             is_guarded: Default::default(),
+            drops: Default::default(),
             fetching_layout: Default::default(),
             noted_locks: Default::default(),
         }
@@ -318,6 +330,29 @@ impl PageRequest {
 impl Drop for PageRequest {
     fn drop(&mut self) {
         self.0.state.lock().exposure.end_request(&self.1);
+    }
+}
+
+/// What a `write` through the cache must wait for.
+#[derive(Clone, Copy, Default)]
+pub struct Drops {
+    pub passes: u32,
+    pub under_way: u32,
+}
+
+/// No `write` copies into the file's pages while this lives.
+pub struct Pass(Arc<Inode>);
+
+impl Pass {
+    pub fn new(inode: &Arc<Inode>) -> Self {
+        inode.drops.send_modify(|drops| drops.passes += 1);
+        Self(inode.clone())
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        self.0.drops.send_modify(|drops| drops.passes -= 1);
     }
 }
 

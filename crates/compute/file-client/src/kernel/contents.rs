@@ -6,18 +6,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, Request, WriteFlags,
+    Errno, FallocateFlags, LockOwner, OpenFlags, ReplyData, ReplyEmpty, ReplyWrite, ReplyXattr, Request,
+    WriteFlags,
 };
 use futures::FutureExt;
-use sk_protocol::storage::{AttributeChanges, Change};
+use sk_protocol::storage::{AttributeChanges, Change, InodeId};
 
 use super::Volume;
 use super::replies::fail;
 use crate::Result;
 use crate::buffers::Parked;
 use crate::client::Client;
+use crate::gate::{Gate, Paused};
 use crate::handles::OpenFile;
-use crate::inode::SizePromise;
+use crate::inode::{Inode, SizePromise};
 use crate::jobs::Caller;
 use crate::resizer::{Growth, Resizer};
 use crate::system_calls;
@@ -75,7 +77,21 @@ fn is_like_an_append(file: &OpenFile, write: Write, length: u32) -> bool {
     }
 }
 
-async fn promise_for(client: &Client, file: &OpenFile, growth: Option<Growth>) -> Option<SizePromise> {
+/// Call it once reads see the write's bytes.
+fn pause(file: &OpenFile, write: Write, length: u32) -> Option<Paused> {
+    let bytes = write.offset..write.offset + u64::from(length);
+    (write.source == Source::WriteThrough && file.inode.is_shared()).then(|| Gate::pause(&file.inode, bytes))
+}
+
+async fn prepare_answer(
+    client: &Client,
+    file: &OpenFile,
+    paused: Option<Paused>,
+    growth: Option<Growth>,
+) -> Option<SizePromise> {
+    if let Some(paused) = paused {
+        paused.resume().await;
+    }
     Some(client.resizer.promise(&file.inode, growth?).await)
 }
 
@@ -134,6 +150,9 @@ impl Volume {
     ) {
         let IncomingWrite { mut write, sync, clears_set_id } = incoming;
         file.note_user(caller.job());
+        if write.source == Source::Direct {
+            drop(Gate::note_locked(&file.inode));
+        }
         // Many programs look at no later call's error, so a write that may well be lost waits to find out.
         let waits = caller.is_changing()
             && write.source != Source::WriteBack
@@ -155,13 +174,17 @@ impl Volume {
         if !is_new_appender && !sync && !waits && !may_have_own_flags && !clears_set_id {
             // An error is met again below.
             if let Ok(Some(stale)) = self.client.writer.try_write(&file, write, data) {
+                // Drops that have been waiting for this write get their passes here.
+                drop(pause(&file, write, length));
+                let has_passes = write.source == Source::WriteThrough && file.inode.drops.borrow().passes > 0;
                 let promise = growth
-                    .filter(|_| stale.is_empty())
+                    .filter(|_| stale.is_empty() && !has_passes)
                     .and_then(|growth| Resizer::try_to_promise(&file.inode, growth));
-                if !stale.is_empty() || (growth.is_some() && promise.is_none()) {
+                if growth.is_some() && promise.is_none() {
                     let work = async move |client: Arc<Client>| {
+                        let paused = pause(&file, write, length);
                         client.writer.drop_stale_pages(&file.inode, stale).await;
-                        Ok(promise_for(&client, &file, growth).await)
+                        Ok(prepare_answer(&client, &file, paused, growth).await)
                     };
                     return self.serve(caller, reply, work, move |reply, _promise| reply.written(length));
                 }
@@ -178,6 +201,7 @@ impl Volume {
         let data = Parked::new(data);
         let work = async move |client: Arc<Client>| {
             let _charge = charge;
+            let _locked = (write.source == Source::Direct).then(|| Gate::note_locked(&file.inode));
             if clears_set_id {
                 client
                     .namespace
@@ -195,15 +219,39 @@ impl Volume {
             if may_have_own_flags {
                 write.append = system_calls::appends(write.thread).await.unwrap_or(write.append);
             }
-            client.writer.write(&file, write, &data).await?;
+            let stale = client.writer.write(&file, write, &data).await?;
+            let paused = pause(&file, write, length);
+            client.writer.drop_stale_pages(&file.inode, stale).await;
+            if write.source == Source::WriteThrough {
+                client.kernel_cache.wait_for_room().await;
+            }
             match (sync, waits) {
                 (true, _) => client.files.fsync(&file).await?,
                 (false, true) => client.committer.finish_write(&file).await?,
                 (false, false) => {}
             }
-            Ok(promise_for(&client, &file, growth).await)
+            Ok(prepare_answer(&client, &file, paused, growth).await)
         };
         self.serve(caller, reply, work, move |reply, _promise| reply.written(length));
+    }
+
+    /// The kernel asks this before each `write` through the cache. There are no extended attributes.
+    pub(super) fn serve_capabilities(&self, request: &Request, id: InodeId, reply: ReplyXattr) {
+        let (thread, refuse) = (request.pid(), |reply: ReplyXattr, ()| reply.error(Errno::EOPNOTSUPP));
+        let may_be_written = |inode: &Arc<Inode>| {
+            let state = inode.state.lock();
+            state.mappable_handles > 0 || (state.writing_handles > 0 && !self.direct_writes)
+        };
+        match self.client.inodes.get(id).ok().filter(may_be_written) {
+            Some(inode) if !self.client.kernel_cache.prober().is_probing(thread) => {
+                let work = async move |_| {
+                    Gate::announce(&inode).await;
+                    Ok(())
+                };
+                self.serve(self.asking(request), reply, work, refuse)
+            }
+            _ => refuse(reply, ()),
+        }
     }
 
     pub(super) fn serve_fallocate(
@@ -217,6 +265,7 @@ impl Volume {
         let growth = Growth { size: range.end, thread: caller.thread, cached_from: None };
         let growth = (!mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).then_some(growth);
         let work = async move |client: Arc<Client>| {
+            let _locked = Gate::note_locked(&file.inode);
             if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
                 client.writer.punch(&file, range.clone()).await?;
             }
@@ -225,7 +274,7 @@ impl Volume {
                 file.inode.state.lock().let_kernel_grow(range.end);
                 client.namespace.change(Change::Extend { inode: file.inode.id, size: range.end }).await?;
             }
-            Ok(promise_for(&client, &file, growth).await)
+            Ok(prepare_answer(&client, &file, None, growth).await)
         };
         self.serve(caller, reply, work, |reply, _promise| reply.ok());
     }

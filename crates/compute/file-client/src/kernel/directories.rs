@@ -61,7 +61,7 @@ impl Volume {
             }
             client.namespace.refresh_attributes(&inode).await?;
             client.moved_folders.catch_up(thread, &inode).await;
-            Ok((client.revalidator.for_getattr(&inode, names_a_handle).await, None))
+            Ok((client.revalidator.for_getattr(&inode, names_a_handle.then_some(thread)).await, None))
         });
     }
 

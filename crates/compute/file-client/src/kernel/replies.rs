@@ -34,7 +34,7 @@ macro_rules! can_refuse {
 
 can_refuse! {
     ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite
+    ReplyStatfs, ReplyWrite, ReplyXattr
 }
 
 /// A fenced node's programs are about to be killed. Until then they wait, and never act on an error.
@@ -68,7 +68,7 @@ impl Volume {
             {
                 // Stores to a mapping may be about to be lost.
                 if caller.purpose == Purpose::Naming {
-                    client.files.collect_stores_of(job, |_| true).await;
+                    client.files.collect_stores_of(job).await;
                 }
                 client.files.commit_writes_of(job).await;
             }

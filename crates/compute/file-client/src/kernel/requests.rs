@@ -1,5 +1,5 @@
-//! One handler for each FUSE request, which only translates it and passes it on. Those left out, extended
-//! attributes among them, answer `ENOSYS` once, and the kernel never sends them again.
+//! One handler for each FUSE request, which only translates it and passes it on. Those left out
+//! answer `ENOSYS` once, and the kernel never sends them again.
 
 use std::ffi::OsStr;
 use std::io;
@@ -17,6 +17,7 @@ use crate::client::Client;
 use crate::handles::OpenFile;
 use crate::identity::check_open;
 use crate::jobs::JobRecord;
+use crate::open_files::WRITE_TIMEOUT;
 use crate::release_barrier::SENTINEL;
 
 type Contexts<'a> = [SecurityContext<'a>];
@@ -62,6 +63,7 @@ impl Filesystem for Volume {
         let user = if is_allowed { None } else { self.user(request) };
         let thread = request.pid();
         self.serve_attr(self.changing(request), reply, async move |client| {
+            let _locked = client.note_locked(inode);
             // Earlier stores to a mapping must not move the time later. A truncation holds write-backs up.
             if changes.modified.is_some()
                 && changes.size.is_none()
@@ -73,6 +75,16 @@ impl Filesystem for Volume {
             let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
             client.revalidator.for_change(changed, changes.size.is_some(), thread).await
         });
+    }
+
+    fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
+        match size {
+            _ if self.root.is_scratch() => reply.error(Errno::ENOSYS),
+            0 if name == "security.capability" => {
+                self.serve_capabilities(request, self.root.inode(ino), reply)
+            }
+            _ => reply.error(Errno::EOPNOTSUPP),
+        }
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
@@ -136,6 +148,7 @@ impl Filesystem for Volume {
         let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
         let (user, root, thread) = (self.user(request), self.root, request.pid());
         let work = async move |client: Arc<Client>| {
+            let _locked = client.note_locked(inode);
             let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
             client.revalidator.for_change(linked, false, thread).await
         };
@@ -319,7 +332,10 @@ impl Filesystem for Volume {
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let file = self.file(handle);
         self.client.committer.note_other_call(&file.inode, request.pid());
-        self.serve_empty(self.saving(request), reply, async move |client| client.files.fsync(&file).await);
+        self.serve_empty(self.saving(request), reply, async move |client| {
+            let _locked = client.note_locked(file.inode.id);
+            client.files.fsync(&file).await
+        });
     }
 
     fn ioctl(
@@ -348,7 +364,9 @@ impl Filesystem for Volume {
             (sk_sys::write_back::DROP_PAGES, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
                 let file = self.file(handle);
                 let work = async move |client: Arc<Client>| {
-                    client.kernel_cache.drop_all_pages(&file.inode).await;
+                    // Another thread's write may be waiting for the supervisor that asks.
+                    _ = tokio::time::timeout(WRITE_TIMEOUT, client.kernel_cache.drop_all_pages(&file.inode))
+                        .await;
                     Ok(())
                 };
                 self.serve(caller, reply, work, done)
@@ -391,8 +409,10 @@ impl Filesystem for Volume {
         reply: ReplyLseek,
     ) {
         let file = self.file(handle);
-        let work =
-            async move |client: Arc<Client>| client.reader.seek(&file, offset, whence == Whence::Data).await;
+        let work = async move |client: Arc<Client>| {
+            let _locked = client.note_locked(file.inode.id);
+            client.reader.seek(&file, offset, whence == Whence::Data).await
+        };
         self.serve(self.asking(request), reply, work, |reply, found| match found {
             Some(offset) => reply.offset(offset),
             None => reply.error(Errno::ENXIO),

@@ -119,17 +119,3 @@ fn a_partial_write_to_a_page_that_was_read_again_and_has_left_since_returns() {
     job.run("pread(f, 1, 0); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)");
     assert_eq!(job.ask("pwrite(f, b'X', 1); pread(f, 4, 0)"), "b'aXcd'");
 }
-
-#[test]
-fn a_write_waits_for_a_starved_reader_that_has_its_stale_page_locked() {
-    let rack = Rack::up("");
-    rack.reconfigure(|config| config.file_cache = ByteSize(48 * MIB));
-    let mut job = rack.spawn("-c 2", &["python3", "-u", "-c", include_str!("starved_reader.py")]);
-    let storage = ["storage-0", "storage-1", "storage-2"];
-    assert_eq!(job.read_line(), "freeze");
-    storage.iter().for_each(|node| rack.freeze(node));
-    job.write_line("go on");
-    assert_eq!(job.read_line(), "resume");
-    storage.iter().for_each(|node| rack.resume(node));
-    job.finish().succeeded();
-}

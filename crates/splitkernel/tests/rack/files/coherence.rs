@@ -220,3 +220,21 @@ fn a_reader_beside_an_appender_gets_no_zeros_when_another_node_empties_the_file(
 fn a_reader_gets_no_zeros_beside_an_appender_that_could_read_too() {
     assert_emptying_shows_no_zeros("append through the cache");
 }
+
+/// Each takes the lock while a touch for the other's change may be under way on its node.
+#[test]
+fn a_read_after_a_lock_is_never_short_although_the_kernel_is_just_being_given_the_size() {
+    let rack = Rack::up("");
+    let mut puppets =
+        [Puppet::on(&rack, "compute-0"), Puppet::on_login_machine(), Puppet::on_login_machine()];
+    puppets[1..].iter_mut().for_each(|user| user.run(&format!("chdir({:?})", rack.files())));
+    for puppet in &mut puppets {
+        puppet.run("f = open('file', O_CREAT | O_RDWR); import time; end = time.monotonic() + 4");
+        puppet.run("grow = lambda size: (ftruncate(f, (size + 3001) % 60000), lockf(f, LOCK_UN), size)[2]");
+        puppet.run(
+            "is_short = lambda: (lockf(f, LOCK_EX), len(pread(f, 1 << 18, 0)))[1] != grow(fstat(f).st_size)",
+        );
+        puppet.begin("sum(is_short() for _ in iter(lambda: time.monotonic() < end, False))");
+    }
+    assert_eq!(puppets.each_mut().map(Puppet::outcome), ["0"; 3]);
+}

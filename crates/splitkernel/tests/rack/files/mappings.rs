@@ -115,27 +115,70 @@ fn a_store_over_a_write_is_kept_while_the_files_pages_are_dropped() {
     holds_for("/rack/locked", "a_store_over_a_write_that_has_yet_to_return_is_kept");
 }
 
-mod known_issues {
-    use super::*;
+/// The write waits for a buffer, while an unlock wants its page dropped.
+#[test]
+fn a_write_that_stalls_is_not_seen_and_then_unseen() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f, large = (open(name, O_CREAT | O_RDWR) for name in 'ab'); write(f, b'old'); fsync(f)");
+    job.run("m = mmap.mmap(f, 0); flock(f, LOCK_EX); m[0]; import threading");
+    job.run("start = lambda wait, *call: ((thread := threading.Thread(None, call[0], None, call[1:])).start(), thread.join(wait))");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    job.run("start(0.2, write, large, bytes(16 << 20)); start(0.1, pwrite, f, b'new', 0); seen = [m[:]]");
+    job.run("start(0.7, flock, f, LOCK_UN); start(0.1, lambda: seen.append(pread(f, 3, 0)))");
+    storage.iter().for_each(|node| rack.resume(node));
+    let seen = job.ask("fsync(f); seen");
+    assert_ne!(seen, "[b'new', b'old']");
+}
 
-    /// The write waits for a buffer, and the unlock drops its page after half a second.
-    #[test]
-    fn a_write_that_stalls_is_not_seen_and_then_unseen() {
-        let rack = Rack::up("");
-        rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
-        let mut job = Puppet::on(&rack, "compute-0");
-        job.run("f, large = (open(name, O_CREAT | O_RDWR) for name in 'ab'); write(f, b'old'); fsync(f)");
-        job.run("m = mmap.mmap(f, 0); flock(f, LOCK_EX); m[0]; import threading");
-        job.run("start = lambda wait, *call: ((thread := threading.Thread(None, call[0], None, call[1:])).start(), thread.join(wait))");
-        let storage = ["storage-0", "storage-1", "storage-2"];
-        storage.iter().for_each(|node| rack.freeze(node));
-        job.run("start(0.2, write, large, bytes(16 << 20)); start(0.1, pwrite, f, b'new', 0); seen = [m[:]]");
-        job.run("start(0.7, flock, f, LOCK_UN); start(0.1, lambda: seen.append(pread(f, 3, 0)))");
-        storage.iter().for_each(|node| rack.resume(node));
-        let seen = job.ask("fsync(f); seen");
-        sk_testkit::expected_to_fail(|| assert_ne!(seen, "[b'new', b'old']"));
+/// As above, but it is the evictor that wants the page.
+#[test]
+fn a_write_that_stalls_is_not_unseen_when_its_page_is_evicted() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+    let mut job = Puppet(rack.spawn("--cache 16M -D /rack", &super::PUPPET));
+    job.run("f, large, sparse = (open(name, O_CREAT | O_RDWR) for name in 'abc'); write(f, b'old')");
+    job.run("ftruncate(sparse, 1 << 30); fsync(sparse); pread(sparse, 1, 0)");
+    job.run("m = mmap.mmap(f, 0); m[0]; import threading");
+    job.run("start = lambda wait, *call: ((thread := threading.Thread(None, call[0], None, call[1:])).start(), thread.join(wait))");
+    // Holes are read with no help from storage nodes, and so is the page once it is a hole.
+    job.run("ftruncate(f, 0); ftruncate(f, 3); fsync(f); m[0]");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    job.run("start(0.2, write, large, bytes(16 << 20)); start(0.1, pwrite, f, b'new', 0); seen = [m[:]]");
+    job.run("start(1, lambda: [readv(sparse, [buffer]) for buffer in [bytearray(1 << 20)] * 100])");
+    job.run("start(0.1, lambda: seen.append(preadv(f, [last := bytearray(3)], 0) and bytes(last)))");
+    storage.iter().for_each(|node| rack.resume(node));
+    assert_ne!(job.ask("fsync(f); seen"), r"[b'new', b'\x00\x00\x00']");
+}
+
+#[test]
+fn giving_up_a_shared_lock_publishes_stores_too() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run("f = open('file', O_CREAT | O_RDWR); ftruncate(f, 1); fsync(f); m = mmap.mmap(f, 0)");
+    second.run("f = open('file', O_RDONLY)");
+    first.run("flock(f, LOCK_SH); m[0] = 65; flock(f, LOCK_UN)");
+    assert_eq!(second.ask("flock(f, LOCK_SH); pread(f, 1, 0)"), "b'A'");
+}
+
+/// An `fsync` waits for the other node's mapping, whose pages may be waiting for this node's turn to append to end.
+#[test]
+fn two_nodes_that_map_append_to_and_sync_one_file_never_wait_for_each_other() {
+    let (rack, mut first, mut second) = Puppet::pair();
+    std::fs::write(rack.files().join("log"), "x").unwrap();
+    for puppet in [&mut first, &mut second] {
+        puppet.run("f = open('log', O_RDWR); m = mmap.mmap(f, 1); log = open('log', O_WRONLY | O_APPEND)");
+        super::coherence::keep_doing(puppet, "m[0]; fsync(f)");
     }
+    for puppet in [&mut first, &mut second] {
+        puppet.begin("sum(write(log, b'x' * size) for size in [100, 2200000] * 8), fsync(log)");
+    }
+    assert_eq!([first.outcome(), second.outcome()], ["(17600800, None)"; 2]);
+}
 
+mod known_issues {
     #[test]
     fn a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread() {
         sk_testkit::expected_to_fail(|| {
