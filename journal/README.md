@@ -130,6 +130,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [flags-of-asynchronous-writes](bugs/flags-of-asynchronous-writes.md): on a login machine, an asynchronous write with `RWF_NOAPPEND` went to the wrong place
 - [release-between-two-records](bugs/release-between-two-records.md): a description lock had two holders, once, on a crowded host
 - [parent-of-a-moved-folder](bugs/parent-of-a-moved-folder.md): `..` led to the old parent of a working folder that another node had moved
 - [second-run-after-recover](bugs/second-run-after-recover.md): a job whose start was lost with the managers' log ran again, without `--requeue`.

@@ -2,15 +2,45 @@
 //!
 //! Looking can wait for an `execve`, so it is left to a thread that serves no request.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
+
+use sk_protocol::storage::FileError;
+
+use crate::Result;
 
 /// The thread may not have fallen asleep yet.
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
+const PLACING_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
+/// Linux takes no more in one `io_submit`, unless `fs.aio-max-nr` is raised.
+const SUBMITTED_MAX: u64 = 1 << 16;
 
-/// What a `pwritev2`'s own flags say, if they do. FUSE passes on only its descriptor's.
-pub async fn appends(thread: u32) -> Option<bool> {
-    let (_, flags) = call_of(thread).await.filter(|&(number, _)| number == libc::SYS_pwritev2)?;
-    (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
+/// Whether a write appends. FUSE passes on only whether its descriptor does, which its own flags can overrule.
+pub async fn appends(thread: u32, descriptor_appends: bool) -> Result<bool> {
+    let overrules =
+        move |flags: i32| flags & PLACING_FLAGS != 0 && (flags & libc::RWF_APPEND != 0) != descriptor_appends;
+    match call_of(thread).await {
+        Some((libc::SYS_pwritev2, [.., flags])) => Ok(descriptor_appends != overrules(flags as i32)),
+        Some((libc::SYS_io_submit, [_, count, pointers, ..])) => {
+            // We cannot tell which of its writes this is.
+            let look = move || submitted_flags(thread, pointers, count).any(overrules);
+            let may_overrule = tokio::task::spawn_blocking(look).await.unwrap_or(false);
+            if may_overrule { Err(FileError::Invalid) } else { Ok(descriptor_appends) }
+        }
+        _ => Ok(descriptor_appends),
+    }
+}
+
+/// Those of each `struct iocb`: linux/aio_abi.h.
+fn submitted_flags(thread: u32, pointers: u64, count: u64) -> impl Iterator<Item = i32> {
+    let memory = File::open(format!("/proc/{thread}/mem")).ok();
+    (0..count.min(SUBMITTED_MAX)).map_while(move |index| {
+        let (memory, mut address, mut flags) = (memory.as_ref()?, [0; 8], [0; 4]);
+        memory.read_exact_at(&mut address, pointers.checked_add(8 * index)?).ok()?;
+        memory.read_exact_at(&mut flags, u64::from_ne_bytes(address).checked_add(12)?).ok()?;
+        Some(i32::from_ne_bytes(flags))
+    })
 }
 
 pub async fn is_renaming(thread: u32) -> bool {
@@ -22,16 +52,17 @@ pub async fn is_seeking(thread: u32) -> bool {
     call_of(thread).await.is_some_and(|(number, _)| number == libc::SYS_lseek)
 }
 
-/// Its number and its sixth argument: proc_pid_syscall(5).
-async fn call_of(thread: u32) -> Option<(i64, i32)> {
+/// Its number and its arguments: proc_pid_syscall(5).
+async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     let look = move || loop {
         let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         let mut fields = call.split_ascii_whitespace();
         match fields.next()? {
             "running" => std::thread::sleep(LOOK_INTERVAL),
             number => {
-                let last = u64::from_str_radix(fields.nth(5)?.strip_prefix("0x")?, 16).ok()?;
-                return Some((number.parse().ok()?, last as i32));
+                let parse = |field: &str| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok();
+                let arguments: Vec<_> = fields.take(6).map_while(parse).collect();
+                return Some((number.parse().ok()?, arguments.try_into().ok()?));
             }
         }
     };

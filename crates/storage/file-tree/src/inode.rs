@@ -95,13 +95,10 @@ impl Inode {
     }
 
     /// The file gets the time of the write, and not that of its commit, unless the writer's clock would take it back
-    /// or into the future.
+    /// before its last change or into the future.
     pub fn mark_written(&mut self, written_at: FileTime, now: FileTime) {
-        let is_plausible = (self.attributes.modified..=now).contains(&written_at);
-        self.mark_modified(now);
-        if is_plausible {
-            self.attributes.modified = written_at;
-        }
+        let earliest = self.attributes.modified.min(self.attributes.changed);
+        self.mark_modified(if (earliest..=now).contains(&written_at) { written_at } else { now });
     }
 
     pub fn mark_modified(&mut self, now: FileTime) {

@@ -217,7 +217,7 @@ impl Volume {
                 client.truncations.guard(&file.inode).await?;
             }
             if may_have_own_flags {
-                write.append = system_calls::appends(write.thread).await.unwrap_or(write.append);
+                write.append = system_calls::appends(write.thread, write.append).await?;
             }
             let stale = client.writer.write(&file, write, &data).await?;
             let paused = pause(&file, write, length);

@@ -96,3 +96,48 @@ fn on_a_login_machine_a_writes_own_flags_say_whether_it_appends() {
     user.run("RWF_NOAPPEND = 32; pwritev(appending, [b'U'], 1, RWF_NOAPPEND); fsync(appending)");
     assert_eq!(job.ask("Path('log').read_text()"), "'jUjuju'");
 }
+
+/// Gives a puppet on a login machine, whose file `f` has `abc` and is open for appending. `data` is the address of a `d`.
+fn appender_on_login_machine(rack: &Rack) -> Puppet {
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!(
+        "chdir({:?}); Path('log').write_text('abc'); f = open('log', O_WRONLY | O_APPEND)",
+        rack.files()
+    ));
+    user.run("import ctypes as c; libc = c.CDLL(None); byte = c.create_string_buffer(b'd'); data = c.addressof(byte)");
+    user.run("RWF_NOAPPEND = 32");
+    user
+}
+
+#[test]
+fn on_a_login_machine_an_asynchronous_write_that_would_be_misplaced_is_refused() {
+    let rack = Rack::up("");
+    let mut user = appender_on_login_machine(&rack);
+    user.run(
+        "context, event = c.c_ulong(), (c.c_long * 4)(); _ = libc.syscall(206, 8, c.byref(context)) # io_setup",
+    );
+    for (flags, result) in [("RWF_NOAPPEND", "-22"), ("0", "1")] {
+        user.run(&format!("block = struct.pack('QIIHhIQQ24x', 0, 0, {flags}, 1, 0, f, data, 1)"));
+        user.run("_ = libc.syscall(209, context, c.c_long(1), c.byref(c.c_char_p(block))) # io_submit");
+        user.run("_ = libc.syscall(208, context, c.c_long(1), c.c_long(1), event, None) # io_getevents");
+        assert_eq!(user.ask("event[2]"), result);
+    }
+    assert_eq!(user.ask("close(f); Path('log').read_text()"), "'abcd'");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn on_a_login_machine_a_write_by_io_uring_goes_where_its_own_flags_say() {
+        let rack = Rack::up("");
+        let mut user = appender_on_login_machine(&rack);
+        sk_testkit::expected_to_fail(|| {
+            user.run("options = (c.c_uint * 30)(); ring = libc.syscall(425, 1, options) # io_uring_setup");
+            user.run("queue, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)");
+            user.run("entries[:32] = struct.pack('BBHiQQII', 23, 0, 0, f, 0, data, 1, RWF_NOAPPEND); queue[options[11]] = 1");
+            user.run("libc.syscall(426, ring, 1, 1, 1, None, None); fsync(f) # io_uring_enter");
+            assert_eq!(rack.shell("", "cat /rack/log"), "dbc");
+        });
+    }
+}

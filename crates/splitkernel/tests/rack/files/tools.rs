@@ -36,6 +36,17 @@ fn a_files_time_is_that_of_its_last_write_and_not_of_its_close() {
 }
 
 #[test]
+fn saving_a_write_moves_neither_of_its_files_times() {
+    let (_rack, mut writer, mut other) = Puppet::pair();
+    let times = "(lambda found: (found.st_mtime_ns, found.st_ctime_ns))(stat('file'))";
+    // A time in the future, as from an archive.
+    writer.run("f = open('file', O_CREAT | O_WRONLY); utime(f, (4e9, 4e9)); fsync(f); write(f, b'new')");
+    let before = writer.ask(times);
+    writer.run("fsync(f); close(f)");
+    assert_eq!(other.ask(times), before);
+}
+
+#[test]
 fn descriptors_of_fifos_folders_and_paths_outlive_their_names() {
     let (_rack, mut holder, mut remover) = Puppet::pair();
     holder.run("mkfifo('fifo'); mkdir('folder'); Path('path').touch(); fsync(open('.', O_RDONLY))");
