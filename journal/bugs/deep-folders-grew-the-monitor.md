@@ -12,3 +12,7 @@ FUSE does not say who keeps an inode, so one that another user's job has asked f
 **Limits.** Linux before 6.18 cannot be asked to forget, so nothing is charged there. Two users can hoard together. The rack's bound on names then holds, and with a cgroup the kernel's own copies are charged.
 
 **Cost.** An entry in a table for each lookup.
+
+**A bug in the fix.** A job of 32M that looked for an absent name in each of 64,000 folders was killed. The kernel keeps a folder for the absent names in it, and pruning leaves those.
+So once a job is charged for any inode, all unused names are dropped, by a remount that changes nothing (`absent_names.rs`). That also sends `/tmp`'s dirty pages.
+Its test is `a_job_is_not_charged_for_folders_that_it_has_only_searched`.

@@ -8,6 +8,7 @@ use sk_protocol::storage::InodeId;
 use sk_storage_client::Session;
 use tokio::runtime::Handle;
 
+use crate::absent_names::AbsentNames;
 use crate::budget::Budget;
 use crate::commit::Committer;
 use crate::directories::Directories;
@@ -32,6 +33,7 @@ pub struct Client {
     pub runtime: Handle,
     pub budget: Budget,
     pub jobs: Jobs,
+    pub absent_names: AbsentNames,
     pub inodes: Arc<Inodes>,
     pub kernel_cache: Arc<KernelCache>,
     pub committer: Arc<Committer>,
@@ -111,6 +113,7 @@ impl Client {
             runtime: Handle::current(),
             budget,
             jobs: Jobs::default(),
+            absent_names: AbsentNames::default(),
             inodes,
             kernel_cache,
             committer,

@@ -6,6 +6,7 @@
 //! `close`, though the commit of a delegated file is saved later.
 //! `docs/internals/file-client.md` has the whole picture.
 
+mod absent_names;
 mod batch;
 mod budget;
 mod buffers;
@@ -47,8 +48,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use sk_fuse::Mount;
 pub use sk_fuse::detach_dead_mounts;
+use sk_fuse::{Mount, NameCache};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
@@ -112,10 +113,13 @@ impl FileClient {
 
     /// Mounts everything that a compute node needs under `directory`, in the calling thread's namespace.
     pub fn mount(&self, directory: &Path) -> io::Result<Mounts> {
-        Ok(Mounts {
+        let mounts = Mounts {
             shared: Volume::mount(&self.0, InodeId::ROOT, &directory.join("shared"))?,
             scratch: Volume::mount(&self.0, InodeId::SCRATCH, &directory.join("scratch"))?,
-        })
+        };
+        let names = |mount: &Mount| NameCache::of(mount.directory());
+        self.0.absent_names.start([names(&mounts.shared)?, names(&mounts.scratch)?])?;
+        Ok(mounts)
     }
 
     /// Mounts the users' files alone, as a login machine does.

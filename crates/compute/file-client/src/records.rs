@@ -33,6 +33,9 @@ pub fn count_records(client: &Client) {
     }
     let jobs = client.jobs.all();
     for (job, kept) in jobs.iter().zip(count_kept_inodes(client, &jobs)) {
+        if kept > 0 {
+            client.absent_names.drop_all();
+        }
         let of_handles = bytes.get(&job.owner).copied().unwrap_or(0);
         job.record_bytes.store(of_handles + kept as u64 * INODE_BYTES, Ordering::Relaxed);
     }

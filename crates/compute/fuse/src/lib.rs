@@ -4,6 +4,7 @@
 mod attributes;
 mod ledger;
 mod mount;
+mod name_cache;
 mod page_cache;
 mod probe;
 mod read_ahead;
@@ -14,6 +15,7 @@ mod watchdog;
 pub use attributes::fresh_attributes;
 pub use ledger::Owner;
 pub use mount::{EmptyLoopDevice, Mount, MountSettings, detach_dead_mounts, device_of, limit_dirty_bytes};
+pub use name_cache::NameCache;
 pub use page_cache::{PageCache, PageCacheLimits};
 pub use probe::{Probe, ProbeState, time_if_runnable};
 pub use read_ahead::{ReadAheadThread, ReadPattern};

@@ -105,6 +105,15 @@ input()";
     assert!(ended.stderr.contains("made its compute node hold"), "{}", ended.stderr);
 }
 
+#[test]
+fn a_job_is_not_charged_for_folders_that_it_has_only_searched() {
+    const SEARCH: &str = "import os, time
+for number in range(72_000):
+    os.mkdir(f'/tmp/{number}'), os.path.exists(f'/tmp/{number}/.git')
+time.sleep(6)";
+    Rack::up("").run("--mem 16M", &["python3", "-c", SEARCH]).succeeded();
+}
+
 fn kernel_prunes_inodes() -> bool {
     let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     release.split(['.', '-']).map_while(|part| part.parse().ok()).collect::<Vec<u32>>() >= vec![6, 18]

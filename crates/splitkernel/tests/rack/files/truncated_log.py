@@ -1,8 +1,8 @@
-"""Appends to a log, empties it or reads it, for 10 s. A reader fails if it gets zeros, which nobody wrote."""
+"""Appends to a log, empties it or reads it, for 20 s. A reader fails if it gets zeros, which nobody wrote."""
 
 import os, random, sys, time
 
-role, end = sys.argv[1], time.monotonic() + 10
+role, end = sys.argv[1], time.monotonic() + 20
 access = {"append through the cache": os.O_RDWR, "read": os.O_RDONLY}.get(role, os.O_WRONLY)
 log = os.open("log", access | (os.O_APPEND if role.startswith("append") else 0))
 while time.monotonic() < end:
