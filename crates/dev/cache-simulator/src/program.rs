@@ -9,7 +9,7 @@ use sk_cache::table::{Inheritance, Page, REGION, STRIPE};
 use crate::checks;
 use crate::contents::Value;
 use crate::kernel::Access;
-use crate::supervisor::Supervisor;
+use crate::supervisor::{ROOM_TIMEOUT, Supervisor};
 use crate::tasks::{self, Shared, may_be_preempted, one_in, one_of, up_to_about, wait_for, within};
 use crate::world::World;
 
@@ -130,6 +130,14 @@ impl Thread {
         self.recent = page;
     }
 
+    /// The real meter gives up after a while. That matters only where the room must come from a child that has yet to get its agent.
+    fn wait_for_room_for_copies(&self) {
+        let (world, deadline) = (self.world(), tasks::now_plus(ROOM_TIMEOUT));
+        let gives_up =
+            || tasks::now() > deadline && !world.kernel.get().space(self.process.space.id).has_agent;
+        wait_for("room for copies", || world.reclaimer.make_room_for_copies(&world.cache) || gives_up());
+    }
+
     /// Says whether it was allowed. No signal interrupts an access that the supervisor makes.
     fn access(&self, page: Page, new: Option<Value>, is_supervisors: bool) -> bool {
         let (world, id) = (self.world(), self.process.space.id);
@@ -151,7 +159,7 @@ impl Thread {
                         } else {
                             "prepaid copies"
                         });
-                        wait_for("room for copies", || world.reclaimer.make_room_for_copies(&world.cache));
+                        self.wait_for_room_for_copies();
                     }
                     tasks::note_progress();
                     return true;

@@ -15,7 +15,7 @@ use crate::tasks::{self, may_be_preempted, note, one_in, wait_for, within};
 use crate::world::World;
 
 /// How many steps a fork lets eviction catch up for.
-const ROOM_TIMEOUT: u64 = 10_000;
+pub const ROOM_TIMEOUT: u64 = 10_000;
 /// Each thread may make one before it is stopped.
 const MOST_UNCHARGED_FAULTS: u64 = 32;
 
