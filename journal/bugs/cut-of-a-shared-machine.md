@@ -10,6 +10,8 @@ three in the rack no job started anywhere while the cut lasted.
 **Fix.** One memory node goes out, and nobody else. The compute node on its machine still misses one memory node, but writers speak only to a chain's head, and readers go to the other copy.
 So the third memory node becomes the head of all their chains. Only with two memory nodes is there no way round, and the compute node is fenced after 3 s.
 
-**Tests.** `a_cut_between_two_shared_machines_costs_one_memory_node_and_no_job`, `jobs_at_both_ends_outlive_a_cut_between_two_machines_with_a_compute_and_a_memory_node_each`.
+**A bug in the fix.** If slow links had put both memory nodes out first, neither came back, since each had a cut link to a compute node. A link that chains go round now holds no node out.
+
+**Tests.** `one_memory_node_returns_if_both_ends_of_a_cut_between_shared_machines_are_out`, `a_cut_between_two_shared_machines_costs_one_memory_node_and_no_job`, `jobs_at_both_ends_outlive_a_cut_between_two_machines_with_a_compute_and_a_memory_node_each`.
 
 **Cost.** That compute node waits until the pages that only the node which it misses had are copied: 1.4 s in all for three jobs of 96M.

@@ -8,7 +8,7 @@ use std::path::Path;
 use rustix::process::Pid;
 pub use rustix::process::Signal;
 
-fn pids() -> impl Iterator<Item = u32> {
+pub fn pids() -> impl Iterator<Item = u32> {
     fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 

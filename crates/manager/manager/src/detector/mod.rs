@@ -259,13 +259,13 @@ impl Detector {
             |peer| view.members.get(&peer).is_some_and(|member| member.state != MemberState::Suspected);
         let memory_nodes = view.members.iter().filter(|(name, _)| name.role == Role::Memory);
         let is_needed = memory_nodes.filter(|(_, member)| member.state == MemberState::Up).count() < COPIES;
-        let stalling = links.iter().filter(|link| link.is_cut || !is_needed);
+        let blame = self.assign_blame(&links, view);
+        let has_detour = |link| blame::detours(&links, &blame).any(|other| other == link);
+        let stalling = links.iter().filter(|&link| (link.is_cut || !is_needed) && !has_detour(link));
         // Its peer may be the one at fault, but until that is out of service their chains would stall.
         let stalls_a_chain = node.name.role == Role::Memory
             && stalling.filter_map(|link| link.other_end(node.name)).any(is_in);
-        self.hearing.is_prompt(node)
-            && !stalls_a_chain
-            && !self.assign_blame(&links, view).contains_key(&node.name)
+        self.hearing.is_prompt(node) && !stalls_a_chain && !blame.contains_key(&node.name)
     }
 
     /// A sick memory node may be left with a last copy, which must then go to a node that it can reach. And one that

@@ -223,6 +223,22 @@ fn a_node_with_a_last_copy_is_not_held_out() {
 }
 
 #[test]
+fn one_memory_node_returns_if_both_ends_of_a_cut_between_shared_machines_are_out() {
+    let mut watched = Watched::of(Rack::new(3, &[4, 4, 4]), 3);
+    for node in ["memory-0", "memory-1"] {
+        watched.silent.insert(watched.rack.id(node).name);
+        watched.run(1500);
+    }
+    assert_eq!(watched.out().len(), 2);
+    for (from, to) in [("compute-0", "memory-1"), ("memory-0", "memory-1"), ("compute-1", "memory-0")] {
+        watched.cut(from, to);
+    }
+    watched.silent.clear();
+    watched.run(60_000);
+    assert_eq!(watched.out(), only("memory-0", Suspected));
+}
+
+#[test]
 fn a_cut_between_two_shared_machines_costs_one_memory_node_and_no_job() {
     for (near, far) in [(0, 1), (1, 0)] {
         let [near_compute, near_memory, far_compute, far_memory] =

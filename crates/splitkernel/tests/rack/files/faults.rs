@@ -206,8 +206,7 @@ async fn incarnation(rack: &Rack, name: NodeName) -> NodeId {
 }
 
 /// Dropping a cached page waits in the kernel for its read, which a killed client will never answer.
-#[test]
-fn a_killed_client_dies_completely_even_while_it_waits_for_its_own_mount() {
+fn kill_a_client_that_waits_for_its_own_mount(kill: impl FnOnce(&Rack)) {
     let rack = Rack::up("--compute 0");
     let path = rack.files().join("file");
     std::fs::write(&path, vec![1; 1 << 20]).unwrap();
@@ -221,10 +220,15 @@ fn a_killed_client_dies_completely_even_while_it_waits_for_its_own_mount() {
         std::thread::sleep(Duration::from_millis(200));
         let unlocker = scope.spawn(|| file.unlock());
         std::thread::sleep(Duration::from_millis(200));
-        rack.kill("mount");
+        kill(&rack);
         assert!(reader.join().unwrap().is_err() && unlocker.join().unwrap().is_err());
     });
     storage.iter().for_each(|node| rack.resume(node));
+}
+
+#[test]
+fn a_killed_client_dies_completely_even_while_it_waits_for_its_own_mount() {
+    kill_a_client_that_waits_for_its_own_mount(|rack| rack.kill("mount"));
 }
 
 #[test]
@@ -247,4 +251,34 @@ fn a_mount_that_went_silent_mounts_itself_again_and_its_old_descriptors_fail() {
     assert_eq!(user.ask("path.read_text()"), "'newer'");
     user.run("new = open(path, O_WRONLY); flock(new, LOCK_EX | LOCK_NB); write(new, b'newest'); close(new)");
     assert_eq!(job.ask("Path('file').read_text()"), "'newest'");
+}
+
+mod known_issues {
+    use std::io::Write;
+
+    use sk_testkit::procfs::{self, Signal};
+
+    use super::*;
+
+    #[test]
+    fn a_client_dies_completely_though_its_watchdog_is_killed_with_it() {
+        sk_testkit::expected_to_fail(|| {
+            let mut is_stuck = false;
+            kill_a_client_that_waits_for_its_own_mount(|rack| {
+                let (major, minor) = sk_fuse::device_of(&rack.files()).unwrap();
+                let (connection, client) = (major << 20 | minor, rack.pid("mount"));
+                let mut abort = sk_fuse::Connections::open().unwrap().abort_file(connection).unwrap();
+                let is_watchdog = |pid: &u32| {
+                    let output = std::fs::read_link(format!("/proc/{pid}/fd/1"));
+                    output.is_ok_and(|path| path.ends_with(format!("{connection}/abort")))
+                };
+                let watchdog = procfs::pids().find(is_watchdog).unwrap();
+                [watchdog, client].into_iter().for_each(|pid| procfs::signal(pid, Signal::KILL));
+                std::thread::sleep(Duration::from_secs(2));
+                is_stuck = procfs::is_alive(client);
+                _ = abort.write(b"1");
+            });
+            assert!(!is_stuck);
+        });
+    }
 }
