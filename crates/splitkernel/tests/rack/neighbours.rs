@@ -108,8 +108,11 @@ input()";
 #[test]
 fn a_job_is_not_charged_for_folders_that_it_has_only_searched() {
     const SEARCH: &str = "import os, time
-for number in range(72_000):
-    os.mkdir(f'/tmp/{number}'), os.path.exists(f'/tmp/{number}/.git')
+os.chdir('/rack')
+for outer in range(120):
+    os.mkdir(str(outer))
+    for inner in range(500):
+        os.mkdir(f'{outer}/{inner}'), os.path.exists(f'{outer}/{inner}/.git')
 time.sleep(6)";
     Rack::up("").run("--mem 16M", &["python3", "-c", SEARCH]).succeeded();
 }

@@ -216,6 +216,8 @@ fn kill_a_client_that_waits_for_its_own_mount(kill: impl FnOnce(&Rack)) {
     let storage = ["storage-0", "storage-1", "storage-2"];
     storage.iter().for_each(|node| rack.freeze(node));
     std::thread::scope(|scope| {
+        // This locks pages at once, where a read would first wait for the file's size.
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::WillNeed).unwrap();
         let reader = scope.spawn(|| std::io::read_to_string(&file));
         std::thread::sleep(Duration::from_millis(200));
         let unlocker = scope.spawn(|| file.unlock());
@@ -275,7 +277,7 @@ mod known_issues {
                 let watchdog = procfs::pids().find(is_watchdog).unwrap();
                 [watchdog, client].into_iter().for_each(|pid| procfs::signal(pid, Signal::KILL));
                 std::thread::sleep(Duration::from_secs(2));
-                is_stuck = procfs::is_alive(client);
+                is_stuck = std::fs::read_dir(format!("/proc/{client}/task")).is_ok_and(|all| all.count() > 1);
                 _ = abort.write(b"1");
             });
             assert!(!is_stuck);
