@@ -12,8 +12,10 @@ pub struct Lifeline {
 }
 
 impl Lifeline {
-    /// The reader sees the end of the file when the lifeline is dropped or the process is killed.
+    /// The reader sees the end of the file when the lifeline is dropped or the process is killed or crashes. It will leave no core file.
     pub fn new() -> io::Result<(Self, PipeReader)> {
+        // For a core file, no thread exits until all have stopped, which the one that is stuck never does.
+        rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
         let (reader, writer) = io::pipe()?;
         let descriptor = writer.as_raw_fd();
         let (release, released) = mpsc::channel();

@@ -6,7 +6,8 @@ use std::time::Duration;
 use sk_membership::ManagerClient;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::storage::LEASE_TERM;
-use sk_testkit::{Rack, procfs, wait_until};
+use sk_testkit::procfs::{self, Signal};
+use sk_testkit::{Rack, wait_until};
 use sk_transport::Peer;
 
 use super::Puppet;
@@ -212,12 +213,14 @@ fn kill_a_client_that_waits_for_its_own_mount(kill: impl FnOnce(&Rack)) {
     std::fs::write(&path, vec![1; 1 << 20]).unwrap();
     let file = File::options().read(true).write(true).open(&path).unwrap();
     file.lock().unwrap();
+    // To learn whether that was the last descriptor, the client opens its own mount before it serves a rival.
+    drop(file.try_clone().unwrap());
+    let rival = File::open(&path).unwrap();
 
     let storage = ["storage-0", "storage-1", "storage-2"];
     storage.iter().for_each(|node| rack.freeze(node));
     std::thread::scope(|scope| {
-        // This locks pages at once, where a read would first wait for the file's size.
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::WillNeed).unwrap();
+        scope.spawn(|| rival.try_lock());
         let reader = scope.spawn(|| std::io::read_to_string(&file));
         std::thread::sleep(Duration::from_millis(200));
         let unlocker = scope.spawn(|| file.unlock());
@@ -231,6 +234,15 @@ fn kill_a_client_that_waits_for_its_own_mount(kill: impl FnOnce(&Rack)) {
 #[test]
 fn a_killed_client_dies_completely_even_while_it_waits_for_its_own_mount() {
     kill_a_client_that_waits_for_its_own_mount(|rack| rack.kill("mount"));
+}
+
+#[test]
+fn a_client_that_crashes_dies_completely_even_while_it_waits_for_its_own_mount() {
+    kill_a_client_that_waits_for_its_own_mount(|rack| {
+        let client = rack.pid("mount");
+        procfs::signal(client, Signal::ABORT);
+        wait_until("the crashed client is gone", || !procfs::is_alive(client));
+    });
 }
 
 #[test]
@@ -257,8 +269,6 @@ fn a_mount_that_went_silent_mounts_itself_again_and_its_old_descriptors_fail() {
 
 mod known_issues {
     use std::io::Write;
-
-    use sk_testkit::procfs::{self, Signal};
 
     use super::*;
 
