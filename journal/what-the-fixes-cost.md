@@ -19,7 +19,15 @@ The second commit also has the work on speed that came between the two. Times ar
 | 50 times `run -- true` | 1.14 (1.02 to 1.22) | 1.13 (0.91 to 1.31) | Within the range |
 
 The kernel [no longer keeps names or attributes](bugs/kernel-keeps-old-attributes.md), and `close` [waits for two disks](bugs/lost-steps-took-other-jobs-with-them.md).
-The nine jobs and the file benchmark have not been timed again.
+
+The nine jobs cost what they did. `fec2033` and `8406ef5` ran alternately, three times each, with three racks side by side on 32 cores, against the same native times.
+Every output was right. This is the geometric mean of their slowdowns, as the median with the range:
+
+| Cache | `fec2033` | `8406ef5` |
+|---|---|---|
+| 125% | 1.08 (1.02 to 1.08) | 1.04 (1.04 to 1.06) |
+| 50% | 2.23 (2.09 to 2.29) | 2.32 (2.24 to 2.32) |
+| 25% | 6.47 (6.22 to 6.76) | 6.40 (6.04 to 6.47) |
 
 ## Availability
 
@@ -29,7 +37,9 @@ The nine jobs and the file benchmark have not been timed again.
 - A silent node that has a file mapped, or a silent login machine that has it open for reading and writing, holds up its other writers until its locks are freed.
 - `recover` ends all running jobs.
 - `RWF_APPEND` on `/rack`, and SQLite's WAL mode on two nodes at once, are refused.
-- Compute nodes need Linux 6.16.
+- Compute nodes need Linux 6.16. A login machine's writes are slow before 6.18 or without a loop device, and its `sync` waits for the rack.
+- A truncation waits for a dead node that both appended to and read the file, until that is fenced.
+- A job whose slow faults keep another user from a folder is killed after about 2 s. On a starved host that can strike an honest one.
 
 ## Formats
 

@@ -16,4 +16,5 @@ Going by the key alone would not do, since a rack that is installed again often 
 
 **Cost.** One more kind of record in the log. If a whole group restarts, one disk from a later rack with the same credentials makes it wait until that is taken out.
 
-**Not covered.** Most disks from a rack that was founded later with the same credentials still win. Nothing tells that from one disk of an earlier installation.
+**Not covered.** Most disks from a rack that was founded later with the same credentials still win. Nothing tells that from one disk of an earlier installation,
+so waiting would let any such disk stop every cold start. `disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one` is expected to fail.

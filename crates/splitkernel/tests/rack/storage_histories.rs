@@ -196,3 +196,25 @@ fn nodes_with_an_old_rack_file_find_a_names_group_of_added_nodes() {
     start_the_other_roles(&rack);
     assert_eq!(rack.shell("", "cat /rack/kept"), "kept\n");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one() {
+        let rack = storage_rack(3);
+        sk_testkit::expected_to_fail(|| {
+            rack.cli("down").succeeded();
+            rack.back_up("storage-2");
+            rack.config().nodes.keys().for_each(|node| rack.wipe(&node.to_string()));
+            rack.cli("up").succeeded();
+            rack.cli("down").succeeded();
+            rack.restore("storage-2");
+            rack.config().nodes.keys().for_each(|node| rack.start(&node.to_string()));
+            let has_stopped = || !sk_testkit::procfs::is_alive(rack.pid("storage-2"));
+            let is_waiting = || rack.cli("status --json").stdout.contains("are from different racks");
+            wait_until("the group has decided", || has_stopped() || is_waiting());
+            assert!(!has_stopped());
+        });
+    }
+}
