@@ -47,3 +47,8 @@ The stricter audit then found two bugs that the fixes themselves had just brough
 Reasons 1 and 2 remain: the load makes few kinds of call, and its second user only tries doors. Tests of single promises, the fuzzers and reading have to cover the rest, and
 [the list of promises](../docs/promise-list.md) says which rows depend on those alone. Copies of pages are not counted on memory nodes, only tested by failing the next one. A freeze does not stop a job's own threads.
 The disks are searched only after `status` has twice said that all is well, so a claim that is wrong for less than a second or two can pass.
+
+## Too many audits at once
+
+The test runner counted three CPUs for an audit, whose load keeps eight busy, and so started eleven on 32 CPUs. A round of loads and stores then took up to 6 s with no fault at all, against a limit of 8.
+Three runs of the suite failed on that limit, each while something else was being built; other clients slowed in step. An audit now counts as nine CPUs. Its limits, load, faults and seeds are unchanged.
