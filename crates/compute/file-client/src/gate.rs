@@ -15,6 +15,8 @@ use crate::prober::Prober;
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 /// A pass that has been waited for longer is held up by a write that stalls.
 pub const STALL_TIME: Duration = Duration::from_millis(100);
+/// A pass that was given when we could not know of a write waits for that write's locked page.
+const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Gate {
     prober: Arc<Prober>,
@@ -38,8 +40,14 @@ impl Paused {
     /// Call it before the answer.
     pub async fn resume(self) {
         let inode = self.0.clone();
+        let may_hold_a_page = inode.state.lock().cached_writes.may_hold_a_page();
         drop(self);
-        _ = inode.drops.subscribe().wait_for(|drops| drops.passes == 0).await;
+        let passes_end = async { _ = inode.drops.subscribe().wait_for(|drops| drops.passes == 0).await };
+        if may_hold_a_page {
+            _ = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, passes_end).await;
+        } else {
+            passes_end.await;
+        }
         inode.state.lock().exposure.settle();
     }
 }
@@ -75,6 +83,16 @@ impl Gate {
         state.cached_writes.begin_lock();
         let_through(inode, &mut state);
         Locked(inode.clone())
+    }
+
+    /// For a change of mode. A `write` that has announced itself clears set-id bits before it copies.
+    pub fn note_locked_before_copy(inode: &Arc<Inode>) -> Locked {
+        let was_announced = !inode.state.lock().cached_writes.is_idle();
+        let locked = Self::note_locked(inode);
+        if was_announced {
+            inode.state.lock().cached_writes.announce();
+        }
+        locked
     }
 
     /// The kernel keeps a page locked if it has only the write's part of it.

@@ -76,7 +76,8 @@ impl Revalidator {
     /// With the inode's turn to be touched.
     async fn touch(&self, inode: &Arc<Inode>) {
         if !self.kernel_cache.touch(inode).await {
-            // The kernel has forgotten the inode, or we lack the right to touch it.
+            // The kernel has forgotten the inode, or we lack the right to touch it. So the drop must not wait for a touch.
+            let _locked = Gate::note_locked(inode);
             self.drop_outdated_pages(inode).await;
         }
     }

@@ -38,6 +38,10 @@ impl CachedWrites {
         self.lock_holders -= 1;
     }
 
+    pub fn may_hold_a_page(&self) -> bool {
+        self.pause.flatten().is_some()
+    }
+
     pub fn is_idle(&self) -> bool {
         !self.is_announced
     }

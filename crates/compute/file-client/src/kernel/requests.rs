@@ -14,6 +14,7 @@ use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
 use super::{Volume, convert};
 use crate::client::Client;
+use crate::gate::Gate;
 use crate::handles::OpenFile;
 use crate::identity::check_open;
 use crate::jobs::JobRecord;
@@ -63,7 +64,11 @@ impl Filesystem for Volume {
         let user = if is_allowed { None } else { self.user(request) };
         let thread = request.pid();
         self.serve_attr(self.changing(request), reply, async move |client| {
-            let _locked = client.note_locked(inode);
+            let _locked = if changes.size.is_none() && (changes.mode.is_some() || changes.clears_set_id) {
+                client.inodes.get(inode).ok().map(|inode| Gate::note_locked_before_copy(&inode))
+            } else {
+                client.note_locked(inode)
+            };
             // Earlier stores to a mapping must not move the time later. A truncation holds write-backs up.
             if changes.modified.is_some()
                 && changes.size.is_none()

@@ -238,3 +238,42 @@ fn a_read_after_a_lock_is_never_short_although_the_kernel_is_just_being_given_th
     }
     assert_eq!(puppets.each_mut().map(Puppet::outcome), ["0"; 3]);
 }
+
+#[test]
+fn writes_that_clear_set_id_bits_end_while_their_pages_are_dropped() {
+    const WRITE: &str = "import fcntl, os, threading, time
+os.chdir('/rack')
+file, end = os.open('file', os.O_CREAT | os.O_RDWR), time.monotonic() + 4
+os.ftruncate(file, 1 << 30)
+def unlock():
+    while time.monotonic() < end:
+        fcntl.flock(file, fcntl.LOCK_EX), fcntl.flock(file, fcntl.LOCK_UN)
+def drop():
+    while time.monotonic() < end:
+        os.sync()
+[threading.Thread(target=work).start() for work in (unlock, drop)]
+page = 0
+while time.monotonic() < end:
+    page += 1
+    os.fchmod(file, 0o4755), os.pwrite(file, b'x', page * 4096 + 1)";
+    let rack = sk_testkit::Rack::up("");
+    let mut job = rack.account(crate::containment::MALLORY).command("run -c 2 -- python3 -c");
+    sk_testkit::finish(job.arg(WRITE)).succeeded();
+}
+
+#[test]
+fn a_mount_that_cannot_open_files_by_number_sees_a_change_to_one_that_it_has_written() {
+    let (rack, mut user) = (sk_testkit::Rack::up(""), Puppet::on_login_machine());
+    let folder = rack.dir().join("other");
+    let mut command = std::process::Command::new("setpriv");
+    command.arg("--bounding-set=-dac_read_search").arg(sk_testkit::binary()).arg("--rack").arg(rack.dir());
+    let mount = sk_testkit::start(command.arg("mount").arg(&folder));
+    std::fs::write(rack.files().join("file"), "old").unwrap();
+    sk_testkit::wait_until("it is mounted", || folder.join("file").exists());
+    user.run(&format!("chdir({folder:?}); f = open('file', O_RDWR); write(f, b'own'); close(f)"));
+    std::fs::write(rack.files().join("file"), "newer").unwrap();
+    assert_eq!(user.ask("Path('file').read_text()"), "'newer'");
+    user.run("chdir('/')");
+    sk_testkit::procfs::signal(mount.pid(), sk_testkit::procfs::Signal::TERM);
+    mount.finish().succeeded();
+}

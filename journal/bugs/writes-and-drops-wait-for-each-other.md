@@ -1,0 +1,12 @@
+# Writes and drops of pages waited for each other
+
+**How it showed.** By reading [the fix](store-undone-by-a-write.md) that makes them take turns.
+
+**Causes.** A `write` to a set-id file clears those bits after it has announced itself, and we took that request for the write's end. A drop then waited for the write's locked page, and the write for the drop.
+And where our own call on a file fails, as on a mount that lacks `CAP_DAC_READ_SEARCH`, the drop that takes its place waited for another such call, behind itself.
+
+**Fix.** A change of mode keeps the announcement. A write that may have a page locked waits at most a second for drops. The drop after a failed call waits for no write.
+
+**Tests.** `writes_that_clear_set_id_bits_end_while_their_pages_are_dropped`, `a_mount_that_cannot_open_files_by_number_sees_a_change_to_one_that_it_has_written`.
+
+**Cost.** If a drop takes longer than that second, or on such a mount, a page can again be dropped in the middle of a `write`, whose bytes are then seen, gone and seen again.
