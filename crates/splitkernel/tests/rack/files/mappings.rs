@@ -141,6 +141,8 @@ fn a_write_that_stalls_is_not_unseen_when_its_page_is_evicted() {
     let mut job = Puppet(rack.spawn("--cache 16M -D /rack", &super::PUPPET));
     job.run("f, large, sparse = (open(name, O_CREAT | O_RDWR) for name in 'abc'); write(f, b'old')");
     job.run("ftruncate(sparse, 1 << 30); fsync(sparse); pread(sparse, 1, 0)");
+    // Its pages must not push out the one that we watch before the write has begun.
+    job.run("close(large); large = open('b', O_WRONLY)");
     job.run("m = mmap.mmap(f, 0); m[0]; import threading");
     job.run("start = lambda wait, *call: ((thread := threading.Thread(None, call[0], None, call[1:])).start(), thread.join(wait))");
     // Holes are read with no help from storage nodes, and so is the page once it is a hole.
