@@ -7,6 +7,9 @@ A job of our own did go on reading from such a node while repair lasted.
 
 **Fix.** While a holder is in service, a suspected node is asked only if that lacks the page, or has been silent nine times.
 
-**Test.** `a_suspected_node_is_asked_only_if_the_holder_lacks_the_page_is_suspected_too_or_stays_silent`.
+**A bug in the fix.** After [a cut between two shared machines](cut-of-a-shared-machine.md), a compute node can reach the suspected node and not the holder. Its job stalled for 4.3 s.
+So a holder that some compute node is cut from does not count as in service here.
+
+**Tests.** `a_suspected_node_is_asked_soon_if_a_compute_node_cannot_reach_the_holder`, `a_suspected_node_is_asked_only_if_the_holder_lacks_the_page_is_suspected_too_or_stays_silent`.
 
 **Cost.** If the last holder fails too, reads wait until it is suspected, or for some seconds, before they try the former one.

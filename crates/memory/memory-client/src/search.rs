@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sk_protocol::ids::{Epoch, NodeId};
+use sk_protocol::ids::{Epoch, NodeId, Role};
 use sk_protocol::page::PageNumber;
 use sk_protocol::placement::Group;
 use sk_protocol::view::RackView;
@@ -50,11 +50,17 @@ impl Search {
         let holders = group.holders.len();
         let first_copy = group.first_copy(number.region()).filter(|_| map.spills(group));
         let is_suspected = |node: NodeId| view.is_suspected(node.name);
+        // Such a holder stays in service, though it may be this very node that cannot reach it.
+        let is_partly_cut_off = |node: NodeId| {
+            let member = view.members.get(&node.name);
+            member.is_some_and(|member| member.cut_from.iter().any(|peer| peer.role == Role::Compute))
+        };
+        let has_sound_holder =
+            || group.holders.iter().any(|&node| !is_suspected(node) && !is_partly_cut_off(node));
         let rank = |&(position, node): &(usize, NodeId)| {
             // The others have only some pages, so a holder gets a second chance before they get a first.
             let is_partial = position >= holders;
-            let is_shunned =
-                is_partial && is_suspected(node) && !group.holders.iter().copied().all(is_suspected);
+            let is_shunned = is_partial && is_suspected(node) && has_sound_holder();
             let handicap = if is_shunned { STRIKES_BEFORE_A_SUSPECT } else { usize::from(is_partial) };
             let strikes = self.strikes(node) + handicap;
             // Both regions and pages alternate between holders, which spreads even one hot region over both.
@@ -110,10 +116,28 @@ impl Search {
 
 #[cfg(test)]
 mod tests {
-    use sk_protocol::ids::{Incarnation, NodeName, Role};
+    use sk_protocol::ids::{Incarnation, NodeName};
     use sk_protocol::view::{Member, MemberState};
 
     use super::*;
+
+    #[test]
+    fn a_suspected_node_is_asked_soon_if_a_compute_node_cannot_reach_the_holder() {
+        let incarnation = Incarnation(1);
+        let [holder, former] =
+            [0, 1].map(|index| NodeId { name: NodeName::new(Role::Memory, index), incarnation });
+        let group = Group { holders: vec![holder], former: vec![former], ..Group::default() };
+        let (mut view, mut search) = (RackView::default(), Search::default());
+        for (node, state) in [(holder, MemberState::Up), (former, MemberState::Suspected)] {
+            let (address, cut_from) = (String::new(), [NodeName::new(Role::Compute, 0)].into());
+            view.members.insert(
+                node.name,
+                Member { incarnation, address, state, capacity_bytes: 0, cpus: 0, cut_from },
+            );
+        }
+        (0..2).for_each(|_| search.silent(holder));
+        assert_eq!(search.next(&view, &group, 0, PageNumber(0), |_| false), Next::Ask(former));
+    }
 
     #[test]
     fn a_suspected_node_is_asked_only_if_the_holder_lacks_the_page_is_suspected_too_or_stays_silent() {
