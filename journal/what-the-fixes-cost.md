@@ -29,6 +29,17 @@ Every output was right. This is the geometric mean of their slowdowns, as the me
 | 50% | 2.23 (2.09 to 2.29) | 2.32 (2.24 to 2.32) |
 | 25% | 6.47 (6.22 to 6.76) | 6.40 (6.04 to 6.47) |
 
+`sk-bench files --pairs 1 --size 512M` ran in the same way, alone on its machine:
+
+| | `fec2033` | `15429c9` | |
+|---|---|---|---|
+| Cold sequential read, GB/s | 1.79 (1.36 to 1.84) | 1.62 (1.51 to 1.75) | Within the range |
+| Write and `fsync`, GB/s | 0.71 (0.63 to 0.83) | 0.70 (0.61 to 0.70) | Within the range |
+| 4 KiB and `fsync`, p50 in ms | 1.84 (1.82 to 1.85) | 1.78 (1.78 to 1.89) | The same |
+| One `write` of 8 KiB on `/rack`, µs | 36 (36 to 46) | 66 (62 to 70) | 1.8x |
+| Empty files made in a second | 24,100 (20,900 to 24,200) | 7,600 (6,500 to 8,300) | 3.2x |
+| Files of 4 KiB made in a second | 12,500 (10,400 to 12,800) | 4,600 (4,300 to 5,000) | 2.7x, and under the target of 5,000 |
+
 ## Availability
 
 - A compute node that hears neither the managers nor the names group for 7 s kills its jobs, and a requeue can wait 8.5 s for that.
