@@ -191,6 +191,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [adopted-while-giving-up-root](bugs/adopted-while-giving-up-root.md): a job with a tiny cache could fail as it started, with `Permission denied`
 - [writes-and-drops-wait-for-each-other](bugs/writes-and-drops-wait-for-each-other.md): two deadlocks in the fix that makes drops of pages take turns with writes
 - [crash-never-ends](bugs/crash-never-ends.md): a monitor or login mount that crashed while it waited for its own mount never died
 - [client-killed-with-its-watchdog](bugs/client-killed-with-its-watchdog.md): a file client that is killed together with its watchdog can be unable to die (open)

@@ -41,6 +41,8 @@ pub fn create_for<T>(user: &User, create: impl FnOnce() -> std::io::Result<T>) -
 
 /// Becomes the user for good: no program that is run afterwards can gain anything.
 pub fn become_user(user: &User) -> Result<()> {
+    // First, since the process may get its agent at any moment, and that needs this or root's rights to confine itself.
+    set_no_new_privs(true)?;
     let kept = if user.uid == 0 { ROOT_JOB_CAPABILITIES } else { CapabilitySet::empty() };
     for capability in (0..64).map(|bit| CapabilitySet::from_bits_retain(1 << bit)) {
         if !kept.contains(capability) && !known(remove_capability_from_bounding_set(capability))? {
@@ -53,7 +55,7 @@ pub fn become_user(user: &User) -> Result<()> {
     set_thread_res_uid(uid, uid, uid)?;
     keep(kept)?;
     sk_sys::launch::refuse_page_merging();
-    set_no_new_privs(true)
+    Ok(())
 }
 
 /// All that pid 1 needs once the program has started.
