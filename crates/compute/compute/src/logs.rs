@@ -35,7 +35,7 @@ pub async fn prune_now_and_then(monitor: &Monitor, ended: JobId) {
         }
     };
     // Only threads that descend from the sandbox's see the mount.
-    _ = monitor.sandbox.inside(|| std::thread::Builder::new().name("prune-logs".into()).spawn(prune)).await;
+    _ = monitor.sandbox.inside(|| sk_sys::descriptors::spawn_apart("prune-logs", prune)).await;
 }
 
 /// Folders from `newest` on may have jobs that were submitted after the manager was asked.

@@ -3,11 +3,13 @@
 //! Pruning leaves those, so they would be charged to a job that has merely looked for a file in each.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
-use sk_fuse::NameCache;
+use sk_fuse::drop_unused_names;
+use sk_sys::descriptors::spawn_apart;
 
 /// Every job of the node has to look its names up again.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -16,11 +18,12 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub struct AbsentNames(OnceLock<SyncSender<()>>);
 
 impl AbsentNames {
-    pub fn start(&self, caches: [NameCache; 2]) -> io::Result<()> {
+    /// For these mounts in the calling thread's namespace.
+    pub fn start(&self, mounts: [PathBuf; 2]) -> io::Result<()> {
         let (sender, requests) = mpsc::sync_channel(0);
-        std::thread::Builder::new().name("fuse-shrinker".into()).spawn(move || {
+        spawn_apart("fuse-shrinker", move || {
             for () in requests {
-                for error in caches.iter().filter_map(|cache| cache.shrink().err()) {
+                for error in mounts.iter().filter_map(|mount| drop_unused_names(mount).err()) {
                     tracing::warn!(%error, "cannot have the kernel drop unused names");
                 }
                 std::thread::sleep(PAUSE);

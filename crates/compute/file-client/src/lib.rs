@@ -48,8 +48,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
+use sk_fuse::Mount;
 pub use sk_fuse::detach_dead_mounts;
-use sk_fuse::{Mount, NameCache};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
@@ -117,8 +117,7 @@ impl FileClient {
             shared: Volume::mount(&self.0, InodeId::ROOT, &directory.join("shared"))?,
             scratch: Volume::mount(&self.0, InodeId::SCRATCH, &directory.join("scratch"))?,
         };
-        let names = |mount: &Mount| NameCache::of(mount.directory());
-        self.0.absent_names.start([names(&mounts.shared)?, names(&mounts.scratch)?])?;
+        self.0.absent_names.start([&mounts.shared, &mounts.scratch].map(|mount| mount.directory().into()))?;
         Ok(mounts)
     }
 

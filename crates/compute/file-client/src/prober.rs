@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::Builder;
@@ -17,6 +17,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, openat, statx};
 use rustix::io::Errno;
 use sk_fuse::{Probe, device_of, time_if_runnable};
 use sk_protocol::storage::{InodeId, Name};
+use sk_sys::descriptors::spawn_apart;
 use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
@@ -28,7 +29,7 @@ const RESIZE_ATTEMPTS: u32 = 20;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
 
 /// It is given the mount's path and device.
-type Order = Box<dyn FnOnce(&Path, (u32, u32)) + Send>;
+type Order = Box<dyn FnOnce(PathBuf, (u32, u32)) + Send>;
 
 /// What a thread's `getattr` is to make of the kernel's size.
 #[derive(Clone, Copy)]
@@ -53,7 +54,7 @@ impl Prober {
         let device = device_of(&mount)?;
         Builder::new().name("fuse-prober".into()).spawn(move || {
             for (order, mount) in orders.into_iter().zip(std::iter::repeat(mount)) {
-                _ = Builder::new().name("fuse-probe".into()).spawn(move || order(&mount, device));
+                _ = Builder::new().name("fuse-prober".into()).spawn(move || order(mount, device));
             }
         })?;
         _ = self.orders.set(sender);
@@ -76,9 +77,7 @@ impl Prober {
 
     /// Says whether the kernel's size for the file is at most `end`, as far as we can tell.
     pub async fn ends_by(&self, inode: InodeId, end: u64) -> bool {
-        let (tell, outcome) = oneshot::channel();
-        self.with_size(inode, move |size, _| _ = tell.send(size <= end));
-        outcome.await.unwrap_or(true)
+        self.with_size(inode, move |size, _| size <= end).await.unwrap_or(true)
     }
 
     /// Has the kernel take a smaller size by asking for it, which unlike a touch needs no lock.
@@ -92,85 +91,97 @@ impl Prober {
     }
 
     async fn resize(&self, inode: InodeId, how: Resize, is_due: impl Fn(u64) -> bool + Send + 'static) {
-        let (tell, outcome) = oneshot::channel();
-        self.with_size(inode, move |mut size, resize| {
+        let resized = self.with_size(inode, move |mut size, resize| {
             // An answer that we make void for somebody else takes this one with it.
             for _ in 0..RESIZE_ATTEMPTS {
                 if is_due(size) {
                     size = resize(how);
                 }
             }
-            _ = tell.send(());
         });
-        _ = outcome.await;
+        _ = resized.await;
     }
 
     /// `work` is given the kernel's size, and a way to change it that gives the result.
-    fn with_size(&self, inode: InodeId, work: impl FnOnce(u64, &dyn Fn(Resize) -> u64) + Send + 'static) {
+    fn with_size<T: Send + 'static>(
+        &self,
+        inode: InodeId,
+        work: impl FnOnce(u64, &dyn Fn(Resize) -> u64) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
         let threads = self.threads.clone();
         self.on_own_thread(move |root| {
-            let Ok(file) = locate_fuse_inode(root.as_fd(), inode.0) else { return };
+            let file = locate_fuse_inode(root.as_fd(), inode.0)?;
             let look = |how| statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
             let size = || look(AtFlags::STATX_DONT_SYNC).map_or(0, |found| found.stx_size);
-            work(size(), &|resize| {
+            Ok(work(size(), &|resize| {
                 threads.lock().insert(sk_colocation::this_thread(), Some(resize));
                 _ = look(AtFlags::STATX_FORCE_SYNC);
                 size()
-            });
-        });
+            }))
+        })
     }
 
     /// It is abandoned if we lack the right to open files by their numbers.
     pub fn probe(&self, inode: InodeId, offset: u64) -> Probe {
         let (probe, read) = Probe::new(offset);
-        self.on_own_thread(move |root| _ = open_fuse_inode(root.as_fd(), inode.0).map(|it| read(&it.into())));
+        self.on_own_thread(move |root| open_fuse_inode(root.as_fd(), inode.0).map(|it| read(&it.into())));
         probe
     }
 
     /// Has the kernel send us a `setattr`, with the inode's lock held. Says whether it has taken our answer.
     pub async fn touch(&self, inode: InodeId) -> bool {
-        let (tell, outcome) = oneshot::channel();
         let number = self.number_of(inode);
-        self.on_own_thread(move |root| {
-            let touched = locate_fuse_inode(root.as_fd(), number.0)
-                .and_then(|file| Ok(chownat(file, "", None, None, AtFlags::EMPTY_PATH)?));
-            _ = tell.send(touched.is_ok());
+        let touched = self.on_own_thread(move |root| {
+            Ok(chownat(locate_fuse_inode(root.as_fd(), number.0)?, "", None, None, AtFlags::EMPTY_PATH)?)
         });
-        outcome.await.unwrap_or(false)
+        touched.await.is_ok()
     }
 
     /// Has the kernel look up a path from `start`, each name until that is not `ESTALE` or this is dropped.
     pub async fn look_up(&self, start: InodeId, path: Vec<Name>) {
-        let (waiter, ended) = oneshot::channel::<()>();
-        let start = self.number_of(start);
-        self.on_own_thread(move |root| {
+        let (start, waiter) = (self.number_of(start), Arc::new(()));
+        let wanted = Arc::downgrade(&waiter);
+        let ended = self.on_own_thread(move |root| {
             let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            let Ok(start) = locate_fuse_inode(root.as_fd(), start.0) else { return };
-            _ = path.iter().try_fold(start, |folder, name| {
+            path.iter().try_fold(locate_fuse_inode(root.as_fd(), start.0)?, |folder, name| {
                 loop {
                     match openat(&folder, &name[..], flags, Mode::empty()) {
-                        Err(Errno::STALE) if !waiter.is_closed() => std::thread::sleep(LOOKUP_INTERVAL),
+                        Err(Errno::STALE) if wanted.strong_count() > 0 => std::thread::sleep(LOOKUP_INTERVAL),
                         outcome => return outcome,
                     }
                 }
-            });
+            })?;
+            Ok(())
         });
         _ = ended.await;
     }
 
-    /// `call` is given the top of the mount, or is dropped.
-    fn on_own_thread(&self, call: impl FnOnce(&File) + Send + 'static) {
-        let threads = self.threads.clone();
-        let order = move |mount: &Path, device| {
-            let thread = sk_colocation::this_thread();
-            threads.lock().insert(thread, None);
-            // A login machine's mount may have been replaced.
-            if device_of(mount).is_ok_and(|found| found == device) {
-                _ = File::open(mount).map(|root| call(&root));
+    /// `call` is given the top of the mount. If it fails or is never made, so does the receiver.
+    ///
+    /// It has descriptors of its own: if we are killed while it waits for our answer, it must not be what keeps the
+    /// connection open. Waking a task takes a descriptor of the runtime's, so a second thread passes the result on.
+    fn on_own_thread<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (threads, (tell, outcome)) = (self.threads.clone(), oneshot::channel());
+        let order = move |mount: PathBuf, device| {
+            let (hand_over, result) = mpsc::channel();
+            _ = spawn_apart("fuse-probe", move || {
+                let thread = sk_colocation::this_thread();
+                threads.lock().insert(thread, None);
+                // A login machine's mount may have been replaced.
+                if device_of(&mount).is_ok_and(|found| found == device) {
+                    _ = hand_over.send(File::open(mount).and_then(|root| call(&root)));
+                }
+                threads.lock().remove(&thread);
+            });
+            if let Ok(Ok(result)) = result.recv() {
+                _ = tell.send(result);
             }
-            threads.lock().remove(&thread);
         };
         self.orders.get().map(|orders| orders.send(Box::new(order)));
+        outcome
     }
 }
 

@@ -2,6 +2,7 @@
 //! what the kernel caches of it.
 
 mod attributes;
+mod killed;
 mod ledger;
 mod mount;
 mod name_cache;
@@ -13,9 +14,10 @@ mod table;
 mod watchdog;
 
 pub use attributes::fresh_attributes;
+pub use killed::free_killed_servers;
 pub use ledger::Owner;
 pub use mount::{EmptyLoopDevice, Mount, MountSettings, detach_dead_mounts, device_of, limit_dirty_bytes};
-pub use name_cache::NameCache;
+pub use name_cache::drop_unused_names;
 pub use page_cache::{PageCache, PageCacheLimits};
 pub use probe::{Probe, ProbeState, time_if_runnable};
 pub use read_ahead::{ReadAheadThread, ReadPattern};

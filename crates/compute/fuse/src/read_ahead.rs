@@ -16,6 +16,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, fadvise};
+use sk_sys::descriptors::spawn_apart;
 use sk_sys::file_handle::open_fuse_inode;
 
 /// The kernel's largest request.
@@ -71,7 +72,7 @@ impl ReadAheadThread {
     /// For the file system that is, or will be, at `mount` in the calling thread's namespace.
     pub fn start(mount: PathBuf) -> io::Result<Self> {
         let (sender, orders) = sync_channel(ORDERS_MAX);
-        std::thread::Builder::new().name("fuse-read-ahead".into()).spawn(move || {
+        spawn_apart("fuse-read-ahead", move || {
             while let Ok(first) = orders.recv() {
                 if let Err(error) = run_ahead(&mount, first, &orders) {
                     tracing::debug!(%error, "a reader is left to the kernel's read-ahead");

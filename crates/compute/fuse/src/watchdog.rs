@@ -4,6 +4,9 @@
 //! thread that is dropping cached pages waits, unkillably, for the lock of a page whose read a killed thread
 //! was to answer. The process would never finish dying, and its mount's users would hang with it. So a
 //! process outside waits for the first sign of death and aborts the connection.
+//!
+//! It may be killed too. So a thread that makes calls on its own mount has a descriptor table of its own
+//! ([`sk_sys::descriptors::spawn_apart`]), and never keeps the connection open.
 
 use std::fs::File;
 use std::io::{self, Write};

@@ -23,6 +23,7 @@ pub struct Arguments {
 }
 
 pub fn execute(rack: &Rack, Arguments { directory }: Arguments) -> Result<()> {
+    sk_fuse::free_killed_servers();
     crate::trust::make_mount_point(&directory).with_context(|| {
         format!("cannot mount on {}; it takes root and a folder of root's", directory.display())
     })?;

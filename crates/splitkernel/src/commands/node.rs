@@ -63,6 +63,9 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let endpoint = Endpoint::new(&credential, config.trusted_network)?;
     let holder = endpoint.identity();
     ensure!(holder.node() == Some(name), "{} belongs to {holder}; give {name} its own", path.display());
+    if name.role == Role::Compute {
+        sk_fuse::free_killed_servers();
+    }
     let _disk = Disk::claim(&node.data_dir, name)?;
 
     if name.role == Role::Memory {

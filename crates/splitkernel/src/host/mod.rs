@@ -89,7 +89,7 @@ impl<'a> Host<'a> {
 
     pub fn is_running(&self, name: &str) -> bool {
         Self::process_of(self.rack, name)
-            .is_some_and(|process| !(process.is_dying() && process.ends_by(Instant::now() + DYING_WAIT)))
+            .is_some_and(|process| !(process.is_dying() && process.dies_by(Instant::now() + DYING_WAIT)))
     }
 
     pub fn start_node(&self, config: &RackConfig, node: NodeName) -> Result<Started> {
@@ -199,7 +199,7 @@ fn kill_all(mut processes: Vec<Process>) -> Result<()> {
     for process in processes {
         let pid = process.pid;
         ensure!(
-            process.ends_by(deadline),
+            process.dies_by(deadline),
             "process {pid} does not die; /proc/{pid}/stack shows what it waits for"
         );
     }

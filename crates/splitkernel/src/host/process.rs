@@ -3,11 +3,13 @@
 use std::fs;
 use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+const HELP_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Names one process for good, even after its number has been given to another.
 pub struct Process {
@@ -71,6 +73,14 @@ impl Process {
                 return ready > 0;
             }
         }
+    }
+
+    /// The same for one that has been killed, and may need help.
+    pub fn dies_by(&self, deadline: Instant) -> bool {
+        while !self.ends_by(deadline.min(Instant::now() + HELP_INTERVAL)) && Instant::now() < deadline {
+            sk_fuse::free_killed_servers();
+        }
+        self.has_ended()
     }
 
     pub fn children(&self) -> Vec<Self> {

@@ -1,12 +1,9 @@
 //! What programs see of files when something goes wrong.
 
-use std::fs::File;
-use std::time::Duration;
-
 use sk_membership::ManagerClient;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::storage::LEASE_TERM;
-use sk_testkit::procfs::{self, Signal};
+use sk_testkit::procfs;
 use sk_testkit::{Rack, wait_until};
 use sk_transport::Peer;
 
@@ -206,45 +203,6 @@ async fn incarnation(rack: &Rack, name: NodeName) -> NodeId {
     NodeId { name, incarnation: manager.view().await.unwrap().members[&name].incarnation }
 }
 
-/// Dropping a cached page waits in the kernel for its read, which a killed client will never answer.
-fn kill_a_client_that_waits_for_its_own_mount(kill: impl FnOnce(&Rack)) {
-    let rack = Rack::up("--compute 0");
-    let path = rack.files().join("file");
-    std::fs::write(&path, vec![1; 1 << 20]).unwrap();
-    let file = File::options().read(true).write(true).open(&path).unwrap();
-    file.lock().unwrap();
-    // To learn whether that was the last descriptor, the client opens its own mount before it serves a rival.
-    drop(file.try_clone().unwrap());
-    let rival = File::open(&path).unwrap();
-
-    let storage = ["storage-0", "storage-1", "storage-2"];
-    storage.iter().for_each(|node| rack.freeze(node));
-    std::thread::scope(|scope| {
-        scope.spawn(|| rival.try_lock());
-        let reader = scope.spawn(|| std::io::read_to_string(&file));
-        std::thread::sleep(Duration::from_millis(200));
-        let unlocker = scope.spawn(|| file.unlock());
-        std::thread::sleep(Duration::from_millis(200));
-        kill(&rack);
-        assert!(reader.join().unwrap().is_err() && unlocker.join().unwrap().is_err());
-    });
-    storage.iter().for_each(|node| rack.resume(node));
-}
-
-#[test]
-fn a_killed_client_dies_completely_even_while_it_waits_for_its_own_mount() {
-    kill_a_client_that_waits_for_its_own_mount(|rack| rack.kill("mount"));
-}
-
-#[test]
-fn a_client_that_crashes_dies_completely_even_while_it_waits_for_its_own_mount() {
-    kill_a_client_that_waits_for_its_own_mount(|rack| {
-        let client = rack.pid("mount");
-        procfs::signal(client, Signal::ABORT);
-        wait_until("the crashed client is gone", || !procfs::is_alive(client));
-    });
-}
-
 #[test]
 fn a_mount_that_went_silent_mounts_itself_again_and_its_old_descriptors_fail() {
     let rack = Rack::up("");
@@ -265,32 +223,4 @@ fn a_mount_that_went_silent_mounts_itself_again_and_its_old_descriptors_fail() {
     assert_eq!(user.ask("path.read_text()"), "'newer'");
     user.run("new = open(path, O_WRONLY); flock(new, LOCK_EX | LOCK_NB); write(new, b'newest'); close(new)");
     assert_eq!(job.ask("Path('file').read_text()"), "'newest'");
-}
-
-mod known_issues {
-    use std::io::Write;
-
-    use super::*;
-
-    #[test]
-    fn a_client_dies_completely_though_its_watchdog_is_killed_with_it() {
-        sk_testkit::expected_to_fail(|| {
-            let mut is_stuck = false;
-            kill_a_client_that_waits_for_its_own_mount(|rack| {
-                let (major, minor) = sk_fuse::device_of(&rack.files()).unwrap();
-                let (connection, client) = (major << 20 | minor, rack.pid("mount"));
-                let mut abort = sk_fuse::Connections::open().unwrap().abort_file(connection).unwrap();
-                let is_watchdog = |pid: &u32| {
-                    let output = std::fs::read_link(format!("/proc/{pid}/fd/1"));
-                    output.is_ok_and(|path| path.ends_with(format!("{connection}/abort")))
-                };
-                let watchdog = procfs::pids().find(is_watchdog).unwrap();
-                [watchdog, client].into_iter().for_each(|pid| procfs::signal(pid, Signal::KILL));
-                std::thread::sleep(Duration::from_secs(2));
-                is_stuck = std::fs::read_dir(format!("/proc/{client}/task")).is_ok_and(|all| all.count() > 1);
-                _ = abort.write(b"1");
-            });
-            assert!(!is_stuck);
-        });
-    }
 }

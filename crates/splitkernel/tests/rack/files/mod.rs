@@ -8,6 +8,7 @@ mod durability;
 mod faults;
 mod full_rack;
 mod kernel_cache;
+mod killed_clients;
 mod leases;
 mod locks;
 mod mappings;

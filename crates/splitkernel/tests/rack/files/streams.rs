@@ -6,9 +6,11 @@ use rustix::process::Signal;
 use sk_testkit::{Rack, procfs, wait_until};
 
 use super::Puppet;
+use super::killed_clients::kill_with_its_watchdogs;
 
 fn monitor_has_open(monitor: u32, name: &str) -> bool {
-    let descriptors = fs::read_dir(format!("/proc/{monitor}/fd")).unwrap().flatten();
+    let threads = fs::read_dir(format!("/proc/{monitor}/task")).unwrap().flatten();
+    let descriptors = threads.flat_map(|thread| fs::read_dir(thread.path().join("fd"))).flatten().flatten();
     descriptors.filter_map(|entry| fs::read_link(entry.path()).ok()).any(|path| path.ends_with(name))
 }
 
@@ -40,8 +42,7 @@ fn what_was_fetched_ahead_hides_no_change_and_keeps_no_file_alive() {
     wait_until("its space is free", || rack.used_bytes("storage") < 16 << 20);
 }
 
-#[test]
-fn a_killed_monitor_dies_completely_even_while_it_runs_ahead_in_its_own_mount() {
+fn kill_a_monitor_that_runs_ahead(kill: impl FnOnce(u32)) {
     let rack = Rack::up("");
     fs::write(rack.files().join("large"), vec![1; 64 << 20]).unwrap();
     let monitor = rack.pid("compute-0");
@@ -51,7 +52,17 @@ fn a_killed_monitor_dies_completely_even_while_it_runs_ahead_in_its_own_mount() 
 
     storage.iter().for_each(|&node| procfs::signal(node, Signal::STOP));
     reader.begin("read(f, 16 << 20)");
-    procfs::signal(monitor, Signal::KILL);
+    kill(monitor);
     wait_until("all its threads are gone", || !procfs::is_alive(monitor));
     storage.iter().for_each(|&node| procfs::signal(node, Signal::CONT));
+}
+
+#[test]
+fn a_killed_monitor_dies_completely_even_while_it_runs_ahead_in_its_own_mount() {
+    kill_a_monitor_that_runs_ahead(|monitor| procfs::signal(monitor, Signal::KILL));
+}
+
+#[test]
+fn a_monitor_that_runs_ahead_dies_completely_though_its_watchdogs_are_killed_with_it() {
+    kill_a_monitor_that_runs_ahead(kill_with_its_watchdogs);
 }

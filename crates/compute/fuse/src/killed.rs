@@ -1,0 +1,69 @@
+//! Frees the servers that were killed together with their watchdogs, as when a whole cgroup is.
+//!
+//! A thread of theirs may be waiting for their own mount. Until its connection is aborted, that thread keeps the
+//! process's port and disk, and the mount's users hang.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::watchdog::Connections;
+
+const NAMES: [&str; 3] = ["splitkernel", "job-shim", "spare-shim"];
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+const EXIT_POLL: Duration = Duration::from_millis(10);
+
+/// Aborts their connections, and gives them a moment to let go of what they hold.
+pub fn free_killed_servers() {
+    let processes = entries_of(Path::new("/proc")).filter(|process| is_killed_server(process));
+    let freed: Vec<_> = processes.filter(|process| abort_connections_of(process)).collect();
+    let deadline = Instant::now() + EXIT_TIMEOUT;
+    while freed.iter().any(|process| descriptors_of(process).next().is_some()) && Instant::now() < deadline {
+        std::thread::sleep(EXIT_POLL);
+    }
+}
+
+/// Whoever passes for one can lose only the connections that they serve.
+fn is_killed_server(process: &Path) -> bool {
+    if !NAMES.contains(&read(&process.join("comm")).trim_end()) {
+        return false;
+    }
+    let status = read(&process.join("status"));
+    let field = |name| value_of(name, &status).unwrap_or_default();
+    let pending = u64::from_str_radix(field("ShdPnd:"), 16).unwrap_or(0);
+    // A live server's child has its descriptors until `exec`, so a signal alone will do only for a shim, which is a pid 1.
+    field("State:").starts_with('Z')
+        || (pending >> (Signal::KILL.as_raw() - 1) & 1 == 1 && field("NSpid:").ends_with("\t1"))
+}
+
+/// Says whether it had any.
+fn abort_connections_of(process: &Path) -> bool {
+    let abort = |descriptor: &PathBuf| {
+        let connection = || value_of("fuse_connection:", &read(descriptor))?.parse().ok();
+        let number = connection()?;
+        let mut abort = Connections::open().ok()?.abort_file(number).ok()?;
+        // The pid or the number may have gone to somebody else meanwhile.
+        (connection() == Some(number) && is_killed_server(process)).then(|| abort.write(b"1"))
+    };
+    descriptors_of(process).filter_map(|descriptor| abort(&descriptor)).count() > 0
+}
+
+/// Their files in `fdinfo`, for every thread that is left.
+fn descriptors_of(process: &Path) -> impl Iterator<Item = PathBuf> {
+    entries_of(&process.join("task")).flat_map(|thread| entries_of(&thread.join("fdinfo")))
+}
+
+fn entries_of(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn read(file: &Path) -> String {
+    fs::read_to_string(file).unwrap_or_default()
+}
+
+fn value_of<'a>(label: &str, text: &'a str) -> Option<&'a str> {
+    text.lines().find_map(|line| line.strip_prefix(label)).map(str::trim)
+}
