@@ -12,6 +12,7 @@ use std::sync::OnceLock;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, ThreadId};
 
+use sk_sys::descriptors::spawn_apart;
 use tokio::sync::oneshot;
 
 /// The handle of the sentinel, which is the mount's root. No other has this number.
@@ -32,13 +33,17 @@ impl ReleaseBarrier {
     pub fn start(&self, mount: PathBuf, threads: usize) -> io::Result<()> {
         let ((waiters, waiting), (handlers, handled)) =
             (mpsc::channel::<oneshot::Sender<()>>(), mpsc::channel());
-        let (tell_thread, thread) = mpsc::channel();
-        thread::Builder::new().name("fuse-barrier".into()).spawn(move || {
+        let ((tell_thread, thread), (hand_over, passed)) = (mpsc::channel(), mpsc::channel());
+        // Waking a task takes a descriptor of the runtime's, which the thread that calls the mount lacks.
+        let wake =
+            move || passed.into_iter().flatten().for_each(|waiter: oneshot::Sender<()>| _ = waiter.send(()));
+        thread::Builder::new().name("fuse-waker".into()).spawn(wake)?;
+        spawn_apart("fuse-barrier", move || {
             _ = tell_thread.send(sk_colocation::this_thread());
             while let Ok(first) = waiting.recv() {
                 let batch: Vec<_> = waiting.try_iter().chain([first]).collect();
                 pass(&mount, threads, &handled);
-                batch.into_iter().for_each(|waiter| _ = waiter.send(()));
+                _ = hand_over.send(batch);
             }
         })?;
         _ = self.0.set(Worker { thread: thread.recv().map_err(io::Error::other)?, waiters, handlers });
