@@ -187,6 +187,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [strangers-rack-folder](bugs/strangers-rack-folder.md): a local account that made the rack's folder first became root
 - [permissions-checked-only-by-an-old-view](bugs/permissions-checked-only-by-an-old-view.md): a rename replaced another user's file in a sticky folder, and a former owner took a folder back
 - [versions-of-one-slot](bugs/versions-of-one-slot.md): thousands of forked workers crashed both holders of a region, or made its repair endless
+- [time-limit-at-the-end-of-time](bugs/time-limit-at-the-end-of-time.md): a user's time limit could crash a compute monitor
+- [unread-output-of-ended-jobs](bugs/unread-output-of-ended-jobs.md): a user who read no output kept threads and megabytes in a monitor for each ended job
+- [lists-without-a-bound](bugs/lists-without-a-bound.md): a reason, a user's groups and a session's open files could outgrow their messages
+- [a-readers-locks-kept-writers-out](bugs/a-readers-locks-kept-writers-out.md): a reader who took all of a file's locks made its owner's appends and mappings fail
 - [tables-in-one-message](bugs/tables-in-one-message.md): a job's page tables could be too large for the one message that repair sent them in
 
 ### Crashes and hangs

@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,10 @@ use crate::ids::{AttemptId, JobId, NodeId, NodeName};
 use crate::miss_curve::{MissPoint, TOLERABLE_DELAY};
 use crate::size::ByteSize;
 use crate::typed_number;
+
+const REASON_BYTES_MAX: usize = 1024;
+/// A timer panics if its deadline is just short of the end of time.
+const TIME_LIMIT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 pub const OVER_ITS_TIME: &str = "it reached its time limit; ask for more with --time";
 
@@ -122,6 +126,10 @@ impl JobSpec {
             is_step,
             batch,
         }
+    }
+
+    pub fn time_limit(&self) -> Option<Duration> {
+        self.time_limit_seconds.map(Duration::from_secs).filter(|&limit| limit <= TIME_LIMIT_MAX)
     }
 
     pub fn nodes(&self) -> u32 {
@@ -319,9 +327,19 @@ pub fn unseen_directory_warning(directory: &Path) -> String {
     )
 }
 
+/// A reason may quote a user's path of any length. Its cause comes last, so the middle goes.
+pub fn shortened(reason: String) -> String {
+    if reason.len() <= REASON_BYTES_MAX {
+        return reason;
+    }
+    let kept = (REASON_BYTES_MAX - "...".len()) / 2;
+    let (head, tail) = (reason.floor_char_boundary(kept), reason.ceil_char_boundary(reason.len() - kept));
+    format!("{}...{}", &reason[..head], &reason[tail..])
+}
+
 impl Outcome {
     pub fn killed(state: JobState, reason: impl Into<String>) -> Self {
-        Self { state, exit: Exit::KILLED, reason: Some(reason.into()), report: None }
+        Self { state, exit: Exit::KILLED, reason: Some(shortened(reason.into())), report: None }
     }
 }
 

@@ -26,4 +26,5 @@ pub mod view;
 /// 7. A group names the holder of its first copies.
 /// 8. A job's report has its miss curve.
 ///    The link between `run` and its job is resumable, and nodes report jobs that reach their time limits.
-pub const VERSION: u32 = 8;
+/// 9. A session that holds very many files need not list them all.
+pub const VERSION: u32 = 9;

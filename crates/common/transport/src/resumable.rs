@@ -129,6 +129,11 @@ impl<Out: Serialize + Clone, In: DeserializeOwned> Resumable<Out, In> {
         }
     }
 
+    /// Sums over the messages that are kept for want of a receipt.
+    pub fn weigh_unconfirmed(&self, weight: impl Fn(&Out) -> usize) -> usize {
+        self.state.borrow().unconfirmed.iter().map(weight).sum()
+    }
+
     /// Whether the peer has taken up the present link.
     pub fn has_resumed(&self) -> bool {
         self.state.borrow().written.is_some()

@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use sk_protocol::compute::{
     ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, Flow, FromJob, REATTACH_SERVICE, Reattach,
-    STREAM_PIECE_BYTES, Stream, ToJob,
+    STREAM_PIECE_BYTES, STREAM_WINDOW_BYTES, Stream, ToJob,
 };
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobState, Outcome, Program, User};
@@ -28,6 +28,12 @@ pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Linux starts no program with more: see execve(2).
 const PROGRAM_BYTES_MAX: usize = 6 << 20;
+
+/// An ended job keeps up to three threads and about 2 MiB here until its `run` has taken its output. A user who has
+/// this many such jobs on the node gets no other, once `run` has had some time to catch up.
+const UNREAD_JOBS_MAX: usize = 128;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+const CATCH_UP_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 type Conversation = Resumable<FromJob, ToJob>;
 
@@ -78,6 +84,14 @@ impl Attachments {
             job.stop(JobState::Failed, "its arguments and environment are too long".into());
             return None;
         }
+        if tokio::time::timeout(CATCH_UP_TIMEOUT, self.await_readers(&jobs, uid)).await.is_err() {
+            let reason = format!(
+                "{UNREAD_JOBS_MAX} of your jobs on its node have ended, and their output is still unread; read it, or end \
+                 their `run` commands"
+            );
+            job.stop(JobState::Failed, reason);
+            return None;
+        }
         let for_job = job.attach.lock().take()?;
         drop(job);
         let (links, taken) = mpsc::channel(1);
@@ -87,6 +101,14 @@ impl Attachments {
         drop(charge);
         links.closed().await;
         self.0.lock().remove(&attempt).map(drop)
+    }
+
+    async fn await_readers(&self, jobs: &Jobs, uid: u32) {
+        let is_unread =
+            |&(&attempt, it): &(&AttemptId, &Attachment)| it.uid == uid && jobs.get(attempt).is_none();
+        while self.0.lock().iter().filter(is_unread).count() >= UNREAD_JOBS_MAX {
+            tokio::time::sleep(CATCH_UP_POLL_PERIOD).await;
+        }
     }
 
     async fn reattach(self: Arc<Self>, peer: Peer, link: Link) -> Option<()> {
@@ -208,12 +230,22 @@ async fn listen_to_run(conversation: &Conversation, streams: &Streams, job: &Job
     while let Some(message) = conversation.receive().await {
         match message {
             ToJob::Stream(Stream::Output | Stream::Error, Flow::Data(_)) => break,
+            // A receipt comes before the news that its bytes were consumed. Otherwise we would keep them and read on.
+            ToJob::Stream(_, Flow::Consumed(_))
+                if conversation.weigh_unconfirmed(data_bytes) > 2 * STREAM_WINDOW_BYTES =>
+            {
+                break;
+            }
             ToJob::Stream(stream, flow) => streams.handle(stream, flow)?,
             ToJob::Signal(signal) => job.tell_init(ToInit::Signal(signal)),
             ToJob::Resize(size) => job.tell_init(ToInit::Resize(size)),
         }
     }
     Ok(())
+}
+
+fn data_bytes(message: &FromJob) -> usize {
+    if let FromJob::Stream(_, Flow::Data(data)) = message { data.len() } else { 0 }
 }
 
 async fn talk_to_run(

@@ -114,7 +114,7 @@ impl Attempt {
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
             Ok(()) = manager.begin(node, attempt) => {}
         }
-        if let Some(limit) = self.spec.time_limit_seconds.map(Duration::from_secs) {
+        if let Some(limit) = self.spec.time_limit() {
             let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);
             self.job.limit_time(limit, kill_wait, async move { manager.overdue(node, attempt).await });
         }
@@ -131,10 +131,10 @@ impl Attempt {
     }
 
     async fn warn_of_time_limit(&self) -> Infallible {
-        if let Some((warning, limit)) = self.spec.warning.zip(self.spec.time_limit_seconds) {
+        if let Some((warning, limit)) = self.spec.warning.zip(self.spec.time_limit()) {
             // Sent at the very start, it would come before the program could catch it.
-            let seconds = limit.checked_sub(warning.seconds_before).filter(|&seconds| seconds > 0);
-            tokio::time::sleep(seconds.map_or(Duration::from_secs(limit) / 2, Duration::from_secs)).await;
+            let delay = limit.saturating_sub(Duration::from_secs(warning.seconds_before));
+            tokio::time::sleep(if delay.is_zero() { limit / 2 } else { delay }).await;
             self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));
         }
         std::future::pending().await

@@ -62,11 +62,12 @@ fn identify(monitor: &Monitor, socket: &UnixStream) -> Option<(Arc<Job>, User)> 
     if poll(&mut [PollFd::new(&pidfd, PollFlags::IN)], Some(&Timespec::default())) != Ok(0) {
         return None;
     }
-    let user = match &job.node.user {
-        user if user.uid == caller.uid() => user.clone(),
+    let (uid, gid) = match &job.node.user {
+        user if user.uid == caller.uid() => (user.uid, user.gid),
         // Only root's jobs can change their user. A process that has given root up doesn't get it back here.
-        user if user.uid == 0 => User { uid: caller.uid(), gid: caller.gid(), groups: Vec::new() },
+        user if user.uid == 0 => (caller.uid(), caller.gid()),
         _ => return None,
     };
-    Some((job, user))
+    // The manager knows the job's other groups.
+    Some((job, User { uid, gid, groups: Vec::new() }))
 }

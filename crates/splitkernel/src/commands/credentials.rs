@@ -13,6 +13,9 @@ use sk_transport::{Authority, Credential, Peer};
 use crate::output;
 use crate::rack::Rack;
 
+/// A certificate names them all, and must fit in a handshake.
+const GROUPS_MAX: usize = 1500;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Also let this user in, with the groups that they have on this machine
@@ -50,6 +53,10 @@ pub fn issue_missing(rack: &Rack, config: &RackConfig) -> Result<Vec<PathBuf>> {
 
 fn issue_to_user(rack: &Rack, user: User) -> Result<PathBuf> {
     let uid = user.uid;
+    ensure!(
+        user.groups.len() <= GROUPS_MAX,
+        "user {uid} is in more than {GROUPS_MAX} groups, which no node would accept; write UID:GID"
+    );
     let path = issue(rack, &authority(rack)?, &Peer::User(user))?;
     std::os::unix::fs::chown(&path, Some(uid), None)
         .with_context(|| format!("cannot give {} to its user; try as root", path.display()))?;

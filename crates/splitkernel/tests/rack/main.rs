@@ -47,5 +47,6 @@ mod storage_histories;
 mod storage_sessions;
 mod terminal;
 mod trust;
+mod users_extremes;
 mod virtual_node;
 mod workloads;

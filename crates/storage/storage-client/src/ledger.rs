@@ -4,7 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sk_protocol::storage::{ChangeId, ChunkId, InodeId, SessionHeartbeat, SessionId};
+use sk_protocol::storage::{ChangeId, ChunkId, Held, InodeId, SessionHeartbeat, SessionId};
+
+/// They make one log entry. The rest go with the next heartbeats.
+const ABANDONED_AT_ONCE_MAX: usize = 1 << 16;
 
 #[derive(Clone)]
 pub(crate) struct Ledger {
@@ -64,11 +67,12 @@ impl Ledger {
         if let Some((orphans, _)) = state.orphans_unconfirmed.take_if(|(_, after)| *after <= finished_below) {
             state.orphans_heard = orphans;
         }
+        let left = state.abandoned.len().saturating_sub(ABANDONED_AT_ONCE_MAX);
         SessionHeartbeat {
             session: self.session,
             orphans_heard: state.orphans_heard,
-            held: state.held.keys().copied().collect(),
-            abandoned: std::mem::take(&mut state.abandoned),
+            held: Held::new(state.held.keys().copied().collect()),
+            abandoned: state.abandoned.split_off(left),
             map_version,
         }
     }
@@ -137,6 +141,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_heartbeat_is_bounded_and_yet_loses_no_hold_or_abandoned_chunk() {
+        let ledger = Ledger::new(SessionId(1));
+        let count = Held::LISTED_MAX as u64 + 1000;
+        let _holds: Vec<_> = (0..count).map(|number| ledger.hold(InodeId(2 * number))).collect();
+        (0..=ABANDONED_AT_ONCE_MAX).for_each(|_| drop(ledger.new_chunk(false)));
+        let SessionHeartbeat { held: Held { mut listed, all_from }, abandoned, .. } = ledger.heartbeat(0);
+        listed.sort();
+        assert!(listed.iter().map(|inode| inode.0).eq((0..Held::LISTED_MAX as u64).map(|number| 2 * number)));
+        assert_eq!(all_from, Some(InodeId(2 * Held::LISTED_MAX as u64)));
+        assert_eq!((abandoned.len(), ledger.heartbeat(0).abandoned), (ABANDONED_AT_ONCE_MAX, vec![0]));
+    }
+
+    #[test]
     fn a_file_that_is_unlinked_while_its_creation_is_on_the_way_back_is_not_given_up() {
         let ledger = Ledger::new(SessionId(1));
         let creation = ledger.begin_change();
@@ -145,6 +162,6 @@ mod tests {
         let _hold = ledger.hold(InodeId(9));
         drop(creation);
         let heartbeat = ledger.heartbeat(0);
-        assert_eq!((heartbeat.orphans_heard, heartbeat.held), (1, vec![InodeId(9)]));
+        assert_eq!((heartbeat.orphans_heard, heartbeat.held.listed), (1, vec![InodeId(9)]));
     }
 }

@@ -29,8 +29,28 @@ pub struct SessionHeartbeat {
     pub session: SessionId,
     /// `held` was listed after hearing that there had been this many orphans.
     pub orphans_heard: u64,
-    pub held: Vec<InodeId>,
+    pub held: Held,
     /// The sequence numbers of chunks that will never be committed.
     pub abandoned: Vec<u64>,
     pub map_version: u64,
+}
+
+/// The inodes that a session holds. If they are too many to list, it claims more than it has, which only delays deletions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub listed: Vec<InodeId>,
+    /// It may hold any inode from this one on.
+    pub all_from: Option<InodeId>,
+}
+
+impl Held {
+    /// They take 10 MiB at most.
+    pub const LISTED_MAX: usize = 1 << 20;
+
+    pub fn new(mut listed: Vec<InodeId>) -> Self {
+        let all_from =
+            (listed.len() > Self::LISTED_MAX).then(|| *listed.select_nth_unstable(Self::LISTED_MAX).1);
+        listed.truncate(Self::LISTED_MAX);
+        Self { listed, all_from }
+    }
 }

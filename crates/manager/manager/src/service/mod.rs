@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use sk_consensus::GroupError;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
-use sk_protocol::job::{JobInfo, JobState};
+use sk_protocol::job::{JobInfo, JobState, shortened};
 use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
 use sk_transport::Peer;
 use tokio::sync::Notify;
@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 
 use self::authorize::authorize;
 use crate::monitor::Monitor;
-use crate::state::{Application, Command, Past, ROOT, RackState, Reply, check_spec, shortened};
+use crate::state::{Application, Command, Past, ROOT, RackState, Reply, check_spec};
 
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);

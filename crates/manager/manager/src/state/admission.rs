@@ -15,7 +15,6 @@ const SPEC_BYTES_MAX: usize = MIB as usize;
 /// What stays in the history, which is all but the program's arguments and environment.
 const SUMMARY_BYTES_MAX: usize = 16 << 10;
 const ARRAY_TASKS_MAX: usize = 10_000;
-const REASON_BYTES_MAX: usize = 1024;
 /// An item of a list may be encoded in two bytes, and takes a few times this in memory.
 const ITEM_BYTES: usize = 16;
 
@@ -30,11 +29,6 @@ pub fn charged_bytes(spec: &JobSpec) -> usize {
     let items =
         2 * spec.dependency.conditions.len() + spec.batch.as_ref().map_or(0, |batch| words(&batch.program));
     encoded_bytes(spec).max(items * ITEM_BYTES)
-}
-
-pub fn shortened(mut reason: String) -> String {
-    reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
-    reason
 }
 
 /// The part of a spec that is worth keeping once its jobs have ended.

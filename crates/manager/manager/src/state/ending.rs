@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{JobState, Outcome, Timestamp};
+use sk_protocol::job::{JobState, Outcome, Timestamp, shortened};
 use sk_protocol::view::MemberState;
 
 use super::Members;
-use super::admission::{charged_bytes, shortened, summary};
+use super::admission::{charged_bytes, summary};
 use super::queue::{Ending, Job, Priority, Queue};
 
 const REQUEUES_MAX: u32 = 3;

@@ -19,7 +19,7 @@ use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{JobSpec, Outcome, Timestamp};
 use sk_protocol::manager::Token;
 
-pub use admission::{check_spec, shortened};
+pub use admission::check_spec;
 pub use members::{Application, MemberChange, Members};
 pub use queue::{Queue, ROOT};
 

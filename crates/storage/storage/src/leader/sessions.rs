@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::SystemTime;
 
-use sk_protocol::storage::{InodeId, PAGE_ITEMS_MAX, SessionHeartbeat, SessionId};
+use sk_protocol::storage::{Held, PAGE_ITEMS_MAX, SessionHeartbeat, SessionId};
 
 use super::{Replica, Silences};
 use crate::names::{Command, Names};
@@ -11,7 +11,7 @@ use crate::names::{Command, Names};
 #[derive(Default)]
 pub struct LastHeard {
     orphans_heard: u64,
-    held: Vec<InodeId>,
+    held: Held,
 }
 
 impl From<SessionHeartbeat> for LastHeard {
@@ -46,6 +46,10 @@ fn unheld_orphans(names: &Names, heard: &HashMap<SessionId, LastHeard>) -> Vec<u
     if known.peek().is_none() {
         return Vec::new();
     }
-    let held: HashSet<_> = heard.values().flat_map(|last| &last.held).collect();
-    known.filter(|(_, inode)| !held.contains(inode)).map(|(number, _)| number).collect()
+    let held: HashSet<_> = heard.values().flat_map(|last| &last.held.listed).collect();
+    let all_held_from = heard.values().filter_map(|last| last.held.all_from).min();
+    known
+        .filter(|(_, inode)| !held.contains(inode) && all_held_from.is_none_or(|first| *inode < first))
+        .map(|(number, _)| number)
+        .collect()
 }

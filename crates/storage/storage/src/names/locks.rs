@@ -106,7 +106,9 @@ impl Locks {
         }
         kept.extend((new.mode != LockMode::Unlocked).then_some((session, new)));
         // An unlock too adds one, if it splits a range.
-        if kept.len() > before.len() && !self.has_room_for(kept.len()) {
+        // The file client's own are few, and whoever may only read a file must not keep others from writing it.
+        let is_programs = matches!(new.family, LockFamily::Flock | LockFamily::Record);
+        if is_programs && kept.len() > before.len() && !self.has_room_for(kept.len()) {
             return Err(FileError::NoSpace);
         }
         if kept.is_empty() {
@@ -159,6 +161,17 @@ mod tests {
         assert!(locks.conflict(InodeId(0), SessionId(2), &lock(LockMode::Exclusive, 1, 1)).is_some());
         locks.set(InodeId(0), SESSION, lock(LockMode::Unlocked, 0, u64::MAX)).unwrap();
         assert!(!locks.any_held_by(SESSION));
+    }
+
+    #[test]
+    fn a_readers_locks_leave_room_for_those_that_writing_takes() {
+        let mut locks = full_files(1);
+        for family in [LockFamily::Mapping, LockFamily::Append, LockFamily::Size] {
+            assert_eq!(
+                locks.set(InodeId(0), SessionId(2), Lock { family, ..lock(LockMode::Shared, 0, 0) }),
+                Ok(())
+            );
+        }
     }
 
     #[test]

@@ -193,6 +193,11 @@ impl Queue {
         mut spec: JobSpec,
     ) -> Result<JobId, String> {
         let uid = spec.user.uid;
+        // A user's groups need not fit in the greeting of a relayed link, so they come from the calling job.
+        let caller = spec.parent.and_then(|parent| self.jobs.get(&parent)).map(|job| &self.spec_of(job).user);
+        if let Some(caller) = caller.filter(|caller| caller.uid == uid) {
+            spec.user.groups.clone_from(&caller.groups);
+        }
         // A job that submitted this one may wait for it, and would never give up the cache that it waited for.
         let kind = Kind::of(&spec).filter(|_| spec.parent.is_none());
         // A batch job's parent does not wait for it, and so has nothing to lend.

@@ -1,0 +1,12 @@
+# A reader's locks kept writers out
+
+**How it showed.** By reading. Whoever may read a file can take its 65,536 locks, or 64 once the rack has a million.
+The file client's own locks, for mappings, appends and truncations, were then refused too, so the owner got `ENOSPC` from calls that take no lock.
+
+**Cause.** One bound counted both kinds.
+
+**Fix.** Only `flock` and `fcntl` locks are refused. A session has at most a few of the others on a file (`names/locks.rs`).
+
+**Test.** `a_readers_locks_leave_room_for_those_that_writing_takes`.
+
+**Cost.** None. A reader can still keep others' `fcntl` locks out, as a shared lock does on any Linux machine.
