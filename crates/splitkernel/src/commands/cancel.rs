@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 
-use crate::job::Queue;
 use crate::job::syntax::JobName;
+use crate::job::{Queue, turn_to_be_cancelled};
 use crate::rack::Rack;
 
 #[derive(clap::Args)]
@@ -16,8 +16,16 @@ pub struct Arguments {
 /// One bad id does not save the other jobs.
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.with_timeout();
-    let mut result = Ok(());
-    for name in arguments.jobs {
+    let (mut names, mut result) = (arguments.jobs, Ok(()));
+    if names.len() > 1 {
+        let mut turns = Vec::new();
+        for name in names {
+            turns.push((queue.find(name).await.ok().map(|tasks| turn_to_be_cancelled(&tasks)), name));
+        }
+        turns.sort_by(|(a, _), (b, _)| a.cmp(b));
+        names = turns.into_iter().map(|(_, name)| name).collect();
+    }
+    for name in names {
         result = result.and(queue.cancel(name).await);
     }
     result

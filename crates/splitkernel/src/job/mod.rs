@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 pub use options::{JobOptions, TaskOptions};
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
-use sk_protocol::job::{JobInfo, JobSpec};
+use sk_protocol::job::{JobInfo, JobSpec, JobState};
 use sk_protocol::manager::{JobFilter, PROBES};
 use sk_transport::{CallError, Endpoint};
 
@@ -119,4 +119,15 @@ impl Queue {
         }
         Ok(job)
     }
+}
+
+/// The place of a job, or of an array's tasks, among several that are cancelled one after another.
+///
+/// Queued ones go first, from the latest, so that none starts because an earlier one has ended. The rest go from the
+/// earliest, so that no script outlives its steps or children and goes on as if those had merely failed.
+pub fn turn_to_be_cancelled(tasks: &[JobInfo]) -> impl Ord + use<> {
+    let is_queued =
+        |job: &JobInfo| job.state == JobState::Pending && (job.output.is_some() || job.hold.is_some());
+    let id = i128::from(tasks[0].attempt.job.0);
+    if tasks.iter().any(is_queued) { (false, -id) } else { (true, id) }
 }

@@ -99,14 +99,18 @@ impl Queue {
         }
         outcome.reason = outcome.reason.map(shortened);
 
+        let is_batch = self.spec_of(&self.jobs[&id]).batch.is_some();
         let job = self.job_mut(id);
         let requeue = match job.stop.take() {
-            // It has lost a part, whatever its program made of that.
-            Some(stop) if stop.state == JobState::NodeFail => {
-                outcome = Outcome { report: outcome.report, ..Outcome::killed(stop.state, stop.reason) };
+            Some(stop) => {
+                // It has lost a part, whatever its program made of that. Or `scancel` has answered, though its node
+                // had yet to hear of it. But a `run` command has gone by the node's word.
+                let was_cancelled = stop.state == JobState::Cancelled && is_batch && outcome.reason.is_none();
+                if stop.state == JobState::NodeFail || was_cancelled {
+                    outcome = Outcome { report: outcome.report, ..Outcome::killed(stop.state, stop.reason) };
+                }
                 stop.requeue
             }
-            Some(stop) => stop.requeue,
             None => outcome.state == JobState::NodeFail && survives_a_failure,
         };
         job.node_failures += u32::from(outcome.state == JobState::NodeFail);

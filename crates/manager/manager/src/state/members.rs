@@ -113,8 +113,10 @@ impl Members {
         if let Some(incarnation) = previous {
             self.set_state(NodeId { name, incarnation }, MemberState::Fenced);
         }
-        // A monitor's jobs do not outlive it.
-        self.lingering.remove(&name);
+        // A monitor's jobs do not outlive it, but one at another address may be the last one's replacement.
+        if self.view.members.get(&name).is_none_or(|last| last.address == address) {
+            self.lingering.remove(&name);
+        }
         let member = Member {
             incarnation,
             address,

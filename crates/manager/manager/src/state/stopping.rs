@@ -34,7 +34,7 @@ impl Queue {
             *ending = Ending { outcome: Outcome::killed(JobState::Cancelled, reason), requeue: false };
         }
         let Some(stop) = &mut job.stop else { return };
-        if stop.requeue {
+        if stop.requeue || stop.state == JobState::Timeout {
             (stop.requeue, stop.state, stop.reason) = (false, JobState::Cancelled, reason.into());
         }
         if at_once && !std::mem::replace(&mut stop.at_once, true) {
@@ -53,6 +53,12 @@ impl Queue {
         let (is_batch, reason) =
             (self.spec_of(job).batch.is_some(), format!("it was requeued by user {uid}"));
         if is_batch && let Some(stop) = self.stop(attempt, JobState::Cancelled, &reason) {
+            stop.requeue = true;
+            return Ok(());
+        }
+        // A script's answer to the `SIGTERM` of its time limit may come before or after its node's report of that.
+        let job = self.job_mut(attempt.job);
+        if let Some(stop) = job.stop.as_mut().filter(|stop| is_batch && stop.state == JobState::Timeout) {
             stop.requeue = true;
             return Ok(());
         }

@@ -241,3 +241,16 @@ fn a_job_that_has_not_begun_can_ask_for_nothing() {
     rack.apply(Command::Begin { node: rack.id("compute-0"), attempt });
     assert!(matches!(rack.submit_from(0, Some(attempt)), Reply::Submitted(_)));
 }
+
+#[test]
+fn a_node_that_joins_from_another_machine_does_not_vouch_for_the_jobs_on_its_old_one() {
+    let mut rack = Rack::new(2, &[8, 8, 8]);
+    let job = rack.submit(batch(|batch| batch.requeue = true));
+    let old = rack.lose(&rack.node_of(job));
+    let (token, address, at_least) = (Token(1), "elsewhere".into(), Incarnation(0));
+    let application = Application { token, name: old.name, address, capacity_bytes: GIB, cpus: 4, at_least };
+    rack.apply(Command::Join(application));
+    rack.assert_waits(job, "must have stopped");
+    rack.apply(Command::JobsGone(old));
+    assert_eq!(rack.state_of(job), Running);
+}

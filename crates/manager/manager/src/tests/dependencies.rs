@@ -116,3 +116,41 @@ fn whatever_jobs_depend_on_none_is_left_waiting_for_ever() {
         assert_eq!(rack.state.queue.pending_jobs(), 0, "seed {seed}");
     }
 }
+
+#[test]
+fn a_job_that_needs_an_arrays_success_is_given_up_only_once_all_of_it_has_ended() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let tasks = rack.submit(array(2, None));
+    let merge = rack.submit(waiting(after(Milestone::Succeed, [tasks])));
+    let clean_up = rack.submit(waiting(after(Milestone::End, [merge])));
+    rack.end(tasks, Failed);
+    assert_eq!([merge, clean_up].map(|job| rack.state_of(job)), [Pending, Pending]);
+    rack.end(JobId(tasks.0 + 1), Completed);
+    assert_eq!([merge, clean_up].map(|job| rack.state_of(job)), [Cancelled, Running]);
+}
+
+#[test]
+fn a_job_can_be_requeued_while_it_is_ended_for_its_time_limit() {
+    for (is_cancelled, expected) in [(false, (Running, 1)), (true, (Cancelled, 0))] {
+        let mut rack = Rack::new(1, &[8, 8, 8]);
+        let job = rack.submit(batch(|_| ()));
+        let (node, attempt) = (rack.id("compute-0"), rack.job(job).attempt);
+        rack.apply(Command::Overdue { node, attempt });
+        if is_cancelled {
+            rack.apply(Command::Cancel { job, uid: UID });
+        }
+        rack.apply(Command::Requeue { attempt, uid: UID });
+        rack.end(job, if is_cancelled { Cancelled } else { Timeout });
+        assert_eq!((rack.state_of(job), rack.job(job).attempt.attempt), expected);
+    }
+}
+
+#[test]
+fn a_batch_job_that_ends_before_its_node_hears_of_a_cancel_is_cancelled_all_the_same() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let job = rack.submit(batch(|_| ()));
+    let next = rack.submit(waiting(after(Milestone::Succeed, [job])));
+    rack.apply(Command::Cancel { job, uid: UID });
+    rack.end(job, Completed);
+    assert_eq!([job, next].map(|job| rack.state_of(job)), [Cancelled; 2]);
+}

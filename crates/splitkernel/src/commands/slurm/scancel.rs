@@ -1,5 +1,6 @@
 //! `scancel`
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -8,8 +9,8 @@ use sk_protocol::ids::JobId;
 use sk_protocol::job::{JobInfo, JobState, Recipients};
 
 use super::selection::Selection;
-use crate::job::Queue;
 use crate::job::syntax::{self, JobName, NodeList};
+use crate::job::{Queue, turn_to_be_cancelled};
 use crate::rack::Rack;
 
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -73,24 +74,23 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         (arguments.signal.is_none() && !is_filtered && !arguments.me, ids.clone());
     let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only: true };
     let queue = Queue::connect(rack)?.with_timeout();
-    let mut found = selection.and_me(arguments.me).find(&queue).await?;
+    let found = selection.and_me(arguments.me).find(&queue).await?;
     let recipients = match (arguments.full, arguments.batch) {
         (true, _) => Recipients::All,
         (_, true) => Recipients::FirstProcess,
         _ => Recipients::Steps,
     };
 
+    let named: BTreeSet<_> = ids.iter().filter_map(|id| id.parse().ok().map(JobId)).collect();
+    // One request an array, and not one a task.
+    let whole =
+        |job: &JobInfo| Some(JobName::of(job).id).filter(|id| takes_whole_arrays && named.contains(id));
+    let mut groups: Vec<_> = found.jobs.chunk_by(|a, b| whole(a).is_some() && whole(a) == whole(b)).collect();
+    groups.sort_by_cached_key(|tasks| turn_to_be_cancelled(tasks));
     let mut result = Ok(());
-    if takes_whole_arrays {
-        // One request an array, and not one a task.
-        for id in ids.iter().filter_map(|id| id.parse().ok().filter(|_| !found.unknown.contains(id))) {
-            result = result.and(queue.cancel(JobName { id: JobId(id), array_index: None }).await);
-            found.jobs.retain(|job| JobName::of(job).id.0 != id);
-        }
-    }
-    // The latest first, so that none starts in the room that an earlier one leaves.
-    for job in found.jobs.iter().rev() {
+    for job in groups.into_iter().map(|tasks| &tasks[0]) {
         let outcome = match arguments.signal {
+            None if let Some(id) = whole(job) => queue.cancel(JobName { id, array_index: None }).await,
             None => cancel(&queue, job).await,
             Some(libc::SIGKILL) => {
                 // It may end of the cancellation before the signal comes.

@@ -46,14 +46,12 @@ impl Command {
                 let queue = Queue::connect(rack)?.with_timeout();
                 // The first task has its array's id, and to a script that id is its own.
                 let own = std::env::var("SLURM_JOB_ID").is_ok_and(|id| id == job.to_string());
+                let mut result = Ok(());
                 for task in queue.find(job).await?.iter().filter(|task| !own || task.attempt.job == job.id) {
-                    queue
-                        .manager
-                        .requeue(task.attempt)
-                        .await
-                        .with_context(|| format!("job {}", JobName::of(task)))?;
+                    let requeued = queue.manager.requeue(task.attempt).await;
+                    result = result.and(requeued.with_context(|| format!("job {}", JobName::of(task))));
                 }
-                Ok(())
+                result
             }
             Self::Show(Show::Job { job }) => {
                 Queue::connect(rack)?.with_timeout().find(job).await?.into_iter().try_for_each(show)

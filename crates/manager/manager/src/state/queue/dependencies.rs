@@ -176,13 +176,14 @@ impl Queue {
         let state = self.jobs[&job].state;
         let (has_ended, has_failed) = match array {
             Some(array) => (array.unfinished == 0, array.any_failed),
-            None => (state.has_ended(), state.has_ended() && state != JobState::Completed),
+            None => (state.has_ended(), state != JobState::Completed),
         };
         match must {
             Milestone::Start if array.is_some() => (!self.has_pending_tasks(job)).then_some(true),
             Milestone::Start => (state != JobState::Pending).then_some(true),
             Milestone::End => has_ended.then_some(true),
-            Milestone::Succeed => (has_ended || has_failed).then_some(!has_failed),
+            // Not at an array's first failure: what waits for the dependent's end would then run beside the other tasks.
+            Milestone::Succeed => has_ended.then_some(!has_failed),
             Milestone::Fail => has_ended.then_some(has_failed),
         }
     }

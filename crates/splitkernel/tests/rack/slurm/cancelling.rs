@@ -1,0 +1,28 @@
+//! Jobs that one command cancels do nothing because the others have ended.
+
+use super::Login;
+
+#[test]
+fn no_job_starts_because_one_that_is_cancelled_with_it_has_ended() {
+    let login = Login::up("");
+    let running = login.sbatch("", "sleep 1000");
+    for cancel in ["scancel", "splitkernel cancel"] {
+        let first = login.sbatch(&format!("-d afterok:{running}"), "true");
+        let second = login.sbatch(&format!("-d afterany:{first}"), "true");
+        login.shell(&format!("{cancel} {first} {second}"));
+        assert_eq!(login.shell(&format!("sacct -nP -j {second} -o State,Start")), "CANCELLED|Unknown");
+    }
+}
+
+#[test]
+fn a_script_that_is_cancelled_along_with_its_steps_does_not_go_on_without_them() {
+    let login = Login::up("--compute 2");
+    let step = "srun sh -c 'touch began.$SLURM_PROCID; sleep 1000'";
+    let job = login.sbatch("-N 2 --mem 64M", &format!("until [ -e go ]; do sleep 0.1; done; {step}; true"));
+    // Their ids are between the job's and its step's.
+    login.sbatch(&format!("-a 1-500 -d afterok:{job}"), "true");
+    login.shell("touch go");
+    ["began.0", "began.1"].iter().for_each(|name| login.wait_for_file(name));
+    login.shell("scancel --me");
+    assert_eq!(login.end_of(&job), "CANCELLED");
+}
