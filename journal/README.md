@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [output-options-ignored](bugs/output-options-ignored.md): `SBATCH_OPEN_MODE=append` emptied the file, and a step's output went to another node's `/tmp`
 - [unlock-hides-a-lost-write](bugs/unlock-hides-a-lost-write.md): on a login machine, an unlock succeeded though the writes under the lock were lost
 - [tasks-outlive-a-killed-srun](bugs/tasks-outlive-a-killed-srun.md): the tasks of a killed `srun` ran on, and took a part of their input for the whole.
 - [names-outgrow-the-disks](bugs/names-outgrow-the-disks.md): a full rack went on taking names until every storage node stopped for good
@@ -130,6 +131,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [replaced-node-vouched-for-its-jobs](bugs/replaced-node-vouched-for-its-jobs.md): a job could run again at once if its node, though only cut off, was started on another machine
+- [requeue-at-the-time-limit](bugs/requeue-at-the-time-limit.md): a script that requeued itself on its time limit's `SIGTERM` ended as `TIMEOUT`
+- [afterok-gave-up-early](bugs/afterok-gave-up-early.md): a clean-up job ran beside an array's tasks, since the job between them was cancelled at the first failure
+- [cancelled-jobs-ran-on](bugs/cancelled-jobs-ran-on.md): jobs that were cancelled together started, or ended as `COMPLETED` without their steps
 - [flags-of-asynchronous-writes](bugs/flags-of-asynchronous-writes.md): on a login machine, an asynchronous write with `RWF_NOAPPEND` went to the wrong place
 - [release-between-two-records](bugs/release-between-two-records.md): a description lock had two holders, once, on a crowded host
 - [parent-of-a-moved-folder](bugs/parent-of-a-moved-folder.md): `..` led to the old parent of a working folder that another node had moved
@@ -195,6 +200,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [paths-that-are-not-utf8](bugs/paths-that-are-not-utf8.md): `sbatch` waited for ever in a folder whose name is not UTF-8
 - [adopted-while-giving-up-root](bugs/adopted-while-giving-up-root.md): a job with a tiny cache could fail as it started, with `Permission denied`
 - [writes-and-drops-wait-for-each-other](bugs/writes-and-drops-wait-for-each-other.md): two deadlocks in the fix that makes drops of pages take turns with writes
 - [crash-never-ends](bugs/crash-never-ends.md): a monitor or login mount that crashed while it waited for its own mount never died

@@ -53,10 +53,12 @@ pub struct Resources {
 pub struct Program {
     pub arguments: Vec<OsString>,
     pub environment: Vec<(OsString, OsString)>,
+    #[serde(with = "crate::path_bytes")]
     pub directory: PathBuf,
     /// If not, a job that cannot see the directory starts in `/tmp`.
     pub directory_is_required: bool,
     /// Where the caller has the rack's files. The job gets a link there, since scripts hold such paths.
+    #[serde(with = "crate::path_bytes::optional")]
     pub files_alias: Option<PathBuf>,
     pub umask: u32,
     /// As under `nohup`. Bit 0 is signal 1.
@@ -231,14 +233,32 @@ pub struct Batch {
     /// A copy made at submission, which the job finds at [`SCRIPT_PATH`](crate::compute::SCRIPT_PATH).
     pub script: Option<Bytes>,
     /// Patterns for the files that take the standard streams. The compute node expands them.
+    #[serde(with = "crate::path_bytes::optional")]
     pub output: Option<PathBuf>,
+    #[serde(with = "crate::path_bytes::optional")]
     pub error: Option<PathBuf>,
+    #[serde(with = "crate::path_bytes::optional")]
     pub input: Option<PathBuf>,
-    /// Keep what those files hold already.
-    pub append: bool,
+    pub open_mode: OpenMode,
     /// Run again, a limited number of times, if a node fails.
     pub requeue: bool,
     pub array: Option<Array>,
+}
+
+/// What becomes of the contents that a job's output files have already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum OpenMode {
+    /// Only the first attempt empties them, so that the output of all attempts is kept.
+    #[default]
+    TruncateOnce,
+    Append,
+    Truncate,
+}
+
+impl OpenMode {
+    pub fn keeps_contents(self, is_first_attempt: bool) -> bool {
+        self == Self::Append || (self == Self::TruncateOnce && !is_first_attempt)
+    }
 }
 
 /// Many jobs from one submission. They get consecutive ids, and the first is also the array's.
@@ -380,8 +400,11 @@ pub enum Hold {
 /// A [`Batch`]'s patterns, and the directory that they are relative to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OutputFiles {
+    #[serde(with = "crate::path_bytes")]
     pub directory: PathBuf,
+    #[serde(with = "crate::path_bytes::optional")]
     pub output: Option<PathBuf>,
+    #[serde(with = "crate::path_bytes::optional")]
     pub error: Option<PathBuf>,
 }
 

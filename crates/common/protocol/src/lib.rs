@@ -9,6 +9,7 @@ mod member;
 pub mod memory;
 pub mod miss_curve;
 pub mod page;
+pub mod path_bytes;
 pub mod placement;
 pub mod rpc;
 pub mod size;
@@ -27,4 +28,5 @@ pub mod view;
 /// 8. A job's report has its miss curve.
 ///    The link between `run` and its job is resumable, and nodes report jobs that reach their time limits.
 /// 9. A session that holds very many files need not list them all.
+///    A batch job can ask that every attempt empty its output files.
 pub const VERSION: u32 = 9;

@@ -154,7 +154,7 @@ impl Attempt {
             output: batch.output.as_ref().map(expand),
             error: batch.error.as_ref().map(expand),
             input: batch.input.as_ref().map(expand),
-            append: batch.append || attempt.attempt > 0,
+            append: batch.open_mode.keeps_contents(attempt.attempt == 0),
         }
     }
 

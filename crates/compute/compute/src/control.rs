@@ -59,8 +59,11 @@ pub struct BatchOutput {
     /// Below the folder of logs.
     pub log: PathBuf,
     /// As the job sees them.
+    #[serde(with = "sk_protocol::path_bytes::optional")]
     pub output: Option<PathBuf>,
+    #[serde(with = "sk_protocol::path_bytes::optional")]
     pub error: Option<PathBuf>,
+    #[serde(with = "sk_protocol::path_bytes::optional")]
     pub input: Option<PathBuf>,
     /// Keep what is in the output files, such as what earlier attempts wrote.
     pub append: bool,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec};
+use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec, OpenMode};
 
 use super::wait;
 use crate::job::environment::{self, StreamOptions};
@@ -22,15 +22,30 @@ use crate::output;
 use crate::rack::Rack;
 
 /// They override a script's lines, and the command line overrides them.
-const OPTION_VARIABLES: [(&str, &str); 8] = [
+const OPTION_VARIABLES: [(&str, &str); 16] = [
     ("SBATCH_ACCOUNT", "account"),
+    ("SBATCH_ARRAY_INX", "array"),
+    ("SBATCH_CONSTRAINT", "constraint"),
     ("SBATCH_ERROR", "error"),
     ("SBATCH_EXPORT", "export"),
+    ("SBATCH_GPUS", "gpus"),
+    ("SBATCH_GRES", "gres"),
+    ("SBATCH_INPUT", "input"),
     ("SBATCH_JOB_NAME", "job-name"),
+    ("SBATCH_MEM_PER_CPU", "mem-per-cpu"),
     ("SBATCH_MEM_PER_NODE", "mem"),
+    ("SBATCH_OPEN_MODE", "open-mode"),
     ("SBATCH_OUTPUT", "output"),
     ("SBATCH_PARTITION", "partition"),
+    ("SBATCH_SIGNAL", "signal"),
     ("SBATCH_TIMELIMIT", "time"),
+];
+/// The same, for options that take no value. Any value but `0` and `no` sets them.
+const FLAG_VARIABLES: [(&str, &str); 4] = [
+    ("SBATCH_EXCLUSIVE", "--exclusive"),
+    ("SBATCH_REQUEUE", "--requeue"),
+    ("SBATCH_NO_REQUEUE", "--no-requeue"),
+    ("SBATCH_WAIT", "--wait"),
 ];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -186,7 +201,11 @@ impl Arguments {
             output,
             error,
             input: self.streams.input.as_deref().map(|path| paths.as_jobs_see_it(path)),
-            append: self.streams.appends().unwrap_or(false),
+            open_mode: match self.streams.appends() {
+                None => OpenMode::TruncateOnce,
+                Some(true) => OpenMode::Append,
+                Some(false) => OpenMode::Truncate,
+            },
             requeue: self.requeue || (dialect == Dialect::Sbatch && !self.no_requeue),
             array: self.array.clone(),
         };
@@ -230,6 +249,10 @@ fn with_directives(script: &Script) -> Result<Arguments> {
     }
     for (variable, option) in OPTION_VARIABLES {
         words.extend(std::env::var(variable).map(|value| format!("--{option}={value}").into()));
+    }
+    for (variable, flag) in FLAG_VARIABLES {
+        let is_set = std::env::var_os(variable).is_some_and(|value| value != "0" && value != "no");
+        words.extend(is_set.then(|| flag.into()));
     }
     let given = crate::command_line();
     let is_command = |pair: &[OsString]| pair[0] != "--rack" && (pair[1] == "submit" || pair[1] == "sbatch");

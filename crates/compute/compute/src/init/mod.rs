@@ -29,6 +29,7 @@ use sk_sys::launch::{close_others_on_exec, fork_single_threaded, reset_signals, 
 
 use self::log::PlannedLog;
 use self::output::Outputs;
+pub use self::output::check_outlasts_job;
 use self::terminal::Terminal;
 use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, ToInit};

@@ -45,11 +45,16 @@ fn open(options: &OpenOptions, path: &Path) -> io::Result<File> {
 fn create(path: &Path, keeps_contents: bool) -> io::Result<File> {
     let truncate = if keeps_contents { 0 } else { libc::O_TRUNC };
     let file = open(OpenOptions::new().append(true).create(true).custom_flags(truncate), path)?;
+    check_outlasts_job(&file).map(|()| file)
+}
+
+/// Refuses an output file that would vanish with the job that we are in.
+pub fn check_outlasts_job(file: &File) -> io::Result<()> {
     let found = file.metadata()?;
     let holds_it = |folder: &&str| std::fs::metadata(folder).is_ok_and(|folder| folder.dev() == found.dev());
     match PRIVATE_FOLDERS.iter().find(|folder| found.is_file() && holds_it(folder)) {
         Some(folder) => Err(io::Error::other(format!("it is in {folder}, which ends with the job"))),
-        None => Ok(file),
+        None => Ok(()),
     }
 }
 

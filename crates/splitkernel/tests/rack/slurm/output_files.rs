@@ -40,3 +40,39 @@ fn an_output_file_that_would_end_with_its_job_is_refused_by_any_name() {
     let id = login.sbatch("-o link/log", "echo precious");
     assert_eq!(login.end_of(&id), "FAILED");
 }
+
+#[test]
+fn a_task_on_another_node_does_not_write_its_output_to_a_tmp_that_ends_with_it() {
+    let login = Login::up("--compute 2");
+    let id = login.sbatch("-N 2 --mem 64M", "srun -o /tmp/out.%t echo precious");
+    assert_eq!(login.end_of(&id), "FAILED");
+    assert!(login.read(&format!("slurm-{id}.out")).contains("would be lost"));
+}
+
+#[test]
+fn a_job_that_asks_for_truncation_gets_it_at_every_attempt() {
+    let login = Login::up("");
+    let script = "echo attempt${SLURM_RESTART_COUNT:-0}
+        [ -n \"$SLURM_RESTART_COUNT\" ] || { scontrol requeue $SLURM_JOB_ID; sleep 1000; }";
+    assert_eq!(login.output_of("--open-mode=truncate", script), "attempt1\n");
+}
+
+#[test]
+fn the_callers_variables_can_ask_to_append_and_to_wait() {
+    let login = Login::up("");
+    login.shell(
+        "echo old > log; SBATCH_OPEN_MODE=append SBATCH_WAIT=1 sbatch -o log --wrap 'sleep 1; echo new'",
+    );
+    assert_eq!(login.read("log"), "old\nnew\n");
+}
+
+#[test]
+fn folders_and_files_may_have_names_that_are_not_utf8() {
+    let login = Login::up("--compute 2");
+    let script = r#"name=$'caf\xe9'; mkdir $name; cd $name; echo words > $name.in
+        timeout 60 splitkernel run -- cat $name.in
+        timeout 60 sbatch -QW -i $name.in -o $name.out --wrap cat
+        timeout 60 srun -N 2 --mem 64M -i $name.in -o $name.%t cat
+        cat $name.out $name.0 $name.1"#;
+    assert_eq!(login.shell(script), ["words"; 4].join("\n"));
+}

@@ -44,8 +44,11 @@ pub struct Step {
     pub binds_tasks: bool,
     pub overlaps: bool,
     pub seconds: Option<u64>,
+    #[serde(with = "sk_protocol::path_bytes::optional")]
     pub input: Option<PathBuf>,
+    #[serde(with = "sk_protocol::path_bytes::optional")]
     pub output: Option<PathBuf>,
+    #[serde(with = "sk_protocol::path_bytes::optional")]
     pub error: Option<PathBuf>,
     pub appends: bool,
     pub labels_lines: bool,
@@ -107,7 +110,7 @@ impl Step {
         let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, self.overlaps)?;
 
         let mut naming = naming_of(&program, job, part.number);
-        let streams = Streams::open(&self, &naming)?;
+        let streams = Streams::open(&self, &naming, !is_first)?;
         let mut children = Children::new(streams, program.ignored_signals)?;
         for (local, rank) in ranks.enumerate() {
             (naming.node_number, naming.rank) = (own.unwrap_or(0), rank);

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use sk_compute::FileNaming;
+use sk_compute::{FileNaming, check_outlasts_job};
 use sk_sys::tripwire::Tripwire;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::pipe;
@@ -30,10 +30,12 @@ pub struct Streams {
     input: File,
     /// Those of tasks that have started, which a later task's start must not empty.
     created: HashSet<PathBuf>,
+    /// Its `/tmp` ends with the step.
+    is_in_child_job: bool,
 }
 
 impl Streams {
-    pub fn open(step: &Step, naming: &FileNaming) -> Result<Self> {
+    pub fn open(step: &Step, naming: &FileNaming, is_in_child_job: bool) -> Result<Self> {
         let own = |stream: &dyn AsFd| anyhow::Ok(File::from(stream.as_fd().try_clone_to_owned()?));
         let shared = |pattern: &Option<PathBuf>| pattern.clone().filter(|pattern| !is_for_each(pattern));
         let output = match shared(&step.output) {
@@ -49,7 +51,13 @@ impl Streams {
             Some(pattern) => open(&naming.expand(&pattern))?,
             None => own(&io::stdin())?,
         };
-        Ok(Self { step: step.clone(), shared: [output, error], input, created: HashSet::new() })
+        Ok(Self {
+            step: step.clone(),
+            shared: [output, error],
+            input,
+            created: HashSet::new(),
+            is_in_child_job,
+        })
     }
 
     /// What is shared passes through the child job's own streams.
@@ -83,7 +91,12 @@ impl Streams {
             [0, 1].map(|stream| match patterns[stream].filter(|it| is_for_each(it)).zip(task) {
                 Some((pattern, naming)) => {
                     let path = naming.expand(pattern);
-                    create(&path, !self.created.insert(path.clone()) || self.step.appends)
+                    let file = create(&path, !self.created.insert(path.clone()) || self.step.appends)?;
+                    if self.is_in_child_job {
+                        check_outlasts_job(&file)
+                            .with_context(|| format!("{} would be lost", path.display()))?;
+                    }
+                    anyhow::Ok(file)
                 }
                 None => Ok(self.shared[stream].try_clone()?),
             });

@@ -1,0 +1,13 @@
+# Options for output files did not do what they say
+
+**How it showed.** With `SBATCH_OPEN_MODE=append`, the output file was emptied. With `--open-mode=truncate`, a requeued job's file held both attempts' output.
+In a job, `srun -N 2 -o /tmp/out.%t` succeeded, and the second task's output was nowhere.
+
+**Causes.** `sbatch` read only eight of Slurm's variables, and ignored the others without a word, among them `SBATCH_NO_REQUEUE`, `SBATCH_ARRAY_INX` and `SBATCH_WAIT`.
+A job's record could not tell `truncate` from no wish at all. Only `srun` outside a job refused a private folder.
+
+**Fix.** Twelve more variables count as their options. `truncate` holds for every attempt. Tasks on another node refuse such a file.
+
+**Tests.** `the_callers_variables_can_ask_to_append_and_to_wait`, `a_job_that_asks_for_truncation_gets_it_at_every_attempt`, `a_task_on_another_node_does_not_write_its_output_to_a_tmp_that_ends_with_it`.
+
+**Cost.** The open mode has a third value in messages. What is on the managers' disks reads as before.
