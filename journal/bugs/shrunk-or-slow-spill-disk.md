@@ -11,4 +11,4 @@ and so is a full one, if it then has its room back or holds no group's pages.
 
 **Cost.** Writers stall for 10 to 12 s first. With two nodes, pages then have one copy and new jobs wait until the disk has room.
 
-**Not done.** A disk of 1 MB/s starves no write for that long, so its node stays, and a job took a minute to write 140M. A floor on the rate would also condemn a healthy disk that is shared with other work, and repair would then load the others.
+**Later.** A disk of 1 MB/s starves no write for that long, and [has a rule of its own](crawling-spill-disk.md).

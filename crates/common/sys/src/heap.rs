@@ -12,3 +12,14 @@ pub fn limit_arenas(count: u16) {
     // SAFETY: `mallopt` only sets a parameter, under the allocator's lock.
     unsafe { libc::mallopt(libc::M_ARENA_MAX, count.into()) };
 }
+
+/// Gives every block of this size or more a mapping of its own, of which only what is used becomes resident.
+///
+/// glibc would raise that threshold past the first such block that is freed. This keeps its ratio to the one for
+/// trimming (mallopt(3)).
+pub fn map_blocks_from(bytes: i32) {
+    for (parameter, value) in [(libc::M_MMAP_THRESHOLD, bytes), (libc::M_TRIM_THRESHOLD, 2 * bytes)] {
+        // SAFETY: as above.
+        unsafe { libc::mallopt(parameter, value) };
+    }
+}

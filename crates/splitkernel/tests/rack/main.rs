@@ -30,6 +30,7 @@ mod memory_faults;
 mod memory_room;
 mod memory_service;
 mod memory_shares;
+mod memory_slow_disks;
 mod neighbours;
 mod operators;
 mod outside_programs;

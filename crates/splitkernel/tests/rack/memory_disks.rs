@@ -23,9 +23,18 @@ struct Spilled {
 
 impl Spilled {
     fn on(memory_nodes: usize) -> Self {
+        Self::with_log_there(memory_nodes, false)
+    }
+
+    fn with_log_there(memory_nodes: usize, is_log_there: bool) -> Self {
         let rack = Rack::up(&format!("--memory {memory_nodes} --node-memory 64M --node-spill 192M"));
         lose(&rack, "memory-0");
         let disk = SmallDisk::mount(rack.disk("memory-0"));
+        if is_log_there {
+            let log = rack.dir().join("logs/memory-0.log");
+            std::fs::remove_file(&log).unwrap();
+            std::os::unix::fs::symlink(disk.0.join("log"), log).unwrap();
+        }
         rack.start("memory-0");
         rack.wait_for_state("memory-0", "up");
         let compute = stand_in(&rack);
@@ -112,7 +121,8 @@ fn a_full_disk_costs_a_job_no_more_than_the_loss_of_its_node_and_serves_again_on
 fn a_disk_that_hangs_is_named_and_keeps_no_write_waiting() {
     /// Thaws when its input ends, which it does however the test ends.
     const FREEZE: &str = r#"cd "$0"; fsfreeze -f .; echo frozen; read -r _ || fsfreeze -u ."#;
-    let mut spilled = Spilled::on(3);
+    // Its node must not wait to log that.
+    let mut spilled = Spilled::with_log_there(3, true);
     let mut freeze =
         sk_testkit::start(Command::new("setsid").args(["-fw", "sh", "-ec", FREEZE]).arg(&spilled.disk.0));
     freeze.read_line();

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use sk_testkit::{Rack, finish};
+use sk_testkit::{Rack, finish, procfs};
 
 const HEADERS: [&str; 7] = ["fcntl", "stdlib", "string", "time", "unistd", "sys/mman", "sys/wait"];
 
@@ -67,6 +67,17 @@ fn calls_that_fail_at_the_limit_on_mappings_do_not_read_them_all() {
         for (long page = 0; page < MOST && mprotect(memory + page * 4096, 4096, PROT_READ) == 0;) page += 2;
         for (int calls = 0; calls < 2000; calls += 2) mlock(spare + 8192, 4096), munmap(spare + 8192, 4096);"#;
     succeeds(&Rack::up(""), "--cache 16M", MAIN);
+}
+
+#[test]
+fn an_idle_jobs_shim_adds_little_to_what_it_shares_with_the_zygote() {
+    let rack = Rack::up("--compute 1");
+    let mut job = rack.spawn("--mem 16M", &["sh", "-c", "echo started; read -r _"]);
+    job.read_line();
+    let monitor = rack.pid("compute-0");
+    let [shim, zygote] =
+        [procfs::shims(monitor)[0], procfs::zygote(monitor).unwrap()].map(procfs::private_bytes);
+    assert!(shim < zygote + (800 << 10), "{shim} and {zygote} bytes");
 }
 
 mod known_issues {

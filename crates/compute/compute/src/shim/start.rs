@@ -19,6 +19,9 @@ use crate::bounds::priority;
 use crate::sandbox::SHARED_MEMORY_DIR;
 use crate::{control, init};
 
+/// Each FUSE thread has one, which most jobs never use. Taken from the heap, 132 KiB of each would be cleared.
+const FUSE_BUFFER_BYTES: i32 = 16 << 20;
+
 /// What a new shim has from the zygote.
 pub struct Inherited {
     pub monitor: UnixStream,
@@ -65,6 +68,7 @@ fn fork_init() -> anyhow::Result<Option<i32>> {
 fn prepare(init: i32, config: RackConfig, monitor: &UnixStream) -> anyhow::Result<Prepared> {
     sk_sys::agent::Area::keep_ours_empty().context("its own memory is where agents' areas go")?;
     let endpoint = Endpoint::new(&control::receive(monitor)?, config.trusted_network)?;
+    sk_sys::heap::map_blocks_from(FUSE_BUFFER_BYTES);
     let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR)).context("cannot mount /dev/shm")?;
     Ok(Prepared { init, endpoint, config, shared_memory })
 }

@@ -1,12 +1,23 @@
-//! Whether a disk can be counted on. A late one is a failed one, for as long as it is late and a while after.
+//! Whether a disk can be counted on. A late or slow one is a failed one, until it has answered and rested.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+use sk_protocol::size::MIB;
 
 /// A call that takes this long makes the disk late.
 const LATE_AFTER: Duration = Duration::from_secs(5);
 /// A disk that was late, or had no room for a write, is given no more for this long.
 const REST: Duration = Duration::from_secs(30);
+/// One that is late or slow again within this time of its return rests for twice as long, up to this.
+const REST_MAX: Duration = Duration::from_secs(300);
+/// What a write may take. A few are under way at once, so this passes a disk of about 5 MiB/s, or any that spins.
+const WRITE_LATENCY: Duration = Duration::from_millis(100);
+const WRITE_BYTES_PER_SECOND: u64 = 2 * MIB;
+/// A disk is slow once its writes have together taken this much longer.
+const LAG_MAX: Duration = Duration::from_secs(12);
+/// One write adds no more, so a pause of the whole machine does not make its disk slow.
+const LAG_STEP_MAX: Duration = Duration::from_secs(1);
 /// A few bad pages are repaired one by one. This many, with never a rest between them, cast doubt on all the others.
 const CORRUPT_PAGES_MAX: u32 = 64;
 
@@ -18,7 +29,10 @@ pub struct Health {
     calls: BTreeMap<Call, Duration>,
     calls_made: u64,
     error: Option<String>,
-    late_until: Duration,
+    /// Its last rest for being late or slow: until when, and how long that is.
+    rest: Option<(Duration, Duration)>,
+    /// How far its writes have fallen behind.
+    lag: Duration,
     full_until: Duration,
     /// Since when it has had less room than the node's groups need, which the node could not give away.
     too_small_since: Option<Duration>,
@@ -42,9 +56,33 @@ impl Health {
 
     pub fn pass(&mut self, time: Duration) {
         self.now += time;
-        if self.calls.values().next().is_some_and(|&began| self.now - began > LATE_AFTER) {
-            self.late_until = self.now + REST;
+        if self.is_late() {
+            self.note_slow();
         }
+    }
+
+    fn is_late(&self) -> bool {
+        self.calls.values().next().is_some_and(|&began| self.now - began > LATE_AFTER)
+    }
+
+    fn is_resting(&self) -> bool {
+        self.rest.is_some_and(|(until, _)| self.now < until)
+    }
+
+    /// Whether it is worth a call. One that only rests is, since its node may have a last copy.
+    pub fn answers(&self) -> bool {
+        self.error.is_none() && !self.is_late()
+    }
+
+    pub fn note_write(&mut self, bytes: usize, took: Duration) {
+        let due = WRITE_LATENCY + Duration::from_secs_f64(bytes as f64 / WRITE_BYTES_PER_SECOND as f64);
+        if !self.is_resting() {
+            self.lag = (self.lag + took.min(due + LAG_STEP_MAX)).saturating_sub(due).min(LAG_MAX);
+        }
+    }
+
+    pub fn lags(&self) -> bool {
+        self.lag >= LAG_MAX
     }
 
     /// This lasts until the node is restarted, since nothing tells what else the disk has lost.
@@ -67,7 +105,17 @@ impl Health {
 
     /// Each call may be in time, and all together far too slow.
     pub fn note_slow(&mut self) {
-        self.late_until = self.now + REST;
+        let length = match self.rest {
+            Some((until, length)) if self.now < until => length,
+            Some((until, length)) if self.now < until + REST_MAX => (2 * length).min(REST_MAX),
+            _ => REST,
+        };
+        (self.rest, self.lag) = (Some((self.now + length, length)), Duration::ZERO);
+    }
+
+    /// A slow disk is better than none.
+    pub fn end_rest(&mut self) {
+        self.rest = None;
     }
 
     pub fn note_too_small(&mut self) {
@@ -90,7 +138,8 @@ impl Health {
             None if self.too_small_since.is_some() => {
                 Some("its disk is too full to hold its pages; make room there".into())
             }
-            None => (self.now < self.late_until).then(|| "its disk is slow to answer, or does not".into()),
+            None => (self.is_late() || self.is_resting())
+                .then(|| "its disk is slow to answer, or does not".into()),
         }
     }
 }
@@ -112,6 +161,48 @@ mod tests {
         assert!(health.failure().is_some());
         health.pass(REST / 2);
         assert!(health.failure().is_none());
+    }
+
+    #[test]
+    fn a_disk_that_keeps_being_slow_rests_for_longer_each_time() {
+        let mut health = Health::default();
+        let rests = [0, 0, 0, 0, 0, 1000].map(|seconds_served| {
+            health.pass(Duration::from_secs(seconds_served));
+            health.note_slow();
+            (1..).find(|_| {
+                health.pass(Duration::from_secs(1));
+                health.failure().is_none()
+            })
+        });
+        assert_eq!(rests, [30, 60, 120, 240, 300, 30].map(Some));
+    }
+
+    #[test]
+    fn a_disk_that_is_needed_ends_its_rest_but_only_once_it_has_answered() {
+        let mut health = Health::default();
+        let call = health.begin();
+        health.pass(2 * LATE_AFTER);
+        health.end_rest();
+        assert!(health.failure().is_some() && !health.answers());
+        health.pass(LATE_AFTER);
+        health.end(call);
+        assert!(health.failure().is_some() && health.answers());
+        health.end_rest();
+        assert!(health.failure().is_none());
+    }
+
+    #[test]
+    fn only_many_slow_writes_make_a_disk_lag() {
+        let lags_after = |bytes: usize, milliseconds: &[u64]| {
+            let mut health = Health::default();
+            milliseconds.iter().cycle().take(1000).position(|&took| {
+                health.note_write(bytes, Duration::from_millis(took));
+                health.lags()
+            })
+        };
+        assert_eq!(lags_after(512 << 10, &[1500]), Some(11));
+        assert_eq!(lags_after(512 << 10, &[60_000, 60_000, 60_000, 9, 9, 9, 9, 9, 9, 9, 9, 9, 9]), None);
+        assert_eq!(lags_after(4096, &[40]), None);
     }
 
     #[test]

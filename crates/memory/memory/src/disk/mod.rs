@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
@@ -96,6 +96,24 @@ impl Disk {
         }
     }
 
+    /// Writes wait for this disk, and the rack can do without it. So it should, if the disk is far too slow.
+    pub fn blame_if_it_lags(&self) {
+        let mut health = self.health.lock();
+        if health.lags() {
+            health.note_slow();
+        }
+    }
+
+    /// See [`Health::end_rest`].
+    pub fn end_rest(&self) {
+        self.health.lock().end_rest();
+    }
+
+    /// See [`Health::answers`].
+    pub fn answers(&self) -> bool {
+        self.health.lock().answers()
+    }
+
     /// It has its room back, or no page counts on that any more.
     pub fn note_large_enough(&self) {
         self.health.lock().note_large_enough();
@@ -118,12 +136,14 @@ impl Disk {
     /// It waits.
     pub fn write(&self, first_slot: u64, pages: &[&[u8]]) -> io::Result<()> {
         let slices: Vec<_> = pages.iter().map(|page| IoSlice::new(page)).collect();
+        let began = Instant::now();
         let is_whole =
             self.timed(|file| match rustix::io::pwritev(file, &slices, first_slot * PAGE_BYTES as u64) {
                 Err(Errno::NOSPC | Errno::DQUOT | Errno::FBIG) => Ok(false),
                 outcome => Ok(outcome? == pages.len() * PAGE_BYTES),
             })?;
         if is_whole {
+            self.health.lock().note_write(pages.len() * PAGE_BYTES, began.elapsed());
             return Ok(());
         }
         tracing::warn!("the disk has no room for spilled pages");

@@ -8,10 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sk_protocol::ids::NodeName;
+use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::memory::{Change, Downstream, Hello, JobKey, Overdraft, Sequence, Step, Upstream, Writer};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::placement::{COPIES, GroupId, Pressure};
+use sk_protocol::view::MemberState;
 
 use super::Node;
 use crate::store::{Holding, Page};
@@ -176,11 +177,26 @@ impl<F: Page> Node<F> {
     /// Whether it has long refused a write, while other nodes serve and have room.
     pub fn alone_starves_a_write(&self, now: Duration) -> bool {
         let is_starved = |it: &Refusal| it.last - it.first >= STARVED_AFTER && now - it.last < JUST_NOW;
+        self.shortage.refused.values().any(is_starved) && self.others_have_room()
+    }
+
+    /// Whether other nodes have pages, and none of those is full or has a failed disk.
+    pub fn others_have_room(&self) -> bool {
         let map = &self.view.placement;
-        let mut others = map.rooms.iter().filter(|&(&name, _)| name != self.me.name && map.uses(name));
-        self.shortage.refused.values().any(is_starved)
-            && others.clone().next().is_some()
-            && others.all(|(_, room)| room.pressure < Pressure::Full)
+        let others = || map.rooms.iter().filter(|&(&name, _)| name != self.me.name);
+        others().any(|(&name, _)| map.uses(name))
+            && !others().any(|(&name, room)| room.pressure >= Pressure::Full && map.uses(name))
+    }
+
+    /// Whether every page has both its copies, and would get them again without this node if the rack has enough.
+    pub fn may_be_spared(&self) -> bool {
+        let map = &self.view.placement;
+        let others = || {
+            self.view.members.iter().filter(|(name, _)| name.role == Role::Memory && **name != self.me.name)
+        };
+        let serving =
+            others().filter(|&(&name, member)| member.state == MemberState::Up && !map.has_failed_disk(name));
+        map.fully_replicated() && serving.count() >= others().count().min(COPIES)
     }
 
     pub fn is_short_of_room(&self) -> bool {

@@ -57,7 +57,7 @@ pub async fn watch_disk(monitor: Arc<Monitor>) {
     loop {
         tokio::time::sleep(WATCH_INTERVAL).await;
         disk.pass(WATCH_INTERVAL);
-        if disk.failure().is_some() && monitor.pool.used_bytes() > monitor.pool.budget.short_bytes {
+        if !disk.answers() && monitor.pool.used_bytes() > monitor.pool.budget.short_bytes {
             monitor.pool.set_stuck(true);
         }
         review_room(&monitor);
@@ -87,6 +87,12 @@ pub fn review_room(monitor: &Monitor) -> bool {
                 disk.blame(slots.free() > 0);
             } else if !disk.has_shrunk() || !node.view().placement.uses(node.id().name) {
                 disk.note_large_enough();
+            }
+            // Disks that are all slow, as when nodes share one, must not all rest.
+            if !node.others_have_room() {
+                disk.end_rest();
+            } else if !fill.takes_writes && node.may_be_spared() {
+                disk.blame_if_it_lags();
             }
         }
         let failure = monitor.disk_failure();
@@ -122,8 +128,8 @@ fn round(monitor: &Monitor) -> Round {
         return Round { was_short: false, has_moved: false };
     }
 
-    let has_disk_room = store.slots.free() > 0
-        && monitor.disk.as_ref().is_some_and(|disk| !disk.is_full() && disk.failure().is_none());
+    let has_disk_room =
+        store.slots.free() > 0 && monitor.disk.as_ref().is_some_and(|disk| !disk.is_full() && disk.answers());
     let means = Means { compresses: monitor.compresses, has_disk_room };
     let plan = Mutex::new(Plan::new(census, means, pool.budget.target_bytes, is_short));
     let deadline = monitor.now() + ROUND;
