@@ -11,5 +11,8 @@ group. The shim keeps the same deadline, for a monitor that is frozen. A requeue
 
 **Cost.** A requeue comes up to 8.5 s later. An outage of the whole network, or of both groups, that lasts over 7 s now kills running jobs.
 
+**Why it stays.** A node that hears only a minority cannot tell a majority that is down from one that has fenced it. So its jobs must stop, or else the managers can never know that they have.
+Sparing jobs that have no requeue is not safe either: their dependents and their users take the report of their death as leave to start again. Holding them in the tracer would keep their connections, and so their locks in the world outside.
+
 **Not taken.** A refused connection does not shorten the wait, since a firewall can refuse for a node that lives. Stopping the jobs with `SIGSTOP` would
 spare them in an outage, but programs can see that. A process that was itself paused gets 3 s to hear, or a stalled host would lose all its jobs.

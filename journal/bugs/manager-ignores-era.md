@@ -9,4 +9,6 @@ and incarnations leap by a billion, or to the era's time in milliseconds, which 
 
 **Test.** `job_ids_and_epochs_do_not_go_back_when_an_override_loses_the_end_of_the_log`, `no_number_goes_back_when_the_end_of_the_log_is_lost`.
 
+**Why running jobs end.** Nobody can tell whether anything was lost. If it was, the lost part may have declared a job dead or cancelled, or moved its pages in a view that memory nodes still hold.
+
 **Cost.** An override ends all running jobs, even if nothing was lost. Job ids have 13 digits afterwards.

@@ -8,14 +8,19 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use sk_protocol::storage::{InodeId, SessionId};
 use sk_transport::ping;
+use tokio::time::{Interval, MissedTickBehavior};
 
 use super::Replica;
 use crate::names::{Command, Names};
 
+/// For the recalls that an earlier leader made.
 const TICK: Duration = Duration::from_millis(40);
+/// Pings overlap, since the time between two adds to the wait of those who want the lease.
+const PING_INTERVAL: Duration = Duration::from_millis(25);
+const PINGS_AT_ONCE_MAX: usize = 4;
 /// A node survives 2.5 s, and others wait for at most 3.
 const OUTAGE_MAX: Duration = Duration::from_millis(2620);
 /// A longer gap between pings was this leader's own pause, and says nothing about the node.
@@ -72,12 +77,11 @@ impl Absence {
 
 pub async fn run(replica: &Replica) -> Infallible {
     let (mut watched, mut watches) = (BTreeSet::new(), FuturesUnordered::new());
-    let mut ticks = tokio::time::interval(TICK);
-    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let (mut ticks, mut recalls) = (every(TICK), replica.leadership.recalls.subscribe());
     loop {
         tokio::select! {
             Some(session) = watches.next() => drop(watched.remove(&session)),
-            _ = ticks.tick() => {
+            _ = async { tokio::select! { _ = ticks.tick() => {}, _ = recalls.changed() => {} } } => {
                 let in_the_way = replica.group.read_local(|names| names.leases().in_the_way());
                 let new = in_the_way.into_iter().filter(|&session| watched.insert(session));
                 watches.extend(new.map(|session| async move {
@@ -89,17 +93,25 @@ pub async fn run(replica: &Replica) -> Infallible {
     }
 }
 
+fn every(period: Duration) -> Interval {
+    let mut ticks = tokio::time::interval(period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    ticks
+}
+
 /// Returns once the session has ended, or is no longer in the way.
 async fn watch(replica: &Replica, session: SessionId) -> Option<()> {
     let node = replica.group.read_local(|names| names.node_of(session))?;
     let address = || Some(replica.view.borrow().as_ref()?.members.get(&node.name)?.address.clone());
     let is_in_the_way = |names: &Names| names.has_session(session) && names.leases().is_in_the_way(session);
     let out_of_reach = async {
-        let mut absence = Absence::default();
+        let (mut absence, mut ticks) = (Absence::default(), every(PING_INTERVAL));
+        let mut pings = stream::poll_fn(|context| ticks.poll_tick(context).map(Some))
+            .map(|_| async { Some((Instant::now(), ping(&address()?).await)) })
+            .buffered(PINGS_AT_ONCE_MAX);
         while replica.group.read_local(is_in_the_way) {
-            match address() {
-                Some(address) => absence.note_ping(Instant::now(), ping(&address).await),
-                None => tokio::time::sleep(TICK).await,
+            if let Some((sent, was_answered)) = pings.next().await? {
+                absence.note_ping(sent, was_answered);
             }
             // The managers are the witnesses. And a node that is cut from this one alone is still heard, by way of others.
             if absence.is_too_long()
@@ -161,6 +173,7 @@ mod tests {
     #[test]
     fn a_lasting_outage_is_certain_in_time_for_others_three_seconds() {
         assert_eq!(verdict((0..).step_by(51), |_| true), Some(2652));
+        assert_eq!(verdict((0..).step_by(PING_INTERVAL.as_millis() as usize), |_| true), Some(2625));
     }
 
     #[test]
