@@ -10,7 +10,8 @@ A failed one needs a restart, as the kernel may have dropped unsynced bytes.
 
 A leader of either group whose log is stuck for 5 s hands over. Its followers had gone on committing without it, while `status` counted its copy.
 
-A node also begins a new life whenever the map does not honour its present one. That mends a `Started` of an earlier process that arrives late, which used to void its receipts for good.
+A node also begins a new life whenever the map does not honour its present one. That mends a `Started` of an earlier process that arrives late, which used to void its receipts for good
+(`a_running_node_gives_good_receipts_again_after_a_late_report_of_an_earlier_start`).
 
 **Tests.** `the_dead_disk_of_a_spare_is_named_and_its_copies_are_made_good`, `a_member_whose_disk_is_stuck_is_named_and_replaced`,
 `a_leader_whose_disk_is_stuck_hands_over_and_is_then_seen_to_lag`.

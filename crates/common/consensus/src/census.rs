@@ -52,6 +52,8 @@ pub enum Obstacle {
     Rivals(Vec<BTreeSet<MemberId>>),
     /// These nodes know of a group, and nobody has its log.
     LogLost(BTreeSet<MemberId>),
+    /// Most members seem empty, but in a new rack they may have joined since they said so. Ask all of them anew.
+    Doubt,
 }
 
 pub struct Census {
@@ -61,11 +63,18 @@ pub struct Census {
     /// The nodes that the managers know of.
     roster: Option<Addresses>,
     answers: BTreeMap<MemberId, Answer>,
+    is_repeated: bool,
 }
 
 impl Census {
     pub fn new(configured: Addresses, me: MemberId, mine: Answer) -> Self {
-        Self { me, configured, roster: None, answers: [(me, mine)].into() }
+        Self { me, configured, roster: None, answers: [(me, mine)].into(), is_repeated: false }
+    }
+
+    /// After [`Obstacle::Doubt`]. No answer to an earlier question may be recorded from now on.
+    pub fn repeat(&mut self) {
+        self.answers.retain(|&member, _| member == self.me);
+        self.is_repeated = true;
     }
 
     pub fn record(&mut self, member: MemberId, answer: Answer) {
@@ -101,8 +110,14 @@ impl Census {
         // Not as a committed vote: a replica that led must not simply carry on, with a log that may be short.
         let leader = answers().filter_map(|answer| Some(answer.vote?.leader_id)).max();
         let is_voter = voters.contains_key(&self.me);
+        // A quorum may have committed what no other log has. Before the first election, it has committed nothing.
+        let empty = voters.keys().filter(|voter| !self.shown_by(group).contains(voter)).count();
+        let has_lost_a_quorum = !has_leader && newest_log.index > 0 && 2 * empty > voters.len();
+        if has_lost_a_quorum && !self.is_repeated {
+            return Err(Obstacle::Doubt);
+        }
         // A spare that began an era of its own would end every session when it was promoted, long afterwards.
-        let vote = match !skipped.is_empty() && is_voter {
+        let vote = match (!skipped.is_empty() || has_lost_a_quorum) && is_voter {
             true => Some(era::first_vote_after(leader.map_or(0, |leader| leader.term), unix_seconds)),
             false => leader.map(|leader| Vote::new(leader.term, leader.node_id)),
         };

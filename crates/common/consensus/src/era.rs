@@ -1,4 +1,4 @@
-//! An operator's override begins an *era*, in which entries that were committed before may be missing.
+//! An operator's override, or the loss of most members' disks, begins an *era*, in which entries that were committed before may be missing.
 
 use crate::{MemberId, Vote};
 

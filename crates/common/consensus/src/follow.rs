@@ -39,6 +39,7 @@ impl<S: StateMachine> Replica<S> {
                 list(missing, " and "),
                 list(missing, ",")
             )),
+            Obstacle::Doubt => until("the others answer again"),
             Obstacle::NoRoster => until(&format!("the managers say which {} nodes there are", self.role)),
             Obstacle::Rivals(racks) => format!(
                 "the disks of {} are from different racks; start the other nodes, or take out the wrong disks",

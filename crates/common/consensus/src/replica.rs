@@ -16,7 +16,7 @@ use sk_protocol::ids::{GroupId, NodeName, Role};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::census::{Answer, Census, Verdict};
+use crate::census::{Answer, Census, Obstacle, Verdict};
 use crate::disk::{Disk, Unfailing};
 use crate::log::Log;
 use crate::machine::{Driver, Machine, StateMachine};
@@ -242,6 +242,11 @@ impl<S: StateMachine> Replica<S> {
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             match census.verdict(&self.excused.lock(), now.as_secs()) {
                 Ok(verdict) => return verdict,
+                Err(Obstacle::Doubt) => {
+                    census.repeat();
+                    asked.clear();
+                    calls.clear();
+                }
                 Err(obstacle) => self.report(&obstacle),
             }
             for (&member, address) in census.candidates() {

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
-use sk_testkit::{Rack, wait_until};
+use sk_testkit::{Rack, wait_for, wait_until};
 
 use crate::storage::{lose, names_leader, save, storage_rack, verify, wait_until_stored, with_detail};
 use crate::storage_disks::{OwnDisk, wait_until_status_says};
@@ -45,6 +45,23 @@ fn fill_until_it_waits(rack: &Rack, node: &str, lengthen_log: impl Fn()) {
     wait_until_status_says(rack, &format!("{node}: {WAITS}"));
 }
 
+/// `meanwhile` runs once the node waits. If the node frees room of its own and goes on, all is done again.
+fn check_that_copies_are_missing_while_it_waits(
+    rack: &Rack,
+    node: &str,
+    lengthen_log: impl Fn(),
+    meanwhile: impl Fn(),
+) {
+    let resumptions = || rack.log(node).matches("no longer waits for its disk").count();
+    let status = wait_for("it has waited all through a status", || {
+        let before = resumptions();
+        fill_until_it_waits(rack, node, &lengthen_log);
+        meanwhile();
+        Some(rack.json("status")).filter(|_| resumptions() == before)
+    });
+    assert_eq!(status["fully_replicated"], false, "{status}");
+}
+
 fn lengthen_names_log(rack: &Rack) {
     let link = rack.files().join("link");
     for _ in 0..100 {
@@ -60,10 +77,11 @@ fn the_names_group_goes_on_without_a_leader_or_follower_whose_disk_is_full_and_t
         let members = with_detail(&rack, "names_member");
         let node = members.iter().find(|node| (**node == leader) == leads).unwrap();
         let pid = rack.pid(node);
-        fill_until_it_waits(&rack, node, || lengthen_names_log(&rack));
-        wait_until("another leads", || names_leader(&rack) != *node);
-        save(&rack, 9 * round..9 * (round + 1));
-        assert_eq!(rack.json("status")["fully_replicated"], false);
+        let go_on = || {
+            wait_until("another leads", || names_leader(&rack) != *node);
+            save(&rack, 9 * round..9 * (round + 1));
+        };
+        check_that_copies_are_missing_while_it_waits(&rack, node, || lengthen_names_log(&rack), go_on);
         make_room(&rack, node);
         wait_until("it has room", || !rack.cli("status").stdout.contains("full"));
         rack.wait_until_replicated();
@@ -88,10 +106,11 @@ fn a_member_whose_disk_is_full_gives_its_seat_to_a_spare() {
 fn the_managers_go_on_without_a_leader_whose_disk_is_full_and_take_it_back() {
     let (rack, _disks) = rack_on_own_disks(3);
     let (node, long_job) = (rack.leader(), format!("submit --wrap true#{}", "x".repeat(60_000)));
-    fill_until_it_waits(&rack, &node, || (0..4).for_each(|_| drop(rack.cli(&long_job).succeeded())));
-    wait_until("another leads", || rack.leader() != node);
-    assert_eq!(rack.shell("", "echo served"), "served\n");
-    assert_eq!(rack.json("status")["fully_replicated"], false);
+    let lengthen_log = || (0..4).for_each(|_| drop(rack.cli(&long_job).succeeded()));
+    check_that_copies_are_missing_while_it_waits(&rack, &node, lengthen_log, || {
+        wait_until("another leads", || rack.leader() != node);
+        assert_eq!(rack.shell("", "echo served"), "served\n");
+    });
     make_room(&rack, &node);
     rack.wait_for_state(&node, "up");
     rack.wait_until_replicated();

@@ -47,7 +47,7 @@ pub fn verify(rack: &Rack, numbers: std::ops::Range<u64>) {
     });
 }
 
-fn with_cold_mount(rack: &Rack, read: impl FnOnce(PathBuf)) {
+pub fn with_cold_mount(rack: &Rack, read: impl FnOnce(PathBuf)) {
     let folder = tempfile::tempdir_in(rack.dir()).unwrap().keep();
     let mount = sk_testkit::start(rack.command("mount").arg(&folder));
     wait_until("it is mounted", || fs::read_dir(&folder).unwrap().next().is_some());

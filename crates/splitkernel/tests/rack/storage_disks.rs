@@ -5,7 +5,9 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::Command;
 
+use sk_protocol::storage::{Disk, DiskReport, NamesRequest};
 use sk_testkit::{Rack, Running, finish, wait_until};
+use sk_transport::Peer;
 
 use crate::storage::{bring_back, lose, save, storage_rack, verify, with_detail};
 
@@ -100,6 +102,37 @@ fn a_member_whose_disk_is_stuck_is_named_and_replaced() {
     lose(&rack, "storage-0");
     bring_back(&rack, "storage-0");
     verify(&rack, 0..16);
+}
+
+#[test]
+fn a_disk_that_is_exchanged_under_a_running_node_no_longer_counts() {
+    let rack = storage_rack(4);
+    rack.freeze("storage-3");
+    rack.back_up("storage-3");
+    rack.resume("storage-3");
+    save(&rack, 0..16);
+    rack.freeze("storage-3");
+    fs::rename(rack.disk("storage-3"), rack.dir().join("hidden")).unwrap();
+    fs::rename(rack.disk("storage-3").with_extension("backup"), rack.disk("storage-3")).unwrap();
+    rack.resume("storage-3");
+    wait_until_status_says(&rack, "storage-3: its disk has failed");
+    rack.wait_until_replicated();
+    lose(&rack, "storage-3");
+    bring_back(&rack, "storage-3");
+    verify(&rack, 0..16);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_running_node_gives_good_receipts_again_after_a_late_report_of_an_earlier_start() {
+    let rack = storage_rack(3);
+    let (node, disk) = (rack.node("storage-1"), Disk(1));
+    let client = crate::storage_sessions::client(&rack, Peer::Node(disk.name()));
+    let late = DiskReport::Started { address: node.address, capacity_bytes: 1 << 30, token: 1, group: None };
+    client.ask(NamesRequest::Disk(disk, late)).await.unwrap();
+    // Every commit now needs its receipt.
+    lose(&rack, "storage-0");
+    rack.shell("", "head -c 1M /dev/zero > /rack/new; sync /rack/new");
+    bring_back(&rack, "storage-0");
 }
 
 /// Each storage node has a file system of this size.

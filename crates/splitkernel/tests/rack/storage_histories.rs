@@ -1,12 +1,13 @@
 //! No outdated, foreign or empty disk takes the place of the rack's history, and the rack finds its nodes again.
 
 use std::fs;
+use std::io::Write;
 
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
 use sk_testkit::{Rack, wait_until};
 
-use crate::storage::{lose, save, storage_rack, verify, wait_until_stored};
+use crate::storage::{bring_back, lose, save, storage_rack, verify, wait_until_stored, with_cold_mount};
 
 const FOUNDERS: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 
@@ -165,6 +166,27 @@ fn a_member_that_returns_after_recover_drops_what_the_others_gave_up() {
     lose(&rack, "storage-1");
     assert_eq!(rack.shell("", "wc -c < /rack/new"), "1048576\n");
     assert!(rack.log("storage-0").contains("it starts empty"));
+}
+
+#[test]
+fn a_file_that_was_lost_with_two_disks_takes_no_more_writes_since_another_gets_its_number() {
+    let rack = storage_rack(3);
+    save(&rack, 0..1);
+    // Its log then has the file.
+    lose(&rack, "storage-2");
+    bring_back(&rack, "storage-2");
+    lose(&rack, "storage-2");
+    let mut lost = fs::File::create(rack.files().join("lost")).unwrap();
+    lost.sync_all().unwrap();
+    FOUNDERS[..2].iter().for_each(|node| rack.kill(node));
+    FOUNDERS[..2].iter().for_each(|node| rack.wipe(node));
+    FOUNDERS.iter().for_each(|node| rack.start(node));
+    with_cold_mount(&rack, |files| {
+        fs::write(files.join("new"), "its own bytes").unwrap();
+        lost.write_all(b"astray").and_then(|()| lost.sync_all()).unwrap_err();
+        assert_eq!(fs::read_to_string(files.join("new")).unwrap(), "its own bytes");
+    });
+    verify(&rack, 0..1);
 }
 
 #[test]

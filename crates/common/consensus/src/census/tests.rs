@@ -118,3 +118,16 @@ fn members_that_never_had_the_racks_credentials_wait_for_every_spare() {
     assert_eq!(verdict(&census), waits_for(3..4));
     assert_eq!(joined(&census, &[3]), (THEIRS, 5));
 }
+
+#[test]
+fn the_loss_of_most_disks_begins_an_era_but_an_outdated_answer_in_a_new_rack_does_not() {
+    for (second, term) in [(empty(), era::TERMS_PER_ERA), (disk(OURS, 5, 0..3), 5)] {
+        let mut census = census_at(2, 3, &[disk(OURS, 5, 0..3), empty()]);
+        assert_eq!(verdict(&census), Err(Obstacle::Doubt));
+        census.repeat();
+        census.record(0, disk(OURS, 5, 0..3));
+        assert_eq!(verdict(&census), waits_for(1..2));
+        census.record(1, second);
+        assert_eq!(joined(&census, &[]), (OURS, term));
+    }
+}

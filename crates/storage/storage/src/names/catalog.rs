@@ -319,8 +319,9 @@ impl Catalog {
         self.recount();
     }
 
+    /// The disk may have failed since the leader looked. One that is down comes back only by its own word.
     pub(super) fn set_state(&mut self, disk: Disk, state: DiskState) {
-        if let Some((info, _)) = self.disk_mut(disk) {
+        if let Some((info, _)) = self.disk_mut(disk).filter(|(info, _)| info.state != DiskState::Down) {
             info.state = state;
             self.recount();
         }

@@ -260,6 +260,17 @@ fn repair_cannot_count_on_a_copy_that_its_node_has_released_since() {
     assert_eq!(rack.names.apply(late), Err(FileError::NotDurable));
 }
 
+#[test]
+fn a_failed_disks_copies_do_not_count_again_because_its_drain_is_undone() {
+    let (mut rack, session, file) = Rack::with_file(4);
+    let chunk = rack.store(session, 10, &[0, 1, 2]);
+    rack.commit(file, 0, &chunk).unwrap();
+    rack.apply(Command::SetDiskState(Disk(2), DiskState::Draining));
+    rack.apply(Command::DiskFailed(Disk(2)));
+    rack.apply(Command::SetDiskState(Disk(2), DiskState::Up));
+    assert!(rack.names.catalog.is_short(chunk.id));
+}
+
 fn any_change() -> impl Strategy<Value = Change> {
     let inode = || (1..14u64).prop_map(InodeId);
     let parent = || prop_oneof![Just(InodeId::FILES), inode()];

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use sk_sys::shortage::is_shortage;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::body::SECTOR_BYTES;
+use super::body::{self, SECTOR_BYTES};
 use super::{CHUNKS_FOLDER, PACKS_FOLDER};
 
 const PROBE_FILE: &str = "probe";
@@ -32,12 +32,14 @@ pub enum Trouble {
 
 pub struct Health {
     folder: PathBuf,
+    /// Of the folders from which the index was built.
+    identity: Identity,
     trouble: watch::Sender<Option<Trouble>>,
 }
 
 impl Health {
-    pub(super) fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), trouble: watch::Sender::new(None) }
+    pub(super) fn new(folder: &Path) -> io::Result<Self> {
+        Ok(Self { folder: folder.into(), identity: identify(folder)?, trouble: watch::Sender::new(None) })
     }
 
     pub fn trouble(&self) -> Option<Trouble> {
@@ -57,8 +59,8 @@ impl Health {
 
     pub async fn keep_probing(&self) {
         loop {
-            let folder = self.folder.clone();
-            let mut outcome = std::pin::pin!(super::blocking(move || probe(&folder)));
+            let (folder, identity) = (self.folder.clone(), self.identity);
+            let mut outcome = std::pin::pin!(super::blocking(move || probe(&folder, identity)));
             for ticks in 1.. {
                 match timeout(TICK, &mut outcome).await {
                     Ok(outcome) => {
@@ -81,10 +83,53 @@ impl Health {
     }
 }
 
-/// By path, so that it also fails if the disk has been unmounted or emptied.
-fn probe(folder: &Path) -> io::Result<()> {
-    [CHUNKS_FOLDER, PACKS_FOLDER].iter().try_for_each(|name| fs::metadata(folder.join(name)).map(drop))?;
-    let file = File::options().write(true).create(true).truncate(false).open(folder.join(PROBE_FILE))?;
-    file.write_all_at(&[0; SECTOR_BYTES], 0)?;
-    file.sync_data()
+/// The device and inode of each folder of copies.
+type Identity = [(u64, u64); 2];
+
+fn identify(folder: &Path) -> io::Result<Identity> {
+    let of = |name| fs::metadata(folder.join(name)).map(|found| (found.dev(), found.ino()));
+    Ok([of(CHUNKS_FOLDER)?, of(PACKS_FOLDER)?])
+}
+
+/// By path, so that it also fails if the disk has been unmounted, emptied, or exchanged for another.
+fn probe(folder: &Path, identity: Identity) -> io::Result<()> {
+    if identify(folder)? != identity {
+        return Err(Errno::STALE.into());
+    }
+    let path = folder.join(PROBE_FILE);
+    // Wrong bytes that come only once are damage like any other, which does not condemn a disk.
+    if keeps_a_write(&path)? || keeps_a_write(&path)? { Ok(()) } else { Err(Errno::IO.into()) }
+}
+
+/// A disk can take writes and still fail every read, or give old bytes.
+fn keeps_a_write(path: &Path) -> io::Result<bool> {
+    let token: [u8; 8] = rand::random();
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(&token.repeat(SECTOR_BYTES / token.len()), 0)?;
+    file.sync_data()?;
+    Ok(body::read_from_disk(path, 0, token.len() as u32)?.data[..] == token)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+    use crate::store::ChunkStore;
+
+    #[test]
+    fn a_disk_that_takes_writes_but_cannot_be_read_fails_its_probe() {
+        let folder = tempfile::tempdir().unwrap();
+        let identity = ChunkStore::open(folder.path(), None).unwrap().health.identity;
+        probe(folder.path(), identity).unwrap();
+        for (path, mode) in [(folder.path().into(), 0o755), (folder.path().join(PROBE_FILE), 0o222)] {
+            fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+        }
+        let as_a_user = move || {
+            _ = rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(4242));
+            assert_eq!(probe(folder.path(), identity).unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+            folder
+        };
+        std::thread::spawn(as_a_user).join().unwrap();
+    }
 }

@@ -69,7 +69,7 @@ impl ChunkStore {
         let index = Arc::<Mutex<Index>>::default();
         let own_files = Arc::new(OwnFiles::open(&folder.join(CHUNKS_FOLDER), &mut index.lock())?);
         let packs = Packs::open(&folder.join(PACKS_FOLDER), index.clone())?;
-        let health = Health::new(folder);
+        let health = Health::new(folder)?;
         let folder = File::open(folder)?;
         folder.sync_all()?;
         Ok(Self {
