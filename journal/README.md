@@ -108,6 +108,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [full-disk-ends-a-replica](bugs/full-disk-ends-a-replica.md): a storage node or manager whose disk another program had filled exited, and could not start
 - [foreign-disks-outvote](bugs/foreign-disks-outvote.md): two disks from another rack took over a group, and its last own disk was called foreign
 - [new-managers-reuse-ids](bugs/new-managers-reuse-ids.md): after all managers' disks were emptied, new jobs took the ids and logs of old ones
+- [old-managers-reuse-ids](bugs/old-managers-reuse-ids.md): so they did after all managers were given old disks
 - [session-ids-after-recover](bugs/session-ids-after-recover.md): after a wrong clock and `recover`, a new chunk could get the id, and so the bytes, of a lost one
 - [failed-read-discards-copies](bugs/failed-read-discards-copies.md): a pack that could not be read once was deleted, and a lack of descriptors counted as damage
 - [owed-log-that-nobody-has](bugs/owed-log-that-nobody-has.md): a group never elected a leader if its newest log was lost just after a restart

@@ -11,10 +11,14 @@ If no disk has the present key, every spare is waited for, or excused by `recove
 
 Going by the key alone would not do, since a rack that is installed again often keeps its credentials.
 
-**Tests.** `disks_from_an_earlier_installation_do_not_outvote_the_racks_last_own_one`, `most_disks_do_not_outvote_one_with_the_racks_credentials_or_from_a_later_installation`,
-`a_rack_keeps_its_files_when_it_is_given_new_credentials`.
+With the same key, two disks from a later rack beside one of ours look to their own role just like two of ours beside one from an earlier installation. But the other role can tell:
+managers and storage nodes each keep the other's group id in a file (`consensus/src/witnesses.rs`). Most disks win only once most nodes of the other role have answered, and not named the loser.
 
-**Cost.** One more kind of record in the log. If a whole group restarts, one disk from a later rack with the same credentials makes it wait until that is taken out.
+**Tests.** `disks_from_an_earlier_installation_do_not_outvote_the_racks_last_own_one`, `one_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one`,
+`a_rack_keeps_its_files_when_it_is_given_new_credentials`, and those in `consensus/src/census/tests.rs`.
 
-**Not covered.** Most disks from a rack that was founded later with the same credentials still win. Nothing tells that from one disk of an earlier installation,
-so waiting would let any such disk stop every cold start. `disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one` is expected to fail.
+**Cost.** One more kind of record in the log, a small file, and a request. If a whole group restarts, one disk from a later rack with the same credentials makes it wait until that is taken out,
+and one from an earlier rack until the other role's nodes answer.
+
+**Not covered.** If most disks of *both* groups are from a later rack with the same credentials, they win. Every replica's disk is then just as in that later rack after one of its machines was given a disk
+of an earlier installation, which must not stop it. `both_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one` is expected to fail.

@@ -13,4 +13,4 @@ Leaping in every new rack would be simpler, but would give everybody ids of 13 d
 
 **Cost.** One more request in the protocol, and a field in both snapshots. A rack's first start takes up to 0.3 s longer, and a job submitted during it makes ids long.
 
-**Not covered.** Old disks in all three managers at once, which is more than any one failure.
+[Old disks in all three managers](old-managers-reuse-ids.md) came later.

@@ -50,6 +50,8 @@ pub enum Obstacle {
     NoRoster,
     /// The nodes whose disks are from each of several racks.
     Rivals(Vec<BTreeSet<MemberId>>),
+    /// The same, until most nodes of the other role have said which group they know.
+    NoWitnesses(Vec<BTreeSet<MemberId>>),
     /// These nodes know of a group, and nobody has its log.
     LogLost(BTreeSet<MemberId>),
     /// Most members seem empty, but in a new rack they may have joined since they said so. Ask all of them anew.
@@ -64,11 +66,23 @@ pub struct Census {
     roster: Option<Addresses>,
     answers: BTreeMap<MemberId, Answer>,
     is_repeated: bool,
+    /// How many nodes the rack's other role has, and the group that each of those that answered takes to be ours.
+    witnesses: usize,
+    testimonies: BTreeMap<usize, Option<GroupId>>,
 }
 
 impl Census {
     pub fn new(configured: Addresses, me: MemberId, mine: Answer) -> Self {
-        Self { me, configured, roster: None, answers: [(me, mine)].into(), is_repeated: false }
+        let (answers, testimonies) = ([(me, mine)].into(), BTreeMap::new());
+        Self { me, configured, roster: None, answers, is_repeated: false, witnesses: 0, testimonies }
+    }
+
+    pub fn expect_witnesses(&mut self, count: usize) {
+        self.witnesses = count;
+    }
+
+    pub fn record_testimony(&mut self, witness: usize, group: Option<GroupId>) {
+        self.testimonies.insert(witness, group);
     }
 
     /// After [`Obstacle::Doubt`]. No answer to an earlier question may be recorded from now on.
@@ -138,8 +152,20 @@ impl Census {
         let likeliest = *native.last().or(all.last()).expect("there is one");
         let unheard = self.unheard(self.listed());
         let disks = self.answers.values().filter(|answer| answer.group.is_some()).count() + unheard.len();
+        let racks = || all.iter().map(|&group| self.shown_by(group)).collect();
         if all.len() > 1 && 2 * self.shown_by(likeliest).len() <= disks {
-            return Err(Obstacle::Rivals(all.iter().map(|&group| self.shown_by(group)).collect()));
+            return Err(Obstacle::Rivals(racks()));
+        }
+        // Or the earlier group is the rack's, and the later another's. The other role knows which it has worked with.
+        if native.len() > 1 && self.witnesses > 0 {
+            let is_rival = |group: &&GroupId| **group != likeliest && native.contains(group);
+            let against = self.testimonies.values().flatten().filter(is_rival).count();
+            if 2 * against >= self.witnesses {
+                return Err(Obstacle::Rivals(racks()));
+            }
+            if 2 * (self.testimonies.len() - against) <= self.witnesses {
+                return Err(Obstacle::NoWitnesses(racks()));
+            }
         }
         // Either the credentials are new, or the rack's own disks have yet to answer.
         if native.is_empty() {

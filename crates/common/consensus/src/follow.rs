@@ -10,7 +10,7 @@ use crate::census::Obstacle;
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
 use crate::status::GroupStatus;
-use crate::{LogId, MemberId, Types};
+use crate::{LogId, MemberId, Types, witnesses};
 
 const TICK: Duration = Duration::from_millis(40);
 /// A member or a quorum that has been silent this long is reported as missing.
@@ -29,6 +29,9 @@ impl<S: StateMachine> Replica<S> {
             let me = self.name_of(self.me);
             format!("{me} has restarted and cannot tell whether its disk is current until {event}")
         };
+        let sides = |racks: &[BTreeSet<MemberId>]| {
+            racks.iter().map(|disks| list(disks, ",")).collect::<Vec<_>>().join(" and of ")
+        };
         let waiting = match obstacle {
             Obstacle::Unheard(missing) if self.started.elapsed() <= ORDINARY_RESTART => {
                 until(&format!("{} answers", list(missing, " and ")))
@@ -43,7 +46,12 @@ impl<S: StateMachine> Replica<S> {
             Obstacle::NoRoster => until(&format!("the managers say which {} nodes there are", self.role)),
             Obstacle::Rivals(racks) => format!(
                 "the disks of {} are from different racks; start the other nodes, or take out the wrong disks",
-                racks.iter().map(|disks| list(disks, ",")).collect::<Vec<_>>().join(" and of ")
+                sides(racks)
+            ),
+            Obstacle::NoWitnesses(racks) => format!(
+                "the disks of {} are not from one rack; start the {} nodes, which may know, or take out the wrong disks",
+                sides(racks),
+                witnesses::partner_of(self.role)
             ),
             Obstacle::LogLost(witnesses) => format!(
                 "no {} node has the rack's log; put a member's disk back, or to start with nothing, empty the disk of {}",

@@ -22,6 +22,7 @@ mod status;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 pub use group::{Group, GroupError};
 pub use machine::StateMachine;

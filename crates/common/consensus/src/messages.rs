@@ -13,7 +13,7 @@ use crate::{Fitness, LogId, MemberId, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
 pub struct Call {
-    /// The caller's. Only the census and the operator do without.
+    /// The caller's. Only the census, the other role and the operator do without.
     pub group: Option<GroupId>,
     pub request: Request,
 }
@@ -34,6 +34,8 @@ pub enum Request {
     },
     Fitness,
     TakeOver(TransferLeaderRequest<Types>),
+    /// From a node of the other role.
+    Testify,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,11 +54,21 @@ pub enum Response {
     Append(Appended),
     Snapshot(SnapshotResponse<Types>),
     Fitness(Fitness),
+    Testimony(Testimony),
     /// The follower has committed this entry in an earlier era, and takes no more until it hears of its lineage.
     Committed(LogId),
     Done,
     /// To the asker, this is the same as silence.
     Abstained,
+}
+
+/// What a node of the other role says.
+#[derive(Serialize, Deserialize)]
+pub struct Testimony {
+    /// Its own group, once its census has confirmed that.
+    pub group: Option<GroupId>,
+    /// The asker's role had this group when the node last learnt of it.
+    pub partner: Option<GroupId>,
 }
 
 /// An [`AppendResult`] on the wire.

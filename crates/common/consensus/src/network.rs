@@ -30,6 +30,11 @@ const SNAPSHOT_PART_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 
 pub trait Network: Send + Sync + 'static {
     fn connect(&self, member: MemberId, address: &str) -> Box<dyn Connection>;
+
+    /// The nodes of the rack's other replicated role.
+    fn witnesses(&self) -> Vec<Box<dyn Connection>> {
+        Vec::new()
+    }
 }
 
 pub trait Connection: Send + Sync {

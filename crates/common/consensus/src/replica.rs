@@ -5,8 +5,8 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogStorage;
@@ -20,9 +20,10 @@ use crate::census::{Answer, Census, Obstacle, Verdict};
 use crate::disk::{Disk, Unfailing};
 use crate::log::Log;
 use crate::machine::{Driver, Machine, StateMachine};
-use crate::messages::{Call, Request, Response, SnapshotPart};
+use crate::messages::{Call, Request, Response, SnapshotPart, Testimony};
 use crate::network::{Connection, Connector, Network};
 use crate::status::GroupStatus;
+use crate::witnesses::{self, Partner};
 use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Succession, Types, Vote, era};
 
 pub const FOUNDERS: usize = 3;
@@ -79,6 +80,7 @@ pub struct Replica<S: StateMachine> {
     pub is_obsolete: Notify,
     /// What the census under way is waiting for, in plain words.
     pub obstacle: Mutex<Option<String>>,
+    partner: Partner,
     disk: Arc<dyn Disk>,
     /// The key that signed this node's credential.
     authority: Vec<u8>,
@@ -118,6 +120,7 @@ impl<S: StateMachine> Replica<S> {
             vetted: Mutex::default(),
             is_obsolete: Notify::new(),
             obstacle: Mutex::default(),
+            partner: Partner::open(disk.clone())?,
             disk,
             authority,
             excused: Mutex::default(),
@@ -171,6 +174,7 @@ impl<S: StateMachine> Replica<S> {
         tokio::select! {
             failure = self.follow(raft, newest_log) => failure,
             failure = self.review_owed_log(raft, &*network, configured), if is_voter => failure,
+            failure = self.partner.learn(&*network) => failure,
             failure = self.finish_changes_of_members(raft) => failure,
             failure = self.yield_to_fitter(raft, connector) => failure,
             failure = self.look_after_links(raft, connector) => failure,
@@ -237,6 +241,13 @@ impl<S: StateMachine> Replica<S> {
             let response = connection.call(call, CENSUS_TIMEOUT).await;
             (member, connection, response)
         };
+        let witnesses = network.witnesses();
+        census.expect_witnesses(witnesses.len());
+        let mut testimonies = FuturesUnordered::new();
+        let question = |index: usize| {
+            let witness = &*witnesses[index];
+            sleep(witnesses::PAUSE).then(move |()| witnesses::ask(witness)).map(move |said| (index, said))
+        };
         loop {
             census.set_roster(self.roster.lock().clone());
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -247,7 +258,12 @@ impl<S: StateMachine> Replica<S> {
                     asked.clear();
                     calls.clear();
                 }
-                Err(obstacle) => self.report(&obstacle),
+                Err(obstacle) => {
+                    if matches!(obstacle, Obstacle::NoWitnesses(_)) && testimonies.is_empty() {
+                        testimonies.extend((0..witnesses.len()).map(question));
+                    }
+                    self.report(&obstacle);
+                }
             }
             for (&member, address) in census.candidates() {
                 if member != self.me && asked.insert((member, address.clone())) {
@@ -260,6 +276,10 @@ impl<S: StateMachine> Replica<S> {
                         census.record(member, answer);
                     }
                     calls.push(ask(member, connection, CENSUS_PAUSE));
+                }
+                Some((index, testimony)) = testimonies.next() => {
+                    testimony.inspect(|testimony| census.record_testimony(index, testimony.partner));
+                    testimonies.push(question(index));
                 }
                 () = sleep(CENSUS_PAUSE) => {}
             }
@@ -284,13 +304,18 @@ impl<S: StateMachine> Replica<S> {
     }
 
     pub async fn receive(&self, Call { group, request }: Call) -> Response {
-        let is_open_to_all = matches!(request, Request::Census | Request::ProceedWithout(_));
+        let is_open_to_all =
+            matches!(request, Request::Census | Request::ProceedWithout(_) | Request::Testify);
         let is_ours = group.is_some() && group.as_ref() == self.machine.group.get();
         if is_open_to_all || is_ours { self.handle(request).await } else { Response::Abstained }
     }
 
     pub async fn handle(&self, request: Request) -> Response {
         let response = match (request, self.raft.get()) {
+            (Request::Testify, raft) => {
+                let group = raft.and(self.machine.group.get().copied());
+                Some(Response::Testimony(Testimony { group, partner: self.partner.group() }))
+            }
             (Request::Census, None) => Some(Response::Census(self.answer(false))),
             (Request::Census, _) if self.waits_for_its_disk() => Some(Response::Census(self.answer(false))),
             // Calls would pile up behind the write, and the lead must not come here.

@@ -20,6 +20,7 @@ use crate::machine::StateMachine;
 use crate::messages::{Call, Request, Response};
 use crate::network::{Connection, Network};
 use crate::replica::Replica;
+use crate::witnesses::partner_of;
 
 struct ConsensusRpc;
 
@@ -41,6 +42,13 @@ impl Network for Sockets {
         let name = NodeName::new(self.role, member as u16);
         let address = self.config.nodes.get(&name).map_or(logged_address, |node| &node.address);
         Box::new(self.endpoint.client::<ConsensusRpc>(name, address))
+    }
+
+    fn witnesses(&self) -> Vec<Box<dyn Connection>> {
+        let nodes = self.config.nodes_of(partner_of(self.role));
+        nodes
+            .map(|(name, node)| Box::new(self.endpoint.client::<ConsensusRpc>(name, &node.address)) as _)
+            .collect()
     }
 }
 
@@ -76,6 +84,7 @@ impl<S: StateMachine> Group<S> {
             async move {
                 let allowed = match call.request {
                     Request::ProceedWithout(_) => peer == Peer::Admin,
+                    Request::Testify => peer.node().is_some_and(|peer| peer.role == partner_of(name.role)),
                     _ => peer.node().is_some_and(|peer| peer.role == name.role),
                 };
                 if allowed { replica.receive(call).await } else { Response::Abstained }

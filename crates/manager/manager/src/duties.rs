@@ -14,6 +14,8 @@ use crate::monitor::Monitor;
 use crate::state::{Command, MemberChange, Past, RackState};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// Each report costs the names group a commit.
+const HIGH_WATER_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A queued job's `run` command asks after it every second.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
@@ -32,13 +34,16 @@ impl Monitor {
                 warning: status.shortage,
                 ..NodeStatus::default()
             });
+            if status.caught_up && status.leader.is_some_and(|leader| leader != self.name) {
+                self.is_log_vouched_for.send_replace(true);
+            }
             if !status.is_leader {
                 leading.shutdown().await;
             } else if leading.is_empty() {
                 self.watched.lock().clear();
                 leading.spawn(self.clone().act_on_verdicts());
                 leading.spawn(self.clone().confirm_fences());
-                leading.spawn(self.clone().learn_of_earlier_managers());
+                leading.spawn(self.clone().compare_with_storage());
                 leading.spawn(self.clone().outwait_fenced_nodes());
                 leading.spawn(self.clone().cancel_abandoned_jobs());
             }
@@ -59,7 +64,7 @@ impl Monitor {
                 self.read(|state| (self.detector.lock().verdicts(&state.members), state.past));
             // So no job starts that the news of earlier managers would end.
             changes.retain(|change| {
-                past == Past::Settled
+                (past == Past::Settled && *self.is_log_vouched_for.borrow())
                     || !matches!(change, MemberChange::Ready(node, _) if node.name.role == Role::Storage)
             });
             if changes.is_empty() {
@@ -85,17 +90,21 @@ impl Monitor {
         }
     }
 
-    /// If all replicas' disks were emptied, only the storage nodes know that job ids and epochs have been given out.
-    async fn learn_of_earlier_managers(self: Arc<Self>) {
-        let group = self.group.id().expect("a leader knows its group");
-        while self.read(|state| state.past) != Past::Settled {
-            if let Ok(NamesReply::HadOtherManagers(had_others)) =
-                self.storage.ask(NamesRequest::Introduce(group)).await
+    /// If all replicas' disks were emptied or are old, only the storage nodes know which job ids and epochs have been given out.
+    async fn compare_with_storage(self: Arc<Self>) {
+        let (group, mut applied) = (self.group.id().expect("a leader knows its group"), self.group.applied());
+        loop {
+            let (known, past) = self.read(|state| (state.high_water(), state.past));
+            let answer = self.storage.ask(NamesRequest::Introduce(group, known)).await;
+            if let Ok(NamesReply::Introduced { had_others, high_water }) = answer
+                && ((past, high_water) == (Past::Settled, known)
+                    || self.propose(Command::Introduced { had_others, high_water }).await.is_ok())
             {
-                _ = self.propose(Command::Introduced { had_others }).await;
+                self.is_log_vouched_for.send_replace(true);
                 self.alarm.notify_one();
+                while self.read(RackState::high_water) == known && applied.changed().await.is_ok() {}
             }
-            sleep(RETRY_PAUSE).await;
+            sleep(HIGH_WATER_PAUSE).await;
         }
     }
 

@@ -25,4 +25,5 @@ pub use start::run;
 /// 3. A placement group names the holder of its first copies.
 /// 4. Reports have miss curves, and jobs are expected to use their mean.
 /// 5. Attempts begin, and wait for their children. Commands name their era.
-pub const DISK_FORMAT: u32 = 5;
+/// 6. The storage nodes' answer has the highest job id and epoch.
+pub const DISK_FORMAT: u32 = 6;

@@ -13,7 +13,7 @@ use sk_protocol::job::Timestamp;
 use sk_protocol::manager::ManagerRelayRpc;
 use sk_storage_client::StorageClient;
 use sk_transport::Client;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::detector::Detector;
 use crate::replicated::{News, Replicated};
@@ -32,6 +32,8 @@ pub struct Monitor {
     pub detector: Mutex<Detector>,
     /// The detector may have something that cannot wait for the next tick.
     pub alarm: Notify,
+    /// Since this replica started, it has compared its log with the storage nodes, or left that to another leader.
+    pub is_log_vouched_for: watch::Sender<bool>,
     /// When each queued attached job was last asked after, at this replica.
     pub watched: Mutex<BTreeMap<JobId, Instant>>,
 }

@@ -38,17 +38,20 @@ fn a_finished_job_has_a_log_a_summary_and_a_report() {
 }
 
 #[test]
-fn jobs_run_when_their_ids_begin_again_after_all_managers_were_given_old_disks() {
+fn job_ids_and_epochs_do_not_go_back_when_all_managers_are_given_old_disks() {
     let rack = Rack::up("");
+    let managers = ["manager-0", "manager-1", "manager-2"];
     rack.cli("down").succeeded();
-    (0..3).for_each(|index| rack.back_up(&format!("manager-{index}")));
+    managers.iter().for_each(|manager| rack.back_up(manager));
     rack.cli("up").succeeded();
-    rack.cli("submit --wait -- echo old").succeeded();
+    (0..3).for_each(|_| drop(rack.cli("submit --wait -- echo old").succeeded()));
+    let epoch = rack.json("status")["epoch"].as_u64();
     rack.cli("down").succeeded();
-    (0..3).for_each(|index| rack.restore(&format!("manager-{index}")));
+    managers.iter().for_each(|manager| rack.restore(manager));
     rack.cli("up").succeeded();
-    rack.cli("submit --wait -- echo new").succeeded();
-    assert_eq!(rack.cli("logs 1").succeeded(), "new\n");
+    let id: u64 = rack.cli("submit --parsable --wait -- echo new").succeeded().trim().parse().unwrap();
+    assert!(id > 3 && rack.json("status")["epoch"].as_u64() > epoch, "{id}");
+    assert_eq!(rack.cli(&format!("logs {id}")).succeeded(), "new\n");
 }
 
 #[test]

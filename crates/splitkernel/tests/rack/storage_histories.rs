@@ -85,6 +85,20 @@ fn a_disk_from_a_rack_with_the_same_file_and_credentials_is_refused() {
     verify(&rack, 0..9);
 }
 
+/// Gives each pair of nodes in turn the disks of their backups, which are from another rack.
+fn check_that_two_foreign_disks_are_waited_out(rack: &Rack, foreign: &[&str]) {
+    for pair in foreign.chunks(2) {
+        rack.cli("down").succeeded();
+        pair.iter().for_each(|node| rack.restore(node));
+        rack.config().nodes.keys().for_each(|node| rack.start(&node.to_string()));
+        wait_until_a_problem_says(rack, "are from different racks");
+        rack.cli("down").succeeded();
+        pair.iter().for_each(|node| rack.wipe(node));
+        rack.cli("up").succeeded();
+        rack.wait_until_replicated();
+    }
+}
+
 #[test]
 fn disks_from_an_earlier_installation_do_not_outvote_the_racks_last_own_one() {
     let rack = storage_rack(3);
@@ -94,15 +108,34 @@ fn disks_from_an_earlier_installation_do_not_outvote_the_racks_last_own_one() {
     rack.config().nodes.keys().for_each(|node| rack.wipe(&node.to_string()));
     rack.cli("up").succeeded();
     wait_until_stored(&rack, 3 * save(&rack, 0..9));
-    for pair in foreign.chunks(2) {
-        rack.cli("down").succeeded();
-        pair.iter().for_each(|node| rack.restore(node));
-        rack.config().nodes.keys().for_each(|node| rack.start(&node.to_string()));
-        wait_until_a_problem_says(&rack, "are from different racks");
-        rack.cli("down").succeeded();
-        pair.iter().for_each(|node| rack.wipe(node));
-        rack.cli("up").succeeded();
-        rack.wait_until_replicated();
+    check_that_two_foreign_disks_are_waited_out(&rack, &foreign);
+    verify(&rack, 0..9);
+}
+
+#[test]
+fn one_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one() {
+    let rack = storage_rack(3);
+    wait_until_stored(&rack, 3 * save(&rack, 0..9));
+    let replicas = ["storage-0", "storage-1", "storage-2", "manager-0", "manager-1", "manager-2"];
+    let wait_until_acquainted = || {
+        let has_partner =
+            |node| ["names", "raft"].iter().any(|at| rack.disk(node).join(at).join("partner").exists());
+        wait_until("the groups know of each other", || replicas.into_iter().all(has_partner));
+    };
+    wait_until_acquainted();
+    rack.cli("down").succeeded();
+    let shelf = |node: &str| rack.disk(node).with_extension("own");
+    replicas.iter().for_each(|node| fs::rename(rack.disk(node), shelf(node)).unwrap());
+    rack.cli("up").succeeded();
+    rack.cli("down").succeeded();
+    for node in replicas {
+        rack.back_up(node);
+        rack.wipe(node);
+        fs::rename(shelf(node), rack.disk(node)).unwrap();
+    }
+    for pair in [&replicas[..2], &replicas[3..5]] {
+        check_that_two_foreign_disks_are_waited_out(&rack, pair);
+        wait_until_acquainted();
     }
     verify(&rack, 0..9);
 }
@@ -223,7 +256,7 @@ mod known_issues {
     use super::*;
 
     #[test]
-    fn disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one() {
+    fn both_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one() {
         let rack = storage_rack(3);
         sk_testkit::expected_to_fail(|| {
             rack.cli("down").succeeded();

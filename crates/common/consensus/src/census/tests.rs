@@ -131,3 +131,17 @@ fn the_loss_of_most_disks_begins_an_era_but_an_outdated_answer_in_a_new_rack_doe
         assert_eq!(joined(&census, &[]), (OURS, term));
     }
 }
+
+#[test]
+fn most_disks_outvote_one_of_an_earlier_group_only_if_most_of_the_other_role_has_not_worked_with_that() {
+    let later = Answer { is_native: true, ..disk(THEIRS, 5, 0..3) };
+    let mut census = census_at(0, 3, &[disk(OURS, 5, 0..3), later.clone(), later]);
+    census.expect_witnesses(3);
+    for (witness, group) in [(0, THEIRS), (1, OURS), (2, OURS)] {
+        assert!(matches!(verdict(&census), Err(Obstacle::NoWitnesses(_))));
+        census.record_testimony(witness, Some(group));
+    }
+    assert!(matches!(verdict(&census), Err(Obstacle::Rivals(_))));
+    census.record_testimony(2, None);
+    assert_eq!(verdict(&census), Ok(Verdict::Foreign));
+}

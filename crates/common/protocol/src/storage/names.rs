@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::ids::{GroupId, Incarnation, NodeId, NodeName};
+use crate::ids::{Epoch, GroupId, Incarnation, JobId, NodeId, NodeName};
 use crate::rpc::Rpc;
 
 /// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
@@ -57,14 +57,27 @@ pub enum NamesRequest {
     ConfirmLeader,
     /// Answered with `Done` once the chunks committed so far have all their copies, or after a second with `NotDurable`.
     AwaitCopies,
-    /// From the managers, who name their group. Answered with `HadOtherManagers`.
-    Introduce(GroupId),
+    /// From the managers, who name their group, and say how far they have counted. Answered with `Introduced`.
+    Introduce(GroupId, HighWater),
     /// Answered with the `Conflict` that is left once the other sessions in this lock's way have freed the locks of files
     /// that were closed before, or after a second. Fails with `Locked` if one is still at it, so that it is worth asking again.
     ConfirmConflict(SessionId, InodeId, Lock),
     /// Answered with new `Inquiries`, or after a second. It also says that the session is seeing to the earlier ones.
     AwaitInquiries(SessionId),
     AnswerInquiry(Inquiry),
+}
+
+/// The highest numbers that the managers have given out. The names group keeps them, in case all managers get old disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HighWater {
+    pub job: JobId,
+    pub epoch: Epoch,
+}
+
+impl HighWater {
+    pub fn join(self, other: Self) -> Self {
+        Self { job: self.job.max(other.job), epoch: self.epoch.max(other.epoch) }
+    }
 }
 
 /// Asks a session to free its locks on those of the inode's handles that have been closed.
@@ -106,7 +119,7 @@ impl NamesRequest {
             | Self::Disk(..)
             | Self::ReserveInodes
             | Self::AwaitCopies
-            | Self::Introduce(_)
+            | Self::Introduce(..)
             | Self::ConfirmConflict(..)
             | Self::AwaitInquiries(..)
             | Self::AnswerInquiry(_)
@@ -149,7 +162,11 @@ pub enum NamesReply {
     Incarnation(Incarnation),
     /// In place of a `Location`: the whole of a chunk that is still [inline](NewChunk::inline).
     Inline(Blocks),
-    HadOtherManagers(bool),
+    /// Whether the rack has had other groups of managers, and the most that any has said.
+    Introduced {
+        had_others: bool,
+        high_water: HighWater,
+    },
     Inquiries(Vec<Inquiry>),
 }
 

@@ -19,6 +19,7 @@ use crate::state::{Application, Command, Past, ROOT, RackState, Reply, check_spe
 
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);
+const VOUCHING_TIMEOUT: Duration = Duration::from_secs(1);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
 
 type Answer = Result<Response, GroupError>;
@@ -97,8 +98,13 @@ impl Monitor {
                 if let Err(refusal) = check_spec(&spec) {
                     return Ok(Response::Refused(refusal));
                 }
-                if self.read(|state| state.past) == Past::Unknown {
+                let past = self.read(|state| state.past);
+                if past == Past::Unknown {
                     self.propose(Command::LeapJobIds).await?;
+                } else if past == Past::Settled {
+                    // An old log would give an id again. But jobs are accepted while the storage nodes are down.
+                    let mut is_vouched_for = self.is_log_vouched_for.subscribe();
+                    _ = tokio::time::timeout(VOUCHING_TIMEOUT, is_vouched_for.wait_for(|&is_so| is_so)).await;
                 }
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
                 command(Command::Submit { token, age, spec, all_nodes_known }, uid).await

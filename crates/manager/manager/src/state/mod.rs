@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{JobSpec, Outcome, Timestamp};
 use sk_protocol::manager::Token;
+use sk_protocol::storage::HighWater;
 
 pub use admission::check_spec;
 pub use members::{Application, MemberChange, Members};
@@ -79,9 +80,11 @@ pub enum Command {
         node: NodeId,
         attempt: AttemptId,
     },
-    /// The storage nodes have said whether the rack had managers before these, whose disks were emptied.
+    /// The storage nodes have said whether the rack had managers before these, whose disks were emptied, and how far
+    /// any have counted. If that is further than this log, all its disks are old.
     Introduced {
         had_others: bool,
+        high_water: HighWater,
     },
     /// A job needs an id before they have said so.
     LeapJobIds,
@@ -163,14 +166,21 @@ impl RackState {
         reply
     }
 
+    pub fn high_water(&self) -> HighWater {
+        HighWater { job: self.queue.last_job(), epoch: self.members.view.epoch }
+    }
+
     fn change(&mut self, now: Timestamp, command: Command) -> Result<Reply, String> {
+        let known = self.high_water();
         let Self { members, queue, past, .. } = self;
         match command {
             Command::Join(application) => return members.join(now, application).map(Reply::Joined),
-            Command::Introduced { had_others } => {
-                if std::mem::replace(past, Past::Settled) != Past::Settled && had_others {
-                    members.begin_era(now, now);
-                    queue.begin_era(now);
+            Command::Introduced { had_others, high_water } => {
+                let is_successor = std::mem::replace(past, Past::Settled) != Past::Settled && had_others;
+                if is_successor || known.join(high_water) != known {
+                    let began = Timestamp(leap(high_water.job.0.max(high_water.epoch.0), now));
+                    members.begin_era(began, now);
+                    queue.begin_era(began);
                 }
             }
             Command::LeapJobIds if *past == Past::Unknown => {

@@ -1,5 +1,7 @@
 //! When an attempt has begun, and when it is over.
 
+use sk_protocol::storage::HighWater;
+
 use sk_protocol::ids::Role;
 use sk_protocol::job::JobState::{Cancelled, Completed, Completing, Failed, NodeFail, Pending, Running};
 use sk_protocol::job::{Order, Tasks};
@@ -184,6 +186,23 @@ fn a_job_is_moved_only_before_it_has_begun_and_to_a_node_that_it_has_not_tried()
     rack.end(job, Cancelled);
     assert_ne!(rack.node_of(job), first);
     assert_eq!(ask(&mut rack, job), Running);
+}
+
+#[test]
+fn numbers_leap_once_if_the_storage_nodes_know_higher_ones_and_not_otherwise() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let mut hear = |change: fn(&mut HighWater)| {
+        let known = rack.state.high_water();
+        let mut high_water = known;
+        change(&mut high_water);
+        rack.apply(Command::Introduced { had_others: false, high_water });
+        let now = rack.state.high_water();
+        (now != known, now.job > high_water.job && now.epoch > high_water.epoch)
+    };
+    assert_eq!(hear(|_| {}), (false, false));
+    assert_eq!(hear(|said| said.job.0 += 1 << 50), (true, true));
+    assert_eq!(hear(|said| said.epoch.0 += 1), (true, true));
+    assert_eq!(hear(|said| said.job.0 -= 1), (false, false));
 }
 
 #[test]

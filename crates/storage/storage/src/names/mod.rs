@@ -20,8 +20,8 @@ use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
 use sk_protocol::ids::{GroupId, NodeId};
 use sk_protocol::storage::{
-    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, Identity, InodeId,
-    LeaseUpdate, Life, NamesReply, NewChunk, Receipt, Room, SessionHolder, SessionId, Step,
+    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, HighWater, Identity,
+    InodeId, LeaseUpdate, Life, NamesReply, NewChunk, Receipt, Room, SessionHolder, SessionId, Step,
 };
 
 pub use self::catalog::Catalog;
@@ -47,6 +47,7 @@ pub struct Names {
     catalog: Catalog,
     /// Each group of managers that the rack has had.
     managers: BTreeSet<GroupId>,
+    high_water: HighWater,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,7 +96,7 @@ pub enum Command {
     BeginEra(u64, FileTime),
     /// Chunk stores have these inline chunks now.
     Checkpoint(Vec<NewChunk>),
-    Introduce(GroupId),
+    Introduce(GroupId, HighWater),
 }
 
 impl StateMachine for Names {
@@ -107,9 +108,11 @@ impl StateMachine for Names {
             Command::OpenSession { holder, token, now } => return self.open_session(holder, token, now),
             Command::EndSession(session, now) => self.end_session(session, now),
             Command::BeginEra(era, now) => self.begin_era(era, now),
-            Command::Introduce(managers) => {
+            Command::Introduce(managers, said) => {
                 self.managers.insert(managers);
-                return Ok(NamesReply::HadOtherManagers(self.managers.len() > 1));
+                self.high_water = self.high_water.join(said);
+                let had_others = self.managers.len() > 1;
+                return Ok(NamesReply::Introduced { had_others, high_water: self.high_water });
             }
             Command::Fence(node, now) => self.fence(node, now),
             Command::Change(id, change, user, now) => {

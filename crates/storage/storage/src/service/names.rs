@@ -59,7 +59,7 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
         (Peer::Admin, _) | (Peer::Node(_), NamesRequest::ConfirmLeader) => true,
         (
             Peer::Node(node),
-            NamesRequest::Fence(_) | NamesRequest::Introduce(_) | NamesRequest::AwaitCopies,
+            NamesRequest::Fence(_) | NamesRequest::Introduce(..) | NamesRequest::AwaitCopies,
         ) => node.role == Role::Manager,
         (Peer::Node(node), NamesRequest::OpenSession { holder, .. }) => {
             node.role == Role::Compute && matches!(holder, SessionHolder::Node(id) if id.name == *node)
@@ -85,7 +85,7 @@ async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
         NamesRequest::Change(id, change, user) => Command::Change(id, change, user, now),
         NamesRequest::ReserveInodes => Command::ReserveInodes,
         NamesRequest::Replay(id, steps) => Command::Replay(id, steps),
-        NamesRequest::Introduce(managers) => Command::Introduce(managers),
+        NamesRequest::Introduce(managers, high_water) => Command::Introduce(managers, high_water),
         NamesRequest::Fence(node) => Command::Fence(node, now),
         NamesRequest::Query(session, query) => {
             return replica.group.read(|names| names.query(session, query)).await;

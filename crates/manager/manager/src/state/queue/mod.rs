@@ -320,6 +320,10 @@ impl Queue {
         self.jobs.values_mut().filter_map(|job| job.start.as_mut()).for_each(|start| start.has_begun = true);
     }
 
+    pub(super) fn last_job(&self) -> JobId {
+        self.last_job
+    }
+
     /// If so, a lost part of the log may have started it.
     pub(super) fn is_from_an_earlier_era(&self, job: &Job) -> bool {
         job.submission <= self.last_of_earlier_eras
