@@ -134,6 +134,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
 - [replaced-node-vouched-for-its-jobs](bugs/replaced-node-vouched-for-its-jobs.md): a job could run again at once if its node, though only cut off, was started on another machine
 - [requeue-at-the-time-limit](bugs/requeue-at-the-time-limit.md): a script that requeued itself on its time limit's `SIGTERM` ended as `TIMEOUT`
 - [afterok-gave-up-early](bugs/afterok-gave-up-early.md): a clean-up job ran beside an array's tasks, since the job between them was cancelled at the first failure

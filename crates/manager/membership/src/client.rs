@@ -128,12 +128,16 @@ impl ManagerClient {
         }
     }
 
+    pub async fn leaders_status(&self) -> Result<RackStatus, ManagerError> {
+        ask!(self, Request::Status { from_any_replica: false }, Response::Status(status) => status)
+    }
+
     /// The leader's word, or if none turns up, any replica's.
     pub async fn status(&self) -> Result<RackStatus, ManagerError> {
         let brief =
             self.clone().with_timeout(self.timeout.map_or(ELECTION, |timeout| ELECTION.min(timeout / 2)));
-        match brief.ask(Request::Status { from_any_replica: false }).await {
-            Ok(Response::Status(status)) => Ok(status),
+        match brief.leaders_status().await {
+            Ok(status) => Ok(status),
             _ => ask!(self, Request::Status { from_any_replica: true }, Response::Status(status) => status),
         }
     }

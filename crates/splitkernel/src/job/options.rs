@@ -149,7 +149,12 @@ impl JobOptions {
             }
             nodes.retain(|node| !excluded.contains(&node.name));
             let may_be_first = |node: &&NodeInfo| listed.first().is_none_or(|first| *first == node.name);
-            let largest = nodes.iter().filter(may_be_first).map(|node| node.cpus).max().unwrap_or(0);
+            let largest = nodes.iter().filter(may_be_first).map(|node| node.cpus).max();
+            ensure!(
+                largest != Some(0),
+                "no compute node that the job may use has joined the rack yet; try again later"
+            );
+            let largest = largest.unwrap_or(0);
             tasks = lay_out(largest / cpus_each);
             ensure!(
                 tasks.nodes as usize <= nodes.len().max(1),
@@ -185,8 +190,9 @@ impl JobOptions {
 }
 
 impl Queue {
+    /// Waits for a leader, since a replica that has just started may know of no node's CPUs.
     pub async fn compute_nodes(&self) -> Result<Vec<NodeInfo>> {
-        let mut nodes = self.while_rack_is_up(self.manager.status()).await??.nodes;
+        let mut nodes = self.while_rack_is_up(self.manager.leaders_status()).await??.nodes;
         nodes.retain(|node| node.name.role == Role::Compute);
         Ok(nodes)
     }

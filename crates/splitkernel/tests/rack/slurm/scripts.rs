@@ -100,3 +100,17 @@ fn a_script_gets_the_variables_and_streams_that_it_asks_for() {
     assert_eq!(login.read("root-compute-0"), "old\n-2-3 root compute-0 1\nin\n");
     assert_eq!(login.try_shell("sbatch -W --wrap 'exit 7'").status.code(), Some(7));
 }
+
+#[test]
+fn a_job_that_is_submitted_while_the_managers_restart_gets_the_usual_layout() {
+    let login = Login::up("--compute 2");
+    login.script("echo $SLURM_NNODES");
+    let managers = ["manager-0", "manager-1", "manager-2"];
+    managers.iter().for_each(|node| login.rack.kill(node));
+    login.rack.start(managers[0]);
+    let mut submitter = sk_testkit::start(&mut login.command("sbatch -QW -n 2 --mem 64M -o out job.sh 2>&1"));
+    assert!(submitter.read_line().contains("waiting"));
+    managers[1..].iter().for_each(|node| login.rack.start(node));
+    submitter.finish().succeeded();
+    assert_eq!(login.read("out"), "1\n");
+}
