@@ -5,17 +5,18 @@
 **Cause.** A node must outlive an outage of 2.5 s, and its unsaved changes with it, so its lease cannot end sooner. We ask for 2.62 s of lost pings, and the last ping takes 0.05 s to be lost.
 The rest was slack: up to 0.04 s until the leader noticed the recall, and up to 0.05 s between pings.
 
-**Fix.** A recall wakes the leader's watch, and pings overlap on a grid of 25 ms. The session now ends 2.68 s after the job asks, also at a load of 25 for each CPU, where it was 2.73 to 2.77 s.
+**Fix, in part.** A recall wakes the leader's watch, and pings overlap on a grid of 25 ms. The session now ends 2.68 s after the job asks, also at a load of 25 for each CPU, where it was 2.73 to 2.77 s.
 Three commits add 0.01 to 0.04 s. What the job does before and after is its own time.
 
-**Tests.** `a_lasting_outage_is_certain_in_time_for_others_three_seconds`, `a_job_that_needs_a_lost_nodes_lease_ends_within_three_seconds`.
+**Test.** `a_ping_does_not_wait_for_the_one_before_to_be_lost`.
 
 **Cost.** A holder that is being recalled is pinged twice as often.
 
 **Not taken.** Less proof would kill the jobs of a node whose outage is timed a little generously. Ending the lease without the session would rest on the holder's clock.
 Pinging holders that nobody waits for would not shorten the longest wait.
 
-**Still open.** A leader that gets no CPU for over 0.1 s cannot count that time, since the holder may have been back meanwhile: `a_starved_rack_waits_under_three_seconds_for_a_lost_node`.
+**Still open.** No wait can be under 2.5 s, and a busy host can take the rest: `a_job_that_needs_a_lost_nodes_lease_ends_within_three_seconds`.
+And a leader that gets no CPU for over 0.1 s cannot count that time, since the holder may have been back meanwhile: `a_starved_rack_waits_under_three_seconds_for_a_lost_node`.
 
 **Other late answers.** We traced the 19 of one check, whose host had 110 to 260 runnable threads for 32 CPUs. Nine were waits for a lock that five to ten others held in turn. Two were sequences of
 many calls, while their node completed others every second. One was this wait and 0.6 s of its own work, and one in `/tmp` ended 0.5 s after such a wait, which we could not tie to it.

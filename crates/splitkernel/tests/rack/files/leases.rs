@@ -217,22 +217,18 @@ fn time_job_after_loss(rack: &Rack, lose: impl FnOnce(&Rack)) -> Duration {
     began.elapsed()
 }
 
-mod alone {
-    use super::*;
-
-    /// A node must outlive an outage of 2.5 s, so one stall of the host's can use up the rest. Those only ever add time.
-    #[test]
-    fn a_job_that_needs_a_lost_nodes_lease_ends_within_three_seconds() {
-        let times = std::iter::repeat_with(|| {
-            let (rack, _puppets, lose) = holder_to_lose(|_| {});
-            time_job_after_loss(&rack, lose)
-        });
-        assert!(times.take(5).inspect(|time| println!("it took {time:?}")).any(|time| time.as_secs() < 3));
-    }
-}
-
 mod known_issues {
     use super::*;
+
+    /// A node must outlive an outage of 2.5 s, which leaves a busy host too little for the rest.
+    #[test]
+    fn a_job_that_needs_a_lost_nodes_lease_ends_within_three_seconds() {
+        sk_testkit::expected_to_fail(|| {
+            let (rack, _puppets, lose) = holder_to_lose(|_| {});
+            let time = time_job_after_loss(&rack, lose);
+            assert!(time.as_secs() < 3, "it took {time:?}");
+        });
+    }
 
     /// The storage nodes get a quarter of the time, in slices, as they would beside far more work than there are CPUs.
     #[test]

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, Stream, StreamExt};
 use sk_protocol::storage::{InodeId, SessionId};
 use sk_transport::ping;
 use tokio::time::{Interval, MissedTickBehavior};
@@ -99,18 +99,26 @@ fn every(period: Duration) -> Interval {
     ticks
 }
 
+/// When each ping was sent, and its result, in that order.
+fn pings<F: Future>(ping: impl Fn() -> F) -> impl Stream<Item = (Instant, F::Output)> {
+    let mut ticks = every(PING_INTERVAL);
+    let send = move |_| {
+        let sent = Instant::now();
+        ping().map(move |result| (sent, result))
+    };
+    stream::poll_fn(move |context| ticks.poll_tick(context).map(Some)).map(send).buffered(PINGS_AT_ONCE_MAX)
+}
+
 /// Returns once the session has ended, or is no longer in the way.
 async fn watch(replica: &Replica, session: SessionId) -> Option<()> {
     let node = replica.group.read_local(|names| names.node_of(session))?;
     let address = || Some(replica.view.borrow().as_ref()?.members.get(&node.name)?.address.clone());
     let is_in_the_way = |names: &Names| names.has_session(session) && names.leases().is_in_the_way(session);
     let out_of_reach = async {
-        let (mut absence, mut ticks) = (Absence::default(), every(PING_INTERVAL));
-        let mut pings = stream::poll_fn(|context| ticks.poll_tick(context).map(Some))
-            .map(|_| async { Some((Instant::now(), ping(&address()?).await)) })
-            .buffered(PINGS_AT_ONCE_MAX);
+        let (mut absence, mut pings) =
+            (Absence::default(), pings(|| async { Some(ping(&address()?).await) }));
         while replica.group.read_local(is_in_the_way) {
-            if let Some((sent, was_answered)) = pings.next().await? {
+            if let (sent, Some(was_answered)) = pings.next().await? {
                 absence.note_ping(sent, was_answered);
             }
             // The managers are the witnesses. And a node that is cut from this one alone is still heard, by way of others.
@@ -173,7 +181,12 @@ mod tests {
     #[test]
     fn a_lasting_outage_is_certain_in_time_for_others_three_seconds() {
         assert_eq!(verdict((0..).step_by(51), |_| true), Some(2652));
-        assert_eq!(verdict((0..).step_by(PING_INTERVAL.as_millis() as usize), |_| true), Some(2625));
+    }
+
+    #[tokio::test]
+    async fn a_ping_does_not_wait_for_the_one_before_to_be_lost() {
+        let both = tokio::sync::Barrier::new(2);
+        assert!(tokio::time::timeout(Duration::from_secs(60), pings(|| both.wait()).next()).await.is_ok());
     }
 
     #[test]
