@@ -14,4 +14,7 @@ and the server had not run. Older kernels only mark it as not up to date (`fuse_
 **Not chosen.** Copying every write's buffer out of the program beforehand: we would not know how far the kernel had got, and `splice` has no buffer. The write-back cache, which ignores other nodes' sizes and hides
 where an append goes. Direct I/O, which corrupts reads into paged memory. Descriptors opened with `O_WRONLY` use it already, and are not affected.
 
+**Tried next.** Direct I/O for `O_RDWR` on login machines, which have no paged memory. That cured it there, and lost data: a direct `read` into a mapping of another file lands in pinned pages, which may have been
+written back and dropped meanwhile. FUSE cannot make only a handle's writes direct. `a_read_into_a_mapping_on_a_login_machine_is_kept_while_its_pages_are_dropped` now guards against it.
+
 **Test.** `a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread`, which is expected to fail.

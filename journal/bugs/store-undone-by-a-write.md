@@ -15,4 +15,4 @@ Its file's pages stay cached meanwhile, beyond the bound if need be, and reads o
 **Failed first.** Dropping only under the inode's lock. A long `write` then waited for room while the evictor waited for its lock, and 1.5 s of work had not ended in 20. So eviction was left out, and other drops gave up after 0.5 s.
 Now a write waits for room only once we have its bytes, when its pages may go.
 
-**Left.** Another node's truncation makes the kernel drop all pages. That cannot wait for a write, which may be waiting for a read that waits for the new size. And [a killed write](killed-write-is-withdrawn.md) can still vanish.
+**Left.** [A killed write](killed-write-is-withdrawn.md) can still vanish. Another node's truncation needed [more](truncation-within-a-write.md).

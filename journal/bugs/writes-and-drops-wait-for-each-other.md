@@ -7,6 +7,6 @@ And where our own call on a file fails, as on a mount that lacks `CAP_DAC_READ_S
 
 **Fix.** A change of mode keeps the announcement. A write that may have a page locked waits at most a second for drops. The drop after a failed call waits for no write.
 
-**Tests.** `writes_that_clear_set_id_bits_end_while_their_pages_are_dropped`, `a_mount_that_cannot_open_files_by_number_sees_a_change_to_one_that_it_has_written`.
+**Tests.** `writes_that_clear_set_id_bits_end_while_their_pages_are_dropped`, `a_mount_that_cannot_open_files_by_number_is_refused`.
 
-**Cost.** If a drop takes longer than that second, or on such a mount, a page can again be dropped in the middle of a `write`, whose bytes are then seen, gone and seen again.
+**Cost.** A page could again be dropped in the middle of a `write`. [Since then](truncation-within-a-write.md) such a mount is refused, and a write waits for any drop that cannot be waiting for it.

@@ -1,7 +1,7 @@
 //! Opens a FUSE file by its inode number, without a path: open_by_handle_at(2).
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 
 /// `FILEID_INO64_GEN` in linux/exportfs.h.
 const FUSE_HANDLE: i32 = 0x81;
@@ -22,6 +22,12 @@ pub fn open_fuse_inode(mount: BorrowedFd, inode: u64) -> io::Result<OwnedFd> {
 /// The same with `O_PATH`, which sends the file system no request.
 pub fn locate_fuse_inode(mount: BorrowedFd, inode: u64) -> io::Result<OwnedFd> {
     open(mount, inode, libc::O_PATH)
+}
+
+/// It takes `CAP_DAC_READ_SEARCH`, which Linux checks before it looks at the handle.
+pub fn is_permitted() -> bool {
+    let located = std::fs::File::open("/proc").and_then(|any| locate_fuse_inode(any.as_fd(), 0));
+    !located.is_err_and(|error| error.raw_os_error() == Some(libc::EPERM))
 }
 
 fn open(mount: BorrowedFd, inode: u64, flags: i32) -> io::Result<OwnedFd> {

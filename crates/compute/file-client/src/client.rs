@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use crate::absent_names::AbsentNames;
 use crate::budget::Budget;
 use crate::commit::Committer;
+use crate::databases::Databases;
 use crate::directories::Directories;
 use crate::gate::{Gate, Locked};
 use crate::inode::Inodes;
@@ -45,6 +46,7 @@ pub struct Client {
     pub namespace: Arc<Namespace>,
     pub locks: Arc<Locks>,
     pub files: Arc<OpenFiles>,
+    pub databases: Databases,
     pub directories: Directories,
     pub moved_folders: MovedFolders,
     pub reader: Reader,
@@ -66,8 +68,12 @@ impl Client {
         ));
         let mappings = Arc::new(Mappings::new(session.clone(), revalidator.clone()));
         let scratch = Arc::new(ScratchFolders::new(session.clone(), inodes.clone(), kernel_cache.clone()));
-        let truncations =
-            Arc::new(Truncations::new(session.clone(), kernel_cache.clone(), committer.clone()));
+        let truncations = Arc::new(Truncations::new(
+            session.clone(),
+            kernel_cache.clone(),
+            committer.clone(),
+            resizer.clone(),
+        ));
         let namespace = Arc::new(Namespace::new(
             session.clone(),
             inodes.clone(),
@@ -92,6 +98,13 @@ impl Client {
             locks.clone(),
             truncations.clone(),
         ));
+        let databases = Databases::new(
+            session.clone(),
+            committer.clone(),
+            revalidator.clone(),
+            mappings.clone(),
+            files.clone(),
+        );
         let directories = Directories::new(session.clone(), inodes.clone(), kernel_cache.clone());
         let moved_folders = MovedFolders::new(session.clone(), inodes.clone(), kernel_cache.clone());
         let reader = Reader::new(
@@ -125,6 +138,7 @@ impl Client {
             namespace,
             locks,
             files,
+            databases,
             directories,
             moved_folders,
             reader,

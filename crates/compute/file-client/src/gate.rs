@@ -40,14 +40,12 @@ impl Paused {
     /// Call it before the answer.
     pub async fn resume(self) {
         let inode = self.0.clone();
-        let may_hold_a_page = inode.state.lock().cached_writes.may_hold_a_page();
+        let locked_page = inode.state.lock().cached_writes.locked_page();
         drop(self);
-        let passes_end = async { _ = inode.drops.subscribe().wait_for(|drops| drops.passes == 0).await };
-        if may_hold_a_page {
-            _ = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, passes_end).await;
-        } else {
-            passes_end.await;
-        }
+        let awaits_us = |pages: &Range<u64>| locked_page.is_some_and(|page| pages.contains(&page));
+        let mut drops = inode.drops.subscribe();
+        _ = drops.wait_for(|drops| drops.passes.iter().all(awaits_us)).await;
+        _ = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, drops.wait_for(|drops| drops.passes.is_empty())).await;
         inode.state.lock().exposure.settle();
     }
 }
@@ -60,8 +58,8 @@ impl Drop for Paused {
 
 fn let_through(inode: &Arc<Inode>, state: &mut State) {
     let State { waiting_passes, cached_writes, .. } = state;
-    for (.., waiter) in waiting_passes.extract_if(.., |(bytes, ..)| cached_writes.lets_go_of(bytes)) {
-        _ = waiter.send(Pass::new(inode));
+    for (pages, _, waiter) in waiting_passes.extract_if(.., |(bytes, ..)| cached_writes.lets_go_of(bytes)) {
+        _ = waiter.send(Pass::new(inode, pages));
     }
 }
 
@@ -73,7 +71,7 @@ impl Gate {
     /// Returns when a `write` may begin.
     pub async fn announce(inode: &Inode) {
         inode.state.lock().cached_writes.announce();
-        _ = inode.drops.subscribe().wait_for(|drops| drops.passes + drops.under_way == 0).await;
+        _ = inode.drops.subscribe().wait_for(|drops| drops.passes.is_empty() && drops.under_way == 0).await;
         // What has been dropped and read again so far cannot lack its bytes, nor a store to them.
         inode.state.lock().exposure.settle();
     }
@@ -83,16 +81,6 @@ impl Gate {
         state.cached_writes.begin_lock();
         let_through(inode, &mut state);
         Locked(inode.clone())
-    }
-
-    /// For a change of mode. A `write` that has announced itself clears set-id bits before it copies.
-    pub fn note_locked_before_copy(inode: &Arc<Inode>) -> Locked {
-        let was_announced = !inode.state.lock().cached_writes.is_idle();
-        let locked = Self::note_locked(inode);
-        if was_announced {
-            inode.state.lock().cached_writes.announce();
-        }
-        locked
     }
 
     /// The kernel keeps a page locked if it has only the write's part of it.
@@ -112,7 +100,7 @@ impl Gate {
     /// Gives nothing if it would have to wait.
     pub fn try_pass(inode: &Arc<Inode>, pages: &Range<u64>) -> Option<Pass> {
         let writes = &inode.state.lock().cached_writes;
-        writes.lets_go_of(pages).then(|| Pass::new(inode))
+        writes.lets_go_of(pages).then(|| Pass::new(inode, pages.clone()))
     }
 
     /// A request for which the kernel holds the inode's lock must have [said so](Gate::note_locked).

@@ -27,7 +27,7 @@ pub struct OpenFile {
     pub losses_at_open: u64,
     pub read_pattern: Mutex<ReadPattern>,
     job: OnceLock<Weak<JobRecord>>,
-    /// It has had `O_APPEND`, or has extended the file much as if it had.
+    /// It has had `O_APPEND`.
     appends: AtomicBool,
     pub reads: watch::Sender<Reads>,
     _hold: Hold,

@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 
 use crate::gate::{Gate, STALL_TIME};
 use crate::inode::{HeldLock, Inode, Inodes, Sharing, State};
-use crate::prober::{Prober, Readers};
+use crate::prober::Prober;
 
 /// Set in the page cache's ledger on the entries that stand for a file's twins.
 const TWIN_BIT: u64 = 1 << 63;
@@ -25,6 +25,7 @@ pub const WHOLE_FILE: Range<u64> = 0..i64::MAX as u64;
 const LOOK_PERIOD: Duration = Duration::from_millis(5);
 /// Where no probe can be made, a drop that sleeps through this many looks in a row is taken to wait for the write itself.
 const UNPROBED_LOOKS: u32 = 100;
+const LENDING_PERIOD: Duration = Duration::from_millis(20);
 const STALLED_DROPS_MAX: usize = 4;
 const PRUNE_BATCH: usize = 512;
 
@@ -173,6 +174,17 @@ impl KernelCache {
         released.recv().await;
     }
 
+    /// For any other request for which the kernel holds the lock, outside a `write`.
+    pub async fn lend_lock_during<T>(inode: &Inode, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        loop {
+            match tokio::time::timeout(LENDING_PERIOD, &mut work).await {
+                Ok(outcome) => return outcome,
+                Err(_) => Self::lend_lock(inode).await,
+            }
+        }
+    }
+
     /// For a request that keeps writes out itself. Once it has been polled, it goes on even if it is dropped.
     pub async fn drop_pages(&self, inode: &Arc<Inode>, range: Range<u64>) {
         sk_colocation::unpin();
@@ -194,12 +206,7 @@ impl KernelCache {
 
     /// If the kernel has only the write's part of a page, that is not stale, and stays locked until we answer. Nothing in
     /// the request says so, but a probe does. A drop that is merely slow is waited for, however long it takes.
-    pub async fn drop_unless_locked_for_write(
-        &self,
-        inode: &Arc<Inode>,
-        page: Range<u64>,
-        mut readers: Readers,
-    ) {
+    pub async fn drop_unless_locked_for_write(&self, inode: &Arc<Inode>, page: Range<u64>) {
         let (offset, thread) = (page.start, Arc::new(OnceLock::new()));
         let of_drop = thread.clone();
         sk_colocation::unpin();
@@ -211,7 +218,7 @@ impl KernelCache {
             let probe = probe.get_or_insert_with(|| self.prober.probe(inode.id, offset));
             let is_busy = inode.state.lock().exposure.is_busy(offset / PAGE_BYTES as u64);
             let is_asleep = || thread.get().is_some_and(|&thread| !sk_colocation::is_runnable(thread));
-            looks = match (!is_busy && readers.have_let_go(), probe.state()) {
+            looks = match (!is_busy, probe.state()) {
                 (true, ProbeState::Blocked | ProbeState::BeyondEnd) => return,
                 (true, ProbeState::Abandoned) if is_asleep() => looks + 1,
                 _ => 0,

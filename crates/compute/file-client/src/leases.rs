@@ -1,4 +1,4 @@
-//! What this client keeps on top of the session's leases: listings in the kernel, and noted locks.
+//! What this client keeps on top of the session's leases: listings in the kernel, and noted locks and guards.
 
 use std::sync::Weak;
 use std::time::Instant;
@@ -19,7 +19,8 @@ impl LeaseUser for Dependents {
         // A lock is noted under this mutex, so one that found the lease either holds it or has been noted.
         let is_locked = !inode.noted_locks.try_lock().is_ok_and(|noted| noted.is_empty());
         let is_listed = inode.state.lock().listing.is_in_use();
-        if !is_locked && !is_listed {
+        let is_guarded = inode.state.lock().noted_guard.is_some();
+        if !is_locked && !is_listed && !is_guarded {
             return None;
         }
         let stopping = async move {
@@ -27,6 +28,7 @@ impl LeaseUser for Dependents {
                 // It fails only if the file or the session is gone.
                 _ = client.locks.store_noted_locks(&inode, &mut *inode.noted_locks.lock().await).await;
             }
+            client.truncations.store_noted_guard(&inode).await;
             if is_listed {
                 client.directories.drop_cached_listing(&inode).await;
             }

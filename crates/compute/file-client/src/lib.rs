@@ -12,6 +12,7 @@ mod budget;
 mod buffers;
 mod client;
 mod commit;
+mod databases;
 mod directories;
 mod gate;
 mod handles;
@@ -123,6 +124,10 @@ impl FileClient {
 
     /// Mounts the users' files alone, as a login machine does.
     pub fn mount_files(&self, directory: &Path) -> io::Result<Mount> {
+        if !sk_sys::file_handle::is_permitted() {
+            // Nothing could then take an inode's lock, to keep drops of its pages out of a `write`.
+            return Err(io::Error::other("without CAP_DAC_READ_SEARCH, it could show wrong bytes"));
+        }
         Volume::mount(&self.0, InodeId::FILES, directory)
     }
 

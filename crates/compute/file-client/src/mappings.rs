@@ -21,7 +21,7 @@ use crate::revalidator::Revalidator;
 
 const OWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node gives a file up a moment after its last close.
-const HANDOVER_TIME: Duration = Duration::from_secs(3);
+pub const HANDOVER_TIME: Duration = Duration::from_secs(3);
 
 pub struct Mappings {
     session: Session,
@@ -46,8 +46,13 @@ impl Mappings {
     }
 
     /// A program is about to map the file by a handle that can write. Fails with `Mapped` if that could not work.
-    pub async fn claim(self: &Arc<Self>, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
-        self.register(inode, is_writable).await?;
+    pub async fn claim(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        wanted: MappingClaim,
+        patience: Duration,
+    ) -> Result<()> {
+        self.register(inode, wanted, patience).await?;
         // Not with the claim locked: this can wait for an `fsync`, and that for a node that waits for us.
         self.revalidator.revalidate(inode).await;
         let mut state = inode.state.lock();
@@ -56,30 +61,24 @@ impl Mappings {
         Ok(())
     }
 
-    async fn register(self: &Arc<Self>, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
+    async fn register(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        wanted: MappingClaim,
+        patience: Duration,
+    ) -> Result<()> {
         let mut claim = inode.mapping_claim.lock().await;
-        let wanted = {
-            let state = inode.state.lock();
-            // SQLite's WAL mode and LMDB say so that they are alive. They take the mapping for memory that all their
-            // users share, and read other files by what it says, with no lock or `open` that would show those afresh.
-            let is_shared_memory = state.lock_owners.iter().any(|held| held.has_shared_one_byte);
-            match state.mappable_handles {
-                0 => MappingClaim::None,
-                _ if is_shared_memory && is_writable => MappingClaim::Alone,
-                _ => MappingClaim::WithOthers,
-            }
-        };
-        if wanted <= *claim {
+        if wanted <= *claim || inode.state.lock().mappable_handles == 0 {
             return Ok(());
         }
         match wanted {
-            MappingClaim::Alone => self.take(inode, lock_on(0..=0, LockMode::Exclusive)).await?,
-            _ => self.take(inode, lock_on(0..=u64::MAX, LockMode::Shared)).await?,
+            MappingClaim::Alone => self.take(inode, lock_on(0..=0, LockMode::Exclusive), patience).await?,
+            _ => self.take(inode, lock_on(0..=u64::MAX, LockMode::Shared), patience).await?,
         }
         if std::mem::replace(&mut *claim, wanted) == MappingClaim::None {
             tokio::spawn(self.clone().follow(inode.clone()));
             if wanted == MappingClaim::Alone {
-                self.take(inode, lock_on(1..=u64::MAX, LockMode::Shared)).await?;
+                self.take(inode, lock_on(1..=u64::MAX, LockMode::Shared), patience).await?;
             }
         }
         Ok(())
@@ -87,14 +86,24 @@ impl Mappings {
 
     /// For a login machine, where nobody tells us of mappings. So any handle that could back one counts.
     pub async fn claim_for(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
-        if file.is_mappable() { self.claim(&file.inode, false).await } else { Ok(()) }
+        if file.is_mappable() {
+            self.claim(&file.inode, MappingClaim::WithOthers, HANDOVER_TIME).await
+        } else {
+            Ok(())
+        }
     }
 
-    async fn take(&self, inode: &Inode, lock: Lock) -> Result<()> {
+    /// Whether another node has the file to itself.
+    pub async fn is_claimed_elsewhere(&self, inode: &Inode) -> Result<bool> {
+        let lock = lock_on(0..=0, LockMode::Shared);
+        Ok(!self.session.is_delegated(inode.id) && self.session.test_lock(inode.id, lock).await?.is_some())
+    }
+
+    async fn take(&self, inode: &Inode, lock: Lock, patience: Duration) -> Result<()> {
         let began = Instant::now();
         loop {
             match self.set(inode, lock).await {
-                Err(FileError::Locked) if began.elapsed() > HANDOVER_TIME => return Err(FileError::Mapped),
+                Err(FileError::Locked) if began.elapsed() >= patience => return Err(FileError::Mapped),
                 Err(FileError::Locked) => self.session.await_lock(inode.id, lock, Duration::ZERO).await?,
                 outcome => return outcome,
             }
@@ -114,7 +123,7 @@ impl Mappings {
     async fn follow(self: Arc<Self>, inode: Arc<Inode>) {
         let (mut freed, pace) = (DataVersion::default(), self.paces.of(&inode));
         loop {
-            pace.await_turn().await;
+            pace.await_turn_if(|| inode.state.lock().mappable_handles > 0).await;
             if let Ok(mut claim) = inode.mapping_claim.try_lock()
                 && inode.state.lock().mappable_handles == 0
             {

@@ -327,11 +327,18 @@ impl OpenFiles {
         state.appending_handles -= usize::from(file.has_appended());
         state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
         state.mappable_handles -= usize::from(file.is_mappable());
+        state.has_cached_writer &= state.writing_handles > 0;
+        if !state.needs_guard() {
+            state.noted_guard = None;
+        }
         if let Some(job) = file.job().filter(|_| file.is_mappable()) {
             state.losses.remove_mappable_handle(&job, file.inode.id);
         }
-        if state.mappable_handles == 0 && !state.twins.are_worth_keeping() {
-            state.drop_twins();
+        if state.mappable_handles == 0 {
+            (state.is_own_index, state.had_unmapped_user) = (false, false);
+            if !state.twins.are_worth_keeping() {
+                state.drop_twins();
+            }
         }
         if state.open_handles == 0 {
             state.layouts.clear();

@@ -31,9 +31,12 @@ impl Paces {
 }
 
 impl Pace {
-    pub async fn await_turn(&self) {
+    /// A file that is no longer watched takes no turn, or a job could close files faster than they are let go.
+    pub async fn await_turn_if(&self, is_watched: impl Fn() -> bool) {
         tokio::time::sleep(FILE_PERIOD).await;
         let _turn = self.0.lock().await;
-        tokio::time::sleep(JOB_PERIOD).await;
+        if is_watched() {
+            tokio::time::sleep(JOB_PERIOD).await;
+        }
     }
 }

@@ -137,6 +137,21 @@ impl Prober {
         touched.await.is_ok()
     }
 
+    /// Whether the thread's process has a shared, writable mapping of the file: proc_pid_maps(5).
+    pub async fn is_mapped_for_writing(&self, inode: InodeId, thread: u32) -> bool {
+        let (tell, outcome) = oneshot::channel();
+        let order = move |_: PathBuf, (major, minor): (u32, u32)| {
+            let (device, number) = (format!("{major:02x}:{minor:02x}"), inode.0.to_string());
+            let maps = std::fs::read(format!("/proc/{thread}/maps")).unwrap_or_default();
+            _ = tell.send(String::from_utf8_lossy(&maps).lines().any(|line| {
+                let fields: Vec<_> = line.split_ascii_whitespace().skip(1).take(4).collect();
+                matches!(fields[..], ["rw-s", _, on, file] if on == device && file == number)
+            }));
+        };
+        self.orders.get().map(|orders| orders.send(Box::new(order)));
+        outcome.await.unwrap_or(false)
+    }
+
     /// Has the kernel look up a path from `start`, each name until that is not `ESTALE` or this is dropped.
     pub async fn look_up(&self, start: InodeId, path: Vec<Name>) {
         let (start, waiter) = (self.number_of(start), Arc::new(()));
@@ -200,5 +215,37 @@ impl Readers {
             time_if_runnable(*thread).is_some_and(|time| time < *first.get_or_insert(time) + TIME_TO_UNLOCK)
         });
         self.0.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+
+    use super::*;
+
+    #[test]
+    fn a_reader_that_can_run_has_let_go_only_once_it_has_had_a_cpu() {
+        let (is_over, started) = (AtomicBool::new(false), AtomicU32::new(0));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                started.store(sk_colocation::this_thread(), Ordering::Relaxed);
+                while !is_over.load(Ordering::Relaxed) {
+                    std::hint::spin_loop()
+                }
+            });
+            let thread =
+                std::iter::repeat_with(|| started.load(Ordering::Relaxed)).find(|&it| it != 0).unwrap();
+            let time = || loop {
+                if let Some(time) = time_if_runnable(thread) {
+                    return time;
+                }
+            };
+            let (before, mut readers) = (time(), Readers::new([thread]));
+            while !readers.have_let_go() {}
+            let used = time() - before;
+            is_over.store(true, Ordering::Relaxed);
+            assert!(used >= TIME_TO_UNLOCK, "{used:?}");
+        });
     }
 }

@@ -83,7 +83,7 @@ impl Reader {
             state.ceiling.note_read(&range, thread);
             state.exposure.note_end_of_read(range.end);
             if state.writing_handles > 0 {
-                state.exposure.note_read(&range, thread);
+                state.exposure.note_read(&range);
             }
         }
         self.place_appends(inode).await;

@@ -158,6 +158,23 @@ impl Resizer {
         }
     }
 
+    /// Call it before a `write` through the cache, once no truncation can follow. Then no cut will fall within it.
+    pub async fn finish_shrinking(&self, inode: &Arc<Inode>) {
+        let is_too_large = |state: &State| state.size() < state.kernel_size.min(state.ceiling.size());
+        loop {
+            if is_too_large(&inode.state.lock()) {
+                self.shrink(inode).await;
+            }
+            {
+                let state = inode.state.lock();
+                if !is_too_large(&state) && !state.ceiling.is_falling() {
+                    return;
+                }
+            }
+            tokio::time::sleep(LOOK_PERIOD).await;
+        }
+    }
+
     async fn cut(&self, inode: &Arc<Inode>, descent: Descent) {
         let Descent { size, .. } = descent;
         // The kernel would zero the rest of the last page in place, while somebody may be copying it.

@@ -1,10 +1,10 @@
-//! Keeps other nodes' truncations from falling within an append, where the file is being read too.
+//! Keeps other nodes' truncations from falling within an append or a `write` through the cache, where the file is being read too.
 //!
-//! The kernel puts an append at its own end of the file, and afterwards takes that for the size, whatever we have told
-//! it meanwhile. Before that it waits for any read of its last page. If the file has been truncated, we have neither
-//! that page's bytes nor a way to keep its zeros from showing.
+//! A read that finds the file truncated keeps its page locked until the kernel has a smaller size. The kernel takes none
+//! during a `write` that extends the file, which may be waiting for that page. During any other it would drop the pages
+//! whose new bytes it has shown, but not yet sent us. And after an append it takes its own end of the file for the size.
 //!
-//! So a node where a file is open both for appending and for reading *guards* its size, by a shared lock of
+//! So a node where a file is open for reading and has such a writer *guards* its size, by a lease or by a shared lock of
 //! [`LockFamily::Size`]. A truncation is then refused, and takes a second lock. The guard sees that, keeps its writers
 //! out by the inode's lock, and makes way until the truncation is over and its kernel has the new size.
 
@@ -13,24 +13,33 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::storage::{Change, FileError, GUARDING, Lock, LockFamily, LockMode, TRUNCATING};
 use sk_storage_client::Session;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Result;
 use crate::commit::Committer;
-use crate::inode::Inode;
+use crate::inode::{HeldLock, Inode};
 use crate::kernel_cache::KernelCache;
 use crate::pace::Paces;
+use crate::resizer::Resizer;
 
-/// A `write` that is stuck holds another node's truncation up no longer than this.
+/// No call but a `write` through the cache holds another node's truncation up for longer than this.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Nor does a truncation that is stuck hold writers up for longer.
 const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A truncation then fails. An honest `write` waits for its memory no longer than the grace time.
+const GUARD_TIMEOUT: Duration = Duration::from_secs(120);
+/// A recall waits until these are stored, one commit each.
+const NOTED_GUARDS_MAX: usize = 32;
+const LOOK_PERIOD: Duration = Duration::from_millis(1);
 
 pub struct Truncations {
     session: Session,
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
+    resizer: Arc<Resizer>,
     paces: Paces,
+    places_for_notes: Arc<Semaphore>,
 }
 
 fn lock_on(purpose: u64, mode: LockMode) -> Lock {
@@ -38,26 +47,91 @@ fn lock_on(purpose: u64, mode: LockMode) -> Lock {
 }
 
 fn needs_guard(inode: &Inode) -> bool {
-    let state = inode.state.lock();
-    inode.is_shared() && state.appending_handles > 0 && state.reading_handles > 0
+    inode.is_shared() && inode.state.lock().needs_guard()
 }
 
 impl Truncations {
-    pub fn new(session: Session, kernel_cache: Arc<KernelCache>, committer: Arc<Committer>) -> Self {
-        Self { session, kernel_cache, committer, paces: Paces::default() }
+    pub fn new(
+        session: Session,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        resizer: Arc<Resizer>,
+    ) -> Self {
+        let places_for_notes = Semaphore::new(NOTED_GUARDS_MAX).into();
+        Self { session, kernel_cache, committer, resizer, paces: Paces::default(), places_for_notes }
     }
 
-    /// Call it when the file has a new handle or a new appender, and then revalidate it.
+    /// Call it when the file has a new handle or a new kind of writer, and then bring the kernel's size down.
     pub async fn guard(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         if needs_guard(inode) {
             let mut is_guarded = inode.is_guarded.lock().await;
-            if !*is_guarded {
-                self.set(inode, GUARDING, LockMode::Shared).await?;
-                *is_guarded = true;
-                tokio::spawn(self.clone().watch(inode.clone()));
+            if !*is_guarded && !self.note_under_lease(inode) {
+                self.store_guard(inode, &mut is_guarded).await?;
             }
         }
         Ok(())
+    }
+
+    /// Call it before a `write` through the cache begins.
+    pub async fn guard_cached_write(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
+        {
+            // The kernel's size stays 0 until the `write` is over, so it reads nothing.
+            let mut state = inode.state.lock();
+            state.has_cached_writer |= state.ceiling.size() > 0 && state.writing_handles > 0;
+        }
+        let outcome = self.guard(inode).await;
+        self.resizer.finish_shrinking(inode).await;
+        outcome
+    }
+
+    /// Says whether a lease keeps truncations out. Its end then finds the note.
+    fn note_under_lease(&self, inode: &Inode) -> bool {
+        if self.session.leased(inode.id).is_none() {
+            return false;
+        }
+        let is_new = {
+            let mut state = inode.state.lock();
+            let is_new = state.noted_guard.is_none();
+            if is_new && state.needs_guard() {
+                state.noted_guard = self.places_for_notes.clone().try_acquire_owned().ok();
+            }
+            if state.noted_guard.is_none() {
+                return false;
+            }
+            is_new
+        };
+        let (asked_at, leased) = (Instant::now(), self.session.leased(inode.id));
+        if let Some(attributes) = leased.filter(|_| is_new) {
+            inode.learn(attributes, asked_at);
+        }
+        leased.is_some()
+    }
+
+    async fn store_guard(self: &Arc<Self>, inode: &Arc<Inode>, is_guarded: &mut bool) -> Result<()> {
+        let outcome = self.set(inode, GUARDING, LockMode::Shared).await;
+        inode.state.lock().noted_guard = None;
+        outcome?;
+        *is_guarded = true;
+        tokio::spawn(self.clone().watch(inode.clone()));
+        Ok(())
+    }
+
+    /// Call it before the file's lease is given back.
+    pub async fn store_noted_guard(self: &Arc<Self>, inode: &Arc<Inode>) {
+        while inode.state.lock().noted_guard.is_some() {
+            // A truncation that holds this may be waiting for the lease, but has stored the note first.
+            match inode.is_guarded.try_lock() {
+                Ok(mut is_guarded) => self.store_any_note(inode, &mut is_guarded).await,
+                Err(_) => tokio::time::sleep(LOOK_PERIOD).await,
+            }
+        }
+    }
+
+    async fn store_any_note(self: &Arc<Self>, inode: &Arc<Inode>, is_guarded: &mut bool) {
+        if inode.state.lock().noted_guard.is_some() {
+            // The next `write` tries again.
+            _ = self.store_guard(inode, is_guarded).await;
+        }
     }
 
     async fn set(&self, inode: &Inode, purpose: u64, mode: LockMode) -> Result<()> {
@@ -82,7 +156,7 @@ impl Truncations {
     async fn watch(self: Arc<Self>, inode: Arc<Inode>) {
         let pace = self.paces.of(&inode);
         loop {
-            pace.await_turn().await;
+            pace.await_turn_if(|| needs_guard(&inode)).await;
             if let Ok(mut is_guarded) = inode.is_guarded.try_lock()
                 && !needs_guard(&inode)
             {
@@ -103,24 +177,40 @@ impl Truncations {
         if self.session.is_delegated(inode.id) || !self.is_held_elsewhere(inode, TRUNCATING).await? {
             return Ok(());
         }
-        // The touch that holds the lock gives the kernel the new size when it ends.
-        let _no_writes = timeout(WRITE_TIMEOUT, self.kernel_cache.hold_lock(inode)).await;
+        let no_writes = self.keep_writes_out(inode).await;
         _ = timeout(WRITE_TIMEOUT, self.committer.commit_all(inode)).await;
         let _turn = inode.is_guarded.lock().await;
         self.set(inode, GUARDING, LockMode::Unlocked).await?;
         _ = timeout(TRUNCATION_TIMEOUT, self.await_free(inode, TRUNCATING)).await;
-        self.set(inode, GUARDING, LockMode::Shared).await
+        self.set(inode, GUARDING, LockMode::Shared).await?;
+        if no_writes.is_some() {
+            self.resizer.finish_shrinking(inode).await;
+        }
+        Ok(())
+    }
+
+    /// Gives up on any other holder of the inode's lock, which may be waiting for the truncating node.
+    async fn keep_writes_out(&self, inode: &Arc<Inode>) -> Option<HeldLock> {
+        let mut holding = std::pin::pin!(self.kernel_cache.hold_lock(inode));
+        loop {
+            match timeout(WRITE_TIMEOUT, &mut holding).await {
+                Ok(held) => return held,
+                Err(_) if inode.state.lock().cached_writes.may_be_under_way() => {}
+                Err(_) => return None,
+            }
+        }
     }
 
     /// For a truncation that was refused with `Locked`. No `write` to the file may be under way on this node.
     pub async fn when_way_is_made<T, Attempt: Future<Output = Result<T>>>(
-        &self,
+        self: &Arc<Self>,
         inode: &Arc<Inode>,
         truncate: impl Fn() -> Attempt,
     ) -> Result<T> {
         // A guard may have to commit an append first.
         self.committer.note_end_of_write(inode);
-        let is_guarded = inode.is_guarded.lock().await;
+        let mut is_guarded = inode.is_guarded.lock().await;
+        self.store_any_note(inode, &mut is_guarded).await;
         if *is_guarded {
             self.set(inode, GUARDING, LockMode::Unlocked).await?;
         }
@@ -145,7 +235,9 @@ impl Truncations {
             }
         }
         loop {
-            self.await_free(inode, GUARDING).await?;
+            timeout(GUARD_TIMEOUT, self.await_free(inode, GUARDING))
+                .await
+                .map_err(|_| FileError::Mapped)??;
             match truncate().await {
                 Err(FileError::Locked) => {}
                 outcome => return outcome,

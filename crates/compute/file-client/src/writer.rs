@@ -15,7 +15,6 @@ use crate::handles::OpenFile;
 use crate::inode::{Inode, Inodes, PageRequest, State};
 use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
-use crate::prober::Readers;
 
 const PRESSURE_CHECK_PERIOD: Duration = Duration::from_millis(10);
 
@@ -64,7 +63,6 @@ pub struct StalePages {
     whole: Vec<u64>,
     /// The last, if the write covers only part of it.
     partial: Option<u64>,
-    readers: Readers,
 }
 
 impl StalePages {
@@ -131,11 +129,7 @@ impl Writer {
         }
     }
 
-    pub async fn drop_stale_pages(
-        &self,
-        inode: &Arc<Inode>,
-        StalePages { whole, partial, readers }: StalePages,
-    ) {
+    pub async fn drop_stale_pages(&self, inode: &Arc<Inode>, StalePages { whole, partial }: StalePages) {
         let bytes = |first: u64, last: u64| first * PAGE_BYTES as u64..(last + 1) * PAGE_BYTES as u64;
         // A write-back has none of these, and does not hold the inode's lock.
         let is_in_write = !whole.is_empty() || partial.is_some();
@@ -143,7 +137,7 @@ impl Writer {
             self.kernel_cache.drop_pages(inode, bytes(run[0], run[run.len() - 1])).await;
         }
         if let Some(page) = partial {
-            self.kernel_cache.drop_unless_locked_for_write(inode, bytes(page, page), readers).await;
+            self.kernel_cache.drop_unless_locked_for_write(inode, bytes(page, page)).await;
         }
         if is_in_write {
             inode.state.lock().exposure.settle();
@@ -215,13 +209,11 @@ impl Writer {
         if write.source == Source::WriteThrough {
             state.ceiling.note_cached_write(&range);
         }
-        let (mut whole, readers) = match write.source {
+        let mut whole = match write.source {
             Source::WriteThrough if kind == BatchKind::Append => {
-                (state.exposure.take_misplaced(&range, write.sequence), state.exposure.take_readers())
+                state.exposure.take_misplaced(&range, write.sequence)
             }
-            Source::WriteThrough => {
-                (state.exposure.take_stale(&range, write.sequence), state.exposure.take_readers())
-            }
+            Source::WriteThrough => state.exposure.take_stale(&range, write.sequence),
             Source::Direct | Source::WriteBack => Default::default(),
         };
         // A store to a page that lacks these bytes must not undo the write, so that page's twin must lack them too.
@@ -234,7 +226,7 @@ impl Writer {
         let page_bytes = PAGE_BYTES as u64;
         let is_partial = !range.end.is_multiple_of(page_bytes) || data.len() < PAGE_BYTES;
         let partial = whole.pop_if(|page| is_partial && *page == (range.end - 1) / page_bytes);
-        Ok(Ok(StalePages { whole, partial, readers: Readers::new(readers) }))
+        Ok(Ok(StalePages { whole, partial }))
     }
 
     fn push(

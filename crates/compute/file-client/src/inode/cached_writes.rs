@@ -38,8 +38,12 @@ impl CachedWrites {
         self.lock_holders -= 1;
     }
 
-    pub fn may_hold_a_page(&self) -> bool {
-        self.pause.flatten().is_some()
+    pub fn locked_page(&self) -> Option<u64> {
+        self.pause.flatten()
+    }
+
+    pub fn may_be_under_way(&self) -> bool {
+        self.is_announced && self.lock_holders == 0
     }
 
     pub fn is_idle(&self) -> bool {

@@ -159,10 +159,6 @@ impl Ceiling {
         self.readers.insert(thread);
     }
 
-    pub fn has_reader_besides(&self, thread: u32) -> bool {
-        self.readers.iter().any(|&reader| reader != thread)
-    }
-
     pub fn note_last_close(&mut self) {
         self.readers.clear();
         self.stragglers.clear();

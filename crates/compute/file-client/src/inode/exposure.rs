@@ -2,19 +2,17 @@
 //!
 //! `write` copies into the cached page, unlocks it, and only then sends us the bytes (`fs/fuse/file.c`). If the page is
 //! dropped and read again in between, the kernel keeps a copy that lacks them. Our drops wait at [`crate::gate`], but
-//! those for another node's truncation cannot. A file has one such write at a time, so
+//! not the one for a size that lost writes have lowered. A file has one such write at a time, so
 //! only a page that was read after a drop, both since the last write, can be stale.
 //!
 //! A write-back that the kernel sent after a write can also be taken first. The write keeps that one's stores, as far
 //! as the twins still have them, and its pages count as stale too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const BLOCK_PAGES: u64 = u64::BITS as u64;
-/// Of a file that is never written to, threads that are long gone would pile up.
-const READERS_MAX: usize = 1 << 15;
 
 #[derive(Default)]
 pub struct Exposure {
@@ -27,8 +25,6 @@ pub struct Exposure {
     read_again: BTreeMap<u64, (u64, u64)>,
     /// The last page that may have been read since the last append, and `drops_ever` at that time.
     furthest_read: Option<(u64, u64)>,
-    /// The threads that made those reads.
-    readers: BTreeSet<u32>,
     /// The pages of the reads and write-backs that we have not answered. The kernel keeps those locked meanwhile.
     busy: Vec<Range<u64>>,
 }
@@ -82,14 +78,10 @@ impl Exposure {
     }
 
     /// Call it before the read looks at anything of the file.
-    pub fn note_read(&mut self, bytes: &Range<u64>, thread: u32) {
+    pub fn note_read(&mut self, bytes: &Range<u64>) {
         if !self.was_dropped && !self.kernel_may_drop {
             return;
         }
-        if self.readers.len() == READERS_MAX {
-            self.readers.clear();
-        }
-        self.readers.insert(thread);
         for page in pages_of(bytes) {
             let (bits, drops) = self.read_again.entry(page / BLOCK_PAGES).or_default();
             (*bits, *drops) = (*bits | 1 << (page % BLOCK_PAGES), self.drops_ever);
@@ -109,11 +101,6 @@ impl Exposure {
         self.read_again
             .get(&(page / BLOCK_PAGES))
             .is_some_and(|(bits, _)| bits >> (page % BLOCK_PAGES) & 1 == 1)
-    }
-
-    /// Call it along with [`Exposure::take_stale`].
-    pub fn take_readers(&mut self) -> BTreeSet<u32> {
-        std::mem::take(&mut self.readers)
     }
 
     /// The same for an append. The kernel has put it at its own end of the file, and we cannot know yet whether other
@@ -153,22 +140,22 @@ mod tests {
     #[test]
     fn only_a_page_that_was_read_after_a_drop_and_is_still_there_can_be_stale() {
         let mut exposure = Exposure::default();
-        exposure.note_read(&(0..PAGE_BYTES), 1);
+        exposure.note_read(&(0..PAGE_BYTES));
         let first = exposure.begin_drop();
-        exposure.note_read(&(PAGE_BYTES..2 * PAGE_BYTES), 1);
+        exposure.note_read(&(PAGE_BYTES..2 * PAGE_BYTES));
         assert_eq!(exposure.take_stale(&(0..3 * PAGE_BYTES), 0), [1]);
 
-        exposure.note_read(&(0..1), 1);
+        exposure.note_read(&(0..1));
         exposure.end_drop(&ALL, first);
         assert_eq!(exposure.take_stale(&(5..6), 0), [0]);
 
         exposure.note_unexpected_size();
-        exposure.note_read(&(0..1), 1);
+        exposure.note_read(&(0..1));
         let second = exposure.begin_drop();
         exposure.end_drop(&ALL, second);
         assert_eq!(exposure.take_stale(&(0..1), 0), [0; 0]);
 
-        exposure.note_read(&(0..1), 1);
+        exposure.note_read(&(0..1));
         assert_eq!(exposure.take_stale(&(0..1), 0), [0]);
     }
 

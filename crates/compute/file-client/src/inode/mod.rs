@@ -21,7 +21,7 @@ use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId};
 use sk_storage_client::Hold;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 pub use self::cached_writes::CachedWrites;
 pub use self::ceiling::{Ceiling, Descent};
@@ -102,6 +102,10 @@ pub struct State {
     /// The reads that wait for the ceiling, with their pages locked.
     pub short_reads: Vec<Range<u64>>,
     pub store_checks: StoreChecks,
+    /// It is a [database's](crate::databases) index, which this node has to itself.
+    pub is_own_index: bool,
+    /// Somebody has locked it as an index's user would before mapping it.
+    pub had_unmapped_user: bool,
     /// It has had more than one name.
     pub was_linked: bool,
     /// The kernel may have pages of which there is no twin.
@@ -131,6 +135,10 @@ pub struct State {
     pub reading_handles: usize,
     pub writing_handles: usize,
     pub appending_handles: usize,
+    /// One of the writing handles has gone through the cache.
+    pub has_cached_writer: bool,
+    /// A lease guards the size, and a lock must before that ends.
+    pub noted_guard: Option<OwnedSemaphorePermit>,
     /// Those of the handles that could back a writable shared mapping.
     pub mappable_handles: usize,
     pub lock_owners: Vec<LockOwner>,
@@ -165,6 +173,8 @@ impl Inode {
             ceiling: Ceiling::new(attributes.size),
             short_reads: Vec::new(),
             store_checks: StoreChecks::default(),
+            is_own_index: false,
+            had_unmapped_user: false,
             kernel_parent: None,
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,
@@ -188,6 +198,8 @@ impl Inode {
             reading_handles: 0,
             writing_handles: 0,
             appending_handles: 0,
+            has_cached_writer: false,
+            noted_guard: None,
             mappable_handles: 0,
             lock_owners: Vec::new(),
         };
@@ -256,6 +268,11 @@ impl State {
     /// But for its count of links, which matters only after a lookup.
     pub fn kernel_is_current(&self) -> bool {
         self.kernel_copy.has_permissions_of(&self.attributes) && !self.has_outdated_pages()
+    }
+
+    /// Whether other nodes must tell us before they [truncate](crate::truncations) the file.
+    pub fn needs_guard(&self) -> bool {
+        self.reading_handles > 0 && (self.appending_handles > 0 || self.has_cached_writer)
     }
 
     /// Call it before any answer that may make the kernel take this size.
@@ -334,25 +351,28 @@ impl Drop for PageRequest {
 }
 
 /// What a `write` through the cache must wait for.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Drops {
-    pub passes: u32,
+    /// The pages of each.
+    pub passes: Vec<Range<u64>>,
     pub under_way: u32,
 }
 
 /// No `write` copies into the file's pages while this lives.
-pub struct Pass(Arc<Inode>);
+pub struct Pass(Arc<Inode>, Range<u64>);
 
 impl Pass {
-    pub fn new(inode: &Arc<Inode>) -> Self {
-        inode.drops.send_modify(|drops| drops.passes += 1);
-        Self(inode.clone())
+    pub fn new(inode: &Arc<Inode>, pages: Range<u64>) -> Self {
+        inode.drops.send_modify(|drops| drops.passes.push(pages.clone()));
+        Self(inode.clone(), pages)
     }
 }
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        self.0.drops.send_modify(|drops| drops.passes -= 1);
+        self.0.drops.send_modify(|Drops { passes, .. }| {
+            passes.swap_remove(passes.iter().position(|pages| *pages == self.1).expect("it was given"));
+        });
     }
 }
 

@@ -63,20 +63,6 @@ impl IncomingWrite {
     }
 }
 
-/// `fcntl` can set `O_APPEND` after the `open`. And during any `write` through the cache that extends the file, the kernel
-/// takes no smaller size, which matters if somebody else may be reading.
-fn is_like_an_append(file: &OpenFile, write: Write, length: u32) -> bool {
-    let state = file.inode.state.lock();
-    let has_company = state.open_handles > 1 || state.ceiling.has_reader_besides(write.thread);
-    match write.source {
-        Source::WriteBack => false,
-        Source::Direct => write.append,
-        Source::WriteThrough => {
-            write.append || (has_company && write.offset + u64::from(length) > state.kernel_size)
-        }
-    }
-}
-
 /// Call it once reads see the write's bytes.
 fn pause(file: &OpenFile, write: Write, length: u32) -> Option<Paused> {
     let bytes = write.offset..write.offset + u64::from(length);
@@ -170,13 +156,15 @@ impl Volume {
             let end = file.inode.state.lock().kernel_size;
             if write.append { write.offset != end } else { write.offset + u64::from(length) > end }
         };
-        let is_new_appender = is_like_an_append(&file, write, length) && file.note_appending();
+        // `fcntl` can set `O_APPEND` after the `open`.
+        let is_new_appender = write.append && write.source != Source::WriteBack && file.note_appending();
         if !is_new_appender && !sync && !waits && !may_have_own_flags && !clears_set_id {
             // An error is met again below.
             if let Ok(Some(stale)) = self.client.writer.try_write(&file, write, data) {
                 // Drops that have been waiting for this write get their passes here.
                 drop(pause(&file, write, length));
-                let has_passes = write.source == Source::WriteThrough && file.inode.drops.borrow().passes > 0;
+                let has_passes =
+                    write.source == Source::WriteThrough && !file.inode.drops.borrow().passes.is_empty();
                 let promise = growth
                     .filter(|_| stale.is_empty() && !has_passes)
                     .and_then(|growth| Resizer::try_to_promise(&file.inode, growth));
@@ -244,7 +232,9 @@ impl Volume {
         };
         match self.client.inodes.get(id).ok().filter(may_be_written) {
             Some(inode) if !self.client.kernel_cache.prober().is_probing(thread) => {
-                let work = async move |_| {
+                let work = async move |client: Arc<Client>| {
+                    // The kernel ignores our error. Whatever caused it will fail the write's commit too.
+                    _ = client.truncations.guard_cached_write(&inode).await;
                     Gate::announce(&inode).await;
                     Ok(())
                 };

@@ -212,12 +212,22 @@ impl Volume {
         // The wait for another program's lock is not the rack's doing.
         let caller =
             if wait { Caller::begin(request.pid(), None, Purpose::Question) } else { self.asking(request) };
+        let (thread, is_unsupervised) = (request.pid(), self.root.is_unsupervised());
         let request = request.request_id();
         let waiters = self.lock_waiters.clone();
         let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
-            client.files.await_closed_locks(&file).await;
-            let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await;
+            let set = async {
+                client.files.await_closed_locks(&file).await;
+                if is_unsupervised {
+                    let is_mapped = client.kernel_cache.prober().is_mapped_for_writing(file.inode.id, thread);
+                    client.databases.before_unsupervised_lock(&file, &lock, is_mapped).await?;
+                }
+                client.databases.before_lock(&file, &lock).await?;
+                let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await?;
+                client.databases.after_lock(&file, &lock).await.map(|()| outcome)
+            };
+            let outcome = set.await;
             waiters.lock().remove(&request);
             // Giving up a lock has committed the file's writes, and the next holder will build on them.
             match file.job() {

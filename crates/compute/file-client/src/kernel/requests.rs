@@ -18,6 +18,7 @@ use crate::gate::Gate;
 use crate::handles::OpenFile;
 use crate::identity::check_open;
 use crate::jobs::JobRecord;
+use crate::kernel_cache::KernelCache;
 use crate::open_files::WRITE_TIMEOUT;
 use crate::release_barrier::SENTINEL;
 
@@ -64,11 +65,11 @@ impl Filesystem for Volume {
         let user = if is_allowed { None } else { self.user(request) };
         let thread = request.pid();
         self.serve_attr(self.changing(request), reply, async move |client| {
-            let _locked = if changes.size.is_none() && (changes.mode.is_some() || changes.clears_set_id) {
-                client.inodes.get(inode).ok().map(|inode| Gate::note_locked_before_copy(&inode))
-            } else {
-                client.note_locked(inode)
-            };
+            // A `write` that has announced itself clears set-id bits before it copies.
+            let is_mode = changes.size.is_none() && (changes.mode.is_some() || changes.clears_set_id);
+            let written = client.inodes.get(inode).ok();
+            let written = written.filter(|it| is_mode && !it.state.lock().cached_writes.is_idle());
+            let locked = client.note_locked(inode);
             // Earlier stores to a mapping must not move the time later. A truncation holds write-backs up.
             if changes.modified.is_some()
                 && changes.size.is_none()
@@ -78,7 +79,12 @@ impl Filesystem for Volume {
                 client.kernel_cache.drop_all_pages(&known).await;
             }
             let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
-            client.revalidator.for_change(changed, changes.size.is_some(), thread).await
+            let answer = client.revalidator.for_change(changed, changes.size.is_some(), thread).await;
+            drop(locked);
+            if let Some(inode) = written {
+                Gate::announce(&inode).await;
+            }
+            answer
         });
     }
 
@@ -339,7 +345,8 @@ impl Filesystem for Volume {
         self.client.committer.note_other_call(&file.inode, request.pid());
         self.serve_empty(self.saving(request), reply, async move |client| {
             let _locked = client.note_locked(file.inode.id);
-            client.files.fsync(&file).await
+            // It may be waiting for the mapping of a node whose truncation waits for this lock.
+            KernelCache::lend_lock_during(&file.inode, client.files.fsync(&file)).await
         });
     }
 
@@ -383,7 +390,7 @@ impl Filesystem for Volume {
                 let is_writable = command == rack_files::NOTE_MAPPING;
                 let id = self.root.inode(INodeNo(number));
                 let work = async move |client: Arc<Client>| {
-                    client.mappings.claim(&client.inodes.get(id)?, is_writable).await
+                    client.databases.before_mapping(&client.inodes.get(id)?, is_writable).await
                 };
                 self.serve(caller, reply, work, done)
             }
@@ -485,7 +492,10 @@ impl Filesystem for Volume {
         let work = async move |client: Arc<Client>| {
             client.files.await_closed_locks(&file).await;
             match client.session.test_lock(file.inode.id, lock).await? {
-                Some(_) => client.session.confirm_conflict(file.inode.id, lock).await,
+                Some(_) => {
+                    client.databases.after_conflict(&file, &lock).await?;
+                    client.session.confirm_conflict(file.inode.id, lock).await
+                }
                 None => Ok(None),
             }
         };

@@ -262,18 +262,10 @@ while time.monotonic() < end:
 }
 
 #[test]
-fn a_mount_that_cannot_open_files_by_number_sees_a_change_to_one_that_it_has_written() {
-    let (rack, mut user) = (sk_testkit::Rack::up(""), Puppet::on_login_machine());
-    let folder = rack.dir().join("other");
+fn a_mount_that_cannot_open_files_by_number_is_refused() {
+    let rack = Rack::up("");
     let mut command = std::process::Command::new("setpriv");
     command.arg("--bounding-set=-dac_read_search").arg(sk_testkit::binary()).arg("--rack").arg(rack.dir());
-    let mount = sk_testkit::start(command.arg("mount").arg(&folder));
-    std::fs::write(rack.files().join("file"), "old").unwrap();
-    sk_testkit::wait_until("it is mounted", || folder.join("file").exists());
-    user.run(&format!("chdir({folder:?}); f = open('file', O_RDWR); write(f, b'own'); close(f)"));
-    std::fs::write(rack.files().join("file"), "newer").unwrap();
-    assert_eq!(user.ask("Path('file').read_text()"), "'newer'");
-    user.run("chdir('/')");
-    sk_testkit::procfs::signal(mount.pid(), sk_testkit::procfs::Signal::TERM);
-    mount.finish().succeeded();
+    let mount = sk_testkit::finish(command.arg("mount").arg(rack.dir().join("other")));
+    assert!(mount.stderr.contains("CAP_DAC_READ_SEARCH"), "{}", mount.stderr);
 }

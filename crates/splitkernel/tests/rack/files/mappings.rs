@@ -5,7 +5,7 @@ use sk_testkit::Rack;
 use super::Puppet;
 use crate::semantics;
 
-const LIBC: &str = "import ctypes as c; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p";
+pub const LIBC: &str = "import ctypes as c; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p";
 
 #[test]
 fn a_store_counts_although_it_puts_back_what_another_node_has_replaced() {
@@ -178,6 +178,19 @@ fn two_nodes_that_map_append_to_and_sync_one_file_never_wait_for_each_other() {
         puppet.begin("sum(write(log, b'x' * size) for size in [100, 2200000] * 8), fsync(log)");
     }
     assert_eq!([first.outcome(), second.outcome()], ["(17600800, None)"; 2]);
+}
+
+/// A direct read would write to those pages behind the page tables, also after they have been written back.
+#[test]
+fn a_read_into_a_mapping_on_a_login_machine_is_kept_while_its_pages_are_dropped() {
+    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+    user.run(&format!("chdir({:?}); f, g = (open(name, O_CREAT | O_RDWR) for name in 'ab')", rack.files()));
+    user.run("write(g, b''.join(bytes([n]) * 8192 for n in range(200))); fsync(g); ftruncate(f, 8192); m = mmap.mmap(f, 0)");
+    user.run("import threading; threading.Thread(daemon=True, target=lambda: any(flock(f, LOCK_EX) or flock(f, LOCK_UN) for _ in iter(int, 1))).start()");
+    assert_eq!(
+        user.ask("all(preadv(g, [m], 8192 * n) and m[:] == bytes([n]) * 8192 for n in list(range(200)) * 5)"),
+        "True"
+    );
 }
 
 mod known_issues {

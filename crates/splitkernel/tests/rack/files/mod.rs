@@ -3,6 +3,7 @@
 mod appends;
 mod cache;
 mod coherence;
+mod databases;
 mod delegations;
 mod durability;
 mod faults;
@@ -20,9 +21,12 @@ mod sharing;
 mod streams;
 mod suites;
 mod tools;
+mod truncations;
 
+use std::path::PathBuf;
 use std::process::Command;
 
+use sk_testkit::procfs::{Signal, signal};
 use sk_testkit::{Rack, Running};
 
 const PUPPET: [&str; 4] = ["python3", "-u", "-c", include_str!("puppet.py")];
@@ -44,6 +48,32 @@ pub fn names_requests(rack: &Rack) -> u64 {
         figures.len() > 2
     });
     figures[2]
+}
+
+/// Another login machine's.
+struct SecondMount {
+    folder: PathBuf,
+    process: Running,
+}
+
+impl SecondMount {
+    fn of(rack: &Rack) -> Self {
+        let folder = rack.dir().join("other");
+        let process = sk_testkit::start(rack.command("mount").arg(&folder));
+        std::fs::write(rack.files().join("mounted"), "").unwrap();
+        sk_testkit::wait_until("it is mounted", || folder.join("mounted").exists());
+        Self { folder, process }
+    }
+
+    fn signal(&self, kind: Signal) {
+        signal(self.process.pid(), kind);
+    }
+}
+
+impl Drop for SecondMount {
+    fn drop(&mut self) {
+        [Signal::CONT, Signal::TERM].into_iter().for_each(|kind| self.signal(kind));
+    }
 }
 
 /// A Python job that does as it is told, so that a test can interleave the steps of two nodes.

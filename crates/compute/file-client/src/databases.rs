@@ -1,0 +1,162 @@
+//! Databases that take a mapped file for memory which all their users share, as SQLite's WAL mode and LMDB do.
+//!
+//! They lock only that *index*, and read and write their other files by what it says. So one node at a time may map it
+//! ([`MappingClaim::Alone`]), and its locks stand for every file that the same job has open.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::OpenAccMode;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::storage::{FileError, FileKind, Lock, LockFamily, LockMode};
+use sk_storage_client::Session;
+
+use crate::Result;
+use crate::commit::Committer;
+use crate::handles::OpenFile;
+use crate::inode::{Inode, MappingClaim};
+use crate::mappings::{HANDOVER_TIME, Mappings};
+use crate::open_files::OpenFiles;
+use crate::revalidator::Revalidator;
+
+const QUESTIONS_AT_ONCE: usize = 32;
+
+pub struct Databases {
+    session: Session,
+    committer: Arc<Committer>,
+    revalidator: Arc<Revalidator>,
+    mappings: Arc<Mappings>,
+    files: Arc<OpenFiles>,
+}
+
+/// An index is locked at its start. SQLite's other modes lock the database itself, a gigabyte in.
+fn may_be_on_an_index(lock: &Lock) -> bool {
+    lock.family == LockFamily::Record && lock.last < PAGE_BYTES as u64
+}
+
+/// Users of an index say so that they are alive, before they map it.
+fn may_be_a_users(lock: &Lock) -> bool {
+    may_be_on_an_index(lock) && lock.mode == LockMode::Shared && lock.first == lock.last
+}
+
+/// Nobody tells us of a mapping by a descriptor that cannot write.
+fn may_be_a_readers(file: &OpenFile, lock: &Lock) -> bool {
+    file.access == OpenAccMode::O_RDONLY && may_be_a_users(lock) && !file.inode.state.lock().is_own_index
+}
+
+impl Databases {
+    pub fn new(
+        session: Session,
+        committer: Arc<Committer>,
+        revalidator: Arc<Revalidator>,
+        mappings: Arc<Mappings>,
+        files: Arc<OpenFiles>,
+    ) -> Self {
+        Self { session, committer, revalidator, mappings, files }
+    }
+
+    /// A job is about to map the file by a handle that can write.
+    pub async fn before_mapping(&self, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
+        let is_index = inode.state.lock().lock_owners.iter().any(|held| held.has_shared_one_byte);
+        if is_index && is_writable {
+            self.claim_index(inode, HANDOVER_TIME).await
+        } else {
+            self.mappings.claim(inode, MappingClaim::WithOthers, HANDOVER_TIME).await
+        }
+    }
+
+    async fn claim_index(&self, index: &Arc<Inode>, patience: Duration) -> Result<()> {
+        self.mappings.claim(index, MappingClaim::Alone, patience).await?;
+        if !index.state.lock().is_own_index {
+            // They may have been opened while another node had the index.
+            self.revalidate_companions(index).await?;
+            let mut state = index.state.lock();
+            state.is_own_index = state.mappable_handles > 0;
+        }
+        Ok(())
+    }
+
+    /// For a login machine, where only the next lock shows that an index has been mapped. SQLite asks again if it fails.
+    pub async fn before_unsupervised_lock(
+        &self,
+        file: &OpenFile,
+        lock: &Lock,
+        is_mapped: impl Future<Output = bool>,
+    ) -> Result<()> {
+        let (is_own, had_user) = {
+            let state = file.inode.state.lock();
+            (state.is_own_index, state.had_unmapped_user)
+        };
+        let is_telling = lock.mode != LockMode::Unlocked && may_be_on_an_index(lock);
+        if !file.is_mappable() || is_own || !is_telling || !(had_user || may_be_a_users(lock)) {
+            return Ok(());
+        }
+        match is_mapped.await {
+            true if had_user => self.claim_index(&file.inode, Duration::ZERO).await?,
+            true => {}
+            false => file.inode.state.lock().had_unmapped_user = true,
+        }
+        Ok(())
+    }
+
+    /// For any change to a lock.
+    pub async fn before_lock(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
+        self.refuse_reader(file, lock).await?;
+        let publishes = lock.mode != LockMode::Exclusive && {
+            let state = file.inode.state.lock();
+            state.is_own_index && state.lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
+        };
+        if publishes {
+            // If this node dies, the next must find all that the index tells of.
+            join_all(self.companions(&file.inode).iter().map(|inode| self.committer.commit_all(inode))).await;
+        }
+        Ok(())
+    }
+
+    /// For a lock that was tested and found taken. SQLite gives up if this fails, but would try a refused lock for minutes.
+    pub async fn after_conflict(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
+        self.refuse_reader(file, &Lock { mode: LockMode::Shared, ..*lock }).await
+    }
+
+    async fn refuse_reader(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
+        let is_refused =
+            may_be_a_readers(file, lock) && self.mappings.is_claimed_elsewhere(&file.inode).await?;
+        if is_refused { Err(FileError::Mapped) } else { Ok(()) }
+    }
+
+    pub async fn after_lock(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
+        if may_be_a_readers(file, lock) { self.revalidate_companions(&file.inode).await } else { Ok(()) }
+    }
+
+    async fn revalidate_companions(&self, index: &Inode) -> Result<()> {
+        let revalidate = async |inode: Arc<Inode>| {
+            let asked_at = Instant::now();
+            match self.session.attributes(inode.id).await {
+                Err(FileError::InodeGone) => return Ok(()),
+                attributes => inode.learn(attributes?, asked_at),
+            };
+            self.revalidator.revalidate(&inode).await;
+            Ok(())
+        };
+        let work: Vec<_> = self.companions(index).into_iter().map(revalidate).collect();
+        stream::iter(work).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await
+    }
+
+    /// The other files that are open for reading, in the jobs that have the index open. A login machine counts as one job.
+    fn companions(&self, index: &Inode) -> Vec<Arc<Inode>> {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.files.all().into_iter().partition(|file| file.inode.id == index.id);
+        let user_of = |file: &OpenFile| file.job().map(|job| job.owner.0);
+        let users: Vec<_> = own.iter().map(|file| user_of(file)).collect();
+        let mut inodes: Vec<_> = (others.iter())
+            .filter(|file| file.access != OpenAccMode::O_WRONLY && users.contains(&user_of(file)))
+            .map(|file| file.inode.clone())
+            .filter(|inode| inode.is_shared() && inode.state.lock().attributes.kind == FileKind::Regular)
+            .collect();
+        inodes.sort_unstable_by_key(|inode| inode.id);
+        inodes.dedup_by_key(|inode| inode.id);
+        inodes
+    }
+}

@@ -1,0 +1,65 @@
+//! SQLite in WAL mode locks only its mapped index, and relies on that for its other files.
+
+use sk_testkit::Rack;
+
+use super::Puppet;
+
+/// `ask` gives the rows, or `None` after an error.
+fn prepare(puppet: &mut Puppet) {
+    puppet.run(
+        "import sqlite3; connect = lambda name: sqlite3.connect(name, 0, isolation_level=None, uri=True)",
+    );
+    puppet.run(r"exec('def ask(sql):\n try: return db.execute(sql).fetchall()\n except sqlite3.OperationalError: pass')");
+}
+
+fn user_in(folder: std::path::PathBuf) -> Puppet {
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({folder:?})"));
+    user
+}
+
+fn create(puppet: &mut Puppet) {
+    puppet.run("db = connect('db'); db.executescript('pragma journal_mode = wal; create table t(n)')");
+    puppet.run("db.executescript('insert into t values (1); pragma wal_checkpoint')");
+}
+
+const ROWS: &str = "ask('select * from t')";
+
+fn assert_a_turn_loses_nothing(mut first: Puppet, mut second: Puppet) {
+    [&mut first, &mut second].into_iter().for_each(prepare);
+    create(&mut first);
+    second.run("db = connect('db')");
+    assert_eq!(second.ask(ROWS), "None");
+    first.run("db.execute('insert into t values (2)'); db.close()");
+    sk_testkit::wait_until("the second has its turn", || second.ask(ROWS) != "None");
+    assert_eq!(second.ask(ROWS), "[(1,), (2,)]");
+}
+
+#[test]
+fn a_database_that_was_opened_during_another_nodes_turn_has_all_of_that_nodes_rows() {
+    let (_rack, first, second) = Puppet::pair();
+    assert_a_turn_loses_nothing(first, second);
+}
+
+#[test]
+fn two_login_machines_take_turns_at_a_database_too() {
+    let rack = Rack::up("");
+    let mount = super::SecondMount::of(&rack);
+    assert_a_turn_loses_nothing(user_in(rack.files()), user_in(mount.folder.clone()));
+}
+
+#[test]
+fn a_database_that_is_opened_only_for_reading_gives_another_nodes_last_rows_or_an_error() {
+    let (_rack, mut writer, mut reader) = Puppet::pair();
+    [&mut writer, &mut reader].into_iter().for_each(prepare);
+    create(&mut writer);
+    reader.run("db = connect('file:db?mode=ro&readonly_shm=1')");
+    reader.ask(ROWS);
+    writer.run("db.execute('update t set n = 2'); db.close()");
+    sk_testkit::wait_until("the reader has its turn", || reader.ask(ROWS) != "None");
+    assert_eq!(reader.ask(ROWS), "[(2,)]");
+    writer
+        .run("db = connect('db'); db.executescript('update t set n = 3; pragma wal_checkpoint'); db.close()");
+    sk_testkit::wait_until("the reader has its turn", || reader.ask(ROWS) != "None");
+    assert_eq!(reader.ask(ROWS), "[(3,)]");
+}
