@@ -104,6 +104,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [tasks-outlive-a-killed-srun](bugs/tasks-outlive-a-killed-srun.md): the tasks of a killed `srun` ran on, and took a part of their input for the whole.
 - [two-empty-disks-lose-changes-unnoticed](bugs/two-empty-disks-lose-changes-unnoticed.md): after two members' disks were lost, one file's writes went into another
 - [unreadable-or-exchanged-disk-counts](bugs/unreadable-or-exchanged-disk-counts.md): the copies on a disk that failed every read, or had been exchanged, went on counting
+- [logs-and-headers-were-never-scrubbed](bugs/logs-and-headers-were-never-scrubbed.md): damage to running replicas' files added up unnoticed, and the next restart lost everything
 - [names-outgrow-the-disks](bugs/names-outgrow-the-disks.md): a full rack went on taking names until every storage node stopped for good
 - [full-disk-ends-a-replica](bugs/full-disk-ends-a-replica.md): a storage node or manager whose disk another program had filled exited, and could not start
 - [foreign-disks-outvote](bugs/foreign-disks-outvote.md): two disks from another rack took over a group, and its last own disk was called foreign

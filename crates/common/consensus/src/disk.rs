@@ -1,7 +1,7 @@
 //! The few things that a replica asks of its disk. Tests supply a disk that loses power.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use crate::status::GroupStatus;
 
 pub trait Disk: Send + Sync + 'static {
+    /// From the disk itself, as far as the page cache can be made to forget.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
     /// Atomic, and durable on return.
     fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()>;
@@ -40,10 +41,13 @@ impl Folder {
 
 impl Disk for Folder {
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.0.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            other => other.map(Some),
-        }
+        let mut file = match File::open(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other?,
+        };
+        _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        let mut contents = Vec::new();
+        file.read_to_end(&mut contents).map(|_| Some(contents))
     }
 
     fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {

@@ -115,6 +115,16 @@ impl Log {
         disk.replace(LOG_FILE, &Contents::read(disk)?.without_entries().to_file())
     }
 
+    /// Writes the file anew if it has lost any record. This blocks.
+    pub fn scrub(&self, disk: &dyn Disk) {
+        if self.writer.is_damaged(disk) {
+            tracing::warn!("the log file may be damaged; writing it anew");
+            // Under the lock, so that no later record is queued first. The last one may follow again, which changes nothing.
+            let contents = self.contents.lock();
+            self.writer.try_to_replace(contents.to_file());
+        }
+    }
+
     pub fn group(&self) -> Option<GroupId> {
         self.contents.lock().group
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use openraft::storage::IOFlushed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sk_sys::shortage::is_shortage;
 use tokio::sync::mpsc;
 use twox_hash::XxHash3_64;
 
@@ -35,6 +36,10 @@ pub fn push_record(file: &mut Vec<u8>, record: &impl Serialize) {
 }
 
 fn take_record<T: DeserializeOwned>(file: &mut &[u8]) -> Option<T> {
+    postcard::from_bytes(take_body(file)?).ok()
+}
+
+fn take_body<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
     let (length, rest) = file.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
@@ -42,7 +47,18 @@ fn take_record<T: DeserializeOwned>(file: &mut &[u8]) -> Option<T> {
         return None;
     }
     *file = rest;
-    postcard::from_bytes(body).ok()
+    Some(body)
+}
+
+/// How much of the file a start would find, unless that cannot be told just now.
+pub fn intact_bytes(disk: &dyn Disk, name: &str) -> Option<usize> {
+    let contents = match disk.read(name) {
+        Err(error) if is_shortage(&error) => return None,
+        other => other.ok().flatten().unwrap_or_default(),
+    };
+    let mut rest = &contents[..];
+    while take_body(&mut rest).is_some() {}
+    Some(contents.len() - rest.len())
 }
 
 /// Reads up to the first torn or damaged record. What is left is an old disk, which a replica must expect anyway.
@@ -81,6 +97,8 @@ pub struct Writer {
 #[derive(Default)]
 struct Progress {
     file_bytes: AtomicUsize,
+    /// Where the durable records end.
+    end: AtomicUsize,
     /// Counts the beginnings and ends of writes, so it is odd during one.
     steps: AtomicUsize,
 }
@@ -91,7 +109,7 @@ impl Writer {
         let mut file = LogFile { disk, end: contents.len(), size: contents.len() };
         let (sender, mut queue) = mpsc::channel::<(Write, IOFlushed<Types>)>(QUEUED_WRITES_MAX);
         let mut first = Some(Write::Replace(contents));
-        let progress = Arc::new(Progress { file_bytes: file.size.into(), steps: 0.into() });
+        let progress = Arc::new(Progress { file_bytes: file.size.into(), ..Progress::default() });
         let shown = progress.clone();
         std::thread::Builder::new().name("raft-log".into()).spawn(move || {
             let mut batch = Vec::new();
@@ -102,6 +120,7 @@ impl Writer {
                     file.write(first.take().into_iter().chain(writes)).map_err(|error| error.to_string());
                 shown.steps.fetch_add(1, Ordering::Relaxed);
                 shown.file_bytes.store(file.size, Ordering::Relaxed);
+                shown.end.store(file.end, Ordering::Release);
                 for waiter in waiters {
                     waiter.io_completed(result.clone().map_err(io::Error::other));
                 }
@@ -115,6 +134,18 @@ impl Writer {
 
     pub fn file_bytes(&self) -> usize {
         self.progress.file_bytes.load(Ordering::Relaxed)
+    }
+
+    /// It may also say so of a file that is just being replaced by a shorter one.
+    pub fn is_damaged(&self, disk: &dyn Disk) -> bool {
+        let end = || self.progress.end.load(Ordering::Acquire);
+        let before = end();
+        intact_bytes(disk, LOG_FILE).is_some_and(|intact| intact < before.min(end()))
+    }
+
+    /// Does nothing if the queue is full.
+    pub fn try_to_replace(&self, contents: Vec<u8>) {
+        _ = self.queue.try_send((Write::Replace(contents), IOFlushed::noop()));
     }
 
     /// Tells one write from the next.

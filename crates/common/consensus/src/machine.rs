@@ -114,12 +114,28 @@ impl<S: StateMachine> Machine<S> {
         if current.as_ref().is_some_and(|current| current.meta.last_log_id > snapshot.meta.last_log_id) {
             return Ok(());
         }
-        let mut file = log_file::header();
-        log_file::push_record(&mut file, &(self.group.get(), &snapshot.meta, &snapshot.snapshot));
-        self.disk.replace(SNAPSHOT_FILE, &file)?;
+        self.disk.replace(SNAPSHOT_FILE, &self.to_file(snapshot))?;
         self.snapshot_bytes.store(snapshot.snapshot.len(), Ordering::Relaxed);
         *current = Some(snapshot.clone());
         Ok(())
+    }
+
+    /// Writes the snapshot anew if its file is damaged. This blocks.
+    pub fn scrub(&self) {
+        let current = self.snapshot.lock();
+        if let Some(snapshot) = &*current
+            && log_file::intact_bytes(&*self.disk, SNAPSHOT_FILE)
+                .is_some_and(|intact| intact <= log_file::header().len())
+        {
+            tracing::warn!("the snapshot file is damaged; writing it anew");
+            self.disk.keep_if_possible(SNAPSHOT_FILE, &self.to_file(snapshot));
+        }
+    }
+
+    fn to_file(&self, snapshot: &Snapshot) -> Vec<u8> {
+        let mut file = log_file::header();
+        log_file::push_record(&mut file, &(self.group.get(), &snapshot.meta, &snapshot.snapshot));
+        file
     }
 }
 

@@ -35,6 +35,8 @@ const CENSUS_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const FAREWELL: Duration = Duration::from_secs(1);
 /// Unless it is empty, the next start drops the log and the snapshot. A running Raft cannot.
 const OBSOLETE_FILE: &str = "obsolete";
+const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 15_000 });
+const SCRUBBED_BYTES_PER_SECOND: u64 = 1 << 20;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A follower stands once the leader's lease (the longest timeout) and its own timeout have passed: 0.9 to 1.1 s.
@@ -175,6 +177,7 @@ impl<S: StateMachine> Replica<S> {
             failure = self.follow(raft, newest_log) => failure,
             failure = self.review_owed_log(raft, &*network, configured), if is_voter => failure,
             failure = self.partner.learn(&*network) => failure,
+            failure = self.keep_scrubbing() => failure,
             failure = self.finish_changes_of_members(raft) => failure,
             failure = self.yield_to_fitter(raft, connector) => failure,
             failure = self.look_after_links(raft, connector) => failure,
@@ -223,6 +226,16 @@ impl<S: StateMachine> Replica<S> {
             }
         }
         std::future::pending().await
+    }
+
+    /// Otherwise only a start would read the files, and every member's could have rotted by then. Never returns.
+    async fn keep_scrubbing(&self) -> anyhow::Result<()> {
+        loop {
+            let bytes = self.log.file_bytes() + self.machine.snapshot_bytes();
+            sleep(SCRUB_PAUSE_MIN.max(Duration::from_secs(bytes as u64 / SCRUBBED_BYTES_PER_SECOND))).await;
+            let (log, machine, disk) = (self.log.clone(), self.machine.clone(), self.disk.clone());
+            tokio::task::spawn_blocking(move || (log.scrub(&*disk), machine.scrub())).await?;
+        }
     }
 
     /// An override holds for one census.

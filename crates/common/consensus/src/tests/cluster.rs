@@ -251,6 +251,11 @@ impl Cluster {
         self.powered[&member].1.0.lock().is_stuck = is_stuck;
     }
 
+    /// While the member runs.
+    pub fn edit_file(&self, member: MemberId, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+        edit(self.powered[&member].1.0.lock().files.get_mut(name).unwrap());
+    }
+
     pub fn back_up(&self, member: MemberId) -> Files {
         self.powered[&member].1.files()
     }

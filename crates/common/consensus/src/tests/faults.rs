@@ -168,6 +168,28 @@ fn an_idle_leader_refills_a_wiped_member_from_a_snapshot() {
 }
 
 #[test]
+fn files_that_rot_on_every_running_member_in_turn_are_mended_before_a_restart_needs_them() {
+    const ROT: &[u8] = b"rotten";
+    let mut cluster = Cluster::new(3);
+    (0..200).for_each(|number| cluster.commit(number));
+    for member in 0..3 {
+        wait_for("a snapshot", || cluster.back_up(member).contains_key("snapshot").then_some(()));
+        for name in ["log", "snapshot"] {
+            cluster.edit_file(member, name, |file| file[40..][..ROT.len()].copy_from_slice(ROT));
+            wait_for("the file to be mended", || {
+                (!cluster.back_up(member)[name][40..].starts_with(ROT)).then_some(())
+            });
+        }
+    }
+    cluster.commit(1000);
+    let ledger = cluster.ledger(cluster.roles().0);
+    cluster.switch_off(&[0, 1, 2]);
+    (0..3).for_each(|member| cluster.start(member));
+    cluster.wait_until_it_has(0, 1000);
+    assert!(cluster.ledger(0).starts_with(&ledger));
+}
+
+#[test]
 fn a_spare_replaces_a_lost_member_and_the_group_restarts_without_it() {
     let mut cluster = Cluster::new(4);
     cluster.commit(7);

@@ -247,7 +247,9 @@ impl ChunkStore {
                 File::open(path.parent().expect("chunks are in folders"))?.sync_all()?;
             }
             // A power loss leaves new files empty, with no block to fail a checksum.
-            let intact = length > 0 && body::read_from_disk(path, offset, length)?.are_intact(id, 0);
+            let intact = length > 0
+                && body::read_from_disk(path, offset, length)?.are_intact(id, 0)
+                && packs::has_intact_header(path, offset, id, length)?;
             if intact { Ok(length) } else { Err(ErrorKind::InvalidData.into()) }
         };
         let outcome = self.read(id, check).await;

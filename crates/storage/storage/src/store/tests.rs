@@ -111,6 +111,18 @@ async fn a_damaged_header_costs_a_pack_only_that_chunk() {
 }
 
 #[tokio::test]
+async fn a_damaged_header_is_found_by_the_scrub_and_not_only_by_the_next_start() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let id = put(&store, 0, 1).await;
+    assert_eq!(store.check(id).await, Ok(1));
+    overwrite(&store, id, -20);
+    assert_eq!(store.check(id).await, Err(ChunkError::Damaged));
+    put(&store, 0, 1).await;
+    assert_eq!(ChunkStore::open(folder.path(), None).unwrap().check(id).await, Ok(1));
+}
+
+#[tokio::test]
 async fn compaction_frees_the_space_of_deleted_small_chunks_and_keeps_the_rest() {
     let folder = tempfile::tempdir().unwrap();
     let store = ChunkStore::open(folder.path(), None).unwrap();
