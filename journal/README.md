@@ -207,6 +207,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [cut-off-managers-fenced-everybody](bugs/cut-off-managers-fenced-everybody.md): two managers that were cut off together killed every job when they came back
 - [wait-for-a-lost-holder](bugs/wait-for-a-lost-holder.md): a job that needed a lost compute node's lease takes nearly all of its 3 s, and what else made answers late
 - [paths-that-are-not-utf8](bugs/paths-that-are-not-utf8.md): `sbatch` waited for ever in a folder whose name is not UTF-8
 - [adopted-while-giving-up-root](bugs/adopted-while-giving-up-root.md): a job with a tiny cache could fail as it started, with `Permission denied`

@@ -62,6 +62,7 @@ impl Hearing {
         for (&name, member) in &view.members {
             self.entry(NodeId { name, incarnation: member.incarnation });
         }
+        self.spare_compute_nodes_if_cut_from_storage(view);
         if has_leader {
             return;
         }
@@ -72,6 +73,18 @@ impl Hearing {
                 // Running jobs must outlive the outage, so every node gets its full time again, to reconnect.
                 (heard.at, heard.status) = (self.clock, None);
             }
+        }
+    }
+
+    /// While most storage nodes are silent no fence could hold, and the replicas may be the ones that are cut off. So
+    /// a compute node's silence grows no further than it takes to suspect it.
+    fn spare_compute_nodes_if_cut_from_storage(&mut self, view: &RackView) {
+        let storage = || self.members(view).filter(|node| node.name.role == Role::Storage);
+        let is_silent = |&node: &NodeId| self.unheard(node) >= Unheard::For(self.timing.suspect_after);
+        if 2 * storage().filter(is_silent).count() > storage().count() {
+            let earliest = self.clock.saturating_sub(self.timing.suspect_after);
+            let compute = self.nodes.values_mut().filter(|heard| heard.node.name.role == Role::Compute);
+            compute.for_each(|heard| heard.at = heard.at.max(earliest));
         }
     }
 

@@ -1,3 +1,4 @@
+use sk_protocol::ids::Role;
 use sk_protocol::view::MemberState::{Fenced, Suspected, Up};
 
 use super::watched::Watched;
@@ -146,4 +147,17 @@ fn a_repeated_application_does_not_fence_its_own_node() {
     let (first, second) = (rack.apply(join(1)), rack.apply(join(2)));
     assert_eq!((rack.apply(join(1)), rack.apply(join(2))), (first, second.clone()));
     assert_eq!(Reply::Joined(rack.id("compute-0")), second);
+}
+
+#[test]
+fn replicas_that_are_cut_off_together_fence_only_the_compute_nodes_that_stay_silent_afterwards() {
+    let mut watched = Watched::of(Rack::new(2, &[4, 4, 4]), 3);
+    watched.silent.extend(watched.rack.state.members.view.members.keys());
+    watched.run(10_000);
+    watched.silent.retain(|node| node.role == Role::Compute);
+    watched.run(2000);
+    assert_eq!([watched.state("compute-0"), watched.state("compute-1")], [Suspected; 2]);
+    watched.silent.remove(&name("compute-0"));
+    watched.run(600);
+    assert_eq!([watched.state("compute-0"), watched.state("compute-1")], [Up, Fenced]);
 }
