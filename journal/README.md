@@ -239,6 +239,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [crawling-spill-disk](bugs/crawling-spill-disk.md): one spill disk of 1 MB/s stayed in service, and slowed every job that wrote
 - [all-spill-disks-rested](bugs/all-spill-disks-rested.md): a stall of 7 s in a disk that memory nodes share stopped all writes for 37 s
 - [stuck-log-stops-a-node](bugs/stuck-log-stops-a-node.md): a node whose log was on a stuck disk stopped serving, while its heartbeats went on
+- [large-reads-from-slow-disks](bugs/large-reads-from-slow-disks.md): a read that no disk could answer in a second was asked again until its job was killed
+- [node-returns-too-small](bugs/node-returns-too-small.md): a memory node that came back with less room killed a job that had outlived its loss
 - [what-each-process-and-job-costs](bugs/what-each-process-and-job-costs.md): hundreds of processes exceed a tiny cache, and tens of jobs the monitor's bound (open)
 - [the-waiting-job-was-ended](bugs/the-waiting-job-was-ended.md): a full memory node killed the job that waited, and not the one whose tables filled it
 - [storage-addresses](bugs/storage-addresses.md): storage nodes that had moved or been added could not be found

@@ -7,6 +7,7 @@ mod disk;
 mod frames;
 mod monitor;
 pub mod node;
+mod rest;
 mod service;
 mod start;
 mod status;

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::disk::Disk;
 use crate::frames::{Frames, Hardware, Pool, SharedFrame};
 use crate::node::{Action, Node};
+use crate::rest::Rest;
 use crate::store::{Form, Store};
 
 const CONCURRENT_QUERIES: usize = 6;
@@ -33,6 +34,8 @@ pub struct Monitor {
     pub disk: Option<Arc<Disk>>,
     /// As last reviewed.
     pub room: Mutex<Room>,
+    /// For being too small. Taken last.
+    pub rest: Mutex<Rest>,
     pub figures: Figures,
     pub queries: Semaphore,
     pub store: Arc<Store<SharedFrame>>,
@@ -93,6 +96,7 @@ impl Monitor {
             pool,
             disk,
             room: Mutex::default(),
+            rest: Mutex::default(),
             figures: Figures::default(),
             queries: Semaphore::new(CONCURRENT_QUERIES),
             store,
@@ -118,6 +122,13 @@ impl Monitor {
 
     pub fn disk_failure(&self) -> Option<String> {
         self.disk.as_ref()?.failure()
+    }
+
+    /// Why the rack should do without this node, if it can.
+    pub fn failure(&self) -> Option<String> {
+        let too_small =
+            "it has too little room for its part of the jobs' pages; give it more, and restart it";
+        self.disk_failure().or_else(|| self.rest.lock().is_on(self.now()).then(|| too_small.into()))
     }
 
     /// Acts on the node, then sends what that gave rise to.

@@ -86,7 +86,7 @@ fn describe(monitor: &Monitor) -> NodeStatus {
         ready: true,
         fully_replicated: missing.is_none(),
         note: missing,
-        warning: disk_failure.or(trouble.map(String::from)),
+        warning: monitor.failure().or(trouble.map(String::from)),
         room: Some(room),
         details: details.into_iter().chain(moves).collect(),
         filled,

@@ -139,6 +139,29 @@ fn all_that_a_rack_admits_fits_without_one_node_and_can_still_be_overwritten_and
 }
 
 #[test]
+fn a_node_that_comes_back_too_small_costs_a_job_no_more_than_its_loss() {
+    let rack = Rack::up("--memory 2 --node-memory 256M --node-spill 0");
+    let compute = stand_in(&rack);
+    let job = compute.open_job(1, 128 * MIB);
+    let generation = |generation| Vec::from_iter((0..100).map(|index| mebibyte(index, generation, false)));
+    write(&job, &generation(1)).unwrap();
+    lose(&rack, "memory-0");
+    let (name, mut config) = ("memory-0".parse().unwrap(), rack.config());
+    config.nodes.get_mut(&name).unwrap().capacity = Some(ByteSize(64 * MIB));
+    std::fs::write(rack.dir().join("rack.toml"), toml::to_string(&config).unwrap()).unwrap();
+    rack.start("memory-0");
+    wait_until("it has its groups", || compute.membership.view().placement.uses(name));
+    let all = generation(2);
+    write(&job, &all).unwrap();
+    assert_right(&compute, &job, &all);
+    // Which it says depends on whether the node has tried again.
+    wait_until("status says why", || {
+        let problems = rack.json("status")["problems"].to_string();
+        problems.contains("too little room") || problems.contains("lacks room")
+    });
+}
+
+#[test]
 fn repair_that_lacks_room_says_so_and_ends_when_room_appears() {
     let rack = Rack::up("--memory 4 --node-memory 128M --node-spill 0");
     let compute = stand_in(&rack);

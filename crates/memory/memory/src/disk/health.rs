@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use sk_protocol::size::MIB;
 
+use crate::rest::{self, Rest};
+
 /// A call that takes this long makes the disk late.
 const LATE_AFTER: Duration = Duration::from_secs(5);
-/// A disk that was late, or had no room for a write, is given no more for this long.
-const REST: Duration = Duration::from_secs(30);
-/// One that is late or slow again within this time of its return rests for twice as long, up to this.
-const REST_MAX: Duration = Duration::from_secs(300);
+/// A disk that had no room for a write is given no more for this long.
+const REST: Duration = rest::FIRST;
 /// What a write may take. A few are under way at once, so this passes a disk of about 5 MiB/s, or any that spins.
 const WRITE_LATENCY: Duration = Duration::from_millis(100);
 const WRITE_BYTES_PER_SECOND: u64 = 2 * MIB;
@@ -29,8 +29,8 @@ pub struct Health {
     calls: BTreeMap<Call, Duration>,
     calls_made: u64,
     error: Option<String>,
-    /// Its last rest for being late or slow: until when, and how long that is.
-    rest: Option<(Duration, Duration)>,
+    /// For being late or slow.
+    rest: Rest,
     /// How far its writes have fallen behind.
     lag: Duration,
     full_until: Duration,
@@ -66,7 +66,7 @@ impl Health {
     }
 
     fn is_resting(&self) -> bool {
-        self.rest.is_some_and(|(until, _)| self.now < until)
+        self.rest.is_on(self.now)
     }
 
     /// Whether it is worth a call. One that only rests is, since its node may have a last copy.
@@ -105,17 +105,13 @@ impl Health {
 
     /// Each call may be in time, and all together far too slow.
     pub fn note_slow(&mut self) {
-        let length = match self.rest {
-            Some((until, length)) if self.now < until => length,
-            Some((until, length)) if self.now < until + REST_MAX => (2 * length).min(REST_MAX),
-            _ => REST,
-        };
-        (self.rest, self.lag) = (Some((self.now + length, length)), Duration::ZERO);
+        self.rest.begin(self.now);
+        self.lag = Duration::ZERO;
     }
 
     /// A slow disk is better than none.
     pub fn end_rest(&mut self) {
-        self.rest = None;
+        self.rest.end();
     }
 
     pub fn note_too_small(&mut self) {

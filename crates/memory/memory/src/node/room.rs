@@ -180,6 +180,15 @@ impl<F: Page> Node<F> {
         self.shortage.refused.values().any(is_starved) && self.others_have_room()
     }
 
+    /// Whether it starves a write only for being smaller than the others, as when it has come back without its disk.
+    pub fn is_too_small(&self, now: Duration, space_bytes: u64) -> bool {
+        let map = &self.view.placement;
+        let mut others = map.rooms.iter().filter(|&(&name, _)| name != self.me.name && map.uses(name));
+        self.alone_starves_a_write(now)
+            && self.shortage.furthest_over.is_none_or(|over| !over.is_gross)
+            && others.all(|(_, room)| room.space_bytes > space_bytes)
+    }
+
     /// Whether other nodes have pages, and none of those is full or has a failed disk.
     pub fn others_have_room(&self) -> bool {
         let map = &self.view.placement;

@@ -95,7 +95,12 @@ pub fn review_room(monitor: &Monitor) -> bool {
                 disk.blame_if_it_lags();
             }
         }
-        let failure = monitor.disk_failure();
+        if !node.others_have_room() {
+            monitor.rest.lock().end();
+        } else if monitor.failure().is_none() && node.is_too_small(monitor.now(), space_bytes) {
+            monitor.rest.lock().begin(monitor.now());
+        }
+        let failure = monitor.failure();
         let room = Room { space_bytes, pressure: failure.as_ref().map_or(pressure, |_| Pressure::Failed) };
         if std::mem::replace(&mut *monitor.room.lock(), room) != room {
             failure.inspect(|failure| tracing::warn!("this node leaves its groups: {failure}"));

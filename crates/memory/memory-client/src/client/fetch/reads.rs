@@ -1,7 +1,8 @@
 //! The reads that are under way, and what to ask of whom. There is no socket or clock in this file.
 //!
 //! A read goes in rounds. Each asks one node for every page that is still missing, and ends when all of its
-//! requests have been answered or given up.
+//! requests have been answered or given up. If rounds bring nothing for a second, the next ask for fewer pages: a node
+//! whose disk is slow or busy may never have a large answer ready in time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -30,6 +31,9 @@ pub struct Read {
     pub urgency: Urgency,
     pub wanted: Vec<PageVersion>,
     clock: GraceClock,
+    /// How many pages were missing when the last round began, and the most that a round asks for.
+    last_missing: usize,
+    round_pages: usize,
     /// The places of the pages that no node is being asked for.
     missing: Vec<usize>,
     search: Search,
@@ -39,7 +43,7 @@ pub struct Read {
     is_futile: bool,
 }
 
-/// How much of its grace time a read has used.
+/// How much of its grace time a read has used since it last got a page.
 struct GraceClock {
     round_began: Instant,
     spent: Duration,
@@ -111,8 +115,10 @@ impl Reads {
         let read = Read {
             job,
             urgency,
-            wanted,
             clock: GraceClock::new(now),
+            last_missing: wanted.len(),
+            round_pages: wanted.len(),
+            wanted,
             missing,
             search,
             open_requests: 0,
@@ -147,6 +153,7 @@ impl Reads {
     /// Begins a round. Each request must come back to [`Self::close`]. If there are none, the read has failed.
     pub fn plan(&mut self, now: Instant, view: &RackView, id: ReadId) -> Vec<Request> {
         let read = &mut self.reads[id.0];
+        let has_progressed = read.adapt(now);
         // If no node can have the page any more, the search knows which were lost.
         let late_group =
             read.clock.has_run_out(now, self.grace).then(|| read.group_of(view, read.missing[0]));
@@ -156,6 +163,7 @@ impl Reads {
         } else {
             read.plan(id, view, |node| self.avoided.contains_key(&node))
         };
+        read.is_futile &= !has_progressed;
         self.open_requests += requests.as_ref().map_or(0, Vec::len);
         requests.unwrap_or_else(|loss| {
             let loss = read.job.0.failure.get().cloned().unwrap_or(loss);
@@ -267,6 +275,19 @@ impl Waiting {
 }
 
 impl Read {
+    /// Call this as each round begins. Returns whether the last one brought any page.
+    fn adapt(&mut self, now: Instant) -> bool {
+        let has_progressed =
+            self.missing.len() < std::mem::replace(&mut self.last_missing, self.missing.len());
+        if has_progressed {
+            self.clock = GraceClock::new(now);
+            self.round_pages = (2 * self.round_pages).min(self.wanted.len());
+        } else if self.clock.spent >= MAX_TIMEOUT {
+            self.round_pages = self.round_pages.div_ceil(4);
+        }
+        has_progressed
+    }
+
     fn plan(
         &mut self,
         id: ReadId,
@@ -276,6 +297,7 @@ impl Read {
         let mut requests = Vec::<Request>::new();
         let mut places = std::mem::take(&mut self.missing);
         places.sort_unstable();
+        self.missing = places.split_off(self.round_pages.min(places.len()));
         let (wanted, is_first_try) = (&self.wanted, self.search.is_fresh());
         let go_together =
             |&a: &usize, &b: &usize| is_first_try && wanted[a].number.region() == wanted[b].number.region();
