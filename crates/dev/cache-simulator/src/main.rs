@@ -141,6 +141,12 @@ mod tests {
     }
 
     #[test]
+    fn a_scan_of_a_hole_that_is_being_punched_stays_within_the_cache() {
+        name_seeds_that_fail();
+        run_seed(8_000_322, Memory::AlsoShared, false);
+    }
+
+    #[test]
     fn a_seed_replays_exactly() {
         for memory in [Memory::Private, Memory::AlsoShared] {
             (0..4).for_each(|seed| assert_eq!(run_seed(seed, memory, false), run_seed(seed, memory, false)));

@@ -134,8 +134,9 @@ impl Request {
 
     /// Goes as far as it can, a hole aside.
     pub fn advance(&mut self, cache: &Cache, held: &mut Holdings) -> Result<(), Obstacle> {
-        let under_way = [Purpose::Eviction, Purpose::Hole].map(|it| held.invalidations.current(it));
-        self.asker.is_urgent |= under_way.into_iter().flatten().any(|run| self.may_hold_up(run));
+        // Holding up a hole is no reason to go over the limit: it can be of any length, and no eviction waits for it.
+        let eviction = held.invalidations.current(Purpose::Eviction);
+        self.asker.is_urgent |= eviction.is_some_and(|run| self.may_hold_up(run));
         let (object, is_urgent) = (self.object, self.asker.is_urgent);
         match &mut self.work {
             Work::Read(read) => read.advance(cache, held, object, is_urgent),

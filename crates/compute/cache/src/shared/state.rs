@@ -45,11 +45,12 @@ impl State {
         self.ready.len() > before
     }
 
-    /// The run that the kernel is to drop next. No request that it may have to wait for waits for room any longer.
+    /// The run that the kernel is to drop next. No request that an eviction may have to wait for waits for room any longer.
     pub fn begin_invalidation(&mut self, purpose: Purpose) -> Option<Run> {
         let run = self.held.invalidations.current(purpose)?.clone();
         let is_in_the_way = |(obstacle, request): &mut (Obstacle, Request)| {
-            obstacle.page().is_some() && !request.asker.is_urgent && request.may_hold_up(&run)
+            let may_lack_room = obstacle.page().is_some() && !request.asker.is_urgent;
+            purpose == Purpose::Eviction && may_lack_room && request.may_hold_up(&run)
         };
         for (_, mut request) in self.waiting.extract_if(.., is_in_the_way) {
             request.asker.is_urgent = true;
