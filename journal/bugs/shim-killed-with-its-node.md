@@ -15,3 +15,6 @@ A job that still runs when its mount is cut off is killed with a reason, where i
 **Still open.** Until the node starts, the dead processes linger, and systemd waits out its `TimeoutStopSec` for them first. We tried a timeout of two minutes. That killed live jobs, whose write-backs
 wait for as long as the managers have no quorum, and the kernel lets nobody renew a request or change the timeout. Another process to write the abort is killed with the rest.
 A second descriptor for the notifications would let the first close, but that fails only the requests that were read, and a write-back may be queued.
+
+On Linux 7.3 a shim that only evicts died by itself in 14 kills of 14. What stays is a read that fills a private mapping of a shared file. Its thread cannot simply have descriptors of its own, as a file client's do:
+closing a copy of that file's writes all of the file back.

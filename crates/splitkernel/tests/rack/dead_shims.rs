@@ -2,11 +2,21 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 
 use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{Rack, Running, wait_until};
 
 use crate::containment::{MALLORY, job_whose_shim_waits_for_itself, with_attacks};
+
+/// Whether one of its threads is in a read of its own files.
+fn waits_for_itself(shim: u32) -> bool {
+    fs::read_dir(format!("/proc/{shim}/task")).into_iter().flatten().flatten().any(|thread| {
+        let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+        read("status").contains("\nState:\tD")
+            && read("syscall").starts_with(&format!("{} ", libc::SYS_pread64))
+    })
+}
 
 /// Gives its job, and the shim.
 fn kill_a_node_whole(rack: &Rack) -> (Running, u32) {
@@ -23,11 +33,40 @@ fn kill_a_node_whole(rack: &Rack) -> (Running, u32) {
 #[test]
 fn a_shim_that_was_killed_with_its_monitor_and_zygote_ends_when_its_node_starts_again() {
     let rack = with_attacks(Rack::up(""));
-    for _ in 0..2 {
+    let was_stuck = |_| {
         let (_job, shim) = kill_a_node_whole(&rack);
+        // A request that no thread of the mount has read yet is withdrawn, and the shim then dies by itself.
+        let mut is_stuck = false;
+        wait_until("the shim is gone or stuck", || {
+            is_stuck = waits_for_itself(shim);
+            is_stuck || !procfs::is_alive(shim)
+        });
         rack.start("compute-0");
         wait_until("the shim is gone", || !procfs::is_alive(shim));
         wait_until("the node runs jobs", || rack.cli("run -- true").status.success());
+        is_stuck
+    };
+    // About half of the rounds count.
+    _ = (0..20).map(was_stuck).filter(|&counts| counts).nth(1);
+}
+
+#[test]
+fn a_shim_that_crashes_while_it_waits_for_itself_ends_its_job() {
+    const BREAKPOINT: u8 = 0xcc;
+    let rack = with_attacks(Rack::up(""));
+    rack.account(MALLORY);
+    for _ in 0..4 {
+        let (job, shim) = job_whose_shim_waits_for_itself(&rack);
+        // As pid 1 of a namespace, it takes no signal that dumps core but for a fault of its own.
+        let maps = fs::read_to_string(format!("/proc/{shim}/maps")).unwrap();
+        let code = maps.lines().find_map(|line| line.split_once(" r-xp")?.0.split_once('-')).unwrap();
+        let [start, end] = [code.0, code.1].map(|it| u64::from_str_radix(it, 16).unwrap());
+        let memory = fs::File::options().write(true).open(format!("/proc/{shim}/mem")).unwrap();
+        procfs::signal(shim, Signal::STOP);
+        memory.write_all_at(&vec![BREAKPOINT; (end - start) as usize], start).unwrap();
+        procfs::signal(shim, Signal::CONT);
+        assert!(job.finish().refusal().contains("killed"));
+        wait_until("the shim is gone", || !procfs::is_alive(shim));
     }
 }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use nix::sched::CloneFlags;
 use rustix::mount::MountFlags;
-use rustix::process::Signal;
+use rustix::process::{DumpableBehavior, Signal};
 use sk_protocol::config::RackConfig;
 use sk_shared_memory::SharedMemory;
 use sk_transport::Endpoint;
@@ -66,6 +66,8 @@ fn fork_init() -> anyhow::Result<Option<i32>> {
 }
 
 fn prepare(init: i32, config: RackConfig, monitor: &UnixStream) -> anyhow::Result<Prepared> {
+    // For a core file, no thread exits until all have stopped, which one that waits for our own mount never does.
+    rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     sk_sys::agent::Area::keep_ours_empty().context("its own memory is where agents' areas go")?;
     let endpoint = Endpoint::new(&control::receive(monitor)?, config.trusted_network)?;
     sk_sys::heap::map_blocks_from(FUSE_BUFFER_BYTES);
