@@ -158,6 +158,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [shmdt-and-growing-stacks](bugs/shmdt-and-growing-stacks.md): `shmdt` took another attachment's pages, and a stack did not grow where Linux's does
 - [pinned-write-lost](bugs/pinned-write-lost.md): a write behind the page tables was lost to an eviction, a resize or a write-back
 - [ignored-signal-cuts-transfers](bugs/ignored-signal-cuts-transfers.md): an ignored signal cut `pread`, `readv`, `sendfile` and `splice` short
+- [another-thread-takes-the-signal](bugs/another-thread-takes-the-signal.md): open: an ignored signal cuts a call short if another thread takes it first
+- [socket-never-times-out](bugs/socket-never-times-out.md): ignored signals kept a socket from timing out, and cost a `recvmsg` its descriptors
 - [subreaper-reaps-agents](bugs/subreaper-reaps-agents.md): a subreaper was told of killed children that it never had
 - [store-revived-by-a-hole](bugs/store-revived-by-a-hole.md): punching a hole in shared memory brought an earlier store back
 - [shared-write-and-store-unordered](bugs/shared-write-and-store-unordered.md): a `write` to shared memory undid a later store, or vanished with its killed thread
@@ -262,7 +264,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [signal-lost-to-execve](bugs/signal-lost-to-execve.md): a process outlived `SIGTERM`, or stayed stopped, if a thread called `execve` just then
 - [crash-waits-for-a-remote-write](bugs/crash-waits-for-a-remote-write.md): a core dump waited for a punch, which waited for a killed thread's remote write
 - [shm-ignores-set-gid](bugs/shm-ignores-set-gid.md): files in `/dev/shm` did not get a set-gid folder's group
+- [shm-folders-links](bugs/shm-folders-links.md): folders in `/dev/shm` had an `st_nlink` of 1
 - [exit-stop-missed](bugs/exit-stop-missed.md): a killed thread was resumed past its exit: jobs died, crashes hung, and mutexes stayed locked
+- [scan-of-a-hole](bugs/scan-of-a-hole.md): reading a hole while it was punched took a job past its cache
 - [killed-during-adoption](bugs/killed-during-adoption.md): a kill during adoption left an agent and its memory behind, and three of them killed the job
 - [stop-during-adoption](bugs/stop-during-adoption.md): `SIGSTOP` to a process group hung the job for ever
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed

@@ -2,6 +2,8 @@
 #include "check.h"
 
 #include <grp.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/shm.h>
@@ -229,5 +231,60 @@ PROMISE(a_process_outlives_sharers_that_timers_kill_while_they_replace_its_memor
         long delay = random() % 1500000;
         status_of(clone(be_killed_while_replacing, stack + sizeof stack, CLONE_VM | SIGCHLD, (void *)delay));
         CHECK(holds(replaced, PAGE, 1) || is_zero(replaced, PAGE));
+    }
+}
+
+static char *moved;
+
+static int be_killed_while_moving(void *nanoseconds) {
+    for (die_in((long)nanoseconds);;) {
+        syscall(SYS_mremap, replaced, MIB, MIB, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, moved);
+        syscall(SYS_mremap, moved, MIB, MIB, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, replaced);
+    }
+}
+
+PROMISE(a_process_outlives_sharers_that_timers_kill_while_they_move_its_pages) {
+    static char stack[16 * PAGE];
+    become_paged();
+    replaced = map(MIB, 0), moved = map(MIB, 0);
+    for (double end = now() + 2 * SECONDS; now() < end;) {
+        fill(replaced, PAGE, 1), memset(moved, 0, PAGE);
+        long delay = random() % 1500000;
+        status_of(clone(be_killed_while_moving, stack + sizeof stack, CLONE_VM | SIGCHLD, (void *)delay));
+        CHECK(holds(replaced, PAGE, 1) ? is_zero(moved, PAGE) : is_zero(replaced, PAGE) && holds(moved, PAGE, 1));
+    }
+}
+
+// A seccomp filter starts a core dump with no stop.
+static int crash_soon(void *microseconds) {
+    usleep((long)microseconds);
+    die_in((long)microseconds * 40);
+    return syscall(SYS_getppid);
+}
+
+// The second kill, which cuts the core dump short, takes the mapping thread past its stop at its exit.
+static int be_killed_twice_while_replacing(void *microseconds) {
+    static char stack[16 * PAGE];
+    clone(crash_soon, stack + sizeof stack, CLONE_VM | CLONE_SIGHAND | CLONE_THREAD, microseconds);
+    return be_killed_while_replacing((void *)900000000);
+}
+
+PROMISE(a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory) {
+    static char stack[16 * PAGE];
+    become_paged();
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_getppid, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) == 0);
+    CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules}) == 0);
+    replaced = map(MIB, 0);
+    for (double end = now() + SECONDS; now() < end;) {
+        fill(replaced, MIB, 1);
+        long delay = random() % 1500;
+        status_of(clone(be_killed_twice_while_replacing, stack + sizeof stack, CLONE_VM | SIGCHLD, (void *)delay));
+        CHECK(holds(replaced, MIB, 1) || is_zero(replaced, MIB));
     }
 }

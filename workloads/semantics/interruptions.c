@@ -123,3 +123,56 @@ PROMISE(ignored_signals_cut_no_positioned_or_copying_transfer_short) {
     CHECK(sendfile(ends[1], file, &offset, GIB) == MIB && offset == MIB);
     CHECK(splice(middle[0], NULL, ends[1], NULL, GIB, 0) == MIB && status_of(reader) == 0);
 }
+
+PROMISE(ignored_signals_do_not_keep_a_socket_from_timing_out) {
+    struct timeval tenth = {0, 100000};
+    struct sockaddr unnamed = {AF_UNIX};
+    char *data = map(4 * MIB, 0);
+    int ends[2], listener = socket(AF_UNIX, SOCK_STREAM, 0);
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+    CHECK(bind(listener, &unnamed, sizeof unnamed.sa_family) == 0 && listen(listener, 1) == 0);
+    CHECK(setsockopt(listener, SOL_SOCKET, SO_RCVTIMEO, &tenth, sizeof tenth) == 0);
+    CHECK(setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &tenth, sizeof tenth) == 0);
+    CHECK(setsockopt(ends[0], SOL_SOCKET, SO_SNDTIMEO, &tenth, sizeof tenth) == 0);
+    be_pestered();
+    alarm(30);
+    TIMES_OUT(0.09, accept(listener, NULL, NULL) == -1 && errno == EAGAIN);
+    TIMES_OUT(0.09, read(ends[0], data, 1) == -1 && errno == EAGAIN);
+    CHECK(write(ends[1], data, 1) == 1);
+    TIMES_OUT(0.09, recv(ends[0], data, 2, MSG_WAITALL) == 1);
+    TIMES_OUT(0.09, write(ends[0], data, 4 * MIB) > 0);
+    TIMES_OUT(0.09, send(ends[0], data, 1, 0) == -1 && errno == EAGAIN);
+}
+
+PROMISE(ignored_signals_lose_no_descriptor_that_is_being_received) {
+    struct { struct cmsghdr header; int descriptor; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 1};
+    char bytes[2] = "";
+    struct iovec part = {bytes, 1};
+    struct msghdr message = {.msg_iov = &part, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    int ends[2];
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write(ends[1], bytes, 1) == 1);
+    be_pestered();
+    IN_CHILD(usleep(300000); CHECK(sendmsg(ends[1], &message, 0) == 1));
+    control.descriptor = -1;
+    for (long got, left = 2; left > 0; left -= got) {
+        part.iov_len = left, message.msg_controllen = sizeof control;
+        CHECK((got = recvmsg(ends[0], &message, MSG_WAITALL)) > 0);
+    }
+    CHECK(control.descriptor >= 0);
+}
+
+static void *keep_mapping(void *unused) {
+    for (;;) munmap(map(PAGE, 0), PAGE);
+    return unused;
+}
+
+// Each call that the supervisor stops is a chance for the other thread to take a signal.
+PROMISE(ignored_signals_cut_no_write_short_beside_another_thread) {
+    char *data = map(MIB, 0);
+    int ends[2];
+    pid_t parent = getpid();
+    CHECK(pipe(ends) == 0);
+    IN_CHILD(close(ends[1]); while (read(ends[0], data, 16 * PAGE) > 0) kill(parent, SIGWINCH), usleep(100));
+    start_thread(keep_mapping, NULL);
+    for (double end = now() + 5; now() < end;) CHECK(write(ends[1], data, MIB) == MIB);
+}

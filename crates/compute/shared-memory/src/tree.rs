@@ -82,6 +82,11 @@ impl Inode {
         self.touch();
     }
 
+    /// A folder's `.` is a link to itself, and its `..` one to its parent.
+    fn dots(&self) -> u32 {
+        (self.attributes.kind == FileType::Directory).into()
+    }
+
     pub fn touch(&mut self) {
         self.attributes.mtime = SystemTime::now();
         self.attributes.ctime = self.attributes.mtime;
@@ -91,7 +96,7 @@ impl Inode {
 impl Tree {
     pub fn new(root: INodeNo) -> Self {
         let mut inode = Inode::new(root, FileType::Directory, 0o1777, 0, 0);
-        inode.attributes.nlink = 1;
+        inode.attributes.nlink = 2;
         // Places 1 and 2 are for `.` and `..`.
         Self { inodes: HashMap::from([(root, inode)]), names: 0, next_place: 3, dead: Vec::new() }
     }
@@ -190,23 +195,26 @@ impl Tree {
 
     fn attach(&mut self, ino: INodeNo, folder: INodeNo, name: &OsStr) -> Result<(), Errno> {
         let place = self.next_place;
-        self.inode(ino)?;
+        let dots = self.inode(ino)?.dots();
         let folder = self.inode(folder)?;
+        folder.attributes.nlink += dots;
         folder.entries.insert(name.into(), (ino, place));
         folder.listing.insert(place, name.into());
         folder.touch();
-        self.inode(ino)?.attributes.nlink += 1;
+        self.inode(ino)?.attributes.nlink += 1 + dots;
         self.next_place += 1;
         self.names += 1;
         Ok(())
     }
 
     fn detach(&mut self, folder: INodeNo, name: &OsStr) -> Result<(), Errno> {
+        let dots = self.inode(self.find(folder, name)?)?.dots();
         let folder = self.inode(folder)?;
+        folder.attributes.nlink -= dots;
         let (ino, place) = folder.entries.remove(name).ok_or(Errno::ENOENT)?;
         folder.listing.remove(&place);
         folder.touch();
-        self.inode(ino)?.attributes.nlink -= 1;
+        self.inode(ino)?.attributes.nlink -= 1 + dots;
         self.names -= 1;
         Ok(())
     }

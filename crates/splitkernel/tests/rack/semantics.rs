@@ -134,6 +134,8 @@ promises! {
         ignored_signals_do_not_cut_a_write_short,
         ignored_signals_do_not_cut_other_transfers_short,
         ignored_signals_cut_no_positioned_or_copying_transfer_short,
+        ignored_signals_do_not_keep_a_socket_from_timing_out,
+        ignored_signals_lose_no_descriptor_that_is_being_received,
     ],
     agents: [
         a_subreaper_waits_for_its_descendants_and_for_nobody_else,
@@ -145,6 +147,7 @@ promises! {
         a_crash_ends_though_another_thread_is_in_a_supervised_call,
         a_job_outlives_a_spawner_that_a_timer_kills_while_it_maps_memory,
         a_process_outlives_sharers_that_timers_kill_while_they_replace_its_memory,
+        a_process_outlives_sharers_that_timers_kill_while_they_move_its_pages,
     ],
     endings: [
         a_job_outlives_processes_that_end_in_any_way_during_any_call,
@@ -245,6 +248,12 @@ fn a_set_gid_folder_in_dev_shm_passes_its_group_on() {
     let script =
         "cd /dev/shm; mkdir a; chgrp 77 a; chmod 2775 a; mkdir a/b; touch a/b/c; stat -c %g a/b a/b/c";
     assert_eq!(Rack::up("").shell("", script), "77\n77\n");
+}
+
+#[test]
+fn a_folder_in_dev_shm_has_a_link_for_each_folder_in_it() {
+    let script = "cd /dev/shm; mkdir -p a/b a/c a/d e; touch a/f; rmdir a/c; mv a/d e; stat -c %h . a a/b e; rm -r a e; stat -c %h .";
+    assert_eq!(Rack::up("").shell("", script), "4\n3\n2\n3\n2\n");
 }
 
 #[test]
@@ -358,5 +367,23 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
     let rack = Rack::up("");
     for cache in ["8M", "12M"] {
         rack.run(&format!("-c 2 --cache {cache}"), &["/usr/bin/python3", "-c", program]).succeeded();
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn ignored_signals_cut_no_write_short_beside_another_thread() {
+        sk_testkit::expected_to_fail(|| {
+            holds("interruptions", "ignored_signals_cut_no_write_short_beside_another_thread")
+        });
+    }
+
+    #[test]
+    fn a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory() {
+        sk_testkit::expected_to_fail(|| {
+            holds("agents", "a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory")
+        });
     }
 }

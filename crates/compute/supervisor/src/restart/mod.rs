@@ -4,6 +4,7 @@
 //! Those listed in signal(7) under "stop signals" fail with `EINTR` instead, and a long read or write
 //! returns early. Both are set going again here.
 
+mod sockets;
 mod transfers;
 
 use std::io;
@@ -39,6 +40,8 @@ struct Followed {
     number: u64,
     phase: Phase,
     kind: Kind,
+    /// When it has waited as long as it asked to.
+    deadline: Option<Instant>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -50,7 +53,7 @@ enum Phase {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
-    Wait { deadline: Option<Instant> },
+    Wait,
     RestOfTransfer,
 }
 
@@ -70,14 +73,7 @@ impl Restart {
 
     /// When to interrupt the thread, because its wait has then lasted as long as it asked for.
     pub fn deadline(&self) -> Option<Instant> {
-        match self.followed {
-            Some(Followed {
-                kind: Kind::Wait { deadline },
-                phase: Phase::AboutToRestart | Phase::Running,
-                ..
-            }) => deadline,
-            _ => None,
-        }
+        self.followed.as_ref().filter(|it| it.phase != Phase::InterruptedAgain)?.deadline
     }
 
     pub fn on_timed_wait(&mut self, thread: &ThreadMemory, registers: &Registers, now: Instant) {
@@ -102,14 +98,7 @@ impl Restart {
         }
 
         let (again, kind) = if registers.rax == EINTR && is_restartable_wait(&registers) {
-            let deadline = match earlier {
-                Some(Followed { kind: Kind::Wait { deadline }, .. }) => deadline,
-                _ => self.first_deadline(thread, &registers, now),
-            };
-            if deadline.is_some_and(|deadline| deadline <= now) {
-                return tracee.set_registers(&Registers { rax: timed_out(&registers) as u64, ..registers });
-            }
-            (registers, Kind::Wait { deadline })
+            (registers, Kind::Wait)
         } else if let Some(rest) = transfers::rest(thread, &registers)
             && signal.map_or(Ok(true), |signal| is_spurious(tracee, signal))?
         {
@@ -117,8 +106,18 @@ impl Restart {
         } else {
             return Ok(());
         };
-        self.followed =
-            Some(Followed { registers, number: again.orig_rax, phase: Phase::AboutToRestart, kind });
+        let deadline = earlier.map_or_else(|| self.first_deadline(thread, &registers, now), |it| it.deadline);
+        if deadline.is_some_and(|deadline| deadline <= now) {
+            let rax = if kind == Kind::Wait { timed_out(tracee, &registers) as u64 } else { registers.rax };
+            return tracee.set_registers(&Registers { rax, ..registers });
+        }
+        self.followed = Some(Followed {
+            registers,
+            number: again.orig_rax,
+            phase: Phase::AboutToRestart,
+            kind,
+            deadline,
+        });
         tracee.set_registers(&Registers { rax: ERESTARTNOHAND, ..again })
     }
 
@@ -135,7 +134,7 @@ impl Restart {
                 }
                 Ok(false)
             }
-            (_, Kind::Wait { .. }) => {
+            (_, Kind::Wait) => {
                 followed.phase = Phase::InterruptedAgain;
                 self.followed = Some(followed).filter(|_| registers.rax == EINTR);
                 Ok(self.followed.is_some())
@@ -144,13 +143,18 @@ impl Restart {
                 let written = (registers.rax as i64).max(0) as u64;
                 let registers_now = Registers { rax: followed.registers.rax + written, ..followed.registers };
                 tracee.set_registers(&registers_now)?;
-                Ok(written > 0 || registers.rax == ERESTARTSYS)
+                // Only a socket with a timeout fails so. After progress, that starts afresh.
+                followed.phase = Phase::InterruptedAgain;
+                self.followed = Some(followed).filter(|_| registers.rax == EINTR);
+                Ok(written > 0 || [ERESTARTSYS, EINTR].contains(&registers.rax))
             }
         }
     }
 
     fn first_deadline(&self, thread: &ThreadMemory, registers: &Registers, now: Instant) -> Option<Instant> {
-        let timeout = timeout(thread, registers)?;
+        let Some(timeout) = timeout(thread, registers) else {
+            return now.checked_add(sockets::timeout(thread.tracee, registers)?);
+        };
         let is_epoll = matches!(registers.orig_rax as i64, libc::SYS_epoll_wait | libc::SYS_epoll_pwait);
         if is_epoll && timeout < Duration::from_millis(SHORTEST_TIMED_EPOLL_MS.into()) {
             return Some(now + timeout);
@@ -180,18 +184,7 @@ fn is_restartable_wait(registers: &Registers) -> bool {
         SYS_semtimedop,
         SYS_io_getevents,
     ];
-    // These fail so on a socket with a timeout, which then starts afresh.
-    const RECEIVES: [i64; 8] =
-        [SYS_accept, SYS_accept4, SYS_read, SYS_readv, SYS_preadv2, SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg];
-    const SENDS: [i64; 7] =
-        [SYS_connect, SYS_write, SYS_writev, SYS_pwritev2, SYS_sendto, SYS_sendmsg, SYS_sendmmsg];
-    const COPIES: [i64; 2] = [SYS_sendfile, SYS_splice];
-    WAITS
-        .iter()
-        .chain(&RECEIVES)
-        .chain(&SENDS)
-        .chain(&COPIES)
-        .any(|&number| number as u64 == registers.orig_rax)
+    WAITS.contains(&(registers.orig_rax as i64)) || sockets::may_wait(registers)
 }
 
 fn timeout(thread: &ThreadMemory, registers: &Registers) -> Option<Duration> {
@@ -209,9 +202,10 @@ fn timeout(thread: &ThreadMemory, registers: &Registers) -> Option<Duration> {
 }
 
 /// What a wait gives when its time is up.
-fn timed_out(registers: &Registers) -> i32 {
+fn timed_out(tracee: Tracee, registers: &Registers) -> i32 {
     match registers.orig_rax as i64 {
         libc::SYS_rt_sigtimedwait | libc::SYS_semtimedop => -libc::EAGAIN,
+        _ if sockets::may_wait(registers) => -sockets::error_at_timeout(tracee, registers),
         _ => 0,
     }
 }

@@ -65,7 +65,11 @@ pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
                 libc::SYS_sendmsg => SYS_sendto,
                 _ => waits_for_all(thread, descriptor, flags).then_some(SYS_recvfrom)?,
             };
-            let [_, _, vectors, count] = thread.read_words(header).ok()?;
+            let [_, _, vectors, count, control] = thread.read_words(header).ok()?;
+            // The rest may come with descriptors, which `recvfrom` would close. The caller must expect those to end its call.
+            if number == SYS_recvmsg && control != 0 {
+                return None;
+            }
             let [start, left] = next_part(thread, vectors, count, done)?;
             Some(replaced(registers, simpler, &[descriptor, start, left, flags, 0, 0]))
         }

@@ -11,6 +11,7 @@ use sk_sys::agent::checked;
 use sk_sys::ptrace::Tracee;
 
 use super::{Effect, Held, Kind};
+use crate::addresses::overlap;
 use crate::job::Job;
 use crate::paged::Paged;
 use crate::procfs::{self, Mapping};
@@ -76,24 +77,29 @@ impl Paged {
 
     /// Whether a call whose result nobody has seen may have changed paged memory, in a way that only the result could tell.
     ///
-    /// Memory that it has moved is gone from its place, and what it has put in a place is not registered.
+    /// Memory that it has moved is gone from its place, and what it has put in a place is not registered. With
+    /// `MREMAP_DONTUNMAP` only the pages move, and if none was resident at either end, that changes nothing.
     pub fn may_be_out_of_step(&self, effect: &Effect) -> bool {
         let is_registered = |it: &Mapping| {
             procfs::settings(self.agent.pid(), it.range.start).is_some_and(|settings| settings.is_registered)
         };
-        let is_as_it_was = |part: Range<u64>| {
-            let mappings = self.mappings_within(&part).unwrap_or_default();
-            let registered: RangeSet<u64> =
-                mappings.into_iter().filter(is_registered).map(|it| it.range).collect();
-            registered.gaps(&part).next().is_none()
+        let is_as_it_was = |range: &Range<u64>| {
+            let mappings = self.mappings_within(range).unwrap_or_default();
+            let registered =
+                mappings.into_iter().filter(is_registered).filter_map(|it| overlap(&it.range, range));
+            registered.collect::<RangeSet<u64>>() == self.space.paged_within(range).into_iter().collect()
         };
-        let mut parts = effect.held().iter().flat_map(|range| self.space.paged_within(range));
+        let has_moved_pages =
+            |held: &Held| held.resident.is_some() && held.resident != self.resident_within(&held.ranges).ok();
         effect.needs_result()
-            && (effect.remap().is_some_and(|it| it.keeps_source) || !parts.all(is_as_it_was))
+            && effect
+                .held
+                .as_ref()
+                .is_some_and(|held| !held.ranges.iter().all(is_as_it_was) || has_moved_pages(held))
     }
 
     pub(super) fn forget_what_is_gone(&mut self, held: Option<Held>) -> io::Result<()> {
-        let Some(Held { ranges, mut change }) = held else { return Ok(()) };
+        let Some(Held { ranges, mut change, .. }) = held else { return Ok(()) };
         for range in &ranges {
             let present: RangeSet<u64> = self
                 .mappings_within(range)?

@@ -108,7 +108,7 @@ impl Paged {
         let flags = (MREMAP_MAYMOVE | MREMAP_FIXED) as u64;
         let registers =
             replaced(entry, SYS_mremap, &[aside.start, map.length, map.length, flags, target.start]);
-        let held = Some(Held { ranges: vec![aside.clone(), target.clone()], change });
+        let held = Some(Held { ranges: vec![aside.clone(), target.clone()], change, resident: None });
         let remap = Remap {
             from: aside,
             new_length: map.length,

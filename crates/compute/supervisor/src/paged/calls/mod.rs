@@ -46,6 +46,8 @@ pub struct Effect {
 struct Held {
     ranges: Vec<Range<u64>>,
     change: Change,
+    /// For `MREMAP_DONTUNMAP`, which may leave the mappings as they were: the paged pages that were resident before it.
+    resident: Option<Vec<Range<u64>>>,
 }
 
 enum Kind {

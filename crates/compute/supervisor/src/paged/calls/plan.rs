@@ -107,7 +107,7 @@ impl Paged {
                 self.follow_growth(&mut change, range)?;
             }
         }
-        Ok(Some(Held { ranges, change }))
+        Ok(Some(Held { ranges, change, resident: None }))
     }
 
     fn is_agents_own(&self, range: &Range<u64>) -> bool {

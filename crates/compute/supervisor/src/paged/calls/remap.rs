@@ -1,9 +1,11 @@
 //! `mremap`.
 
 use std::io;
+use std::ops::Range;
 
 use libc::*;
 use sk_pager::Change;
+use sk_sys::pagemap::Pagemap;
 use sk_sys::ptrace::Registers;
 
 use super::{Effect, Held, Kind, Plan, refuse};
@@ -16,8 +18,11 @@ impl Paged {
         &mut self,
         entry: &Registers,
         remap: Remap,
-        held: Option<Held>,
+        mut held: Option<Held>,
     ) -> io::Result<Plan> {
+        if let Some(held) = held.as_mut().filter(|_| remap.keeps_source) {
+            held.resident = Some(self.resident_within(&held.ranges)?);
+        }
         Ok(match held {
             None if self.attachments.at(remap.from.start).is_none() => Plan::Ignore,
             _ if self.would_move_paged_memory_unseen(&remap)? => refuse(EFAULT),
@@ -25,6 +30,12 @@ impl Paged {
             _ if !self.keep_from_filling_growth(&remap)? => refuse(EAGAIN),
             _ => Plan::Run(Box::new(*entry), Effect { kind: Kind::Remap(remap), held }),
         })
+    }
+
+    pub(super) fn resident_within(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Range<u64>>> {
+        let pagemap = self.agent.by_pid(Pagemap::open)?;
+        let parts = ranges.iter().flat_map(|range| self.space.paged_within(range));
+        Ok(parts.map(|part| pagemap.populated(part)).collect::<io::Result<Vec<_>>>()?.concat())
     }
 
     /// Such a call can stop halfway, and we could not tell which attachment is where.

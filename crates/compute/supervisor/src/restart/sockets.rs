@@ -1,0 +1,52 @@
+//! Waits on a socket with a timeout, which a signal ends with `EINTR`. See `SO_RCVTIMEO` in socket(7).
+//!
+//! We do not see them begin, so their time counts from the first interruption.
+
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use libc::*;
+use rustix::net::AddressFamily;
+use rustix::net::sockopt::{Timeout, socket_domain, socket_timeout};
+use sk_sys::ptrace::{Registers, Tracee};
+
+use crate::procfs;
+use crate::registers::arguments;
+
+/// The arguments that may be sockets, each with the timeout that applies to it.
+#[expect(non_upper_case_globals)]
+fn places(registers: &Registers) -> &'static [(usize, Timeout)] {
+    match registers.orig_rax as i64 {
+        SYS_accept | SYS_accept4 | SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg
+        | SYS_recvmmsg => &[(0, Timeout::Recv)],
+        SYS_connect | SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg | SYS_sendmmsg => {
+            &[(0, Timeout::Send)]
+        }
+        SYS_sendfile => &[(0, Timeout::Send), (1, Timeout::Recv)],
+        SYS_splice => &[(0, Timeout::Recv), (2, Timeout::Send)],
+        _ => &[],
+    }
+}
+
+pub fn may_wait(registers: &Registers) -> bool {
+    !places(registers).is_empty()
+}
+
+pub fn timeout(tracee: Tracee, registers: &Registers) -> Option<Duration> {
+    let of = |&(index, kind): &(usize, Timeout)| {
+        socket_timeout(socket(tracee, arguments(registers)[index])?, kind).ok()?
+    };
+    places(registers).iter().find_map(of)
+}
+
+pub fn error_at_timeout(tracee: Tracee, registers: &Registers) -> i32 {
+    let is_local =
+        || socket(tracee, registers.rdi).is_some_and(|it| socket_domain(it) == Ok(AddressFamily::UNIX));
+    if registers.orig_rax as i64 == SYS_connect && !is_local() { EINPROGRESS } else { EAGAIN }
+}
+
+fn socket(tracee: Tracee, descriptor: u64) -> Option<OwnedFd> {
+    // Closing a copy of a rack's file would wait for its writes.
+    procfs::open_file(tracee.0, descriptor as i32).filter(|(kind, _)| kind.is_socket())?;
+    tracee.descriptor(descriptor as i32).ok()
+}
