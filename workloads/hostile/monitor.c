@@ -204,6 +204,15 @@ PROMISE(keep_the_shim_reading_its_own_files) {
     }
 }
 
+// The shim keeps a descriptor for the private mapping, and closing that writes the file back.
+PROMISE(give_the_shim_a_dirty_file) {
+    int file = memfd_create("", 0);
+    CHECK(ftruncate(file, HEAP_BYTES) == 0 && mmap(NULL, HEAP_BYTES, READ_WRITE, MAP_PRIVATE, file, 0) != MAP_FAILED);
+    CHECK(write(file, "dirty", 5) == 5);
+    say("ready");
+    pause();
+}
+
 // Some of the mapping is evicted first, which gives the shim a descriptor of it.
 PROMISE(leave_shared_memory_dirty) {
     char *large = map(HEAP_BYTES, MAP_SHARED), *segment = shmat(shmget(IPC_PRIVATE, MIB, 0600), NULL, 0);

@@ -237,6 +237,7 @@ impl Attempt {
         };
         let exit = tokio::select! {
             exit = run => exit,
+            death = process.death() => Err(death),
             never = shim.keep_showing(views) => match never {},
             never = self.stop_if_isolated(&shim) => match never {},
         };
@@ -292,10 +293,17 @@ impl Attempt {
                 (Ok(exit), finished.ok().and_then(Result::ok), has_died)
             }
             // A dead shim is the better reason.
-            Err(error) => match shim.refresh().await {
-                Ok(()) => (Err(error), None, false),
-                Err(death) => (Err(death), None, true),
-            },
+            Err(error) => {
+                match shim
+                    .refresh()
+                    .await
+                    .err()
+                    .or(tokio::time::timeout(Duration::ZERO, process.death()).await.ok())
+                {
+                    None => (Err(error), None, false),
+                    Some(death) => (Err(death), None, true),
+                }
+            }
         };
         let has_exited = exit.is_ok();
         let mut outcome = match process.group.as_ref().is_some_and(JobGroup::ran_out_of_memory) {

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 
+use rustix::process::Pid;
 use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{Rack, Running, wait_until};
 
@@ -71,11 +72,31 @@ fn a_shim_that_crashes_while_it_waits_for_itself_ends_its_job() {
 }
 
 #[test]
+fn a_job_ends_though_the_first_thread_of_its_killed_shim_is_left_to_close_its_files() {
+    let rack = with_attacks(Rack::up(""));
+    let mut one_cpu = rustix::thread::CpuSet::new();
+    one_cpu.set(rustix::thread::sched_getcpu());
+    for _ in 0..8 {
+        let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
+        assert_eq!(job.read_line(), "ready");
+        let shim = procfs::shims(rack.pid("compute-0"))[0];
+        for thread in fs::read_dir(format!("/proc/{shim}/task")).unwrap().flatten() {
+            let thread = Pid::from_raw(thread.file_name().to_str().unwrap().parse().unwrap());
+            _ = rustix::thread::sched_setaffinity(thread, &one_cpu);
+        }
+        rustix::process::setpriority_process(Pid::from_raw(shim as i32), 19).unwrap();
+        procfs::signal(shim, Signal::KILL);
+        assert!(job.finish().refusal().contains("killed"));
+        wait_until("the shim is gone", || !procfs::is_alive(shim));
+    }
+}
+
+#[test]
 fn a_zygote_that_is_stopped_when_its_monitor_dies_is_not_hung_up_on() {
     let rack = Rack::up("");
     rack.shell("", "true");
     let monitor = rack.pid("compute-0");
-    let session = |pid: u32| rustix::process::getsid(rustix::process::Pid::from_raw(pid as i32)).unwrap();
+    let session = |pid: u32| rustix::process::getsid(Pid::from_raw(pid as i32)).unwrap();
     // The kernel does that only to a process in its parent's session.
     assert_ne!(session(procfs::zygote(monitor).unwrap()), session(monitor));
 }

@@ -21,7 +21,7 @@ use crate::control;
 const OUTBOX_MESSAGES: usize = 16;
 /// For those who would like a fresh status, and can do with the last one.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-const DIED: &str =
+pub(super) const DIED: &str =
     "the process that served it on the compute node crashed or was killed; see that node's log";
 
 type Reply = oneshot::Sender<Result<Answer, String>>;

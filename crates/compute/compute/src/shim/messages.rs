@@ -17,8 +17,15 @@ use crate::bounds::stalls::Stalls;
 use crate::curve::Curve;
 use crate::stop::Stop;
 
-/// Has the number of the FUSE connection of the job's `/dev/shm`.
-pub type Readiness = Result<u32, String>;
+pub type Readiness = Result<Ready, String>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Ready {
+    /// The number of the FUSE connection of the job's `/dev/shm`.
+    pub connection: u32,
+    /// The shim's descriptor for the far end of its lifeline.
+    pub lifeline: i32,
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum ToShim {

@@ -10,7 +10,8 @@ use anyhow::{Context, anyhow};
 use parking_lot::Mutex;
 use rustix::fs::{Dir, Mode, OFlags};
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
+    Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitId, WaitIdOptions, pidfd_getfd, pidfd_open,
+    pidfd_send_signal, waitid,
 };
 use sk_fuse::Connections;
 use sk_protocol::job::Exit;
@@ -18,9 +19,11 @@ use sk_transport::{Counter, Credential};
 use tokio::io::AsyncWriteExt;
 use tokio::io::unix::AsyncFd;
 use tokio::net::UnixStream;
+use tokio::net::unix::pipe;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+use super::link::DIED;
 use super::messages::Readiness;
 use super::zygote::Zygote;
 use crate::bounds::cgroup::{Cgroups, JobGroup};
@@ -111,13 +114,17 @@ impl Spawner {
             pidfd,
             proc: None,
             abort: None,
+            lifeline: None,
             group,
             cpu_nanoseconds: self.cpu_nanoseconds.clone(),
         };
         let get_ready = async {
             _ = socket.write_all(&self.credential).await;
             let readiness: Readiness = control::receive_async(&mut socket).await.context("its shim died")?;
-            let abort = self.connections.abort_file(readiness.map_err(|reason| anyhow!(reason))?)?;
+            let ready = readiness.map_err(|reason| anyhow!(reason))?;
+            let abort = self.connections.abort_file(ready.connection)?;
+            let lifeline = pidfd_getfd(process.pidfd.get_ref(), ready.lifeline, PidfdGetfdFlags::empty())?;
+            process.lifeline = Some(pipe::Receiver::from_owned_fd(lifeline)?);
             let (pidfd, its_abort) = (process.pidfd.get_ref().try_clone()?, abort.try_clone()?);
             self.with_zygote(move |zygote| zygote.guard(pidfd.as_fd(), its_abort.as_fd())).await?;
             anyhow::Ok((rustix::fs::open(format!("/proc/{pid}/root/proc"), FOLDER, Mode::empty())?, abort))
@@ -158,11 +165,21 @@ pub struct ShimProcess {
     proc: Option<Arc<OwnedFd>>,
     /// Writing to it fails every request to its `/dev/shm`.
     abort: Option<File>,
+    lifeline: Option<pipe::Receiver>,
     pub group: Option<JobGroup>,
     cpu_nanoseconds: Counter,
 }
 
 impl ShimProcess {
+    /// Returns as soon as it has crashed or been killed.
+    ///
+    /// Its socket and its job's pid 1 may never tell. Its first thread can be the one that closes its files, and so waits
+    /// for its own `/dev/shm`.
+    pub async fn death(&self) -> anyhow::Error {
+        _ = self.lifeline.as_ref().expect("it was ready").readable().await;
+        anyhow!(DIED)
+    }
+
     /// For a shim that has been told to finish.
     pub async fn reap(self) -> Option<Exit> {
         _ = timeout(EXIT_TIMEOUT, self.exit()).await;

@@ -16,6 +16,7 @@ use sk_protocol::job::{JobReport, JobState};
 use sk_protocol::view::RackView;
 use sk_shared_memory::{JobFolder, SharedMemory};
 use sk_supervisor::{Machine, Supervisor};
+use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::OwnedReadHalf;
@@ -42,6 +43,8 @@ pub struct Prepared {
     pub endpoint: Endpoint,
     pub config: RackConfig,
     pub shared_memory: SharedMemory,
+    /// The monitor takes a copy of its far end.
+    pub lifeline: (Lifeline, std::io::PipeReader),
 }
 
 /// The job that this process serves.

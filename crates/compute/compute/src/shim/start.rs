@@ -1,19 +1,20 @@
 //! What a shim does before it has a job.
 
 use std::fs::File;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use nix::sched::CloneFlags;
 use rustix::mount::MountFlags;
-use rustix::process::{DumpableBehavior, Signal};
+use rustix::process::Signal;
 use sk_protocol::config::RackConfig;
 use sk_shared_memory::SharedMemory;
+use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 
-use super::messages::Readiness;
+use super::messages::{Readiness, Ready};
 use super::serve::{self, Prepared};
 use crate::bounds::priority;
 use crate::sandbox::SHARED_MEMORY_DIR;
@@ -37,8 +38,11 @@ pub fn become_shim(Inherited { monitor, inits_socket, cgroup, config }: Inherite
     };
     drop(inits_socket);
     let prepared = init.and_then(|init| prepare(init, config, &monitor));
-    let readiness: Readiness =
-        prepared.as_ref().map(|it| it.shared_memory.connection()).map_err(|error| format!("{error:#}"));
+    let ready = |it: &Prepared| Ready {
+        connection: it.shared_memory.connection(),
+        lifeline: it.lifeline.1.as_raw_fd(),
+    };
+    let readiness: Readiness = prepared.as_ref().map(ready).map_err(|error| format!("{error:#}"));
     let outcome = control::send(&monitor, &readiness).map_err(anyhow::Error::from);
     let outcome = outcome.and_then(|()| serve::run(prepared?, monitor));
     std::process::exit(
@@ -66,11 +70,10 @@ fn fork_init() -> anyhow::Result<Option<i32>> {
 }
 
 fn prepare(init: i32, config: RackConfig, monitor: &UnixStream) -> anyhow::Result<Prepared> {
-    // For a core file, no thread exits until all have stopped, which one that waits for our own mount never does.
-    rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     sk_sys::agent::Area::keep_ours_empty().context("its own memory is where agents' areas go")?;
     let endpoint = Endpoint::new(&control::receive(monitor)?, config.trusted_network)?;
     sk_sys::heap::map_blocks_from(FUSE_BUFFER_BYTES);
+    let lifeline = Lifeline::new()?;
     let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR)).context("cannot mount /dev/shm")?;
-    Ok(Prepared { init, endpoint, config, shared_memory })
+    Ok(Prepared { init, endpoint, config, shared_memory, lifeline })
 }
