@@ -41,14 +41,27 @@ fn is_killed_server(process: &Path) -> bool {
 
 /// Says whether it had any.
 fn abort_connections_of(process: &Path) -> bool {
-    let abort = |descriptor: &PathBuf| {
-        let connection = || value_of("fuse_connection:", &read(descriptor))?.parse().ok();
+    let abort = |connection: &dyn Fn() -> Option<u32>| {
         let number = connection()?;
         let mut abort = Connections::open().ok()?.abort_file(number).ok()?;
         // The pid or the number may have gone to somebody else meanwhile.
         (connection() == Some(number) && is_killed_server(process)).then(|| abort.write(b"1"))
     };
-    descriptors_of(process).filter_map(|descriptor| abort(&descriptor)).count() > 0
+    let served = descriptors_of(process)
+        .filter_map(|descriptor| abort(&|| value_of("fuse_connection:", &read(&descriptor))?.parse().ok()));
+    let mounted = entries_of(&process.join("task")).filter_map(|thread| abort(&|| shared_memory_of(&thread)));
+    served.chain(mounted).count() > 0
+}
+
+/// A shim can be stuck in closing its descriptors, which `/proc` then no longer shows. Its mount it still does.
+fn shared_memory_of(thread: &Path) -> Option<u32> {
+    // Root's, and pid 1 of its namespace, so that no job can pass for one.
+    let status = read(&thread.join("status"));
+    value_of("Uid:", &status).filter(|&users| users == "0\t0\t0\t0")?;
+    value_of("NStgid:", &status).filter(|ids| ids.ends_with("\t1"))?;
+    let mounts = read(&thread.join("mountinfo"));
+    let mount = mounts.lines().find(|line| line.contains(" - fuse splitkernel-shm "))?;
+    mount.split(' ').nth(2)?.strip_prefix("0:")?.parse().ok()
 }
 
 /// Their files in `fdinfo`, for every thread that is left.

@@ -10,25 +10,30 @@ use sk_testkit::{Rack, Running, wait_until};
 
 use crate::containment::{MALLORY, job_whose_shim_waits_for_itself, with_attacks};
 
-/// Whether one of its threads is in a read of its own files.
+/// For one that has been killed, whose threads sleep only where no signal wakes them.
 fn waits_for_itself(shim: u32) -> bool {
     fs::read_dir(format!("/proc/{shim}/task")).into_iter().flatten().flatten().any(|thread| {
         let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
-        read("status").contains("\nState:\tD")
-            && read("syscall").starts_with(&format!("{} ", libc::SYS_pread64))
+        let is_reading = read("syscall").starts_with(&format!("{} ", libc::SYS_pread64));
+        read("status").contains("\nState:\tD") && (is_reading || read("wchan").contains("folio_wait"))
     })
 }
 
 /// Gives its job, and the shim.
 fn kill_a_node_whole(rack: &Rack) -> (Running, u32) {
     rack.account(MALLORY);
-    let (monitor, (job, shim)) = (rack.pid("compute-0"), job_whose_shim_waits_for_itself(rack));
+    let (job, shim) = job_whose_shim_waits_for_itself(rack);
+    kill_with_its_node(rack, shim);
+    (job, shim)
+}
+
+fn kill_with_its_node(rack: &Rack, shim: u32) {
+    let monitor = rack.pid("compute-0");
     let victims = [shim, procfs::zygote(monitor).unwrap(), monitor];
     for signal in [Signal::STOP, Signal::KILL] {
         victims.into_iter().for_each(|pid| procfs::signal(pid, signal));
     }
     wait_until("the monitor is gone", || !procfs::is_alive(monitor));
-    (job, shim)
 }
 
 #[test]
@@ -89,6 +94,17 @@ fn a_job_ends_though_the_first_thread_of_its_killed_shim_is_left_to_close_its_fi
         assert!(job.finish().refusal().contains("killed"));
         wait_until("the shim is gone", || !procfs::is_alive(shim));
     }
+}
+
+#[test]
+fn a_shim_that_is_stuck_closing_its_files_ends_when_its_node_starts_again() {
+    let rack = with_attacks(Rack::up(""));
+    let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
+    assert_eq!(job.read_line(), "ready");
+    let shim = procfs::shims(rack.pid("compute-0"))[0];
+    kill_with_its_node(&rack, shim);
+    rack.start("compute-0");
+    wait_until("the shim is gone", || !procfs::is_alive(shim));
 }
 
 #[test]
