@@ -5,9 +5,9 @@ And a `recvmsg` with `MSG_WAITALL` that such a signal interrupted returned all i
 
 **Cause.** The supervisor restarts what an ignored signal has interrupted, and the socket's timeout began afresh each time. It carried a `recvmsg` on as a `recvfrom`, which closes descriptors.
 
-**Fix.** At the first interruption it reads the socket's timeout, and ends the call when that has passed with no progress. A `recvmsg` that has room for control messages is not carried on:
+**Fix.** At the first interruption it reads the socket's timeout, and ends the call when that has passed with no progress. On a Unix socket, a `recvmsg` that has room for control messages is not carried on:
 it returns what it has, as it does on Linux when descriptors come.
 
-**Tests.** `ignored_signals_do_not_keep_a_socket_from_timing_out`, `ignored_signals_lose_no_descriptor_that_is_being_received`.
+**Tests.** `ignored_signals_do_not_keep_a_socket_from_timing_out`, `ignored_signals_lose_no_descriptor_that_is_being_received`, `ignored_signals_cut_no_tcp_message_short_that_has_room_for_control`.
 
 **Cost.** A few calls more at each interruption. We do not see the wait begin, so it can last twice its timeout.

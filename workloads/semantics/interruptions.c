@@ -1,6 +1,7 @@
 // Signals that a program ignores interrupt nothing.
 #include "check.h"
 
+#include <netinet/in.h>
 #include <sys/epoll.h>
 #include <sys/sem.h>
 #include <sys/sendfile.h>
@@ -159,6 +160,19 @@ PROMISE(ignored_signals_lose_no_descriptor_that_is_being_received) {
         CHECK((got = recvmsg(ends[0], &message, MSG_WAITALL)) > 0);
     }
     CHECK(control.descriptor >= 0);
+}
+
+PROMISE(ignored_signals_cut_no_tcp_message_short_that_has_room_for_control) {
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    char bytes[2] = "", control[64];
+    struct msghdr message = {.msg_iov = &(struct iovec){bytes, 2}, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+    int listener = socket(AF_INET, SOCK_STREAM, 0), sender = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK(bind(listener, &address, sizeof address) == 0 && listen(listener, 1) == 0);
+    CHECK(getsockname(listener, &address, &(socklen_t){sizeof address}) == 0 && connect(sender, &address, sizeof address) == 0);
+    CHECK(write(sender, bytes, 1) == 1);
+    be_pestered();
+    IN_CHILD(usleep(300000); CHECK(write(sender, bytes, 1) == 1));
+    CHECK(recvmsg(accept(listener, NULL, NULL), &message, MSG_WAITALL) == 2);
 }
 
 static void *keep_mapping(void *unused) {

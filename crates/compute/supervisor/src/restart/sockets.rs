@@ -40,9 +40,15 @@ pub fn timeout(tracee: Tracee, registers: &Registers) -> Option<Duration> {
 }
 
 pub fn error_at_timeout(tracee: Tracee, registers: &Registers) -> i32 {
-    let is_local =
-        || socket(tracee, registers.rdi).is_some_and(|it| socket_domain(it) == Ok(AddressFamily::UNIX));
-    if registers.orig_rax as i64 == SYS_connect && !is_local() { EINPROGRESS } else { EAGAIN }
+    if registers.orig_rax as i64 == SYS_connect && !is_local(tracee, registers.rdi) {
+        EINPROGRESS
+    } else {
+        EAGAIN
+    }
+}
+
+pub fn is_local(tracee: Tracee, descriptor: u64) -> bool {
+    socket(tracee, descriptor).is_some_and(|it| socket_domain(it) == Ok(AddressFamily::UNIX))
 }
 
 fn socket(tracee: Tracee, descriptor: u64) -> Option<OwnedFd> {

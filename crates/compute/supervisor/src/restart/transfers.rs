@@ -67,7 +67,7 @@ pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
             };
             let [_, _, vectors, count, control] = thread.read_words(header).ok()?;
             // The rest may come with descriptors, which `recvfrom` would close. The caller must expect those to end its call.
-            if number == SYS_recvmsg && control != 0 {
+            if number == SYS_recvmsg && control != 0 && super::sockets::is_local(thread.tracee, descriptor) {
                 return None;
             }
             let [start, left] = next_part(thread, vectors, count, done)?;
