@@ -154,8 +154,19 @@ PROMISE(shared_memory_is_paged_between_calls_that_pin_it) {
     for (long at = 0; at < LARGE; at += MIB) CHECK(holds(a + at, MIB, at / MIB));
 }
 
-static void *keep_checking_residency(void *shared) {
-    for (;;) CHECK(!on_rack() || resident_bytes(shared, LARGE) <= 20 * MIB);
+// The kernel's count at one instant. A scan that kept pace with the writer would find every page resident in its turn.
+static long mapped_file_bytes(void) {
+    char text[256] = "";
+    long pages;
+    int sizes = open("/proc/self/statm", O_RDONLY);
+    CHECK(read(sizes, text, sizeof text - 1) > 0 && sscanf(text, "%*d %*d %ld", &pages) == 1 && close(sizes) == 0);
+    return pages * PAGE;
+}
+
+// It also counts the program's code.
+static void *keep_checking_residency(void *unused) {
+    for (;;) CHECK(!on_rack() || mapped_file_bytes() <= 20 * MIB);
+    return unused;
 }
 
 static void ignore(int signal) { (void)signal; }
@@ -165,7 +176,7 @@ PROMISE(shared_memory_is_paged_during_one_long_remote_write) {
     char *source = map(LARGE, 0), *target = map(LARGE, MAP_SHARED);
     struct iovec all = {source, LARGE}, parts[PARTS];
     fill(source, LARGE, 1);
-    start_thread(keep_checking_residency, target);
+    start_thread(keep_checking_residency, NULL);
     signal(SIGALRM, ignore);
     ualarm(1000, 1000);
     CHECK(process_vm_writev(getpid(), &all, 1, &(struct iovec){target, LARGE}, 1, 0) == LARGE && holds(target, LARGE, 1));
@@ -238,4 +249,11 @@ PROMISE(a_little_shared_memory_that_was_evicted_does_not_hold_up_a_remote_write)
     churn(), churn();
     struct iovec from = {"b", 1}, to = {shared + 1, 1};
     CHECK(process_vm_writev(getpid(), &from, 1, &to, 1, 0) == 1 && strcmp(shared, "ab") == 0);
+}
+
+PROMISE(a_program_is_executed_over_a_private_mapping_of_a_dirty_shared_file) {
+    int file = memfd_create("", 0);
+    CHECK(ftruncate(file, 4 * MIB) == 0 && mmap(NULL, 4 * MIB, READ_WRITE, MAP_PRIVATE, file, 0) != MAP_FAILED);
+    CHECK(write(file, "dirty", 5) == 5);
+    CHECK(execlp("true", "true", NULL) == 0);
 }

@@ -70,6 +70,7 @@ promises! {
         a_little_shared_memory_that_was_evicted_does_not_hold_up_a_remote_write,
         a_write_is_seen_although_its_page_was_evicted_and_read_meanwhile,
         shared_memory_is_paged_between_calls_that_pin_it,
+        a_program_is_executed_over_a_private_mapping_of_a_dirty_shared_file,
         shared_memory_is_paged_during_one_long_remote_write,
         small_shared_mappings_are_paged_however_many_processes_have_them,
     ],
@@ -136,6 +137,7 @@ promises! {
         ignored_signals_cut_no_positioned_or_copying_transfer_short,
         ignored_signals_do_not_keep_a_socket_from_timing_out,
         ignored_signals_lose_no_descriptor_that_is_being_received,
+        ignored_signals_cut_no_tcp_message_short_that_has_room_for_control,
     ],
     agents: [
         a_subreaper_waits_for_its_descendants_and_for_nobody_else,

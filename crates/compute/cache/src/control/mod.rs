@@ -131,14 +131,15 @@ pub fn begin_closing(cache: &Cache, id: SpaceId) -> bool {
 /// Forgets a space that is quiet, here and on the memory nodes.
 pub fn close(cache: &Cache, id: SpaceId) {
     let mut freed = 0;
-    let Some(mut pins) = cache.shards.with_all(|all| {
+    // Its layout may have the last descriptor of a shared file. Closing that waits for write-backs, which need the shards.
+    let Some(AddressSpace { mut pins, .. }) = cache.shards.with_all(|all| {
         let space = all.spaces.remove(&id)?;
         for shard in &mut all.shards {
             let before = shard.ledger.counts().cached;
             shard.parts.remove(&id).expect("every shard has every space").table.release(&mut shard.ledger);
             freed += before - shard.ledger.counts().cached;
         }
-        Some(space.pins)
+        Some(space)
     }) else {
         return;
     };
