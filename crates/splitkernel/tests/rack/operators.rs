@@ -98,9 +98,10 @@ async fn another_protocol_or_disk_format_is_refused_clearly() {
     );
 
     rack.kill("storage-0");
-    let mut label = rack.disk("storage-0").join("storage-0.format-5");
+    let label_of = |node| format!("{node}.format-{}", sk_storage::DISK_FORMAT);
+    let mut label = rack.disk("storage-0").join(label_of("storage-0"));
     for (name, complaint) in
-        [("storage-0.format-1", "has format 1"), ("storage-1.format-5", "belongs to storage-1")]
+        [("storage-0.format-1", "has format 1"), (&label_of("storage-1"), "belongs to storage-1")]
     {
         fs::rename(&label, label.with_file_name(name)).unwrap();
         label.set_file_name(name);
