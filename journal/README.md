@@ -209,6 +209,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [terminal-input-never-ends](bugs/terminal-input-never-ends.md): `run --pty` waited for ever if its input did not end with a newline
+- [last-output-given-up](bugs/last-output-given-up.md): `run` reported a job that had succeeded as killed, after a short outage at its end
 - [cut-off-managers-fenced-everybody](bugs/cut-off-managers-fenced-everybody.md): two managers that were cut off together killed every job when they came back
 - [wait-for-a-lost-holder](bugs/wait-for-a-lost-holder.md): a job that needed a lost compute node's lease takes nearly all of its 3 s, and what else made answers late
 - [paths-that-are-not-utf8](bugs/paths-that-are-not-utf8.md): `sbatch` waited for ever in a folder whose name is not UTF-8

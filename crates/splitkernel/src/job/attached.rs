@@ -21,7 +21,7 @@ use super::conversation::{ToItsJob, converse};
 use super::signals::Signals;
 use super::{Queue, stdio, terminal};
 
-/// How many ticks a job that is known to be over may keep us waiting without any progress.
+/// How many ticks a job that was killed, or whose node is gone, may keep us waiting without any progress.
 const DRAIN_TICKS: u64 = 3;
 /// A dead node is fenced well within this. After it, the node lives and only our link to it is cut.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -95,10 +95,11 @@ pub async fn follow(
     has_terminal: bool,
     signals: &mut Signals,
 ) -> Result<Outcome> {
-    let manager_said_ended = Cell::new(false);
+    let (has_ended, is_in_vain) = (Cell::new(false), Cell::new(false));
     let verdict = async {
         let ended = queue.until_ended(job.clone(), |_| ()).await;
-        manager_said_ended.set(ended.is_ok());
+        has_ended.set(ended.is_ok());
+        is_in_vain.set(ended.as_ref().is_ok_and(|job| job.reason.is_some()));
         // What is left of a forgotten job does not show whether its node will tell.
         ended.ok().filter(|job| job.ended.is_some())
     };
@@ -113,12 +114,23 @@ pub async fn follow(
     let over_the_link = async {
         let _raw = has_terminal.then(terminal::Raw::enter);
         let silence_ticks = || {
-            if manager_said_ended.get() { DRAIN_TICKS } else { queue.config.grace_seconds.max(DRAIN_TICKS) }
+            if is_in_vain.get() { DRAIN_TICKS } else { queue.config.grace_seconds.max(DRAIN_TICKS) }
         };
         let to_job = ToItsJob::default();
+        // A job that has ended by itself has its last output on its node, which may only be out of reach for a moment.
+        let watch_node = async {
+            while !is_in_vain.get() {
+                to_job.falls_silent(ALIVE_INTERVAL).await;
+                if has_ended.get() && is_node_fenced(queue, &job).await {
+                    is_in_vain.set(true);
+                }
+            }
+            std::future::pending().await
+        };
         let mut talk = std::pin::pin!(converse(&to_job, signals, has_terminal, silence_ticks));
         tokio::select! {
             outcome = &mut talk => return outcome,
+            never = watch_node => return never,
             () = use_links(&to_job, job.attempt, link, async || dial(queue, &job, REATTACH_SERVICE).await) => to_job.end(),
         }
         talk.await
@@ -128,6 +140,11 @@ pub async fn follow(
         told = over_the_link => if let Some(outcome) = told { return Ok(outcome) },
     }
     outcome_without_link(queue, &job, verdict, signals).await
+}
+
+async fn is_node_fenced(queue: &Queue, job: &JobInfo) -> bool {
+    let view = queue.manager.view().await.ok();
+    view.zip(job.compute.as_ref()).is_some_and(|(view, (node, _))| view.is_fenced(*node))
 }
 
 /// Waits for the manager's `verdict` on a job whose link has broken, and cancels the job if none comes.

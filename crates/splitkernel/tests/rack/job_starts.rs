@@ -54,12 +54,13 @@ fn a_job_that_is_given_to_a_dead_node_runs_elsewhere() {
     assert_eq!(attached.finish().succeeded(), "ran\n");
 }
 
-/// Drops what goes to one node's port. The node's own calls still get through.
+/// Drops what goes to or from one node's port. The node's own calls still get through.
 fn cut_off_callers() -> impl Fn(&Rack, Option<&str>) {
     let cut_port = Arc::<AtomicU16>::default();
     let seen = cut_port.clone();
     network::enter_faulty(u16::MAX, move |packet| {
-        usize::from(u16::from_be_bytes([packet[22], packet[23]]) != seen.load(Ordering::Relaxed))
+        let ports = [20, 22].map(|at| u16::from_be_bytes([packet[at], packet[at + 1]]));
+        usize::from(!ports.contains(&seen.load(Ordering::Relaxed)))
     });
     move |rack, node| {
         let port =
@@ -122,4 +123,31 @@ fn status_names_a_compute_node_that_callers_cannot_reach() {
     wait_until("it names the link", || says("compute-1: the link to compute-0 is cut"));
     cut(&rack, None);
     wait_until("it sees the link heal", || !says("the link to compute-0"));
+}
+
+#[test]
+fn run_waits_out_a_cut_for_the_last_output_of_a_job_that_has_ended_unless_its_node_is_lost() {
+    let cut = cut_off_callers();
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.grace_seconds = 1000);
+    let end_behind_a_cut = |name: &str| {
+        let script = format!("echo first; until [ -e /rack/{name} ]; do sleep 0.1; done; echo last");
+        let mut job = rack.spawn("", &["sh", "-c", &script]);
+        job.read_line();
+        cut(&rack, Some("compute-0"));
+        std::fs::write(rack.files().join(name), "").unwrap();
+        wait_until("it has ended", || {
+            rack.json("jobs").as_array().unwrap().iter().all(|job| job["state"] == "COMPLETED")
+        });
+        job
+    };
+    let job = end_behind_a_cut("healed");
+    // It is the outage's length that matters.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    cut(&rack, None);
+    assert_eq!(job.finish().succeeded(), "last\n");
+
+    let job = end_behind_a_cut("lost");
+    rack.freeze("compute-0");
+    assert!(job.finish().stderr.contains("output may be missing"));
 }

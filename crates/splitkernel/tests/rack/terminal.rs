@@ -19,3 +19,12 @@ fn a_pty_loses_no_output_and_passes_on_the_end_of_its_input() {
     assert!(output.starts_with("/dev/pts/0\r\n") && output.ends_with("\n200000\r\n"));
     assert_eq!(output.lines().count(), 200_001);
 }
+
+#[test]
+fn a_terminals_input_ends_though_its_last_line_does_not() {
+    let rack = Rack::up("");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"printf abc | timeout 60 "$0" run --pty -- wc -c"#]).arg(binary());
+    let output = finish(shell.env("SPLITKERNEL_RACK", rack.dir())).succeeded();
+    assert_eq!(output.trim(), "abc3");
+}

@@ -20,6 +20,7 @@ pub struct Terminal {
     /// Read and not yet written. Neither direction may block, or signals would wait behind it.
     typed: Vec<u8>,
     shown: Vec<u8>,
+    is_in_a_line: bool,
 }
 
 impl Terminal {
@@ -34,8 +35,8 @@ impl Terminal {
         rustix::termios::tcsetattr(&slave, OptionalActions::Now, &modes)?;
         [&master, &input, &output].into_iter().try_for_each(|end| rustix::io::ioctl_fionbio(end, true))?;
         let streams = [slave.try_clone()?, slave.try_clone()?, slave.try_clone()?];
-        let terminal =
-            Self { master, _slave: slave, input: Some(input), output, typed: Vec::new(), shown: Vec::new() };
+        let (typed, shown, is_in_a_line) = Default::default();
+        let terminal = Self { master, _slave: slave, input: Some(input), output, typed, shown, is_in_a_line };
         terminal.resize(size);
         Ok((streams, terminal))
     }
@@ -60,11 +61,13 @@ impl Terminal {
 
     pub fn copy(&mut self) {
         if self.input.as_ref().is_some_and(|input| !fill(input, &mut self.typed)) {
-            // A terminal has no end of input, only the key that stands for it.
+            // A terminal has no end of input, only the key that stands for it. Within a line, that only ends the line.
             let modes = rustix::termios::tcgetattr(&self.master);
-            self.typed.extend(modes.map(|modes| modes.special_codes[SpecialCodeIndex::VEOF]));
+            let key = modes.map(|modes| modes.special_codes[SpecialCodeIndex::VEOF]);
+            self.typed.extend(key.iter().cycle().take(1 + usize::from(self.is_in_a_line)));
             self.input = None;
         }
+        self.is_in_a_line = self.typed.last().map_or(self.is_in_a_line, |last| !b"\r\n".contains(last));
         drain(&self.master, &mut self.typed);
         fill(&self.master, &mut self.shown);
         drain(&self.output, &mut self.shown);
