@@ -13,8 +13,8 @@ While both hold, the job runs up a debt, and at about a second it is killed (`wa
 **Tests.** `a_job_that_stalls_in_a_listing_is_killed_soon_after_another_user_waits`, `many_short_stalls_count_as_a_long_one`, `a_stall_counts_though_a_signal_keeps_its_thread_awake`,
 `a_job_that_is_still_starting_waits_no_longer_for_a_stalled_one`, `a_job_that_keeps_a_folder_locked_is_killed_once_another_waits_for_it`, `a_job_that_keeps_a_folder_locked_is_killed_in_the_end_whoever_waits`.
 
-**Still open.** A job can be slow with a lock in ways that honest jobs are too: by faults shorter than a look, by faults on mapped files, or with no fault at all, by starving its own writer of CPU time.
-`a_job_that_starves_its_own_write_delays_nobody_who_changes_that_folder` is expected to fail. It is the same on any Linux machine. Linux does not say who holds a lock, so to go by the waiter alone would kill any job with a large write.
+**Still open.** A job can be slow with a lock in ways that honest jobs are too. [Some of those](a-starved-write-locked-a-folder.md) now have a deadline of 10 s.
+Linux does not say who holds a lock, so to go by the waiter alone would kill any job with a large write.
 Having the supervisor make each listing would not do, since a write and an `unlink` lock the folder as well. A mount for each user would give each its own locks, but the file client knows only one kernel copy of a file.
 
-**Cost.** A thread in each shim, with at most 1% of a CPU up to about a thousand threads. A job whose faults take over 0.25 s on a starved host can be killed if another user waits meanwhile.
+**Cost.** A thread in each shim, with at most 1% of a CPU up to a few hundred threads. At first it [killed honest jobs](starved-job-taken-for-hostile.md) on a starved host.

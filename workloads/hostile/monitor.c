@@ -298,6 +298,20 @@ PROMISE(starve_a_write) {
     pause();
 }
 
+static void *keep_writing(void *unused) {
+    for (;;) write_at_the_lowest_priority(NULL);
+    return unused;
+}
+
+// The same for ever, however fast the machine is. With `rename` there is always a file to wait for.
+PROMISE(starve_writes) {
+    start_thread(keep_writing, NULL);
+    while (!is_writing) usleep(1000);
+    for (int count = 0; count < 8; count++) start_thread(spin, NULL);
+    say("ready");
+    for (;;) rename("/rack/common/own", "/rack/common/other"), rename("/rack/common/other", "/rack/common/own");
+}
+
 // Each of these gets as much of a CPU as the whole monitor would.
 PROMISE(spin_in_many_sessions) {
     int go[2];

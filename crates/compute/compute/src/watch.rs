@@ -21,6 +21,9 @@ const SILENT_ROUNDS_MAX: u32 = 120;
 const LINGERING_ROUNDS_MAX: u32 = 4;
 /// It takes this many other rounds to make up for one of those, so that many short stalls count as a long one.
 const ROUNDS_TO_FORGIVE: u32 = 40;
+/// The same for a job that keeps a folder locked in any other way. Honest jobs do that too, so it gets longer.
+const SLOW_ROUNDS_MAX: u32 = 40;
+const ROUNDS_TO_FORGIVE_SLOWNESS: u32 = 4;
 
 /// `grace` is how long a job may wait for memory nodes.
 pub async fn keep_watching(
@@ -31,7 +34,7 @@ pub async fn keep_watching(
     grace: Duration,
 ) -> Infallible {
     let (mut answers, mut silent_rounds, mut stuck_rounds) = (0, 0, 0);
-    let mut debt = 0u32;
+    let (mut debt, mut debt_for_slowness) = (0u32, 0u32);
     let mut own_stalls = StallFinder::default();
     running.files.limit_waiting_writes(bounds.bytes / FILE_RECORDS_SHARE);
     loop {
@@ -46,8 +49,12 @@ pub async fn keep_watching(
         let has_answered = std::mem::replace(&mut answers, status.number) != status.number;
         silent_rounds = if has_answered { 0 } else { silent_rounds + 1 };
         stuck_rounds = if status.stalls.keeps_a_lock { stuck_rounds + 1 } else { 0 };
-        let is_suspect =
-            status.stalls.lingers_with_a_lock || stuck_rounds > 0 || silent_rounds > SILENT_ROUNDS_MAX;
+        let folders = status.stalls.folders;
+        let keeps_a_folder = folders.is_slow_in_a_folder || folders.awaits_a_file;
+        let is_suspect = status.stalls.lingers_with_a_lock
+            || keeps_a_folder
+            || stuck_rounds > 0
+            || silent_rounds > SILENT_ROUNDS_MAX;
         let others = if is_suspect { stalls_of_others(job, jobs) } else { Vec::new() };
         let is_victim =
             |(uid, stalls): &(u32, Stalls)| *uid != job.node.user.uid && stalls.surely_awaits_a_lock;
@@ -56,6 +63,17 @@ pub async fn keep_watching(
         if debt > LINGERING_ROUNDS_MAX * ROUNDS_TO_FORGIVE {
             let reason = "it kept a file or folder locked in page faults, while another user's job waited";
             job.stop(JobState::Failed, reason.into());
+        }
+        let others_folders = others.iter().map(|(uid, stalls)| (*uid == job.node.user.uid, stalls.folders));
+        debt_for_slowness = match others.iter().any(is_victim) && folders.is_to_blame(others_folders) {
+            true => debt_for_slowness + ROUNDS_TO_FORGIVE_SLOWNESS,
+            false => debt_for_slowness.saturating_sub(1),
+        };
+        if debt_for_slowness > SLOW_ROUNDS_MAX * ROUNDS_TO_FORGIVE_SLOWNESS {
+            job.stop(
+                JobState::Failed,
+                "it kept a folder locked for over 10 s, while another user's job waited".into(),
+            );
         }
         // We cannot see all who may wait.
         if INTERVAL * stuck_rounds > 2 * grace {
@@ -69,7 +87,7 @@ pub async fn keep_watching(
             job.stop(JobState::Failed, reason.into());
         } else if stuck_rounds == 0 {
             own_stalls = StallFinder::default();
-        } else if own_stalls.look(&Vec::from_iter(numbers_in("/proc/self/task"))).awaits_a_lock {
+        } else if own_stalls.look(&Vec::from_iter(numbers_in("/proc/self/task")), false).awaits_a_lock {
             // Our threads drop pages and names for every job.
             let reason = "it was stuck in a page fault with a file or folder locked, while its node waited";
             job.stop(JobState::Failed, reason.into());

@@ -29,6 +29,15 @@ pub fn signal(pid: u32, signal: Signal) {
     let _ = rustix::process::kill_process(Pid::from_raw(pid.cast_signed()).expect("a pid"), signal);
 }
 
+/// To its threads and its session, since a CPU may be divided among either: autogroups, in sched(7).
+pub fn give_lowest_priority(pid: u32) {
+    _ = fs::write(format!("/proc/{pid}/autogroup"), "19");
+    for thread in fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten() {
+        let thread = thread.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?));
+        _ = rustix::process::setpriority_process(Some(thread.unwrap()), 19);
+    }
+}
+
 /// False for a zombie whose threads have all gone.
 pub fn is_alive(pid: u32) -> bool {
     stat(pid).is_some_and(|fields| fields[0] != "Z" || fields[17] != "1")

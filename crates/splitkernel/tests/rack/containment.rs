@@ -465,27 +465,6 @@ fn a_monitor_that_is_late_becomes_real_time_and_passes_that_to_no_job() {
 }
 
 #[test]
-#[ignore = "it starves everything else on one of the machine's CPUs"]
-fn a_job_with_thousands_of_busy_sessions_on_its_nodes_only_cpu_starves_no_monitor() {
-    let rack = with_attacks(Rack::up("--node-cache 8G --node-memory 8G"));
-    let mut cpus = sk_sys::cpus::allowed().unwrap();
-    let only = cpus.pop().unwrap().to_string();
-    restart_compute_node(&rack, Command::new("taskset").args(["-c", &only, "sh", "-c"]), "");
-    sk_sys::cpus::confine_to(cpus).unwrap();
-    let mut hog = start(
-        &mut rack
-            .account(MALLORY)
-            .command("run --mem 8G --cache 7G -- /rack/hostile spin_in_many_sessions 7500"),
-    );
-    assert_eq!(hog.read_line(), "ready");
-    std::thread::sleep(std::time::Duration::from_secs(30));
-    assert_eq!(rack.node("compute-0").state, "up");
-    rack.cli("cancel 1").succeeded();
-    assert!(hog.finish().refusal().contains("cancel"));
-    assert_eq!(rack.log("compute-0").matches("this node was fenced").count(), 0);
-}
-
-#[test]
 fn a_job_has_semaphores_and_queues_in_proportion_to_its_memory() {
     let rack = with_attacks(Rack::up(""));
     rack.account(MALLORY).cli("run --mem 64M -- /rack/hostile run_out_of_semaphores_and_queues").succeeded();
@@ -531,4 +510,32 @@ fn a_job_that_keeps_a_listings_page_locked_is_killed_once_its_node_waits_for_it(
     finish(&mut scene.rack.stranger(ALICE).command("run --cache 16M -- cksum /rack/large")).succeeded();
     assert!(holder.finish().refusal().contains("while its node waited"));
     scene.assert_unharmed();
+}
+
+/// It starves everything else on one of the machine's CPUs.
+mod alone {
+    use super::*;
+
+    #[test]
+    fn a_job_with_many_busy_sessions_on_its_nodes_only_cpu_starves_no_monitor() {
+        if !sk_compute::may_raise_priority() {
+            return;
+        }
+        let rack = with_attacks(Rack::up("--node-cache 2G --node-memory 2G"));
+        let mut cpus = sk_sys::cpus::allowed().unwrap();
+        let only = cpus.pop().unwrap().to_string();
+        restart_compute_node(&rack, Command::new("taskset").args(["-c", &only, "sh", "-c"]), "");
+        sk_sys::cpus::confine_to(cpus).unwrap();
+        // Against the lowest priority, these sessions weigh as much as a million would against the monitor's own.
+        procfs::give_lowest_priority(rack.pid("compute-0"));
+        let attack = "run --mem 1G --cache 1G -- /rack/hostile spin_in_many_sessions 300";
+        let mut hog = start(&mut rack.account(MALLORY).command(attack));
+        assert_eq!(hog.read_line(), "ready");
+        // Longer than it takes to fence a silent node.
+        std::thread::sleep(std::time::Duration::from_secs(8));
+        assert_eq!(rack.node("compute-0").state, "up");
+        rack.cli("cancel 1").succeeded();
+        assert!(hog.finish().refusal().contains("cancel"));
+        assert_eq!(rack.log("compute-0").matches("this node was fenced").count(), 0);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use serde_json::Value;
 use sk_testkit::{Rack, finish, start, wait_for, wait_until};
 
 use crate::files::names_requests;
@@ -138,8 +139,12 @@ fn children_with_tiny_caches_do_not_crowd_a_node_without_bound() {
         "for _ in $(seq {most}); do /run/splitkernel-bin/splitkernel run --mem 8M --cache 4K -- sleep 1000 & done; wait"
     );
     let _parent = start(rack.account(MALLORY).command("run --mem 512M -- sh -c").arg(script));
+    // A child that is only slow to start would be pending too, but not for this reason.
+    let waits_for_cache =
+        |job: &Value| job["reason"].as_str().is_some_and(|it| it.contains("free enough cache"));
     let jobs = wait_for("all have been submitted", || {
         Some(rack.json("jobs").as_array()?.clone()).filter(|jobs| jobs.len() as u64 > most)
     });
-    assert!(jobs.iter().any(|job| job["state"] != "RUNNING"), "{jobs:?}");
+    let running = jobs.iter().filter(|job| job["state"] == "RUNNING").count() as u64;
+    assert_eq!((running, jobs.iter().filter(|job| waits_for_cache(job)).count()), (most, 1), "{jobs:?}");
 }

@@ -1,5 +1,7 @@
 //! A job that keeps a folder locked in page faults is killed as soon as another user has waited for it.
 
+use std::time::{Duration, Instant};
+
 use sk_testkit::{Rack, Running, start};
 
 use crate::containment::with_attacks;
@@ -20,13 +22,17 @@ fn attack(rack: &Rack, name: &str) -> Running {
 }
 
 fn is_killed_soon(name: &str) {
+    // After ten seconds a job is killed whoever waits, and is told otherwise.
+    is_killed_for(name, "in page faults, while another user's job waited");
+}
+
+fn is_killed_for(name: &str, reason: &str) {
     let rack = rack_with_common_folder();
     let script = "echo ready; while sleep 0.05; do mkdir /rack/common/new; rmdir /rack/common/new; done";
     let mut changes = start(rack.stranger(ALICE).command("run -- sh -ec").arg(script));
     assert_eq!(changes.read_line(), "ready");
     let holder = attack(&rack, name).finish();
-    // After ten seconds a job is killed whoever waits, and is told otherwise.
-    assert!(holder.stderr.contains("while another user's job waited"), "{holder:?}");
+    assert!(holder.stderr.contains(reason), "{holder:?}");
     rack.stranger(ALICE).shell("touch /rack/common/file").succeeded();
     assert!(changes.is_running());
 }
@@ -56,9 +62,60 @@ fn a_job_that_is_still_starting_waits_no_longer_for_a_stalled_one() {
     assert!(holder.refusal().contains("job waited"), "{holder:?}");
 }
 
-mod known_issues {
-    use std::time::{Duration, Instant};
+/// These time the victim, or starve a CPU.
+mod alone {
+    use std::process::Command;
 
+    use sk_testkit::procfs;
+
+    use super::*;
+
+    #[test]
+    fn a_job_that_stalls_in_a_listing_delays_another_user_by_under_three_seconds() {
+        let rack = rack_with_common_folder();
+        let mut holder = attack(&rack, "stall_a_listing");
+        assert_eq!(holder.read_line(), "ready");
+        let began = Instant::now();
+        rack.stranger(ALICE).shell("touch /rack/common/file").succeeded();
+        let waited = began.elapsed();
+        assert!(waited < Duration::from_secs(3), "it waited for {waited:?}");
+    }
+
+    #[test]
+    fn a_job_that_keeps_a_folder_locked_by_starving_its_own_writes_is_killed_in_the_end() {
+        is_killed_for("starve_writes", "kept a folder locked for over 10 s");
+    }
+
+    #[test]
+    fn a_job_whose_pager_is_starved_by_other_work_is_not_killed_for_its_slow_faults() {
+        const WRITE: &str = "import mmap, os, random, select
+memory, file = mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE), os.open('/rack/common/log', os.O_WRONLY | os.O_APPEND)
+memory.write(os.urandom(1 << 20) * 64)
+print(*os.sched_getaffinity(0), flush=True)
+while not select.select([0], [], [], 0)[0]:
+    at = random.randrange(63 << 20)
+    os.write(file, memoryview(memory)[at:at + 9000])";
+        let rack = rack_with_common_folder();
+        rack.shell("", "umask 0; touch /rack/common/log");
+        let mut honest =
+            start(rack.account(MALLORY).command("run --mem 256M --cache 16M -- python3 -c").arg(WRITE));
+        let cpu = honest.read_line();
+        let shim = procfs::shims(rack.pid("compute-0"))[0];
+        let script = "echo ready; while sleep 0.01; do echo line >> /rack/common/log; done";
+        let mut other = start(rack.stranger(ALICE).command("run -- sh -ec").arg(script));
+        assert_eq!(other.read_line(), "ready");
+
+        // The pager then gets one part in hundreds of its CPU.
+        procfs::give_lowest_priority(shim);
+        let spin = ["timeout", "8", "taskset", "-c", &cpu, "sh", "-c", "while :; do :; done"];
+        let hogs: Vec<_> = (0..8).map(|_| start(Command::new("setsid").args(spin))).collect();
+        hogs.into_iter().for_each(|hog| _ = hog.finish());
+        honest.finish().succeeded();
+        assert!(other.is_running());
+    }
+}
+
+mod known_issues {
     use super::*;
 
     #[test]

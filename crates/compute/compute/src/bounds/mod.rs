@@ -6,12 +6,14 @@
 
 pub mod cgroup;
 mod descriptors;
+mod folder_locks;
 pub mod limits;
 pub mod priority;
 pub mod procfs;
 pub mod sampler;
 pub mod sockets;
 pub mod stalls;
+mod starvation;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::job::{JobState, Resources};

@@ -15,8 +15,10 @@ use sk_sys::measuring::compare_address_spaces;
 
 use super::Bounds;
 use super::descriptors;
+use super::folder_locks::FolderLockFinder;
 use super::procfs::{distinct, job_threads, numbers_in, read, sum_of};
 use super::stalls::{StallFinder, Stalls};
+use super::starvation::Starvation;
 use crate::stop::Stop;
 
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -80,19 +82,28 @@ impl Sampler {
     pub fn start_looking_for_stalls(self: &Arc<Self>, memory: JobMemory) -> io::Result<()> {
         let (sampler, mut finder) = (self.clone(), StallFinder::default());
         let (mut pause, mut write_backs) = (SHORTEST_LOOK_INTERVAL, 0..0);
+        let (mut starvation, mut folders) = (Starvation::default(), FolderLockFinder::default());
         let look = move || {
             loop {
                 std::thread::sleep(pause);
                 let (began, earlier) =
-                    (Instant::now(), std::mem::replace(&mut write_backs, memory.write_backs()));
+                    (own_cpu_time(), std::mem::replace(&mut write_backs, memory.write_backs()));
                 // A full memory node answers, and yet keeps faults waiting for room.
-                if sampler.memory_was_slow.swap(false, Ordering::Relaxed) || write_backs.start < earlier.end {
+                let memory_is_slow =
+                    sampler.memory_was_slow.swap(false, Ordering::Relaxed) || write_backs.start < earlier.end;
+                if memory_is_slow {
                     finder.excuse_faults();
                 }
-                let mut stalls = finder.look(&job_threads());
-                stalls.lingers_with_a_lock &= !memory.is_under_load_control();
+                let threads = job_threads();
+                let is_starved = starvation.look(&threads);
+                let mut stalls =
+                    Stalls { folders: folders.look(&threads), ..finder.look(&threads, is_starved) };
+                stalls.lingers_with_a_lock &= !is_starved && !memory.is_under_load_control();
+                stalls.folders.is_slow_in_a_folder &= !is_starved && !memory_is_slow;
+                stalls.folders.is_slow_in_a_file &= !is_starved && !memory_is_slow;
                 *sampler.stalls.lock() = stalls;
-                pause = (began.elapsed() * TIME_SHARE).clamp(SHORTEST_LOOK_INTERVAL, LONGEST_LOOK_INTERVAL);
+                pause = ((own_cpu_time() - began) * TIME_SHARE)
+                    .clamp(SHORTEST_LOOK_INTERVAL, LONGEST_LOOK_INTERVAL);
             }
         };
         std::thread::Builder::new().name("stall-finder".into()).spawn(look).map(drop)
@@ -114,6 +125,11 @@ impl Sampler {
             }
         })
     }
+}
+
+/// The time that a look spends waiting for a CPU is no reason to look less often.
+fn own_cpu_time() -> Duration {
+    nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
 }
 
 /// The slower counts, as they last were.

@@ -8,11 +8,14 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use super::folder_locks::FolderLocks;
 use super::procfs::{read, sum_of};
 
 /// Counted in looks as well, since the whole machine may have stood still between two.
 const FAULT_TIME_MAX: Duration = Duration::from_secs(10);
 const FAULT_LOOKS_MIN: u32 = 3;
+/// Time passes this much more slowly for a job whose pager is starved. It must pass, since the job could arrange that.
+const STARVED_TIME_SHARE: u32 = 8;
 /// Linux counts a thread's CPU time in hundredths of a second.
 const SPIN_TICKS_MIN: u64 = 2;
 const LOCKING_CALLS: [i64; 8] = [
@@ -26,10 +29,11 @@ const LOCKING_CALLS: [i64; 8] = [
     libc::SYS_pwritev2,
 ];
 /// Where a thread sleeps until its pager answers, and where it does until a FUSE server has, or its `vfork` child is done.
-const IN_FAULT: &str = "handle_userfault";
-const NOT_FOR_A_LOCK: [&str; 2] = ["request_wait_answer", "kernel_clone"];
+pub const IN_FAULT: &str = "handle_userfault";
+pub const IN_REQUEST: &str = "request_wait_answer";
+const NOT_FOR_A_LOCK: [&str; 2] = [IN_REQUEST, "kernel_clone"];
 /// Parts of the names in a thread's kernel stack. A kernel that shows no stacks leaves only the slower judgement.
-const FAULTING: [&str; 3] = ["exc_page_fault", "handle_mm_fault", "get_user_pages"];
+pub const FAULTING: [&str; 3] = ["exc_page_fault", "handle_mm_fault", "get_user_pages"];
 const HOLDING: [&str; 2] = ["iterate_dir", "fuse_file_write_iter"];
 /// The functions that wait for a lock are themselves left out of a stack, so these are their callers.
 const LOCKING: [&str; 12] = [
@@ -57,6 +61,7 @@ pub struct Stalls {
     pub awaits_a_lock: bool,
     /// And it is in a call on a file or folder, where it waits for no page.
     pub surely_awaits_a_lock: bool,
+    pub folders: FolderLocks,
 }
 
 #[derive(Default)]
@@ -70,16 +75,18 @@ pub struct StallFinder {
 struct Fault {
     /// The kernel counts a thread's faults as they complete, so waking the thread in vain does not change this.
     number: u64,
-    since: Instant,
+    /// The part of its age that counts against the job.
+    age: Duration,
+    seen: Instant,
     looks: u32,
 }
 
 /// From proc_pid_stat(5).
 #[derive(Clone, Copy)]
-struct Stat {
-    state: char,
+pub struct Stat {
+    pub state: char,
     faults: u64,
-    user_ticks: u64,
+    pub user_ticks: u64,
     system_ticks: u64,
     cpu: usize,
 }
@@ -90,7 +97,7 @@ impl StallFinder {
         self.faults.clear();
     }
 
-    pub fn look(&mut self, threads: &[u32]) -> Stalls {
+    pub fn look(&mut self, threads: &[u32], is_starved: bool) -> Stalls {
         let Self { mut faults, sleepers, runners } = std::mem::take(self);
         let mut stalls = Stalls::default();
         for &thread in threads {
@@ -100,11 +107,12 @@ impl StallFinder {
             let is_spinning = stat.state == 'R' && self.is_spinning(thread, stat, runners.get(&thread));
             let is_in_fault = is_spinning || (is_asleep_in_fault && is_in_locking_call(thread));
             let known = faults.remove(&thread).filter(|fault| fault.number == stat.faults);
-            let new = || Fault { number: stat.faults, since: Instant::now(), looks: 0 };
+            let new = || Fault { number: stat.faults, age: Duration::ZERO, seen: Instant::now(), looks: 0 };
             if let Some(mut fault) = known.or_else(|| is_in_fault.then(new)) {
                 fault.looks += u32::from(is_in_fault);
-                stalls.keeps_a_lock |=
-                    fault.looks >= FAULT_LOOKS_MIN && fault.since.elapsed() > FAULT_TIME_MAX;
+                let passed = std::mem::replace(&mut fault.seen, Instant::now()).elapsed();
+                fault.age += if is_starved { passed / STARVED_TIME_SHARE } else { passed };
+                stalls.keeps_a_lock |= fault.looks >= FAULT_LOOKS_MIN && fault.age > FAULT_TIME_MAX;
                 stalls.lingers_with_a_lock = stalls.lingers_with_a_lock
                     || (fault.looks > 1 && (is_spinning || faults_with_a_lock(&read(thread, "stack"))));
                 self.faults.insert(thread, fault);
@@ -135,7 +143,7 @@ impl StallFinder {
 }
 
 impl Stat {
-    fn of(thread: u32) -> Option<Self> {
+    pub fn of(thread: u32) -> Option<Self> {
         let stat = read(thread, &format!("task/{thread}/stat"));
         let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
         let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
@@ -159,7 +167,7 @@ fn stack_of_runner(thread: u32, cpu: usize) -> String {
     stack
 }
 
-fn has_any(stack: &str, names: &[&str]) -> bool {
+pub fn has_any(stack: &str, names: &[&str]) -> bool {
     names.iter().any(|name| stack.contains(name))
 }
 

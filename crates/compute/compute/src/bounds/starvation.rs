@@ -1,0 +1,55 @@
+//! Tells whether other work on the machine keeps a job's pager from its CPUs. Slow faults are then not the job's doing.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use super::procfs::{numbers_in, read};
+
+#[derive(Default)]
+pub struct Starvation {
+    looked: Option<Instant>,
+    times: HashMap<u32, Times>,
+}
+
+/// From `/proc/PID/schedstat`. A wait is counted only once it is over.
+#[derive(Clone, Copy, Default)]
+struct Times {
+    ran: Duration,
+    waited: Duration,
+    /// It is one of those that serve faults, and wants a CPU.
+    is_due: bool,
+}
+
+impl Starvation {
+    /// Since the last look: one of the shim's threads or an agent waited for a CPU for a quarter of the time, and not
+    /// because the job itself was using one.
+    pub fn look(&mut self, job_threads: &[u32]) -> bool {
+        let (before, interval) = (std::mem::take(&mut self.times), self.looked.replace(Instant::now()));
+        let (mut ran, mut longest_wait) = (Duration::ZERO, Duration::ZERO);
+        let interval = interval.map_or(Duration::MAX, |looked| looked.elapsed());
+        let shims = numbers_in("/proc/self/task").map(|thread| (thread, true));
+        for (thread, is_shims) in shims.chain(job_threads.iter().map(|&thread| (thread, false))) {
+            let serves_faults = is_shims || read(thread, "comm") == "sk-agent\n";
+            let Some(now) = Times::of(thread, serves_faults) else { continue };
+            let before = before.get(&thread).copied().unwrap_or_default();
+            ran += now.ran.saturating_sub(before.ran);
+            if before.is_due && now.ran == before.ran {
+                longest_wait = interval;
+            } else if serves_faults {
+                longest_wait = longest_wait.max(now.waited.saturating_sub(before.waited));
+            }
+            self.times.insert(thread, now);
+        }
+        longest_wait > interval / 4 && ran < interval / 2
+    }
+}
+
+impl Times {
+    fn of(thread: u32, serves_faults: bool) -> Option<Self> {
+        let text = read(thread, "schedstat");
+        let mut times = text.split(' ').map_while(|number| number.parse().ok()).map(Duration::from_nanos);
+        let is_runnable =
+            || read(thread, "stat").rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('R'));
+        Some(Self { ran: times.next()?, waited: times.next()?, is_due: serves_faults && is_runnable() })
+    }
+}
