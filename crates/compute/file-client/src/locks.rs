@@ -1,8 +1,10 @@
 //! Locks across nodes. Taking one revalidates the file, and giving one up publishes its writes first.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use sk_protocol::storage::{Change, FileError, FileKind, Lock, LockFamily, LockMode};
 use sk_storage_client::Session;
 use tokio::sync::{Notify, Semaphore};
@@ -16,6 +18,9 @@ use crate::revalidator::Revalidator;
 
 /// A recall waits until the noted locks are stored, one commit each, and a node that misses its deadline loses all its jobs.
 const FILES_WITH_NOTED_LOCKS_MAX: usize = 32;
+/// Each waiter keeps a request open and then tries again, every second, on the link that all the node's jobs share.
+/// More waiters than this take turns.
+const WAITS_FOR_A_USER_MAX: usize = 512;
 
 pub enum LockOutcome {
     Done,
@@ -28,6 +33,8 @@ pub struct Locks {
     committer: Arc<Committer>,
     revalidator: Arc<Revalidator>,
     places_for_notes: Arc<Semaphore>,
+    /// By the job's user. All of a login machine's users count as one.
+    turns_to_wait: Mutex<HashMap<Option<u32>, Arc<Semaphore>>>,
 }
 
 impl Locks {
@@ -43,6 +50,7 @@ impl Locks {
             committer,
             revalidator,
             places_for_notes: Semaphore::new(FILES_WITH_NOTED_LOCKS_MAX).into(),
+            turns_to_wait: Mutex::default(),
         }
     }
 
@@ -114,7 +122,7 @@ impl Locks {
                     tokio::select! {
                         biased;
                         () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
-                        outcome = self.session.await_lock(inode.id, lock, began.elapsed()) => outcome?,
+                        outcome = self.await_lock(file, lock, began) => outcome?,
                     }
                 }
                 // Whoever has it after that has held it during this call.
@@ -126,6 +134,13 @@ impl Locks {
                 (Err(error), _) => return Err(error),
             }
         }
+    }
+
+    async fn await_lock(&self, file: &OpenFile, lock: Lock, began: Instant) -> Result<()> {
+        let (user, new) = (file.job().map(|job| job.uid), || Semaphore::new(WAITS_FOR_A_USER_MAX).into());
+        let turns = self.turns_to_wait.lock().entry(user).or_insert_with(new).clone();
+        let _turn = turns.acquire().await;
+        self.session.await_lock(file.inode.id, lock, began.elapsed()).await
     }
 
     fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {

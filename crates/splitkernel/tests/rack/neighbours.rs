@@ -1,6 +1,7 @@
 //! What an ordinary program can ask of its monitor costs other users' jobs nothing.
 
 use std::os::unix::fs::PermissionsExt;
+use std::time::Instant;
 
 use serde_json::Value;
 use sk_testkit::{Rack, finish, start, wait_for, wait_until};
@@ -116,6 +117,30 @@ for outer in range(120):
         os.mkdir(f'{outer}/{inner}'), os.path.exists(f'{outer}/{inner}/.git')
 time.sleep(6)";
     Rack::up("").run("--mem 16M", &["python3", "-c", SEARCH]).succeeded();
+}
+
+#[test]
+fn thousands_of_waiters_for_a_lock_ask_the_storage_nodes_only_hundreds_of_times_a_second() {
+    const WAIT: &str = "import fcntl, os, resource, threading
+resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096)), threading.stack_size(64 << 10)
+held = os.open('/rack/lock', os.O_CREAT | os.O_RDWR)
+fcntl.flock(held, fcntl.LOCK_EX)
+files, go = [os.open('/rack/lock', os.O_RDONLY) for _ in range(2000)], threading.Event()
+wait = lambda file: (go.wait(), fcntl.flock(file, fcntl.LOCK_SH))
+[threading.Thread(target=wait, args=[file]).start() for file in files]
+print('ready', flush=True), input(), go.set(), input(), os.close(held)";
+    let rack = Rack::up("");
+    let mut job = start(rack.account(MALLORY).command(&format!("run {PYTHON}")).arg(WAIT));
+    assert_eq!(job.read_line(), "ready");
+    let (before, began) = (names_requests(&rack), Instant::now());
+    job.write_line("");
+    let tries = wait_for("they have waited for a while", || {
+        Some(names_requests(&rack) - before).filter(|&tries| tries > 2000 && began.elapsed().as_secs() >= 4)
+    });
+    let most = 2000 + 600 * (began.elapsed().as_secs() + 1);
+    assert!(tries < most, "they tried {tries} times in {:?}", began.elapsed());
+    job.write_line("");
+    job.finish().succeeded();
 }
 
 fn kernel_prunes_inodes() -> bool {

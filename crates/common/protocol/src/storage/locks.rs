@@ -17,6 +17,13 @@ pub enum LockFamily {
     Size,
 }
 
+impl LockFamily {
+    /// The others are the file client's own.
+    pub fn is_for_programs(self) -> bool {
+        matches!(self, Self::Flock | Self::Record)
+    }
+}
+
 /// Shared by the sessions that must hear of a truncation before it is made.
 pub const GUARDING: u64 = 0;
 /// Taken by a session that waits for those to make way, and held until its truncation.

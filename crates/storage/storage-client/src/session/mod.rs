@@ -17,7 +17,7 @@ use sk_protocol::storage::{
     FileTime, INLINE_BYTES_MAX, Identity, InodeId, Inquiry, LEASE_TERM, Layout, Listing, Lock, Name,
     NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space, Step,
 };
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use self::drafts::Drafts;
 pub use self::leases::{Attempt, Holder, LeaseUser, Loss, Route, Term};
@@ -28,6 +28,8 @@ use crate::{Hold, StorageClient, StoredChunk};
 
 /// Each takes a second. A job that holds up its own `close` must not hold up a call that is not meant to wait.
 const INQUIRIES_MAX: usize = 10;
+/// Waits for the file client's own locks. A job can bring about one for each file, and a link carries 4,096 calls.
+const OWN_WAITS_MAX: usize = 512;
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Deleted files keep their space until we answer the news of them, so answer it early.
 const HEARTBEAT_PERIOD_AFTER_NEWS: Duration = Duration::from_millis(200);
@@ -62,6 +64,7 @@ struct Shared {
     prefetched: Mutex<Prefetched>,
     /// Reserved for the inodes that are made here first.
     numbers: tokio::sync::Mutex<Range<u64>>,
+    turns_to_wait: Semaphore,
     ended: watch::Sender<bool>,
 }
 
@@ -83,6 +86,7 @@ impl Session {
             last_heard: Mutex::new(Instant::now()),
             prefetched: Mutex::default(),
             numbers: Default::default(),
+            turns_to_wait: Semaphore::new(OWN_WAITS_MAX),
             ended: watch::Sender::new(false),
         };
         let session = Self(Arc::new(shared));
@@ -325,6 +329,8 @@ impl Session {
 
     /// Returns when the lock is worth trying again, or after a second. It never takes the lock.
     pub async fn await_lock(&self, inode: InodeId, lock: Lock, waited: Duration) -> Result<(), FileError> {
+        let _turn =
+            if lock.family.is_for_programs() { None } else { Some(self.0.turns_to_wait.acquire().await) };
         self.ask(NamesRequest::AwaitLock { session: self.0.id, inode, lock, waited }).await.map(drop)
     }
 

@@ -107,8 +107,7 @@ impl Locks {
         kept.extend((new.mode != LockMode::Unlocked).then_some((session, new)));
         // An unlock too adds one, if it splits a range.
         // The file client's own are few, and whoever may only read a file must not keep others from writing it.
-        let is_programs = matches!(new.family, LockFamily::Flock | LockFamily::Record);
-        if is_programs && kept.len() > before.len() && !self.has_room_for(kept.len()) {
+        if new.family.is_for_programs() && kept.len() > before.len() && !self.has_room_for(kept.len()) {
             return Err(FileError::NoSpace);
         }
         if kept.is_empty() {
