@@ -76,13 +76,13 @@ impl Shim {
     pub async fn status(&self) -> anyhow::Result<Status> {
         let Answer::Status(status) = self.ask(Question::Status).await? else { bail!(DIED) };
         self.last_status.lock().clone_from(&status);
-        Ok(status)
+        Ok(*status)
     }
 
     /// Returns the groups of memory nodes that the job has used.
     pub async fn finish(&self) -> anyhow::Result<Vec<GroupId>> {
         let Answer::Finished(status, used_groups) = self.ask(Question::Finish).await? else { bail!(DIED) };
-        *self.last_status.lock() = status;
+        *self.last_status.lock() = *status;
         Ok(used_groups)
     }
 

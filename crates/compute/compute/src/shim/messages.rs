@@ -71,10 +71,10 @@ pub enum Answer {
     Tracing {
         pid_namespace: u64,
     },
-    Status(Status),
+    Status(Box<Status>),
     Flushed,
     /// With the groups of memory nodes that may hold something of the job's.
-    Finished(Status, Vec<GroupId>),
+    Finished(Box<Status>, Vec<GroupId>),
 }
 
 #[derive(Serialize, Deserialize)]

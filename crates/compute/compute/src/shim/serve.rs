@@ -119,7 +119,7 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
         let answer = match question {
             Question::Admit(_) => bail!("a shim serves one job"),
             Question::Trace => tenant.trace(),
-            Question::Status => Ok(Answer::Status(tenant.status())),
+            Question::Status => Ok(Answer::Status(tenant.status().into())),
             Question::Flush => match tenant.start_flush(number, outbox.clone()) {
                 Ok(()) => continue,
                 Err(error) => Err(error),
@@ -127,7 +127,7 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
             Question::Finish => {
                 // So that nothing is sent after we have said where anything was.
                 tenant.memory.close();
-                let answer = Answer::Finished(tenant.status(), tenant.memory.pages().used_groups());
+                let answer = Answer::Finished(tenant.status().into(), tenant.memory.pages().used_groups());
                 return Ok(FromShim::Answer(number, Ok(answer)));
             }
         };
