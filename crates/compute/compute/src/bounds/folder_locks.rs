@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::procfs::{read, sum_of};
-use super::stalls::{FAULTING, IN_FAULT, IN_REQUEST, Stat, has_any};
+use super::threads::{FAULTING, IN_FAULT, IN_REQUEST, Stat, has_any};
 
 /// Parts of the names in the kernel stack of a thread that has a folder locked. In these it may wait for a file's lock.
 const BEFORE_A_FILE: [&str; 4] = ["vfs_unlink", "vfs_rename", "vfs_link", "vfs_rmdir"];

@@ -14,6 +14,7 @@ pub mod sampler;
 pub mod sockets;
 pub mod stalls;
 mod starvation;
+mod threads;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::job::{JobState, Resources};

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::folder_locks::FolderLocks;
 use super::procfs::{read, sum_of};
+use super::threads::{FAULTING, IN_FAULT, IN_REQUEST, Stat, has_any};
 
 /// Counted in looks as well, since the whole machine may have stood still between two.
 const FAULT_TIME_MAX: Duration = Duration::from_secs(10);
@@ -28,12 +29,9 @@ const LOCKING_CALLS: [i64; 8] = [
     libc::SYS_pwritev,
     libc::SYS_pwritev2,
 ];
-/// Where a thread sleeps until its pager answers, and where it does until a FUSE server has, or its `vfork` child is done.
-pub const IN_FAULT: &str = "handle_userfault";
-pub const IN_REQUEST: &str = "request_wait_answer";
+/// A thread sleeps in the second until its `vfork` child is done.
 const NOT_FOR_A_LOCK: [&str; 2] = [IN_REQUEST, "kernel_clone"];
-/// Parts of the names in a thread's kernel stack. A kernel that shows no stacks leaves only the slower judgement.
-pub const FAULTING: [&str; 3] = ["exc_page_fault", "handle_mm_fault", "get_user_pages"];
+/// Parts of the names in a kernel stack.
 const HOLDING: [&str; 2] = ["iterate_dir", "fuse_file_write_iter"];
 /// The functions that wait for a lock are themselves left out of a stack, so these are their callers.
 const LOCKING: [&str; 12] = [
@@ -79,16 +77,6 @@ struct Fault {
     age: Duration,
     seen: Instant,
     looks: u32,
-}
-
-/// From proc_pid_stat(5).
-#[derive(Clone, Copy)]
-pub struct Stat {
-    pub state: char,
-    faults: u64,
-    pub user_ticks: u64,
-    system_ticks: u64,
-    cpu: usize,
 }
 
 impl StallFinder {
@@ -142,22 +130,6 @@ impl StallFinder {
     }
 }
 
-impl Stat {
-    pub fn of(thread: u32) -> Option<Self> {
-        let stat = read(thread, &format!("task/{thread}/stat"));
-        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-        let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-        let (state, faults) = (fields[0].chars().next()?, field(10)? + field(12)?);
-        Some(Self {
-            state,
-            faults,
-            user_ticks: field(14)?,
-            system_ticks: field(15)?,
-            cpu: field(39)? as usize,
-        })
-    }
-}
-
 /// The kernel shows no stack of a thread that is on a CPU, so we take that from it for a moment.
 fn stack_of_runner(thread: u32, cpu: usize) -> String {
     let Ok(own_cpus) = sk_sys::cpus::allowed() else { return String::new() };
@@ -165,10 +137,6 @@ fn stack_of_runner(thread: u32, cpu: usize) -> String {
     let stack = read(thread, "stack");
     _ = sk_sys::cpus::confine_to(own_cpus);
     stack
-}
-
-pub fn has_any(stack: &str, names: &[&str]) -> bool {
-    names.iter().any(|name| stack.contains(name))
 }
 
 fn faults_with_a_lock(stack: &str) -> bool {
