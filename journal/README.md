@@ -208,6 +208,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [a-starved-write-locked-a-folder](bugs/a-starved-write-locked-a-folder.md): a job that starved its own write kept a common folder locked for as long as it liked
 - [starved-job-taken-for-hostile](bugs/starved-job-taken-for-hostile.md): on a starved host, an honest job was killed for slow page faults inside its writes
 - [lock-waiters-filled-a-nodes-link](bugs/lock-waiters-filled-a-nodes-link.md): thousands of threads that waited for a lock held up every other job's files
+- [waiting-appends-took-every-buffer](bugs/waiting-appends-took-every-buffer.md): one user's slow append on one node stopped everybody's writes on another
 - [tables-in-one-message](bugs/tables-in-one-message.md): a job's page tables could be too large for the one message that repair sent them in
 
 ### Crashes and hangs

@@ -1,9 +1,11 @@
 //! Taking writes into buffers.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{Change, FILE_BYTES_MAX, FileError};
 
@@ -17,6 +19,10 @@ use crate::kernel_cache::KernelCache;
 use crate::namespace::Namespace;
 
 const PRESSURE_CHECK_PERIOD: Duration = Duration::from_millis(10);
+/// Appends that have waited this long for another node's may wait for any time.
+const HOLDUP_TIME: Duration = Duration::from_millis(250);
+/// A buffer to fill, and one that is on its way.
+const USERS_RESERVE_BYTES: u64 = 2 * LARGE_BYTES as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -53,6 +59,11 @@ fn with_hole(offset: u64, data: &[u8], hole: &Range<u64>) -> Vec<u8> {
     data
 }
 
+fn held_up_bytes(inode: &Inode) -> usize {
+    let pending = &inode.state.lock().pending;
+    if pending.refused_at.is_some_and(|at| at.elapsed() > HOLDUP_TIME) { pending.capacity() } else { 0 }
+}
+
 /// A buffer for this many bytes is needed first.
 struct NeedsBuffer(usize);
 
@@ -79,6 +90,8 @@ pub struct Writer {
     buffers: Arc<Buffers>,
     /// For the rest of an append whose first part is committed.
     reserve: Arc<Buffers>,
+    /// For each job's user, while appends that are held up have the other buffers. A login machine's users share one.
+    users_reserves: Mutex<HashMap<Option<u32>, Arc<Buffers>>>,
 }
 
 impl Writer {
@@ -96,6 +109,7 @@ impl Writer {
             namespace,
             buffers: Buffers::new(buffer_bytes),
             reserve: Buffers::new(LARGE_BYTES as u64),
+            users_reserves: Mutex::default(),
         }
     }
 
@@ -103,6 +117,7 @@ impl Writer {
     pub fn trim(&self) {
         self.buffers.trim();
         self.reserve.trim();
+        self.users_reserves.lock().values().for_each(|reserve| reserve.trim());
     }
 
     /// Takes the write if that needs no waiting.
@@ -124,7 +139,7 @@ impl Writer {
         loop {
             match self.buffer_write(file, write, data, spare)? {
                 Ok(stale) => return Ok(stale),
-                Err(NeedsBuffer(bytes)) => spare = Some(self.wait_for_buffer(&file.inode, bytes).await),
+                Err(NeedsBuffer(bytes)) => spare = Some(self.wait_for_buffer(file, bytes).await),
             }
         }
     }
@@ -261,13 +276,19 @@ impl Writer {
     }
 
     /// Sealed batches free their buffers by themselves. Open ones are sent early only if they crowd those out.
-    async fn wait_for_buffer(&self, inode: &Inode, bytes: usize) -> Buffer {
+    async fn wait_for_buffer(&self, file: &OpenFile, bytes: usize) -> Buffer {
         let mut buffer = std::pin::pin!(self.buffers.take(bytes));
         loop {
             let inodes = self.inodes.unsettled();
             let open_bytes: usize =
                 inodes.iter().map(|inode| inode.state.lock().pending.open_capacity()).sum();
-            if open_bytes > self.buffers.total_bytes() / 2 {
+            let is_crowded_out = held_up_bytes(&file.inode) == 0
+                && inodes.iter().map(|inode| held_up_bytes(inode)).sum::<usize>()
+                    > self.buffers.total_bytes() / 2;
+            if is_crowded_out && let Some(buffer) = self.take_from_users_reserve(file, bytes) {
+                return buffer;
+            }
+            if is_crowded_out || open_bytes > self.buffers.total_bytes() / 2 {
                 inodes.iter().for_each(|inode| self.committer.seal(inode, &mut inode.state.lock()));
             }
             if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {
@@ -275,13 +296,22 @@ impl Writer {
             }
             // All buffers may be waiting for another node's `write` to end, and all of that node's for this one.
             let keeps_others_waiting = {
-                let pending = &inode.state.lock().pending;
+                let pending = &file.inode.state.lock().pending;
                 pending.has_part && pending.sealed.is_empty()
             };
             if keeps_others_waiting && let Some(buffer) = self.reserve.try_take(bytes) {
                 return buffer;
             }
         }
+    }
+
+    fn take_from_users_reserve(&self, file: &OpenFile, bytes: usize) -> Option<Buffer> {
+        let user = file.job().map(|job| job.uid);
+        self.users_reserves
+            .lock()
+            .entry(user)
+            .or_insert_with(|| Buffers::new(USERS_RESERVE_BYTES))
+            .try_take(bytes)
     }
 
     /// The kernel drops the hole's pages only afterwards, so a thread that stores to one could have all of it written again.

@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Instant;
 
 use serde_json::Value;
+use sk_protocol::storage::{APPENDING, Change, InodeId, Lock, LockFamily, LockMode};
 use sk_testkit::{Rack, finish, start, wait_for, wait_until};
 
 use crate::files::names_requests;
@@ -141,6 +142,33 @@ print('ready', flush=True), input(), go.set(), input(), os.close(held)";
     assert!(tries < most, "they tried {tries} times in {:?}", began.elapsed());
     job.write_line("");
     job.finish().succeeded();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn appends_that_wait_for_another_nodes_hold_up_no_other_users_writes() {
+    const APPEND: &str = "import os
+log = os.open('/rack/log', os.O_WRONLY | os.O_APPEND)
+for _ in range(64):
+    os.write(log, bytes(1 << 20)), print(flush=True)";
+    let rack = Rack::up("");
+    rack.account(MALLORY).shell("touch /rack/log").succeeded();
+    // As a node does whose job is slow in the middle of an append.
+    let other_node = crate::storage_sessions::visitor(&rack).await;
+    let inode = other_node.lookup(InodeId::FILES, b"log").await.unwrap().inode;
+    let (family, mode) = (LockFamily::Append, LockMode::Exclusive);
+    let lock = Lock { family, owner: 0, pid: 0, mode, first: APPENDING, last: APPENDING };
+    other_node.change(Change::SetLock { inode, lock }).await.unwrap();
+    let mut appender = start(rack.stranger(MALLORY).command(&format!("run {PYTHON}")).arg(APPEND));
+    // The node has twenty buffers, each for one or two of these.
+    (0..16).for_each(|_| _ = appender.read_line());
+
+    let script = "exec 3> /tmp/a 4> /tmp/b 5> /tmp/c; for n in 3 4 5; do head -c 1M /dev/zero >&$n; done
+        head -c 20M /dev/urandom | tee /rack/copy | cksum; sync /rack/copy; cksum < /rack/copy";
+    let sums = rack.account(ALICE).shell(script).succeeded();
+    assert_eq!(sums.lines().next(), sums.lines().nth(1));
+    other_node.close().await;
+    appender.finish().succeeded();
+    assert_eq!(rack.files().join("log").metadata().unwrap().len(), 64 << 20);
 }
 
 fn kernel_prunes_inodes() -> bool {

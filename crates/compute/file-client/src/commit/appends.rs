@@ -69,7 +69,7 @@ impl Committer {
                     written_at: FileTime::default(),
                     is_part: false,
                     upload: None,
-                    _room: None,
+                    room: None,
                 },
             );
         }

@@ -59,7 +59,7 @@ impl Committer {
                 }
             })
         });
-        self.enqueue(inode, state, Sealed { batch, written_at, is_part, upload, _room: Some(room) });
+        self.enqueue(inode, state, Sealed { batch, written_at, is_part, upload, room: Some(room) });
     }
 
     fn enqueue(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, sealed: Sealed) {
@@ -109,6 +109,7 @@ impl Committer {
                 end_turn(&self.session, inode.id).await;
             }
             let mut state = inode.state.lock();
+            state.pending.refused_at = None;
             match outcome {
                 Ok(count) => drop(state.pending.sealed.drain(..count)),
                 Err(error) => lose_pending(&inode, &mut state, error),
@@ -153,7 +154,10 @@ impl Committer {
         }
         loop {
             match commit(&self.session, inode, mode, extents.clone(), &chunks, written_at).await {
-                Err(FileError::Locked) => await_turn(&self.session, inode.id).await?,
+                Err(FileError::Locked) => {
+                    inode.state.lock().pending.refused_at.get_or_insert_with(Instant::now);
+                    await_turn(&self.session, inode.id).await?
+                }
                 outcome => return outcome.map(|()| chunks.len()),
             }
         }

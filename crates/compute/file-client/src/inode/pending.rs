@@ -21,7 +21,7 @@ pub struct Sealed {
     pub is_part: bool,
     /// Taken by the committer. A patch has none.
     pub upload: Option<JoinHandle<Result<StoredChunk>>>,
-    pub _room: Option<Room>,
+    pub room: Option<Room>,
 }
 
 #[derive(Default)]
@@ -36,6 +36,8 @@ pub struct Pending {
     pub awaits_end_of_write: bool,
     /// The last append that was sealed is a part.
     pub has_part: bool,
+    /// Since when the oldest batch has waited for another node's append to end.
+    pub refused_at: Option<Instant>,
 }
 
 impl Pending {
@@ -59,6 +61,12 @@ impl Pending {
 
     pub fn open_capacity(&self) -> usize {
         self.open.as_ref().map_or(0, |(batch, _)| batch.data.capacity())
+    }
+
+    /// What its batches take of the buffers.
+    pub fn capacity(&self) -> usize {
+        let rooms = self.sealed.iter().filter_map(|sealed| sealed.room.as_ref());
+        rooms.map(Room::num_permits).sum::<usize>() + self.open_capacity()
     }
 
     pub fn discard_open(&mut self) {
