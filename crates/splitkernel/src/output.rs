@@ -32,7 +32,12 @@ pub fn flush(stream: impl AsFd) -> io::Result<()> {
 }
 
 pub fn print_json(value: &impl serde::Serialize) -> Result<()> {
-    print(serde_json::to_string_pretty(value)?)
+    // JSON lets the control characters from 127 on stand, and terminals obey some of those.
+    let escape = |letter: char| match letter {
+        '\x7f'..='\u{9f}' => format!("\\u{:04x}", u32::from(letter)),
+        _ => letter.into(),
+    };
+    print(serde_json::to_string_pretty(value)?.chars().map(escape).collect::<String>())
 }
 
 pub fn print_table<const N: usize>(

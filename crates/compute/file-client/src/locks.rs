@@ -88,7 +88,8 @@ impl Locks {
         if noted.is_crowded() {
             self.store_noted_locks(&file.inode, &mut noted).await?;
         }
-        if !noted.note_lock(lock, &self.places_for_notes) {
+        let job = file.job().as_ref().map(Arc::downgrade).unwrap_or_default();
+        if !noted.note_lock(lock, job, &self.places_for_notes) {
             return Ok(false);
         }
         Self::note_owner(file, &lock, false);
@@ -219,10 +220,14 @@ impl Locks {
     pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {
         let noted = noted.take();
         for held in &mut inode.state.lock().lock_owners {
-            held.is_stored |= noted.iter().any(|lock| held.owns(lock));
+            held.is_stored |= noted.iter().any(|(lock, _)| held.owns(lock));
         }
-        for lock in noted {
-            self.session.change(Change::SetLock { inode: inode.id, lock }).await?;
+        for (lock, job) in noted {
+            match self.session.change(Change::SetLock { inode: inode.id, lock }).await {
+                // The file has too many locks. Another node could now take this one, which the job relies on.
+                Err(error @ FileError::NoSpace) => _ = job.upgrade().inspect(|job| job.fail(error)),
+                outcome => _ = outcome?,
+            }
         }
         Ok(())
     }

@@ -22,7 +22,12 @@ const BRIEFLY: Duration = Duration::from_millis(200);
 pub fn services_of(role: Role) -> Vec<Service> {
     let consensus = Service::new("consensus");
     let mut services = match role {
-        Role::Manager => vec![Service::of::<ManagerRpc>(), manager::HEARTBEATS, consensus],
+        Role::Manager => vec![
+            Service::of::<ManagerRpc>(),
+            Service::of::<manager::ManagerRelayRpc>(),
+            manager::HEARTBEATS,
+            consensus,
+        ],
         Role::Compute => vec![Service::of::<ComputeRpc>(), ATTACH_SERVICE, compute::REATTACH_SERVICE],
         Role::Memory => {
             vec![

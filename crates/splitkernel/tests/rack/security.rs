@@ -93,7 +93,7 @@ async fn a_users_credential_opens_no_port_to_pages_files_or_consensus() {
             let admitted = mallory.connect(name, &node.address, service).await.is_ok();
             assert_eq!(
                 admitted,
-                ["manager", "compute", "attach", "reattach"].contains(&service.name),
+                ["manager", "manager-relay", "compute", "attach", "reattach"].contains(&service.name),
                 "{name} {service:?}"
             );
         }
@@ -182,11 +182,11 @@ async fn a_user_cannot_pass_for_another_by_speaking_the_protocol() {
 #[test]
 fn a_users_words_cannot_command_roots_terminal() {
     let rack = Rack::up("");
-    rack.account(MALLORY).cli("submit --wait -J \x1b[2J -o /nowhere/\x1b[2J -- true");
-    for command in ["jobs", "jobs 1", "wait 1", "logs 1"] {
+    rack.account(MALLORY).cli("submit --wait -J \x1b[2J\u{9b}2J -o /nowhere/\x1b[2J -- true");
+    for command in ["jobs", "jobs 1", "jobs --json", "wait 1", "logs 1"] {
         let shown = rack.cli(command);
         let text = shown.stdout + &shown.stderr;
-        assert!(text.contains("[2J") && !text.contains('\x1b'), "{command}: {text:?}");
+        assert!(text.contains("[2J") && !text.contains(['\x1b', '\u{9b}']), "{command}: {text:?}");
     }
 }
 

@@ -37,4 +37,3 @@ impl Stat {
 pub fn has_any(stack: &str, names: &[&str]) -> bool {
     names.iter().any(|name| stack.contains(name))
 }
-

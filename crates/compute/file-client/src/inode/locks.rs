@@ -6,10 +6,12 @@
 //! Nobody can take an exclusive lock, or ask whether one would be granted, without recalling the lease. The
 //! noted locks become real before it is given back, so programs get the same answers as without it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use sk_protocol::storage::{Lock, LockFamily};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::jobs::JobRecord;
 
 const NOTED_MAX: usize = 16;
 
@@ -44,16 +46,17 @@ pub fn is_full_unlock(unlock: &Lock) -> bool {
 /// The locks and unlocks that the storage monitors have not been told, in order.
 #[derive(Default)]
 pub struct NotedLocks {
-    locks: Vec<Lock>,
+    /// Each lock with the job that was told that it has it.
+    locks: Vec<(Lock, Weak<JobRecord>)>,
     /// One of the node's few, held while there are any.
     place: Option<OwnedSemaphorePermit>,
 }
 
 impl NotedLocks {
     /// Says whether there was a place for it.
-    pub fn note_lock(&mut self, lock: Lock, places: &Arc<Semaphore>) -> bool {
+    pub fn note_lock(&mut self, lock: Lock, job: Weak<JobRecord>, places: &Arc<Semaphore>) -> bool {
         self.place = self.place.take().or_else(|| places.clone().try_acquire_owned().ok());
-        self.locks.extend(self.place.is_some().then_some(lock));
+        self.locks.extend(self.place.is_some().then_some((lock, job)));
         self.place.is_some()
     }
 
@@ -62,14 +65,14 @@ impl NotedLocks {
             return;
         }
         if is_full_unlock(&unlock) {
-            self.locks.retain(|lock| lock.owner != unlock.owner);
+            self.locks.retain(|(lock, _)| lock.owner != unlock.owner);
             self.place.take_if(|_| self.locks.is_empty());
-        } else if self.locks.iter().any(|lock| lock.owner == unlock.owner) {
-            self.locks.push(unlock);
+        } else if self.locks.iter().any(|(lock, _)| lock.owner == unlock.owner) {
+            self.locks.push((unlock, Weak::new()));
         }
     }
 
-    pub fn take(&mut self) -> Vec<Lock> {
+    pub fn take(&mut self) -> Vec<(Lock, Weak<JobRecord>)> {
         std::mem::take(self).locks
     }
 
