@@ -146,21 +146,23 @@ print('ready', flush=True), input(), go.set(), input(), os.close(held)";
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn appends_that_wait_for_another_nodes_hold_up_no_other_users_writes() {
-    const APPEND: &str = "import os
-log = os.open('/rack/log', os.O_WRONLY | os.O_APPEND)
-for _ in range(64):
-    os.write(log, bytes(1 << 20)), print(flush=True)";
+    // The node has twenty buffers for such writes.
+    const APPEND: &str = "import os, threading
+logs = [os.open(f'/rack/{n}', os.O_WRONLY | os.O_APPEND) for n in range(32)]
+[threading.Thread(target=os.write, args=[log, bytes(1 << 20)]).start() for log in logs]
+print('ready', flush=True)";
     let rack = Rack::up("");
-    rack.account(MALLORY).shell("touch /rack/log").succeeded();
-    // As a node does whose job is slow in the middle of an append.
+    rack.account(MALLORY).shell("cd /rack; touch $(seq 0 31)").succeeded();
+    // As a node does whose jobs are slow in the middle of their appends.
     let other_node = crate::storage_sessions::visitor(&rack).await;
-    let inode = other_node.lookup(InodeId::FILES, b"log").await.unwrap().inode;
     let (family, mode) = (LockFamily::Append, LockMode::Exclusive);
     let lock = Lock { family, owner: 0, pid: 0, mode, first: APPENDING, last: APPENDING };
-    other_node.change(Change::SetLock { inode, lock }).await.unwrap();
+    for number in 0..32 {
+        let inode = other_node.lookup(InodeId::FILES, number.to_string().as_bytes()).await.unwrap().inode;
+        other_node.change(Change::SetLock { inode, lock }).await.unwrap();
+    }
     let mut appender = start(rack.stranger(MALLORY).command(&format!("run {PYTHON}")).arg(APPEND));
-    // The node has twenty buffers, each for one or two of these.
-    (0..16).for_each(|_| _ = appender.read_line());
+    assert_eq!(appender.read_line(), "ready");
 
     let script = "exec 3> /tmp/a 4> /tmp/b 5> /tmp/c; for n in 3 4 5; do head -c 1M /dev/zero >&$n; done
         head -c 20M /dev/urandom | tee /rack/copy | cksum; sync /rack/copy; cksum < /rack/copy";
@@ -168,7 +170,7 @@ for _ in range(64):
     assert_eq!(sums.lines().next(), sums.lines().nth(1));
     other_node.close().await;
     appender.finish().succeeded();
-    assert_eq!(rack.files().join("log").metadata().unwrap().len(), 64 << 20);
+    assert_eq!(rack.shell("", "cat /rack/[0-9]* | wc -c").trim(), (32 << 20).to_string());
 }
 
 fn kernel_prunes_inodes() -> bool {
