@@ -5,7 +5,8 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::Command;
 
-use sk_protocol::storage::{Disk, DiskReport, NamesRequest};
+use sk_protocol::ids::GroupId;
+use sk_protocol::storage::{Disk, DiskReport, FileError, Life, NamesReply, NamesRequest};
 use sk_testkit::{Rack, Running, finish, wait_until};
 use sk_transport::Peer;
 
@@ -133,6 +134,23 @@ async fn a_running_node_gives_good_receipts_again_after_a_late_report_of_an_earl
     lose(&rack, "storage-0");
     rack.shell("", "head -c 1M /dev/zero > /rack/new; sync /rack/new");
     bring_back(&rack, "storage-0");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_chunk_is_called_garbage_for_another_groups_disk_or_in_a_life_that_has_lapsed() {
+    let rack = storage_rack(3);
+    let (address, disk) = (rack.node("storage-1").address, Disk(1));
+    lose(&rack, "storage-1");
+    let client = crate::storage_sessions::client(&rack, Peer::Node(disk.name()));
+    let report = async |report| client.ask(NamesRequest::Disk(disk, report)).await;
+    let start = |group| DiskReport::Started { address: address.clone(), capacity_bytes: 1, token: 1, group };
+    assert_eq!(report(start(Some(GroupId(1)))).await, Err(FileError::NotPermitted));
+    let Ok(NamesReply::Started(group, life)) = report(start(None)).await else { panic!("it was refused") };
+    for (group, life, is_answered) in
+        [(group, life, true), (GroupId(1), life, false), (group, Life(1), false)]
+    {
+        assert_eq!(report(DiskReport::Judge(group, life, Vec::new())).await.is_ok(), is_answered);
+    }
 }
 
 /// Each storage node has a file system of this size.

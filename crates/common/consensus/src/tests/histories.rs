@@ -2,8 +2,13 @@
 
 use std::time::UNIX_EPOCH;
 
-use super::cluster::{Cluster, wait_for};
-use crate::MemberId;
+use openraft::raft::AppendEntriesRequest;
+use sk_protocol::ids::GroupId;
+
+use super::cluster::{Cluster, FragileDisk, Ledger, name, wait_for};
+use crate::messages::{Call, Request, Response};
+use crate::replica::Replica;
+use crate::{MemberId, Vote};
 
 /// Commits numbers that only `absent` keeps, in its snapshot. The two others go on without it.
 fn lose_commits_by_an_override(cluster: &mut Cluster, [absent, wiped, behind]: [MemberId; 3]) {
@@ -88,4 +93,24 @@ fn a_disk_from_another_group_is_refused_with_or_without_a_leader() {
         cluster.start(0);
         (0..3).for_each(|member| cluster.wait_until_it_has(member, 7));
     }
+}
+
+#[test]
+fn a_member_follows_no_leader_of_another_group() {
+    let cluster = Cluster::new(3);
+    let vote = Vote::new_committed(1000, 1);
+    let request = AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
+    let call = Call { group: Some(GroupId(1)), request: Request::Append(request) };
+    assert!(matches!(cluster.clients.block_on(cluster.group(0).0.receive(call)), Response::Abstained));
+}
+
+#[test]
+fn a_log_is_not_opened_beside_another_groups_snapshot() {
+    let other = Cluster::new(3);
+    (0..200).for_each(|number| other.commit(number));
+    let snapshot = wait_for("a snapshot", || other.back_up(0).remove("snapshot"));
+    let mut files = Cluster::new(3).back_up(0);
+    files.insert("snapshot".into(), snapshot);
+    let refusal = Replica::open(name(0), Vec::new(), FragileDisk::with(files), Ledger::default()).err();
+    assert!(refusal.is_some_and(|error| error.to_string().contains("different racks")));
 }

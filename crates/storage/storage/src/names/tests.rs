@@ -261,6 +261,19 @@ fn repair_cannot_count_on_a_copy_that_its_node_has_released_since() {
 }
 
 #[test]
+fn after_an_override_no_receipt_counts_and_no_copy_is_spared_until_its_disk_was_compared_again() {
+    let (mut rack, session, file) = Rack::with_file(4);
+    let chunk = rack.store(session, 10, &[0, 1, 2, 3]);
+    rack.commit(file, 0, &chunk).unwrap();
+    let kept = rack.names.clone();
+    let (lost_life, lost_version) = (rack.restart(Disk(1)), rack.names.catalog.map().version);
+    rack.names = kept;
+    rack.apply(Command::BeginEra(1, NOW));
+    assert!(!rack.names.catalog.is_durable(&chunk) && !rack.names.catalog.can_spare(chunk.id, Disk(0)));
+    assert!(rack.names.catalog.map().version > lost_version && rack.restart(Disk(1)) > lost_life);
+}
+
+#[test]
 fn a_failed_disks_copies_do_not_count_again_because_its_drain_is_undone() {
     let (mut rack, session, file) = Rack::with_file(4);
     let chunk = rack.store(session, 10, &[0, 1, 2]);

@@ -246,10 +246,14 @@ impl ChunkStore {
                 File::open(path)?.sync_data()?;
                 File::open(path.parent().expect("chunks are in folders"))?.sync_all()?;
             }
+            // The next start will know the chunk only by its file's size, or by its header.
+            let would_be_found = match offset {
+                0 => fs::metadata(path)?.len() == body::size(length) as u64,
+                _ => packs::has_intact_header(path, offset, id, length)?,
+            };
             // A power loss leaves new files empty, with no block to fail a checksum.
-            let intact = length > 0
-                && body::read_from_disk(path, offset, length)?.are_intact(id, 0)
-                && packs::has_intact_header(path, offset, id, length)?;
+            let intact =
+                length > 0 && body::read_from_disk(path, offset, length)?.are_intact(id, 0) && would_be_found;
             if intact { Ok(length) } else { Err(ErrorKind::InvalidData.into()) }
         };
         let outcome = self.read(id, check).await;

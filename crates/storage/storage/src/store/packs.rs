@@ -69,9 +69,9 @@ fn path(folder: &Path, pack: PackId) -> PathBuf {
     folder.join(pack.to_string())
 }
 
-/// Whether the next start would find the chunk whose body is at this offset. True of a file that is no pack.
+/// Whether the next start would find the chunk whose body is at this offset.
 pub fn has_intact_header(path: &Path, offset: u64, id: ChunkId, length: u32) -> io::Result<bool> {
-    let Some(start) = offset.checked_sub(HEADER_BYTES as u64) else { return Ok(true) };
+    let start = offset - HEADER_BYTES as u64;
     let pack =
         path.file_name().and_then(|name| PackId::parse(name.to_str()?)).expect("a pack is named by its id");
     let found = body::read_from_disk(path, start, HEADER_BYTES as u32)?.data;

@@ -111,15 +111,17 @@ async fn a_damaged_header_costs_a_pack_only_that_chunk() {
 }
 
 #[tokio::test]
-async fn a_damaged_header_is_found_by_the_scrub_and_not_only_by_the_next_start() {
-    let folder = tempfile::tempdir().unwrap();
-    let store = ChunkStore::open(folder.path(), None).unwrap();
-    let id = put(&store, 0, 1).await;
-    assert_eq!(store.check(id).await, Ok(1));
-    overwrite(&store, id, -20);
-    assert_eq!(store.check(id).await, Err(ChunkError::Damaged));
-    put(&store, 0, 1).await;
-    assert_eq!(ChunkStore::open(folder.path(), None).unwrap().check(id).await, Ok(1));
+async fn a_damaged_header_or_size_is_found_by_the_scrub_and_not_only_by_the_next_start() {
+    for (length, damaged_at) in [(1, -20), (CHUNK_BYTES_MAX, 2 * CHUNK_BYTES_MAX as i64)] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = ChunkStore::open(folder.path(), None).unwrap();
+        let id = put(&store, 0, length).await;
+        assert_eq!(store.check(id).await, Ok(length as u32));
+        overwrite(&store, id, damaged_at);
+        assert_eq!(store.check(id).await, Err(ChunkError::Damaged));
+        put(&store, 0, length).await;
+        assert_eq!(ChunkStore::open(folder.path(), None).unwrap().check(id).await, Ok(length as u32));
+    }
 }
 
 #[tokio::test]
