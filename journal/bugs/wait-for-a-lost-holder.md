@@ -16,6 +16,7 @@ Three commits add 0.01 to 0.04 s. What the job does before and after is its own 
 Pinging holders that nobody waits for would not shorten the longest wait.
 
 **Still open.** No wait can be under 2.5 s, and a busy host can take the rest: `a_job_that_needs_a_lost_nodes_lease_ends_within_three_seconds`.
+A leader that is elected after the loss counts too late, so the wait ends with the fence: `a_lease_that_is_lost_along_with_the_names_leader_is_free_within_three_seconds`. We have not tried having followers ping.
 And a leader that gets no CPU for over 0.1 s cannot count that time, since the holder may have been back meanwhile: `a_starved_rack_waits_under_three_seconds_for_a_lost_node`.
 
 **Other late answers.** We traced the 19 of one check, whose host had 110 to 260 runnable threads for 32 CPUs. Nine were waits for a lock that five to ten others held in turn. Two were sequences of

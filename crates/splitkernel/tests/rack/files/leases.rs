@@ -230,6 +230,18 @@ mod known_issues {
         });
     }
 
+    /// The next leader begins to count the outage only once it is elected.
+    #[test]
+    fn a_lease_that_is_lost_along_with_the_names_leader_is_free_within_three_seconds() {
+        let (rack, _puppets, lose) = holder_to_lose(|_| {});
+        let leader = crate::storage::names_leader(&rack);
+        sk_testkit::expected_to_fail(|| {
+            rack.freeze(&leader);
+            let time = time_job_after_loss(&rack, lose);
+            assert!(time.as_secs() < 3, "it took {time:?}");
+        });
+    }
+
     /// The storage nodes get a quarter of the time, in slices, as they would beside far more work than there are CPUs.
     #[test]
     fn a_starved_rack_waits_under_three_seconds_for_a_lost_node() {
