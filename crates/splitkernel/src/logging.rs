@@ -75,6 +75,8 @@ impl Write for Queued {
 }
 
 fn write_backlog() {
+    // It may have been started by a thread that runs only when a CPU has nothing else to do.
+    _ = sk_sys::scheduling::set_idle(0, false);
     loop {
         let mut backlog = BACKLOG.lock();
         backlog.is_late &= !backlog.lines.is_empty();
