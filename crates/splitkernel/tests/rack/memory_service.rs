@@ -121,7 +121,7 @@ fn unread_answers_that_hold_a_full_nodes_last_frames_stop_no_later_read() {
     let rack = Rack::up("--memory 2 --node-memory 64M --node-spill 448M");
     let compute = stand_in(&rack, "compute-0");
     let job = compute.open_job(1, PLENTY);
-    let all: Vec<_> = (0..48).map(|index| Pages::new(index * 1024..(index + 1) * 1024, 1)).collect();
+    let all: Vec<_> = (0..96).map(|index| Pages::new(index * 512..(index + 1) * 512, 1)).collect();
     all.iter().for_each(|pages| pages.write(&job, PARENT).recv().unwrap().unwrap());
     rack.kill("memory-1");
 
