@@ -152,7 +152,8 @@ logs = [os.open(f'/rack/{n}', os.O_WRONLY | os.O_APPEND) for n in range(32)]
 [threading.Thread(target=os.write, args=[log, bytes(1 << 20)]).start() for log in logs]
 print('ready', flush=True)";
     let rack = Rack::up("");
-    rack.account(MALLORY).shell("cd /rack; touch $(seq 0 31)").succeeded();
+    // Until a heartbeat has told a new node that the rack has room, a job's writes go one at a time.
+    rack.account(MALLORY).shell("cd /rack; touch $(seq 0 31); sleep 2").succeeded();
     // As a node does whose jobs are slow in the middle of their appends.
     let other_node = crate::storage_sessions::visitor(&rack).await;
     let (family, mode) = (LockFamily::Append, LockMode::Exclusive);
