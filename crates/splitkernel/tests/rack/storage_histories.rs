@@ -169,10 +169,17 @@ fn chunks_are_kept_if_the_names_group_has_forgotten_their_disks_history() {
     copy_names("old", "log");
     rack.cli("up").succeeded();
     wait_until_a_problem_says(&rack, "forgotten part of this disk's history");
-    // A later file is deleted as ever, which gives the sweeps their time.
+    // A later file is deleted as ever.
     save(&rack, 16..17);
     fs::remove_file(rack.files().join("16")).unwrap();
     wait_until("a later file's space is free", || rack.used_bytes("storage") < 3 * bytes + 700_000);
+    // The operator frees two disks in turn, which gives the third's sweep its time.
+    for node in &FOUNDERS[..2] {
+        assert!(fs::read_dir(rack.disk(node).join("chunks")).unwrap().count() >= 2, "{node} was swept");
+        let mark = rack.disk(node).join("keep-unknown-chunks");
+        wait_until("its mark is removed", || fs::remove_file(&mark).is_ok());
+        wait_until("its chunks are swept", || rack.node(node).used_bytes == 0);
+    }
     rack.cli("down").succeeded();
     copy_names("newest", "log");
     rack.cli("up").succeeded();

@@ -69,6 +69,15 @@ async fn a_chunk_whose_file_a_power_loss_left_empty_is_written_again() {
 }
 
 #[tokio::test]
+async fn a_chunk_whose_file_is_too_short_does_not_count_even_before_it_is_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let id = put(&store, 0, CHUNK_BYTES_MAX).await;
+    File::options().write(true).open(store.own_files.path(id)).unwrap().set_len(1 << 20).unwrap();
+    assert!(!ChunkStore::open(folder.path(), None).unwrap().has_all_of(id, CHUNK_BYTES_MAX as u32));
+}
+
+#[tokio::test]
 async fn a_chunk_whose_pack_ends_in_the_middle_of_it_does_not_count() {
     let folder = tempfile::tempdir().unwrap();
     let store = ChunkStore::open(folder.path(), None).unwrap();
