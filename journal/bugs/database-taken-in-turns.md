@@ -7,9 +7,8 @@ We never hear of a mapping that cannot be written, nor of any on a login machine
 
 **Fix** (`databases.rs`). A node that gets an index revalidates every file that the same job has open. An unlock of the index first commits those files, so that it never tells of what died with its node.
 A reader's lock is refused while another node has the index, and otherwise revalidates them too. A login machine looks at the process's mappings when it next locks the index.
+LMDB may never lock it again, but its first user maps it under an exclusive lock on byte 0 and then shares that, which now claims the index.
 
 **Tests.** All of `files/databases.rs`.
 
 **Cost.** A question for each open file at each turn. With `synchronous = NORMAL`, one more commit for each transaction. The same questions for any shared lock on one of a file's first 4,096 bytes by a descriptor that cannot write.
-
-**Left.** LMDB takes no lock after it has mapped its index, unless it reads. So two login machines that only write are not refused.

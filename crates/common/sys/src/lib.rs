@@ -6,6 +6,7 @@ pub mod agent;
 pub mod alarm;
 pub mod anchor;
 pub mod buffer;
+pub mod clock;
 pub mod cpus;
 pub mod descriptors;
 pub mod fault_counter;

@@ -16,7 +16,7 @@ use sk_storage_client::Session;
 use crate::Result;
 use crate::commit::Committer;
 use crate::handles::OpenFile;
-use crate::inode::{Inode, MappingClaim};
+use crate::inode::{IndexSign, Inode, MappingClaim};
 use crate::mappings::{HANDOVER_TIME, Mappings};
 use crate::open_files::OpenFiles;
 use crate::revalidator::Revalidator;
@@ -78,25 +78,40 @@ impl Databases {
         Ok(())
     }
 
-    /// For a login machine, where only the next lock shows that an index has been mapped. SQLite asks again if it fails.
-    pub async fn before_unsupervised_lock(
+    /// Some indexes are known only by a lock that follows their mapping.
+    pub async fn claim_if_mapped(
         &self,
         file: &OpenFile,
         lock: &Lock,
+        is_supervised: bool,
         is_mapped: impl Future<Output = bool>,
     ) -> Result<()> {
-        let (is_own, had_user) = {
-            let state = file.inode.state.lock();
-            (state.is_own_index, state.had_unmapped_user)
+        let (is_own, sign) = {
+            let state = &mut *file.inode.state.lock();
+            if lock.mode == LockMode::Unlocked && lock.family == LockFamily::Record {
+                state.index_sign.take_if(|sign| *sign == IndexSign::Founder);
+            }
+            (state.is_own_index, state.index_sign)
         };
-        let is_telling = lock.mode != LockMode::Unlocked && may_be_on_an_index(lock);
-        if !file.is_mappable() || is_own || !is_telling || !(had_user || may_be_a_users(lock)) {
+        if !file.is_mappable() || is_own || lock.mode == LockMode::Unlocked || !may_be_on_an_index(lock) {
             return Ok(());
         }
-        match is_mapped.await {
-            true if had_user => self.claim_index(&file.inode, Duration::ZERO).await?,
-            true => {}
-            false => file.inode.state.lock().had_unmapped_user = true,
+        let new_sign = match lock.mode {
+            LockMode::Exclusive if lock.last == 0 => Some(IndexSign::Founder),
+            _ => (may_be_a_users(lock) && !is_supervised).then_some(IndexSign::User),
+        };
+        let confirms = match sign {
+            Some(IndexSign::Founder) => lock.mode == LockMode::Shared && lock.last == 0,
+            sign => sign.is_some(),
+        };
+        // SQLite asks again, a hundred times.
+        let patience = if sign == Some(IndexSign::Founder) { HANDOVER_TIME } else { Duration::ZERO };
+        if confirms || new_sign.is_some() {
+            match is_mapped.await {
+                true if confirms => self.claim_index(&file.inode, patience).await?,
+                true => {}
+                false => file.inode.state.lock().index_sign = new_sign.or(sign),
+            }
         }
         Ok(())
     }

@@ -7,12 +7,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
+use futures::FutureExt;
+use futures::future::join;
 use sk_fuse::{PageCache, PageCacheLimits, ProbeState};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{FileKind, InodeId};
 use sk_storage_client::Session;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::gate::{Gate, STALL_TIME};
@@ -176,13 +178,14 @@ impl KernelCache {
 
     /// For any other request for which the kernel holds the lock, outside a `write`.
     pub async fn lend_lock_during<T>(inode: &Inode, work: impl Future<Output = T>) -> T {
-        let mut work = std::pin::pin!(work);
-        loop {
-            match tokio::time::timeout(LENDING_PERIOD, &mut work).await {
-                Ok(outcome) => return outcome,
-                Err(_) => Self::lend_lock(inode).await,
+        let end = Notify::new();
+        let lending = async {
+            while tokio::time::timeout(LENDING_PERIOD, end.notified()).await.is_err() {
+                Self::lend_lock(inode).await;
             }
-        }
+        };
+        // The work goes on meanwhile, since the borrower may need what it holds.
+        join(work.inspect(|_| end.notify_one()), lending).await.0
     }
 
     /// For a request that keeps writes out itself. Once it has been polled, it goes on even if it is dropped.

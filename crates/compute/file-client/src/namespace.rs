@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use sk_protocol::storage::{
     AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, Identity, InodeId, Name,
@@ -153,7 +153,7 @@ impl Namespace {
             return None;
         }
         let resolve = |time, old: FileTime| match time {
-            Some(SetTime::Now) => SystemTime::now().into(),
+            Some(SetTime::Now) => sk_sys::clock::file_time().into(),
             Some(SetTime::To(time)) => time,
             None => old,
         };

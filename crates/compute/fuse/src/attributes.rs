@@ -1,12 +1,10 @@
 //! What a file that exists only in memory starts out as.
 
-use std::time::SystemTime;
-
 use fuser::{FileAttr, FileType, INodeNo};
 
 /// Empty, made just now, owned by root, and with one name.
 pub fn fresh_attributes(ino: INodeNo, kind: FileType, perm: u16) -> FileAttr {
-    let now = SystemTime::now();
+    let now = sk_sys::clock::file_time();
     FileAttr {
         ino,
         size: 0,

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::ops::Range;
-use std::time::SystemTime;
 
 use fuser::{Errno, FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
 use sk_cache::shared::Object;
 use sk_fuse::fresh_attributes;
+use sk_sys::clock::file_time;
 
 use crate::seals::Seals;
 
@@ -68,13 +68,13 @@ impl Inode {
     /// The size aside, which may have to wait for pages.
     pub fn apply(&mut self, changes: &SetAttr) {
         let attributes = &mut self.attributes;
-        let time = |time| if let TimeOrNow::SpecificTime(time) = time { time } else { SystemTime::now() };
+        let time = |time| if let TimeOrNow::SpecificTime(time) = time { time } else { file_time() };
         attributes.perm = changes.mode.map_or(attributes.perm, |mode| mode.bits());
         attributes.uid = changes.uid.unwrap_or(attributes.uid);
         attributes.gid = changes.gid.unwrap_or(attributes.gid);
         attributes.atime = changes.atime.map_or(attributes.atime, time);
         attributes.mtime = changes.mtime.map_or(attributes.mtime, time);
-        attributes.ctime = changes.ctime.unwrap_or_else(SystemTime::now);
+        attributes.ctime = changes.ctime.unwrap_or_else(file_time);
     }
 
     pub fn modified(&mut self, size: u64) {
@@ -88,7 +88,7 @@ impl Inode {
     }
 
     pub fn touch(&mut self) {
-        self.attributes.mtime = SystemTime::now();
+        self.attributes.mtime = file_time();
         self.attributes.ctime = self.attributes.mtime;
     }
 }

@@ -51,6 +51,15 @@ pub enum MappingClaim {
     Alone,
 }
 
+/// A lock on a file that was not mapped yet, which suggests that it is a [database's](crate::databases) index.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IndexSign {
+    /// LMDB's first user has byte 0 to itself until it has mapped the file, and then shares it.
+    Founder,
+    /// All others share one byte first. Only a login machine must note that, since it hears of no mapping.
+    User,
+}
+
 /// Which patches, by their batches' numbers, must be checked for another node's changes to the same bytes.
 #[derive(Clone, Copy, Default)]
 pub struct StoreChecks {
@@ -104,8 +113,7 @@ pub struct State {
     pub store_checks: StoreChecks,
     /// It is a [database's](crate::databases) index, which this node has to itself.
     pub is_own_index: bool,
-    /// Somebody has locked it as an index's user would before mapping it.
-    pub had_unmapped_user: bool,
+    pub index_sign: Option<IndexSign>,
     /// It has had more than one name.
     pub was_linked: bool,
     /// The kernel may have pages of which there is no twin.
@@ -174,7 +182,7 @@ impl Inode {
             short_reads: Vec::new(),
             store_checks: StoreChecks::default(),
             is_own_index: false,
-            had_unmapped_user: false,
+            index_sign: None,
             kernel_parent: None,
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,

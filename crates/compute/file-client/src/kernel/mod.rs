@@ -219,10 +219,15 @@ impl Volume {
         let work = async move |client: Arc<Client>| {
             let set = async {
                 client.files.await_closed_locks(&file).await;
-                if is_unsupervised {
-                    let is_mapped = client.kernel_cache.prober().is_mapped_for_writing(file.inode.id, thread);
-                    client.databases.before_unsupervised_lock(&file, &lock, is_mapped).await?;
-                }
+                let is_mapped = async {
+                    match is_unsupervised {
+                        true => {
+                            client.kernel_cache.prober().is_mapped_for_writing(file.inode.id, thread).await
+                        }
+                        false => file.inode.state.lock().store_checks.first.is_some(),
+                    }
+                };
+                client.databases.claim_if_mapped(&file, &lock, !is_unsupervised, is_mapped).await?;
                 client.databases.before_lock(&file, &lock).await?;
                 let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await?;
                 client.databases.after_lock(&file, &lock).await.map(|()| outcome)

@@ -342,7 +342,7 @@ impl Filesystem for Volume {
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let file = self.file(handle);
-        self.client.committer.note_other_call(&file.inode, request.pid());
+        self.client.committer.note_end_of_write(&file.inode);
         self.serve_empty(self.saving(request), reply, async move |client| {
             let _locked = client.note_locked(file.inode.id);
             // It may be waiting for the mapping of a node whose truncation waits for this lock.

@@ -63,3 +63,16 @@ fn a_database_that_is_opened_only_for_reading_gives_another_nodes_last_rows_or_a
     sk_testkit::wait_until("the reader has its turn", || reader.ask(ROWS) != "None");
     assert_eq!(reader.ask(ROWS), "[(3,)]");
 }
+
+/// These are the calls with which LMDB opens its lock file. One that only writes takes no lock on it afterwards.
+#[test]
+fn a_login_machine_cannot_join_an_index_that_was_locked_mapped_and_then_shared_elsewhere() {
+    let rack = Rack::up("");
+    let mount = super::SecondMount::of(&rack);
+    let mut second = user_in(mount.folder.clone());
+    for (name, mut first) in [("job", Puppet::on(&rack, "compute-0")), ("user", user_in(rack.files()))] {
+        first.run(&format!("f = open('{name}', O_CREAT | O_RDWR); lockf(f, LOCK_EX | LOCK_NB, 1)"));
+        first.run("ftruncate(f, 8192); m = mmap.mmap(f, 0); lockf(f, LOCK_SH | LOCK_NB, 1)");
+        assert_eq!(second.ask(&format!("open('{name}', O_RDWR)")), "EBUSY", "{name}");
+    }
+}

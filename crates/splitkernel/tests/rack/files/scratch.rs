@@ -37,3 +37,22 @@ fn a_large_tmp_moves_to_storage_nodes_unnoticed_and_is_reclaimed() {
     job.finish().succeeded();
     wait_until("they are reclaimed", || stored_inodes(&rack) == before);
 }
+
+#[test]
+fn of_two_changes_in_a_row_the_second_never_has_the_older_time() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run(
+        "from itertools import permutations; new = lambda make: (make(name := urandom(8).hex()), name)[1]",
+    );
+    job.run("changes = [lambda: new(mkdir), lambda: new(mknod), lambda: utime('a') or 'a', lambda: Path('b').write_text('x') and 'b']");
+    job.run("goes_back = lambda first, second: stat(second).st_mtime_ns < stat(first).st_mtime_ns");
+    for folder in ["/tmp", "/dev/shm"] {
+        job.run(&format!("chdir('{folder}'); mknod('a')"));
+        assert_eq!(
+            job.ask("sum(goes_back(a(), b()) for a, b in list(permutations(changes, 2)) * 10)"),
+            "0",
+            "{folder}"
+        );
+    }
+}

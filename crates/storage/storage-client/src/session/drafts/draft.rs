@@ -1,7 +1,5 @@
 //! One scratch folder's names, and the steps that the names group has yet to hear of.
 
-use std::time::SystemTime;
-
 use sk_file_tree::{Body, Inode, Tree};
 use sk_protocol::storage::{Attributes, Change, Changed, FileError, InodeId, Name, Step};
 
@@ -38,7 +36,7 @@ impl Draft {
     }
 
     pub fn change(&mut self, change: Change, number: Option<InodeId>) -> Result<Changed, FileError> {
-        let step = Step { change, number, at: SystemTime::now().into() };
+        let step = Step { change, number, at: sk_sys::clock::file_time().into() };
         let orphans = self.tree.orphans_ever();
         let inode = self.tree.change(step.change.clone(), number, step.at)?;
         if let Some(orphan) = self.tree.orphan(orphans) {
