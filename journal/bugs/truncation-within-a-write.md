@@ -14,7 +14,7 @@ An `fsync` lends the inode's lock to the guard. It may be waiting for the trunca
 
 **Tests.** All of `files/truncations.rs`, and `a_mount_that_cannot_open_files_by_number_is_refused`.
 
-**Cost.** The first `write` by `O_RDWR` to a file that is neither empty nor leased takes a commit, and the node then asks about it every 40 ms until it is closed. Shortening it elsewhere takes some 50 ms,
+**Cost.** The first `write` by `O_RDWR` to a file that is neither empty nor leased takes a commit, and the node then asks about it every 40 ms until it is closed or unwritten for 2 s. Shortening it elsewhere takes some 50 ms, or 5 ms for each file that the job guards,
 waits for a `write` that stalls, and gives `EBUSY` after two minutes.
 
 **Not chosen.** Making the drop wait for the write, which may itself be waiting for the page of the read that found the file short. Only an error could end that.

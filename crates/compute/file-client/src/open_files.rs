@@ -327,7 +327,7 @@ impl OpenFiles {
         state.appending_handles -= usize::from(file.has_appended());
         state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
         state.mappable_handles -= usize::from(file.is_mappable());
-        state.has_cached_writer &= state.writing_handles > 0;
+        state.cached_write_at = state.cached_write_at.filter(|_| state.writing_handles > 0);
         if !state.needs_guard() {
             state.noted_guard = None;
         }

@@ -31,6 +31,8 @@ const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(5);
 const GUARD_TIMEOUT: Duration = Duration::from_secs(120);
 /// A recall waits until these are stored, one commit each.
 const NOTED_GUARDS_MAX: usize = 32;
+/// Each file that a job guards makes a truncation of its others wait longer.
+const IDLE_TIME: Duration = Duration::from_secs(2);
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
 
 pub struct Truncations {
@@ -77,7 +79,9 @@ impl Truncations {
         {
             // The kernel's size stays 0 until the `write` is over, so it reads nothing.
             let mut state = inode.state.lock();
-            state.has_cached_writer |= state.ceiling.size() > 0 && state.writing_handles > 0;
+            if state.ceiling.size() > 0 && state.writing_handles > 0 {
+                state.cached_write_at = Some(Instant::now());
+            }
         }
         let outcome = self.guard(inode).await;
         self.resizer.finish_shrinking(inode).await;
@@ -157,6 +161,7 @@ impl Truncations {
         let pace = self.paces.of(&inode);
         loop {
             pace.await_turn_if(|| needs_guard(&inode)).await;
+            self.forget_idle_writer(&inode).await;
             if let Ok(mut is_guarded) = inode.is_guarded.try_lock()
                 && !needs_guard(&inode)
             {
@@ -170,6 +175,14 @@ impl Truncations {
                 Err(FileError::SessionEnded) => return,
                 Err(error) => tracing::debug!(%error, "cannot guard a file's size, and will try again"),
             }
+        }
+    }
+
+    /// Its next `write` takes the guard again.
+    async fn forget_idle_writer(&self, inode: &Arc<Inode>) {
+        let is_idle = inode.state.lock().cached_write_at.is_some_and(|at| at.elapsed() > IDLE_TIME);
+        if is_idle && let Some(_no_writes) = self.keep_writes_out(inode).await {
+            inode.state.lock().cached_write_at = None;
         }
     }
 

@@ -143,8 +143,8 @@ pub struct State {
     pub reading_handles: usize,
     pub writing_handles: usize,
     pub appending_handles: usize,
-    /// One of the writing handles has gone through the cache.
-    pub has_cached_writer: bool,
+    /// When the last `write` through the cache began, unless its guard has lapsed.
+    pub cached_write_at: Option<Instant>,
     /// A lease guards the size, and a lock must before that ends.
     pub noted_guard: Option<OwnedSemaphorePermit>,
     /// Those of the handles that could back a writable shared mapping.
@@ -206,7 +206,7 @@ impl Inode {
             reading_handles: 0,
             writing_handles: 0,
             appending_handles: 0,
-            has_cached_writer: false,
+            cached_write_at: None,
             noted_guard: None,
             mappable_handles: 0,
             lock_owners: Vec::new(),
@@ -280,7 +280,7 @@ impl State {
 
     /// Whether other nodes must tell us before they [truncate](crate::truncations) the file.
     pub fn needs_guard(&self) -> bool {
-        self.reading_handles > 0 && (self.appending_handles > 0 || self.has_cached_writer)
+        self.reading_handles > 0 && (self.appending_handles > 0 || self.cached_write_at.is_some())
     }
 
     /// Call it before any answer that may make the kernel take this size.
