@@ -8,6 +8,7 @@ We never hear of a mapping that cannot be written, nor of any on a login machine
 **Fix** (`databases.rs`). A node that gets an index revalidates every file that the same job has open. An unlock of the index first commits those files, so that it never tells of what died with its node.
 A reader's lock is refused while another node has the index, and otherwise revalidates them too. A login machine looks at the process's mappings when it next locks the index.
 LMDB may never lock it again, but its first user maps it under an exclusive lock on byte 0 and then shares that, which now claims the index.
+Its readers look at their data before that, so a descriptor's first lock on byte 0 alone revalidates the open files too. Without that, commits were still lost.
 
 **Tests.** All of `files/databases.rs`.
 

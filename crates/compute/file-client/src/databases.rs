@@ -4,6 +4,7 @@
 //! ([`MappingClaim::Alone`]), and its locks stand for every file that the same job has open.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use fuser::OpenAccMode;
@@ -59,7 +60,11 @@ impl Databases {
 
     /// A job is about to map the file by a handle that can write.
     pub async fn before_mapping(&self, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
-        let is_index = inode.state.lock().lock_owners.iter().any(|held| held.has_shared_one_byte);
+        let is_index = {
+            let mut state = inode.state.lock();
+            state.was_mapped_since_sign = true;
+            state.lock_owners.iter().any(|held| held.has_shared_one_byte)
+        };
         if is_index && is_writable {
             self.claim_index(inode, HANDOVER_TIME).await
         } else {
@@ -106,6 +111,10 @@ impl Databases {
         };
         // SQLite asks again, a hundred times.
         let patience = if sign == Some(IndexSign::Founder) { HANDOVER_TIME } else { Duration::ZERO };
+        if is_supervised && !confirms && new_sign.is_some() {
+            // We hear of no `munmap`, so only a later mapping counts.
+            file.inode.state.lock().was_mapped_since_sign = false;
+        }
         if confirms || new_sign.is_some() {
             match is_mapped.await {
                 true if confirms => self.claim_index(&file.inode, patience).await?,
@@ -142,7 +151,15 @@ impl Databases {
     }
 
     pub async fn after_lock(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
-        if may_be_a_readers(file, lock) { self.revalidate_companions(&file.inode).await } else { Ok(()) }
+        // LMDB's readers open the data first, and look at it before they share byte 0.
+        let is_on_byte_0 = may_be_on_an_index(lock) && lock.last == 0 && lock.mode != LockMode::Unlocked;
+        let may_join =
+            is_on_byte_0 && file.is_mappable() && !file.has_locked_byte_0.swap(true, Ordering::Relaxed);
+        if may_join || may_be_a_readers(file, lock) {
+            self.revalidate_companions(&file.inode).await
+        } else {
+            Ok(())
+        }
     }
 
     async fn revalidate_companions(&self, index: &Inode) -> Result<()> {

@@ -29,6 +29,7 @@ pub struct OpenFile {
     job: OnceLock<Weak<JobRecord>>,
     /// It has had `O_APPEND`.
     appends: AtomicBool,
+    pub has_locked_byte_0: AtomicBool,
     pub reads: watch::Sender<Reads>,
     _hold: Hold,
 }
@@ -45,8 +46,19 @@ impl OpenFile {
             Sharing::Shared => inode.state.lock().losses.count,
             Sharing::Scratch(_) => 0,
         };
-        let (read_pattern, job, appends, reads) = Default::default();
-        Self { id, inode, access, losses_at_open, read_pattern, job, appends, reads, _hold: hold }
+        let (read_pattern, job, appends, has_locked_byte_0, reads) = Default::default();
+        Self {
+            id,
+            inode,
+            access,
+            losses_at_open,
+            read_pattern,
+            job,
+            appends,
+            has_locked_byte_0,
+            reads,
+            _hold: hold,
+        }
     }
 
     /// The first job to use it. A job's output is opened before the job is known.

@@ -114,6 +114,7 @@ pub struct State {
     /// It is a [database's](crate::databases) index, which this node has to itself.
     pub is_own_index: bool,
     pub index_sign: Option<IndexSign>,
+    pub was_mapped_since_sign: bool,
     /// It has had more than one name.
     pub was_linked: bool,
     /// The kernel may have pages of which there is no twin.
@@ -183,6 +184,7 @@ impl Inode {
             store_checks: StoreChecks::default(),
             is_own_index: false,
             index_sign: None,
+            was_mapped_since_sign: false,
             kernel_parent: None,
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,

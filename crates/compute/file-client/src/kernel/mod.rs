@@ -224,13 +224,16 @@ impl Volume {
                         true => {
                             client.kernel_cache.prober().is_mapped_for_writing(file.inode.id, thread).await
                         }
-                        false => file.inode.state.lock().store_checks.first.is_some(),
+                        false => file.inode.state.lock().was_mapped_since_sign,
                     }
                 };
                 client.databases.claim_if_mapped(&file, &lock, !is_unsupervised, is_mapped).await?;
                 client.databases.before_lock(&file, &lock).await?;
                 let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await?;
-                client.databases.after_lock(&file, &lock).await.map(|()| outcome)
+                if let LockOutcome::Done = outcome {
+                    client.databases.after_lock(&file, &lock).await?;
+                }
+                Ok(outcome)
             };
             let outcome = set.await;
             waiters.lock().remove(&request);

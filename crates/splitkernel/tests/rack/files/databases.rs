@@ -76,3 +76,16 @@ fn a_login_machine_cannot_join_an_index_that_was_locked_mapped_and_then_shared_e
         assert_eq!(second.ask(&format!("open('{name}', O_RDWR)")), "EBUSY", "{name}");
     }
 }
+
+/// LMDB's readers open their files in this order.
+#[test]
+fn the_first_lock_on_an_index_shows_what_was_written_since_the_data_was_opened() {
+    let (rack, reader, mut writer) = Puppet::pair();
+    for mut reader in [reader, user_in(rack.files())] {
+        writer.run("Path('data').write_text('old')");
+        reader.run("data = open('data', O_RDONLY); read(data, 3)");
+        writer.run("f = open('data', O_WRONLY); write(f, b'new'); close(f)");
+        reader.run("index = open('index', O_CREAT | O_RDWR); lockf(index, LOCK_EX, 1)");
+        assert_eq!(reader.ask("(pread(data, 3, 0), close(index))[0]"), "b'new'");
+    }
+}
