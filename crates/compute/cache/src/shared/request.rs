@@ -208,9 +208,6 @@ impl Write {
             let together = self.patches.iter().zip(first..).take_while(|((index, _), next)| index == next);
             let run = next_run(cache, object, first..first + together.count() as u64).expect("it has a page");
             let run = run.start..run.end.min(run.start + FREE_DIRTY_PAGES);
-            if !held.copies.make_room(&cache.budget, run.end - run.start) {
-                return Err(Obstacle::DirtyPages);
-            }
             let need = |page: Page| {
                 let (index, patch) = &self.patches[(page - run.start) as usize];
                 // A write-back can be the first that we hear of a page which the kernel has.
@@ -218,6 +215,10 @@ impl Write {
                 Need { has_contents: !patch.is_whole(), is_kept }
             };
             let admitted = admit(cache, &held.copies, run.clone(), need, is_urgent)?;
+            // Only now. If this took the room that those pages need, giving it back would wake the request again at once.
+            if !held.copies.make_room(&cache.budget, admitted.len() as u64) {
+                return Err(Obstacle::DirtyPages);
+            }
             for (page, entry) in run.zip(admitted) {
                 let (index, mut patch) = self.patches.pop_front().expect("it was admitted");
                 match held.punching.get_mut(&object) {

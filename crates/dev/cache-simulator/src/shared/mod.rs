@@ -135,3 +135,34 @@ fn invalidate(world: &World, kernel: &PageCache, purpose: Purpose) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU64;
+
+    use sk_cache::shared::Asker;
+    use sk_cache::table::PAGE;
+
+    use super::*;
+    use crate::world::Scenario;
+
+    /// No driver runs, as when every eviction waits for an agent that waits for this write-back.
+    #[test]
+    fn a_write_back_ends_with_room_for_its_pages_but_not_for_their_copies_too() {
+        tasks::run(0, false, || {
+            let world = World::new(Scenario { limit: 4096, reservation: 1 << 30, ..Scenario::draw() });
+            let (objects, budget) = (SharedObjects::new(world.cache.clone()), world.cache.budget());
+            let pages = budget.geometry().batch;
+            let answers = Arc::new(AtomicU64::new(0));
+            let asker = || {
+                let answers = answers.clone();
+                let reply = Box::new(move |_: &[u8]| _ = answers.fetch_add(1, Relaxed));
+                Asker { thread: 1, since: clock(), is_urgent: false, reply }
+            };
+            let filled = 0..budget.room() as u64 - pages * 3 / 2;
+            objects.expect(objects.create(), vec![filled], asker());
+            objects.write_back(objects.create(), 0, &vec![1; (pages * PAGE) as usize], asker());
+            assert_eq!(answers.load(Relaxed), 2);
+        });
+    }
+}
