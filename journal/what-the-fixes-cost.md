@@ -49,8 +49,11 @@ Every output was right. This is the geometric mean of their slowdowns, as the me
 - `recover` ends all running jobs.
 - `RWF_APPEND` on `/rack`, and SQLite's WAL mode on two nodes at once, are refused.
 - Compute nodes need Linux 6.16. A login machine's writes are slow before 6.18 or without a loop device, and its `sync` waits for the rack.
-- A truncation waits for a dead node that both appended to and read the file, until that is fenced.
-- A job whose slow faults keep another user from a folder is killed after about 2 s. On a starved host that can strike an honest one.
+- A truncation waits for a dead node that both wrote and read the file, until that is fenced.
+- A job whose slow faults keep another user from a folder is killed after about 2 s, and one that is slow there in another way after 10. That can strike an honest one.
+- Losing two of a group's disks at once ends all running jobs and mounts.
+- A memory node with a very slow disk leaves service for 30 s to 5 minutes at a time.
+- LMDB, too, works on one machine at a time, and a login mount needs `CAP_DAC_READ_SEARCH`.
 
 ## Formats
 

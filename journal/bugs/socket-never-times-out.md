@@ -11,3 +11,6 @@ it returns what it has, as it does on Linux when descriptors come.
 **Tests.** `ignored_signals_do_not_keep_a_socket_from_timing_out`, `ignored_signals_lose_no_descriptor_that_is_being_received`, `ignored_signals_cut_no_tcp_message_short_that_has_room_for_control`.
 
 **Cost.** A few calls more at each interruption. We do not see the wait begin, so it can last twice its timeout.
+
+**Still open.** That `recvmsg` is short even if no descriptor comes, where Linux would wait (`ignored_signals_cut_no_local_message_short_that_has_room_for_control`, expected to fail).
+We keep the fix, since a lost descriptor is worse than a short count. To carry the call on we would need the control buffer's length, which the kernel has overwritten by then. Stopping at the entry of such calls has not been tried.

@@ -175,6 +175,16 @@ PROMISE(ignored_signals_cut_no_tcp_message_short_that_has_room_for_control) {
     CHECK(recvmsg(accept(listener, NULL, NULL), &message, MSG_WAITALL) == 2);
 }
 
+PROMISE(ignored_signals_cut_no_local_message_short_that_has_room_for_control) {
+    char bytes[2] = "", control[64];
+    struct msghdr message = {.msg_iov = &(struct iovec){bytes, 2}, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+    int ends[2];
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write(ends[1], bytes, 1) == 1);
+    be_pestered();
+    IN_CHILD(usleep(300000); CHECK(write(ends[1], bytes, 1) == 1));
+    CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == 2);
+}
+
 static void *keep_mapping(void *unused) {
     for (;;) munmap(map(PAGE, 0), PAGE);
     return unused;

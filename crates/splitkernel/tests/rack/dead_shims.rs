@@ -15,7 +15,8 @@ fn waits_for_itself(shim: u32) -> bool {
     fs::read_dir(format!("/proc/{shim}/task")).into_iter().flatten().flatten().any(|thread| {
         let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
         let is_reading = read("syscall").starts_with(&format!("{} ", libc::SYS_pread64));
-        read("status").contains("\nState:\tD") && (is_reading || read("wchan").contains("folio_wait"))
+        let is_waiting = ["folio_wait", "request_wait_answer"].iter().any(|it| read("wchan").contains(it));
+        read("status").contains("\nState:\tD") && (is_reading || is_waiting)
     })
 }
 

@@ -383,6 +383,13 @@ mod known_issues {
     }
 
     #[test]
+    fn ignored_signals_cut_no_local_message_short_that_has_room_for_control() {
+        sk_testkit::expected_to_fail(|| {
+            holds("interruptions", "ignored_signals_cut_no_local_message_short_that_has_room_for_control")
+        });
+    }
+
+    #[test]
     fn a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory() {
         sk_testkit::expected_to_fail(|| {
             holds("agents", "a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory")

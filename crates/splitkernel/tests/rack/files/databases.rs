@@ -89,3 +89,20 @@ fn the_first_lock_on_an_index_shows_what_was_written_since_the_data_was_opened()
         assert_eq!(reader.ask("(pread(data, 3, 0), close(index))[0]"), "b'new'");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Both start LMDB at once. The first is refused since the second has the file open, and tries again.
+    #[test]
+    fn two_login_machines_that_both_join_an_index_late_do_not_both_commit() {
+        let rack = Rack::up("");
+        let mount = crate::files::SecondMount::of(&rack);
+        let mut users = [rack.files(), mount.folder.clone()].map(user_in);
+        users[0].run("Path('index').write_bytes(bytes(8192))");
+        let join = "f = open('index', O_RDWR); lockf(f, LOCK_SH, 1); m = mmap.mmap(f, 0)";
+        let commit = "data = open('data', O_CREAT | O_RDWR); write(data, b'x'); fsync(data)";
+        let outcomes = users.each_mut().map(|user| user.ask(&format!("{join}; {commit}")));
+        sk_testkit::expected_to_fail(|| assert_ne!(outcomes, ["None"; 2]));
+    }
+}

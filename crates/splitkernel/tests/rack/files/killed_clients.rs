@@ -14,7 +14,7 @@ const STORAGE: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 struct Waiting {
     rack: Rack,
     client: u32,
-    _user: Puppet,
+    user: Puppet,
 }
 
 impl Waiting {
@@ -29,13 +29,14 @@ impl Waiting {
         user.run(&format!("path = {path:?}; f = open(path, O_RDWR); flock(f, LOCK_EX); {preparation}"));
         let client = rack.pid(node);
         STORAGE.iter().for_each(|node| rack.freeze(node));
-        user.run("reader = __import__('threading').Thread(target=read, args=(f, 1 << 20), daemon=True); reader.start()");
+        user.run("from threading import Thread; got = []");
+        user.run("reader = Thread(target=lambda: got.append(read(f, 1 << 20)), daemon=True); reader.start()");
         wait_until("its page is locked", || {
             user.ask("Path(f'/proc/self/task/{reader.native_id}/wchan').read_text()").contains("folio_wait")
         });
         user.begin(action);
         wait_until("the client waits for itself", || waits_in(client, function));
-        Self { rack, client, _user: user }
+        Self { rack, client, user }
     }
 
     /// An unlock drops the file's pages, which waits for their read.
@@ -57,6 +58,12 @@ impl Waiting {
         wait_until("the client is gone", || !procfs::is_alive(self.client));
     }
 
+    fn see_it_die_and_its_callers_fail(mut self) {
+        self.see_it_die();
+        assert!(self.user.outcome().starts_with('E'));
+        assert_eq!(self.user.ask("reader.join(); got"), "[]");
+    }
+
     fn start_it_again(&self) {
         STORAGE.iter().for_each(|node| self.rack.resume(node));
         self.rack.cli("up").succeeded();
@@ -64,7 +71,7 @@ impl Waiting {
 }
 
 pub(super) fn kill_with_its_watchdogs(client: u32) {
-    let descriptors = fs::read_dir(format!("/proc/{}/fdinfo", client)).unwrap().flatten();
+    let descriptors = fs::read_dir(format!("/proc/{client}/fdinfo")).unwrap().flatten();
     let described: String = descriptors.flat_map(|entry| fs::read_to_string(entry.path())).collect();
     let connections: Vec<_> =
         described.lines().filter_map(|line| line.strip_prefix("fuse_connection:\t")).collect();
@@ -88,7 +95,7 @@ fn a_killed_client_dies_completely_even_while_it_waits_for_its_own_mount() {
     for wait in [Waiting::for_an_answer, || Waiting::to_drop_pages("mount")] {
         let waiting = wait();
         procfs::signal(waiting.client, Signal::KILL);
-        waiting.see_it_die();
+        waiting.see_it_die_and_its_callers_fail();
     }
 }
 
@@ -97,7 +104,7 @@ fn a_client_that_crashes_dies_completely_even_while_it_waits_for_its_own_mount()
     for wait in [Waiting::for_an_answer, || Waiting::to_drop_pages("mount")] {
         let waiting = wait();
         procfs::signal(waiting.client, Signal::ABORT);
-        waiting.see_it_die();
+        waiting.see_it_die_and_its_callers_fail();
     }
 }
 
@@ -105,7 +112,7 @@ fn a_client_that_crashes_dies_completely_even_while_it_waits_for_its_own_mount()
 fn a_client_that_calls_its_own_mount_dies_completely_though_its_watchdog_is_killed_with_it() {
     let waiting = Waiting::for_an_answer();
     kill_with_its_watchdogs(waiting.client);
-    waiting.see_it_die();
+    waiting.see_it_die_and_its_callers_fail();
 }
 
 #[test]

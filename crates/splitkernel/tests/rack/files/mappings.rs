@@ -213,15 +213,49 @@ fn a_mapping_shows_a_synced_write_although_another_thread_had_appended() {
 }
 
 mod known_issues {
+    use std::time::Instant;
+
+    use super::*;
+
     #[test]
     fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_its_pages_are_dropped() {
-        sk_testkit::expected_to_fail(|| super::assert_reads_into_a_mapping_are_kept("O_RDONLY | O_DIRECT"));
+        sk_testkit::expected_to_fail(|| assert_reads_into_a_mapping_are_kept("O_RDONLY | O_DIRECT"));
     }
 
     #[test]
     fn a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread() {
         sk_testkit::expected_to_fail(|| {
-            super::holds_for("/rack/file", "a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread")
+            holds_for("/rack/file", "a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread")
+        });
+    }
+
+    #[test]
+    fn a_silent_login_machine_holds_up_no_writer_of_its_open_file_for_three_seconds() {
+        let rack = Rack::up("");
+        rack.reconfigure(|config| config.grace_seconds = 5);
+        let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+        user.run(&format!("f = open({:?}, O_CREAT | O_RDWR)", rack.files().join("file")));
+        job.run("f = open('file', O_WRONLY)");
+        rack.freeze("mount");
+        let began = Instant::now();
+        job.run("write(f, b'x'); fsync(f)");
+        let time = began.elapsed();
+        rack.resume("mount");
+        sk_testkit::expected_to_fail(|| assert!(time.as_secs() < 3, "it took {time:?}"));
+    }
+
+    #[test]
+    fn three_machines_that_map_and_truncate_one_file_never_stall_for_three_seconds() {
+        let (rack, first, second) = Puppet::pair();
+        let mut user = Puppet::on_login_machine();
+        user.run(&format!("chdir({:?}); Path('file').write_bytes(bytes(1 << 18))", rack.files()));
+        let mut puppets = [first, second, user];
+        sk_testkit::expected_to_fail(|| {
+            for (index, puppet) in puppets.iter_mut().enumerate() {
+                puppet.run(&format!("index, longest = {index}, 0"));
+                puppet.begin(&format!("exec({:?}); longest < 3", include_str!("map_and_truncate.py")));
+            }
+            assert_eq!(puppets.each_mut().map(Puppet::outcome), ["True"; 3]);
         });
     }
 }
