@@ -97,7 +97,7 @@ impl Episode {
                 let continuous = Arc::new(Continuous::new(thread, route, probe, runner, now));
                 state.continuous = Some(continuous).filter(|continuous| continuous.enlist(context.all));
                 if !context.all.has_continued.swap(true, Relaxed) {
-                    tracing::debug!(job = %job.attempt.job, "runahead follows a job's long loop");
+                    tracing::info!(job = %job.attempt.job, "runahead follows a job's long loop");
                 }
             }
         }
