@@ -2,12 +2,19 @@
 
 use std::time::{Duration, SystemTime};
 
-/// For a file system some of whose times the kernel sets itself. A finer clock would put an earlier change after a later one.
+use rustix::fs::{MemfdFlags, Timespec, Timestamps, UTIME_NOW, fstat, futimens, memfd_create};
+
+/// For a file system some of whose times the kernel sets itself. It is later than every stamp so far, and no later than the next.
 ///
-/// No clock gives it: since Linux 6.13 it is the coarse clock, or the last fine stamp if that is later. But a new pipe has it.
+/// No clock gives that. But since Linux 6.13, a file whose times have been read gets a fine stamp at its next change, and
+/// no file is stamped earlier afterwards (`Documentation/filesystems/multigrain-ts.rst`).
 pub fn file_time() -> SystemTime {
-    let stamp =
-        rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC).and_then(|(end, _)| rustix::fs::fstat(end));
+    let stamp = memfd_create("clock", MemfdFlags::CLOEXEC).and_then(|file| {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        fstat(&file)?;
+        futimens(&file, &Timestamps { last_access: now, last_modification: now })?;
+        fstat(&file)
+    });
     stamp.map_or_else(
         |_| SystemTime::now(),
         |stamp| SystemTime::UNIX_EPOCH + Duration::new(stamp.st_mtime as u64, stamp.st_mtime_nsec as u32),
