@@ -7,6 +7,9 @@ use parking_lot::{Condvar, Mutex};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+// Debug lines and that library's log gain detail, and are off because they would bury the rest; neither their use nor
+// their cost was measured. Turn them on with `SPLITKERNEL_LOG` to trace a fault or an election. No journal entry
+// covers this.
 /// The consensus library reports every missed message to a dead peer as an error.
 const DEFAULT_FILTER: &str = "info,openraft=off,fuser=error";
 /// How long a thread waits for its line to be written, so that a process which ends next has said why.

@@ -12,6 +12,9 @@ use crate::size::{ByteSize, MIB};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RackConfig {
+    // Gains speed: encryption took the nine jobs from 6.64 to 7.00 times native at 25%, and from 2.26 to 2.33 at 50%
+    // (docs/performance.md). Off because whoever can read or alter the traffic could then read or alter pages and
+    // files. Turn it on only where nobody can. See journal/transport.md.
     /// Links are always authenticated. On a trusted network, pages and files then travel in the clear.
     pub trusted_network: bool,
     /// A node that is silent for this long is suspected.

@@ -57,6 +57,8 @@ pub struct Options {
     /// Also measure the mix on this build of the `baseline` commit
     #[arg(long, value_name = "FILE")]
     baseline: Option<PathBuf>,
+    // Gains figures to compare with, and no speed. Off because it changes the whole host's swap. Turn it on for a
+    // full report, on a machine of your own. See journal/measuring-slowdown.md.
     /// Afterwards measure swap and the floor, one job at a time. This turns swap on
     #[arg(long)]
     swap: bool,

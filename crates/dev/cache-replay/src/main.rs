@@ -29,6 +29,8 @@ struct Options {
     /// Heuristics to switch off
     #[arg(long, value_delimiter = ',')]
     without: Vec<Heuristic>,
+    // Gains a table of what each heuristic is worth. Off because each takes another replay, of up to 25 s. Turn it on
+    // before keeping or deleting one. See journal/replaying-jobs.md.
     /// Also switch each other heuristic off in turn
     #[arg(long)]
     each: bool,

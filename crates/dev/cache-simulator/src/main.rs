@@ -52,6 +52,9 @@ struct Options {
     /// Run only this seed, and print what happens
     #[arg(long, conflicts_with_all = ["seeds", "first"])]
     replay: Option<u64>,
+    // Gains coverage of shared memory (not measured). Off because some seeds then skip the checks of the limit and
+    // the books. Run both ways after changing the cache. See journal/one-cache-for-shared-memory.md and
+    // journal/auditing.md.
     /// Give each job shared objects too
     #[arg(long)]
     shared: bool,

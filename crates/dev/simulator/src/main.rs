@@ -41,6 +41,8 @@ struct Options {
     /// Run only this seed, and print what happens
     #[arg(long, conflicts_with_all = ["seeds", "first"])]
     replay: Option<u64>,
+    // Gains coverage of leases (not measured). Off because it replaces the simulation of memory. Turn it on after
+    // changing leases or the names group. See journal/leases-and-delegations.md.
     /// Simulate the names group, leases and delegations instead
     #[arg(long)]
     files: bool,

@@ -76,6 +76,10 @@ pub struct Arguments {
     /// Queue a task for each index, as in 0-15, 1,3,5 or 0-99%4, where 4 may run at once
     #[arg(short, long, value_name = "INDEXES", value_parser = syntax::array)]
     array: Option<Array>,
+    // Gains a job that outlives its compute node, by starting again; how much work that saves was not measured. Off
+    // because a second run repeats the first one's effects. Turn it on for jobs that are safe to run twice. No
+    // journal entry weighs this default; journal/bugs/second-run-after-recover.md shows the harm of a run that nobody
+    // asked for.
     /// Run the job again, a few times at most, if a node fails under it [default for sbatch]
     #[arg(long, overrides_with = "no_requeue")]
     requeue: bool,

@@ -42,9 +42,14 @@ pub struct Shape {
     /// Confine compute nodes and their jobs to these CPUs, and keep the other nodes off them
     #[arg(long, value_name = "LIST")]
     pub compute_cpus: Option<Cpus>,
+    // Gains secrecy and integrity for pages and files on the wire, for about 5% more time at 25%
+    // (docs/performance.md). Off because a rack on one host uses only loopback, which only root can watch. Turn it on
+    // to rehearse or measure a real rack, which encrypts by default. See journal/transport.md.
     /// Encrypt pages and files too; links are always authenticated
     #[arg(long)]
     pub encrypt: bool,
+    // Wins that 5% back. The flag is off, but a new rack on one host is in the clear anyway, so give it only to undo
+    // an earlier `--encrypt`. See journal/transport.md.
     /// Let pages and files cross the loopback interface in the clear [default]
     #[arg(long, conflicts_with = "encrypt")]
     pub trusted_network: bool,

@@ -31,6 +31,8 @@ const SLACK_ON_A_BUSY_HOST_SECONDS: f64 = 5.0;
 
 #[derive(clap::Args)]
 pub struct Options {
+    // Gains an audit that can share its machine; how many false alarms that saves was not measured. Off because it
+    // hides late answers. Turn it on only beside other work, as the short audits do. See journal/auditing.md.
     /// Allow five seconds more for stalls, elections and news in `status`. A death must still be reported in five
     #[arg(long)]
     busy_host: bool,

@@ -24,12 +24,19 @@ const COMPLAINTS_SHOWN: usize = 12;
 #[derive(clap::Args)]
 #[group(id = "machines")]
 pub struct Options {
+    // Gains coverage of links in the clear (not measured). Off because real racks encrypt by default. Turn it on for
+    // some runs after changing the transport. See journal/transport.md.
     /// Let pages and files travel in the clear, which takes other paths through the code
     #[arg(long)]
     trusted_network: bool,
+    // Gains coverage of compression and spilling (not measured). Off so that a plain run checks memory nodes with
+    // room. Turn it on after changing how they store pages. See journal/full-memory-nodes.md.
     /// Give memory nodes so little DRAM that pages keep being compressed, spilled and brought back
     #[arg(long)]
     pub short_of_dram: bool,
+    // Gains more reads that meet a storage fault (not measured). Off so that a plain run has the cache that users
+    // get. Turn it on after changing the path of a read. No journal entry has this switch; journal/auditing.md has
+    // the load.
     /// Give compute nodes the least cache for files, so that more reads reach storage nodes
     #[arg(long)]
     small_file_cache: bool,

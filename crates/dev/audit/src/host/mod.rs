@@ -47,9 +47,13 @@ pub struct Options {
     /// What strikes the idle rack, before all files are read once more
     #[arg(long, default_value = "power-loss:all")]
     last_fault: Scenario,
+    // Gains coverage of installing snapshots, which earlier audits never did (not measured further). Off because the
+    // logs must first be filled. Turn it on with empty or old disks. See journal/why-the-audits-missed-so-much.md.
     /// First make both groups' logs so long that a member with an empty or old disk needs a snapshot
     #[arg(long)]
     snapshots: bool,
+    // Gains time in long runs (not measured). Off because a rack should heal with no operator. Turn it on when the
+    // same nodes fail many times. See journal/sick-machines.md.
     /// Restart a node that has failed so often that it is kept out for long, as `status` advises
     #[arg(long)]
     end_probations: bool,

@@ -37,12 +37,18 @@ const WORKERS_AT_MOST: u64 = 14;
 #[derive(Clone, Copy, clap::Args)]
 #[group(id = "load")]
 pub struct Options {
+    // Gains a check that users are kept apart during faults (not measured). Off because the load may run where the
+    // authority's key is not. Turn it on wherever it is. See journal/why-the-audits-missed-so-much.md.
     /// Add a user who keeps reaching for root's files and jobs. Needs the rack's authority, to make the credential
     #[arg(long)]
     second_user: bool,
+    // Gains coverage of `srun` during faults (not measured). Off so that a plain run's batch jobs stay on one node
+    // each. Turn it on for a full audit. See journal/why-the-audits-missed-so-much.md.
     /// Have every other batch job do its work in a step of `srun`
     #[arg(long)]
     steps: bool,
+    // Gains coverage of sealed memfds (not measured). Off because it takes the place of the usual path. Turn it on
+    // for some runs after changing shared memory. See journal/shared-memory-through-fuse.md.
     /// Seal the size of the memory jobs' memfds, so that their writes take another path
     #[arg(long)]
     seals: bool,

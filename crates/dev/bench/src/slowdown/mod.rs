@@ -48,6 +48,8 @@ pub struct Options {
     /// What to measure. `zram` and `disk` turn on swap and make cgroups: use a machine that you can spare
     #[arg(long, value_delimiter = ',', default_value = "rack")]
     systems: Vec<System>,
+    // Gains a bound to compare with, and no speed. Off for the two costs below. Turn it on to see what a better
+    // policy could still win. See journal/the-floor.md.
     /// Also trace each job to find its floor. This too turns on swap, and takes minutes a job
     #[arg(long)]
     floor: bool,
@@ -68,9 +70,14 @@ pub struct Options {
     /// For tuning: keeps data and native figures here, and uses those that it finds
     #[arg(long, value_name = "FOLDER")]
     keep: Option<PathBuf>,
+    // Gains the time of the later native runs (not measured). Off because a machine's speed drifts, which
+    // interleaving cancels. Turn it on for a quick look, never for a figure that is published. See
+    // journal/measuring-slowdown.md.
     /// For tuning: compares with the median of three first native runs, instead of interleaving new ones
     #[arg(long)]
     native_once: bool,
+    // Gains the time of warming, which for the present design was not measured. Off because a virtual machine's cold
+    // memory came at 0.55 GB/s. Turn it on on bare metal. See journal/measuring-slowdown.md.
     /// Skips touching memory before each run, which only a virtual machine needs
     #[arg(long)]
     no_warming: bool,
