@@ -1,5 +1,7 @@
 # A busy job froze a folder
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job called `stat` on another user's private folder, and then read `/dev/urandom` for ever. The owner could make no file there, from any node, until it ended.
 
 **Cause.** The kernel was lent the folder's name, and the lease was kept until the thread that had asked was seen to sleep or to run in user mode.

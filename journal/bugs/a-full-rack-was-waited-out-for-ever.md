@@ -1,5 +1,7 @@
 # A full rack was waited out for ever
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Found by reading, and shown by its test. On a full rack, a job's `write` or `close` never returned while another job on its node kept making and removing empty files.
 
 **Cause.** Deleted files give their space back within 4 s, so a node believes full disks only after that long. Every `unlink`, and every chunk that did fit, began the wait anew for all of the node's chunks.

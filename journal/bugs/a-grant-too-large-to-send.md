@@ -1,5 +1,7 @@
 # A grant too large to send
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job looked into six folders of 4,096 long symbolic links at once. Every other user's `fsync` on that node then hung for good, and `status` showed nothing.
 
 **Cause.** A lease's company was bounded by count, so the answer came to 75 MB, over the limit on a frame. The server closed the connection, and the client sent the same update again, for ever.

@@ -1,5 +1,7 @@
 # A job took every port
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job bound all of its machine's ephemeral ports. The monitor's probes failed, the manager took the node for cut off, and every job on it was killed.
 
 **Cause.** Jobs share the monitor's network, and the lack of a local port counted as a silent peer.

@@ -1,5 +1,7 @@
 # A reader's locks kept writers out
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** By reading. Whoever may read a file can take its 65,536 locks, or 64 once the rack has a million.
 The file client's own locks, for mappings, appends and truncations, were then refused too, so the owner got `ENOSPC` from calls that take no lock.
 

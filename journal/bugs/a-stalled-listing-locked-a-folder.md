@@ -1,5 +1,7 @@
 # A stalled listing locked a folder
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job stopped its own agent, and listed `/rack` into a page that therefore never came. Every change to `/rack` on that node, and every lookup behind it, waited until the job was cancelled.
 
 **Cause.** Linux keeps a folder locked while it copies names to the reader, and nothing ended a job whose faults stayed unanswered.

@@ -1,5 +1,7 @@
 # A starved write locked a folder
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** One thread wrote to the job's own file at the lowest priority, others spun, and one renamed that file. Another user's `mkdir` in the folder waited until the job was cancelled. Anybody can do that to `/rack` itself.
 
 **Cause.** `rename`, `unlink` and `link` keep the folder locked while they wait for the file's lock. The [earlier rule](a-stalled-listing-locked-a-folder.md) saw only page faults of paged memory.

@@ -1,5 +1,7 @@
 # A user took another's home first
 
+**Found by.** The authors, whose documents had it as a caveat at `fec2033`.
+
 **How it showed.** On a new rack, a user made `/rack/.home` from a login machine, or with `/home` mounted made `/home/NAME` from a job. The others' jobs then had only `/tmp` as a home.
 
 **Cause.** Anybody may make any name in `/rack`, and the folder for a mount was made like `/tmp`. Operators were told to come first.

@@ -1,5 +1,7 @@
 # A job was adopted while it gave up root
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** About one start in 1,200 failed with "a process's memory could not be paged (Permission denied)", with a cache of 2M on a node that kept being paused.
 
 **Cause.** An agent [confines itself](privileges-back-through-the-agent.md) with a seccomp filter, which takes `CAP_SYS_ADMIN` or `no_new_privs`. The job's first process dropped the one before it set the other,

@@ -1,5 +1,7 @@
 # `aftercorr` did not wait without a partner
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** An array that was `aftercorr` a plain job ran at once, and also if that job went on to fail.
 
 **Cause.** A task with no task of its index to follow was given nothing to wait for.

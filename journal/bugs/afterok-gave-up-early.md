@@ -1,5 +1,7 @@
 # `afterok` was given up at an array's first failure
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** An array, a job with `afterok` on it, and a clean-up with `afterany` on that job. When one task failed, the clean-up ran while the other tasks still did.
 
 **Cause.** The dependent was cancelled as soon as it could never start. Slurm judges `afterok` only once the whole array has ended, and pipelines rely on that order.

@@ -1,5 +1,7 @@
 # A short stall of a shared disk stopped all writes for half a minute
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Three memory nodes' disks stopped for 7 s, as one that they share would. Jobs that wrote stood still until 37 s had passed, and came within seconds of being killed for lack of room. With a shorter grace time they were.
 
 **Cause.** A disk that had been late was given no pages for 30 s after it answered. That is meant to keep its node out of service, but a node with a last copy stays in, and then refused every write.

@@ -1,5 +1,7 @@
 # An ignored signal still cuts a call short if another thread takes it
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it shows.** One thread writes a megabyte at a time to a pipe, another maps and unmaps, and the process gets `SIGWINCH` thousands of times a second. 96 of 200 writes were short.
 Their counts are true, so a program that writes the rest loses nothing. `epoll_wait` and its kin can give `EINTR` in the same way.
 

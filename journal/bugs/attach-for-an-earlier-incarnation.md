@@ -1,5 +1,7 @@
 # A `run` just after the rack's start was cancelled
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** In about one start of twenty, the first `run` ended with "its `run` command went away", though it had not.
 
 **Cause.** The job was first given to the compute node's last incarnation. `run` dialled that address, and its `Attach` waited in the new incarnation. When the manager moved the

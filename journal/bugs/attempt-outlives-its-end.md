@@ -1,5 +1,7 @@
 # An attempt was over while its children ran
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** The first node of an `sbatch -N2` job dropped off the network. The job was requeued, while its task on the other node wrote
 into the same file for half a minute, or for ever if the first node only froze.
 

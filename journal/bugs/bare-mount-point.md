@@ -1,5 +1,7 @@
 # Files were saved on the disk below a login mount
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A mount that the rack had given up mounted itself again. A program that retried its save meanwhile wrote to the local disk,
 with `fsync` returning 0, and the new mount hid the file. `up` had the same gap after the mount's process had died. And a bind of the mount, as for `/home`,
 gave `ENOTCONN` for good.

@@ -1,5 +1,7 @@
 # Jobs that were cancelled started, or completed
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** After `scancel --me`, a script on two nodes was `COMPLETED`: its step had been cancelled, and it had gone on to its end.
 `scancel A B` started B if that had `afterany:A`. And a job that ended just after `scancel` had returned was `COMPLETED`, so that its `afterok` dependents ran.
 

@@ -1,5 +1,7 @@
 # A drained node was given a job
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** After `drain` had said that a node might be switched off, a nested `run` was started there, and died with it.
 
 **Cause.** A draining node took any child, so that parents could finish.

@@ -1,5 +1,7 @@
 # A client that was killed with its watchdog could not die
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Every process of a loaded rack was killed at once, as `systemctl stop` did to a compute node. Monitors and the login mount each kept one thread in state `D`, and so did the programs that used their files.
 That thread kept the node's port and disk, so the node could not be started again. Under a load of reads, locks and appends, it happened to all three clients at the first try.
 

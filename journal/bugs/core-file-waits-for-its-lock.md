@@ -1,5 +1,7 @@
 # Writing a core file could hang its job
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A process wrote to a core file that was being written, from memory that its other threads were changing. The job hung, until it was killed for holding a lock in a page fault.
 
 **Cause.** The supervisor wrote the file itself. That takes the file's lock, which the program held in a page fault, which waited for the end of a layout call, which only the supervisor can see.

@@ -1,5 +1,7 @@
 # A crash never ended
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Two compute monitors of a build with a bug had panicked, and were still there an hour later, with their ports and mounts. No signal ended them.
 
 **Cause.** Before it writes a core file, even one of no size, Linux waits until every thread has stopped, and lets none exit. One thread was in a call on its own mount, which no signal ends.

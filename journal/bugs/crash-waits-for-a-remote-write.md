@@ -1,5 +1,7 @@
 # A crash never ended beside a remote write and a punch
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A process crashed with core files on, while one thread was in `process_vm_writev` and another in `MADV_REMOVE`. It never ended, and nor did any later punch of that file.
 
 **Cause.** No shared page is dropped during a piece of a remote write, so the punch waited, and no signal ends that. We heard of the piece's end only at a stop.

@@ -1,5 +1,7 @@
 # Calls crawled at the limit on mappings
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** At `vm.max_map_count`, 100 calls that take Linux under a millisecond took many seconds, and the job's other processes waited.
 
 **Cause.** After each call that failed, the tracer read all of `maps` or `smaps`.

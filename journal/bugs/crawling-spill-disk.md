@@ -1,5 +1,7 @@
 # One very slow spill disk slowed every job that wrote
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** With one disk of three at 1 MB/s, two jobs stalled for 2 s at a time for as long as it lasted, and `status` showed nothing. That node's crash would have cost them one stall.
 
 **Cause.** A disk was given up only after a call of over 5 s, or a write that was refused for 10. This one did neither.

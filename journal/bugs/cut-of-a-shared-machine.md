@@ -1,5 +1,7 @@
 # One cut of a shared machine stopped the rack
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A machine with a compute and a memory node was cut from another such machine. Both memory nodes were taken out of service, and with
 three in the rack no job started anywhere while the cut lasted.
 

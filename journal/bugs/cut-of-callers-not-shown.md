@@ -1,5 +1,7 @@
 # `status` did not show a cut between a compute node and its callers
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** With a compute node cut from another, or from a login machine, jobs [kept off it](run-cannot-reach-its-node.md) and started 2 s late, and `status` said that all was well.
 
 **Cause.** Only links to memory and storage nodes were probed.

@@ -1,5 +1,7 @@
 # Managers that were cut off together fenced every compute node
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Two of the three managers were cut from the rest of the rack for 8 s, but not from each other. When the cut healed, every job died, though all other nodes had been well.
 
 **Cause.** They were a majority, and so had a leader and a witness for everybody's silence. Only a replica without a leader took such a silence for its own trouble.

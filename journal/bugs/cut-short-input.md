@@ -1,5 +1,7 @@
 # A job took a part of its input for the whole
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** When reading standard input failed halfway, `run -- wc -l` printed the count of the part and exited 0. `srun -n2` did the same.
 Reading the code found a second way: when `run` was killed, the monitor closed the job's input before the job had been stopped. So
 `cat > new; mv new good` could replace a good file.

@@ -1,5 +1,7 @@
 # A database that two nodes used in turns lost rows
 
+**Found by.** The checker of the promises, with real programs and no fault.
+
 **How it showed.** With no fault, SQLite in WAL mode lost committed rows and corrupted its file. A reader that could not write got old rows. Two login machines were not kept apart at all.
 
 **Cause.** Only one node may map the index, but SQLite opens the database and its log first, and afterwards locks only the index. A node that had waited for its turn kept its old pages and sizes of the other two.

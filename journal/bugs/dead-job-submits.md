@@ -1,5 +1,7 @@
 # A dead job's submissions were accepted
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job submitted others while its node was cut off. When the link was mended, after its death had been reported, they were accepted and ran.
 
 **Cause.** A relayed connection named only the user.

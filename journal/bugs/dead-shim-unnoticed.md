@@ -1,5 +1,7 @@
 # Nobody noticed that a shim had been killed
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** In about one of 75 crashes of a shim, its job stayed `RUNNING` and did nothing, until it was cancelled. The job had a private mapping of a shared file with dirty pages. `SIGKILL` did the same.
 
 **Cause.** The monitor learnt of a shim's death from its socket, or from the job's pid 1, which dies with the shim's first thread. The last thread to exit closes the files,

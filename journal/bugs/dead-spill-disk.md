@@ -1,5 +1,7 @@
 # A memory node went on counting on a dead or hung disk
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** With a spill disk that gave EIO, `status` said that all copies were present, and the loss of another node then killed a job.
 A job that wrote was killed for lack of room, though it would have outlived that node's crash. With a frozen disk every job that wrote hung, and `status` showed nothing.
 

@@ -1,5 +1,7 @@
 # A dead disk's copies went on counting
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A spare's disk gave `EIO` for everything. A minute later it was still up with no problem shown, and one more new disk lost a job's `/tmp`.
 
 **Cause.** Only writers shunned a failed disk. Nothing told the catalog, and nothing touched an idle disk.

@@ -1,5 +1,7 @@
 # Deep folders grew the monitor
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A job that repeated `mkdir` and `chdir` grew its monitor by 220 MB in 12 s, and was charged nothing.
 
 **Cause.** The monitor has a record of each inode that the kernel knows, and the kernel keeps every folder above one that is in use. Only open files were counted.

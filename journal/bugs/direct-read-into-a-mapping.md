@@ -1,5 +1,7 @@
 # A direct read into a mapped file was lost
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it shows.** On a login machine, a program reads with `O_DIRECT` into a shared mapping of one of the rack's files. If that file's pages are dropped meanwhile, as by an unlock, a `sync`, eviction or
 another node's write, the read succeeds and the mapping keeps its old bytes. Jobs are not affected, since their supervisor takes `O_DIRECT` away.
 

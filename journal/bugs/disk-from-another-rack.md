@@ -1,5 +1,7 @@
 # A disk from another rack overruled the good ones
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A storage node or manager was started on its disk from an earlier installation. Its later term won the election. All files were swept
 away, or the queue was replaced and the other rack's jobs ran.
 

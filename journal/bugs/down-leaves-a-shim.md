@@ -1,5 +1,7 @@
 # `down` left a shim that could not die
 
+**Found by.** The test suite.
+
 **How it showed.** Once in some 2,500 racks of the tests, `down` gave up after 30 s. A spare shim had been killed, and was still waiting in `open`.
 
 **Cause.** A new shim opened the root of its own `/dev/shm`. Killed after one of its threads had read that request, it waited for ever for the answer, and kept the connection open itself.

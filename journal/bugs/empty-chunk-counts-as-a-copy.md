@@ -1,5 +1,7 @@
 # An empty chunk file counted as a copy
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** After a power loss, `fsync` confirmed files with one copy or none, and a job's `/tmp` was lost with the next disk. `status` showed all copies.
 
 **Cause.** A chunk's length came from its file's. An empty file has no block to fail a checksum, so it passed for intact, and stores and repairs wrote nothing.

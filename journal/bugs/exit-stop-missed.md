@@ -1,5 +1,7 @@
 # A killed thread was resumed past its exit
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A process exited while another of its threads was in a supervised call. Its job was killed if it had a `vfork` child, a crash with
 a core file never ended, or a robust mutex stayed locked for ever.
 

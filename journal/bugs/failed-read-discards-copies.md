@@ -1,5 +1,7 @@
 # A read that failed for a moment cost copies
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** By reading, and then in tests. 1. A pack that could not be read at a start was deleted seconds later. 2. Storage nodes that were out of descriptors
 called every chunk that was asked for damaged, and the reader got `EIO`.
 

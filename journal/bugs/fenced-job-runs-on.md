@@ -1,5 +1,7 @@
 # A job that was reported dead ran on beside its next attempt
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A node was cut from the rack but not from the outside. Its job was requeued, and both attempts acted on the outside for as long as the cut lasted.
 
 **Cause.** A node killed its jobs only when it was told of its fence.

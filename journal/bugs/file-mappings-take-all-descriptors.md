@@ -1,5 +1,7 @@
 # File mappings took all of the shim's descriptors
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job with more large private file mappings than its node may have descriptors hung with no message.
 
 **Cause.** The shim keeps a descriptor for each paged mapping, and at its limit could open no link to a memory node.

@@ -1,5 +1,7 @@
 # An asynchronous write's own flags were not seen
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** On a login machine, `io_submit` wrote one byte with `RWF_NOAPPEND` to a file that was open with `O_APPEND`. It reported success, and the byte was not where it belonged.
 
 **Cause.** FUSE passes on only the descriptor's flags. We looked at the calling thread's arguments, but only for `pwritev2`.

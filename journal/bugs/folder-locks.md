@@ -1,5 +1,7 @@
 # A lock on a folder let two nodes in
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** `flock FOLDER COMMAND` on two nodes ran both commands at once, and nothing failed.
 
 **Cause.** FUSE has no lock request for directories, so each kernel granted the lock by itself.

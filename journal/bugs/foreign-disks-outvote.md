@@ -1,5 +1,7 @@
 # Two disks from another rack outvoted the rack's own
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Two of three managers or storage nodes were started on disks from another rack. They formed their group, and served that rack's queue or files. The third stopped,
 and told the operator to empty its disk, which had the last copy.
 

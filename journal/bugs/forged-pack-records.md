@@ -1,5 +1,7 @@
 # A user's bytes could pass for a pack's records
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job saved a file that looked like records of a pack. After one bit of that file's own header flipped and the node restarted, root's files read as the job's bytes.
 
 **Cause.** Behind a damaged header the scan looks for the next one among users' data, and anybody could compute a header's checksum.

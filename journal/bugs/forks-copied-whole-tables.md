@@ -1,5 +1,7 @@
 # A fork that changed one page copied its region's whole table
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** 400 forks each changed one page in each of 64 regions, within `--mem`. Their tables took 57M of a memory node's 64M, so the job was killed, and other jobs' writes first waited for 10 s.
 
 **Cause.** A table was an array of 2 KiB, copied at the first change. A job is charged 8 KiB for it, of a reservation that may be eight times the DRAM, and tables cannot spill.

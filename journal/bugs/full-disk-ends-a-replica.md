@@ -1,5 +1,7 @@
 # A full disk ended a storage node or manager
 
+**Found by.** The test suite.
+
 **How it showed.** The audit filled the disk of the names group's leader, which exited. That happened only if its log used up the mebibyte that it keeps in hand during
 those 14 s, so most audits passed. It could not start again either, since a start rewrites the log.
 

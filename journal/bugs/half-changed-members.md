@@ -1,5 +1,7 @@
 # The names group stayed half changed
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** If the leader crashed or lost its seat just after a `drain` or a replacement had begun, the group kept four voters
 in two configurations. `drain` never returned, `status` never showed all copies, and restarts did not help.
 

@@ -1,5 +1,7 @@
 # An ignored signal cut transfers short
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** With `SIGCHLD` ignored, 20 of 20 `pread`s and `readv`s of `/dev/urandom` were short. So were `pwritev2` to a pipe, and `sendfile` and `splice` to a socket.
 
 **Cause.** A traced thread is woken even by signals that it ignores. The supervisor carries such a call on, but knew only some of them.

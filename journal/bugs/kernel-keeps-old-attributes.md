@@ -1,5 +1,7 @@
 # The kernel kept old attributes
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** With no fault. Under a lock, a store beyond the old size was dropped though `msync` succeeded. A new `open` read a short file, and another
 node's `chmod` had no effect, while a local thread kept writing. A follower of a log read zeros. `link` gave `ENOENT` for a file that always had a name.
 

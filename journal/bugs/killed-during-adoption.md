@@ -1,5 +1,7 @@
 # A kill during adoption left things behind
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** Children that a timer killed as they were adopted kept their address spaces until the job ended. And when three `vfork` children of one
 process had been killed so, its job was killed: "a process's memory could not be paged (File exists)".
 

@@ -1,5 +1,7 @@
 # A killed `write` was seen, and then gone
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it shows.** A process maps a file in `/rack`, and another keeps writing a counter to it until a timer kills it. In about one kill of ten the counter goes back by one.
 
 **Cause.** FUSE copies a `write` into the cached page, where others see it, and then queues the request. A fatal signal withdraws one that no server has read (`request_wait_answer` in `fs/fuse/dev.c`).

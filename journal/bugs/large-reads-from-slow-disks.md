@@ -1,5 +1,7 @@
 # A read that took a disk over a second never ended
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Three jobs scanned memory that had both its copies on disks of 1.5 MB/s. All were killed after 30 s, for pages "out of reach" on nodes that were answering.
 
 **Cause.** A reader waits for a second at most, and then asks again for the same pages, up to 512. A node sends nothing until it has them all, so every answer came too late, and the repeats kept the disks busy.

@@ -1,5 +1,7 @@
 # `run` gave up a job's last output after three seconds
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A job ended while the link to its `run` command was out for 3 s, or an outage of 2.5 s came while a slow reader was still taking its output. The job was `COMPLETED`, but `run`
 died of `SIGKILL`, saying that output may be missing. Under `srun` that ended the whole job as `NODE_FAIL`.
 

@@ -1,5 +1,7 @@
 # A lock outlived its close, or had two holders
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A process opened, locked and closed a file in a loop while its node read ahead. Some tries were refused a lock that nobody held, and now and then two descriptors
 held it at once. `flock` and open file description locks both did this.
 

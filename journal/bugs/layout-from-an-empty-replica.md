@@ -1,5 +1,7 @@
 # A job was laid out by a replica that knew no nodes
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** `sbatch -n 2`, submitted while the managers restarted, ran on two nodes and gave its script one CPU. With more tasks than nodes it was refused as too large, and `--exclusive` was ignored.
 
 **Cause.** The command asks how many CPUs the nodes have. Without a leader it took any replica's status, and one that has just started has applied nothing.

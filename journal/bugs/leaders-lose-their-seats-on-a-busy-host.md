@@ -1,5 +1,7 @@
 # Healthy leaders lost their seats on a busy host
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** With no fault and 40 busy processes for each CPU, leaders kept handing over to replicas that were no better off.
 
 **Cause.** A round trip includes the wait for a CPU, and each replica is the quickest now and then. [Judging a successor by its worst delay](../three-seconds.md#busy-is-not-sick) ended

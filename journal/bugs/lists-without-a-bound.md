@@ -1,5 +1,7 @@
 # Lists without a bound
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 Found by going through [every message that holds a list or a text](../../docs/internals/transport.md#messages-that-hold-a-list-or-a-text).
 
 | How it showed | Fix | Test |

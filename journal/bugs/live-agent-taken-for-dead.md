@@ -1,5 +1,7 @@
 # A live agent was taken for dead
 
+**Found by.** The test suite.
+
 **How it showed.** Once in seven runs of all tests, `a_crash_ends_though_another_thread_is_in_a_supervised_call` had its job killed with `No such process`.
 
 **Cause.** Not the crash, as far as we can tell, but the shared mappings that the test makes by the thousand. For each, the agent gets a descriptor through a seccomp notification,

@@ -1,5 +1,7 @@
 # Cycles of locks waited for ever
 
+**Found by.** The authors, whose documents had it as a caveat at `fec2033`.
+
 **How it showed.** Two processes that each asked for the other's `fcntl` lock hung, where Linux gives `EDEADLK`. Two that held a shared `flock` and both asked for an exclusive one hung too.
 
 **Cause.** Nobody knew who waited for whom. And a `flock` was kept while its conversion waited, where Linux gives it up first.

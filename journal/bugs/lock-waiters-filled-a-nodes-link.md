@@ -1,5 +1,7 @@
 # Waiters for a lock filled their node's link
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A job had 7,000 threads wait in `flock`. Another user's `fsync` on that node then took up to 2.6 s, and on another node 1 s, where it had taken 7 ms.
 With a larger `kernel.pid_max` nothing bounded that.
 

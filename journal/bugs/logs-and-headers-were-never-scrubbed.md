@@ -1,5 +1,7 @@
 # Logs, snapshots and packs' headers were never scrubbed
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** One byte of the names log was damaged on each running storage node in turn, with time for a scrub and all copies shown in between. After the next `down` and `up`,
 the files were gone. The managers' logs and all snapshots shared the flaw, and so did the header of a small chunk.
 

@@ -1,5 +1,7 @@
 # `logs` failed when an unrelated node was cut off
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** `logs -f` of a healthy job failed with "this client was fenced", when another compute node was cut from the managers.
 
 **Cause.** Logs are read through any compute node. Its own trouble came back as a refusal, on which no other was tried.

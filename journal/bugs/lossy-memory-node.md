@@ -1,5 +1,7 @@
 # A lossy memory node stayed in service
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** With one packet in twenty lost at one memory node, a job's rounds of 0.2 s took up to 14 s, for as long as the fault lasted.
 
 **Cause.** Each loss at the tail of a write stalls TCP for 0.2 s. That was just too short for a link's ping to count as late, and a probe, which moves a few large pieces, mostly passed.

@@ -1,5 +1,7 @@
 # A job was COMPLETED though its second node had died
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** The second node of an `sbatch -N2` job was killed. `srun` failed, the script went on with half of its results, and the job was COMPLETED.
 The same happened if too few nodes were up when a step began.
 

@@ -1,5 +1,7 @@
 # Lost steps took other jobs with them
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** With two storage nodes full and a third large, one job closed a file that could not be saved. A job that only made folders was
 killed, one that only read got `EIO`, and a rename behind the lost write replaced a good file by an empty one.
 

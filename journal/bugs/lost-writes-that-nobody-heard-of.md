@@ -1,5 +1,7 @@
 # Lost writes that nobody heard of
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** On a full rack, `python3 -c 'print(...)' > file` and a program that stored through a mapping exited 0 with an empty file, which
 `mv` then put over a good one. `cp` of such a file in `/tmp` made a copy of zeros.
 

@@ -1,5 +1,7 @@
 # Job ids and epochs went back after `recover`
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** After `recover --without` a manager, a new job was reported COMPLETED with an earlier job's output, and a memory node's crash was never repaired.
 
 **Cause.** The override lost the end of the log, while nodes ran on with the ids, orders and epochs that it had given out.

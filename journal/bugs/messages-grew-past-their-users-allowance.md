@@ -1,5 +1,7 @@
 # Messages grew past their user's allowance
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job sent six attach messages of 30 MB, each with 15 million empty arguments, for a job that did not exist. Its monitor grew by over 2 GB.
 
 **Cause.** The allowance counted a frame's bytes, and only until it was decoded. The decoded message was twelve times larger, and was kept for 15 s.

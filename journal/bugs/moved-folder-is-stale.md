@@ -1,5 +1,7 @@
 # A folder that another node had moved could not be renamed
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** One node made `todo/task`, and another moved it to `running`. The first node's rename of it from there gave `ESTALE`, again and again.
 
 **Cause.** A folder has one name in the kernel's cache. A lookup that finds it elsewhere moves that name, which needs the lock that a rename between folders already holds.

@@ -1,5 +1,7 @@
 # Moved pages were charged for each process
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job that used 110M was killed for outgrowing 256M, once three forked children had moved the buffer that they shared, as `realloc` does.
 
 **Cause.** The recount of stored pages compared relatives only at equal addresses. A moved page keeps its number and its version, and the memory nodes keep it once.

@@ -1,5 +1,7 @@
 # Names outgrew the disks, and stopped every storage node for good
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** After a job had met `ENOSPC`, it went on making links. Log and snapshot outgrew the fixed reserve, and all three storage nodes exited, at every start.
 Nothing bounded the names' memory either: 49,152 long links took 700 MB of each replica.
 

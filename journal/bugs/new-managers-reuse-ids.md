@@ -1,5 +1,7 @@
 # Job ids and epochs began again when all managers' disks were emptied
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** The next job was number 1, and replaced the old job's log. Nodes that had kept running ignored the new managers' views, whose epochs were lower.
 
 **Cause.** Nothing told a new group of managers from a new rack's.

@@ -1,5 +1,7 @@
 # `tar -S` archived zeros
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A file in `/tmp` that its writer still had open showed its size and no blocks. GNU `tar -S` takes that for one hole, and archived zeros. A mapped file in `/rack` did the same.
 
 **Cause.** Blocks count only the bytes that the kernel has sent us.

@@ -1,5 +1,7 @@
 # A last copy on a sick memory node was never repaired
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Two memory nodes of five were suspected one after the other, each for a cut link. A few groups never got their second copy, no job
 started, and a job that could not reach its pages stalled for as long as the cuts lasted.
 

@@ -1,5 +1,7 @@
 # A memory node that came back smaller killed a job
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** One of two memory nodes was lost, and came back with a quarter of its room. A node does that by itself if its disk is full or unusable as it starts. A running job had outlived the loss, but now waited for 30 s and was killed.
 
 **Cause.** Every group needs a second copy, so the map gave it all of them. It filled up and refused writes, and there was no third node to give groups to. It could only leave by blaming a disk that had shrunk while it ran.

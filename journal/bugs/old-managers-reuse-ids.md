@@ -1,5 +1,7 @@
 # Job ids and epochs went back when all managers had old disks
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** All three managers were restored from a backup. The next job got the id of an earlier one, and replaced its log.
 
 **Cause.** A census finds only what some member still knows.

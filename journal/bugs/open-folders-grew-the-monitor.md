@@ -1,5 +1,7 @@
 # Open folders grew the monitor
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job of 64M opened one folder 6,000 times, and read one name from each. Its monitor grew by 1.9 GB in 3 s.
 
 **Cause.** Each handle keeps a page of up to 1,024 names, and nobody was charged for it.

@@ -1,5 +1,7 @@
 # Former members formed a second names group
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** Three founders had been replaced one by one, and came back as spares, two with empty disks. At a start in which they booted
 first, they formed a group from the first one's outdated log, and every file was swept away. Three empty founders with an old `rack.toml` founded an empty group.
 

@@ -1,5 +1,7 @@
 # Options for output files did not do what they say
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** With `SBATCH_OPEN_MODE=append`, the output file was emptied. With `--open-mode=truncate`, a requeued job's file held both attempts' output.
 In a job, `srun -N 2 -o /tmp/out.%t` succeeded, and the second task's output was nowhere.
 

@@ -1,5 +1,7 @@
 # Batch output was overwritten, or went where it vanished
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** Lines were missing from the output of jobs that were COMPLETED:
 
 1. Array tasks that shared one `-o`, `-o log -e $PWD/log`, and a script that appended to its own log wrote over each other.

@@ -1,5 +1,7 @@
 # A group waited for ever for a log that nobody had
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** By reading, and then in a test. A whole group restarted, and the member with the newest log died or lost its disk between the census and the election.
 The two others never elected a leader, even once the third was back, and refused `recover`.
 

@@ -1,5 +1,7 @@
 # `..` led to the old parent
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A job worked in `p/c`, and another machine renamed that to `q/c`. The job's `../who` was still `p/who`, for as long as nobody on its node used the new name.
 
 **Cause.** The kernel follows `..` through its own cache of names, with no lookup.

@@ -1,5 +1,7 @@
 # No job started from a folder whose name is not UTF-8
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** There `sbatch` waited for ever, saying that the manager did not answer, and `run` failed after 15 s. Such a name for `-o` or `-i` did the same.
 
 **Cause.** Serde encodes a path as a string, and fails on other bytes. The request was never sent, and was tried again like one that had met a bad link.

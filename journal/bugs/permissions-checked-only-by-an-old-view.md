@@ -1,5 +1,7 @@
 # Permissions were checked only by a kernel whose view was old
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job that kept renaming its file to one name in `/rack` replaced up to half of the files that another user made under that name on another node.
 And a user whose folder root had given away called `fchown` on a descriptor that they had kept, and owned it again.
 

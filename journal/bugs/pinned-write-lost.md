@@ -1,5 +1,7 @@
 # A write behind the page tables was lost
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** `process_vm_writev` reported every byte written and lost pages, if its target was made read-only meanwhile, or was a memfd that grew.
 A write with `O_DIRECT` to shared memory was undone by a store to other bytes of its page.
 

@@ -1,5 +1,7 @@
 # Dropped privileges came back through the agent
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A paged process of root's job became `nobody` for good, changed its agent's code, and read a file that only root may read. Every time.
 
 **Cause.** The agent shares the program's memory, and keeps the credentials that the program had when it was made. The same went for capabilities,

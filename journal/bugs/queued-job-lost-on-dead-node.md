@@ -1,5 +1,7 @@
 # A job that never ran ended as NODE_FAIL
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** After `down` and `up`, jobs that were only queued ended as `NODE_FAIL`. So did any job that was given to a node between its failure and its fence.
 
 **Cause.** The manager could not tell a job that had run from one whose order was never fetched.

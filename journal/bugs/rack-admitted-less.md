@@ -1,5 +1,7 @@
 # Small memory nodes promised less than they used to
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Three nodes of 128M with 384M of disk had admitted 478M, and now 474M. Two jobs that had run together took turns.
 
 **Cause.** The program was reckoned 2M larger, and a page's records 6 bytes, both rightly. The rest was rounding.

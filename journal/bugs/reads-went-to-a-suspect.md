@@ -1,5 +1,7 @@
 # Reads went back to a node that had been taken out as slow
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** In an audit on a crowded host, three jobs on three compute nodes stalled together for 4.8 s, a second after a throttled memory node had been taken out of service. The cause of that stall is not proven.
 A job of our own did go on reading from such a node while repair lasted.
 

@@ -1,5 +1,7 @@
 # Recalls without a deadline
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** `ls` on a healthy node waited 15 s and more for a folder that a node at 5 Mbit/s had written to. With that node cut from two storage nodes, it waited for as long as the cut lasted.
 
 **Cause.** A holder gave a folder back only once the chunks of all files that it had closed were stored, and nothing ended the session of a holder that was still heard.

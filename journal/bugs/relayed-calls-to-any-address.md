@@ -1,5 +1,7 @@
 # Relayed calls to any address
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job asked its monitor for a node that did not exist, at a port of its own that answered no SYN. Each call held 21 descriptors, and other users' jobs failed.
 
 **Cause.** The address of a node that was not in `rack.toml` was taken from the job, and a connection that is not answered is tried again side by side.

@@ -1,5 +1,7 @@
 # A node on a new machine vouched for the jobs on its old one
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** By reading. A compute node is cut off, and is started under the same name at another address within 8 s. Its jobs' next attempts then began while the first still ran.
 
 **Cause.** Any join ended the wait for a fenced node's jobs, since a monitor's jobs do not outlive it. But only one at the same address shows that the last has gone.

@@ -1,5 +1,7 @@
 # A member that returned after `recover` erased newer files
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** `recover --without storage-0` lost some changes, and storage-0 booted after all. It had other names than its peers while `status` showed all copies.
 Once it led, every file since the recovery was swept away. The managers shared the flaw.
 

@@ -1,5 +1,7 @@
 # Three ways to grow a process by asking
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How they showed.** Found by reading, and then run.
 
 - 1,500 requests at once for one log of 1 MiB grew a compute monitor to 1.8 GB. A request counts as 16 KiB against its user's allowance, and its answer only once it is whole.

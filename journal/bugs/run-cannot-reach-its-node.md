@@ -1,5 +1,7 @@
 # `run` gave up a job that it could not attach to
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** With one compute node cut from another, every nested `run` and step was sent across the cut and killed, though other nodes were idle. A `run` also died in a flood of connections.
 
 **Cause.** `run` tried once to attach, and nobody checks the links to a compute node.

@@ -1,5 +1,7 @@
 # `run` lost its link to a flapping node
 
+**Found by.** The authors, whose documents had it as a caveat at `fec2033`.
+
 **How it showed.** Before Linux 6.15, `run` could lose its link to a compute node that kept dropping out for a moment, and the job was cancelled.
 
 **Cause.** TCP's backoff, which those kernels cannot limit, could miss every spell between two outages.

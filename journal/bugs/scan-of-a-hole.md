@@ -1,5 +1,7 @@
 # A scan of a hole that was being punched went over the cache
 
+**Found by.** The cache's simulator.
+
 **How it showed.** Seed 8000322 of the cache's simulator, with shared objects, ended 10 pages over its cache. The model was right.
 
 **Cause.** A read that may hold up the dropping of pages takes room even if there is none, as an eviction would otherwise wait for the read that waits for it.

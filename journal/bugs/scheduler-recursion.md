@@ -1,5 +1,7 @@
 # One user's queued children crashed every manager for good
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job queued 2,800 children that could not fit beside it. All three managers overflowed their stacks, and did so again
 at each replay of their logs.
 

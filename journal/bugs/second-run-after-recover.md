@@ -1,5 +1,7 @@
 # A job ran twice after `recover`
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A job was queued in the managers' log that survived an override, and had run in the part that was lost. It ran again, though it had `--no-requeue`.
 
 **Cause.** Only the managers knew that it had begun.

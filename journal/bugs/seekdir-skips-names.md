@@ -1,5 +1,7 @@
 # `seekdir` skipped files
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A program that removed what it had read, and went back to a place from `telldir`, never saw 2,000 of 5,000 files.
 
 **Cause.** A position was a count of entries, and going back over a page's edge counted again from the start.

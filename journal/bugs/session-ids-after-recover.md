@@ -1,5 +1,7 @@
 # After `recover`, a new chunk could get a lost chunk's id
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** By reading, and then in a test of the state machine. A node that is offered a chunk whose id and length it already has gives a receipt without writing,
 and the old bytes pass their checksums. So a file would have had another file's bytes.
 

@@ -1,5 +1,7 @@
 # Set-id bits were cleared from an old mode
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Found by reading. A user had a file of mode 4777 open. On another node it was made 4600, and the user's next `write` made it 777.
 The other way round, root's `chown` kept set-id bits that the file had got within the last second.
 

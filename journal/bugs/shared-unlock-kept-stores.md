@@ -1,5 +1,7 @@
 # Giving up a shared lock published no stores
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Two nodes took turns at a mapped file under `flock(LOCK_SH)`. The second read zeros where the first had stored.
 
 **Cause.** An unlock collected a mapping's dirty pages only if the lock had been exclusive, since that drops the file's pages.

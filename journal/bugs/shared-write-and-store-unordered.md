@@ -1,5 +1,7 @@
 # A `write` to shared memory and a store had no order
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A thread saw another's `pwrite` through its mapping and stored over it, and later loaded the written value again: 23 stores of 2,048.
 Bytes that a writer had been seen to write vanished if a timer killed it. Earlier builds also lost appends, and direct writes, beside stores to the same page.
 

@@ -1,5 +1,7 @@
 # A shim that was killed with its whole node could never die
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** After `SIGKILL` to all of a compute node's processes at once, as `systemctl kill` or the end of a pid namespace sends it, shims and their jobs stayed in state `D` for ever.
 
 **Cause.** A shim's thread that drops or reads pages of its own `/dev/shm` waits for the mount's threads, and no signal ends that. The kernel ends a connection when its last descriptor closes,

@@ -1,5 +1,7 @@
 # `/dev/shm` ignored set-gid folders
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A file or folder made in one got its maker's group, where tmpfs gives the folder's.
 
 **Cause.** FUSE leaves that to the file system.

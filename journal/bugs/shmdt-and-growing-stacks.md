@@ -1,5 +1,7 @@
 # `shmdt` and growing stacks differed from Linux
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** `shmdt` also unmapped a piece of another attachment of the same segment, which had been moved among its own. And a `MAP_GROWSDOWN` mapping gave `SIGSEGV` where Linux lets it grow.
 
 **Cause.** Segments are files of ours, and their pieces were told apart only by file and offset. Stacks were mapped with other flags than the program's, so they

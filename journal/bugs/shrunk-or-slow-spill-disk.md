@@ -1,5 +1,7 @@
 # A full or slow spill disk cost more than its node's loss
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Another program filled the disk of one of two memory nodes. An admitted job waited for 30 s and was killed for lack of room, though it would have outlived that node's crash.
 
 **Cause.** A full node only gives groups to nodes that do not have them yet, and here there was none. A disk counted as failed only after an error or a call of over 5 s, so one that is slow at every call could starve a write in the same way.

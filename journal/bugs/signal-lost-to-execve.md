@@ -1,5 +1,7 @@
 # A signal died with a thread that another's `execve` ended
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A process of several threads outlived a `SIGTERM` that came as one of them called `execve`. Once, under random calls and kills, one stayed stopped after `SIGSTOP` and `SIGCONT`.
 
 **Cause.** A traced thread takes a signal off its process's queue, and stops for us. `execve` waits until the other threads are out of their writes, and counted such a thread as ready.

@@ -1,5 +1,7 @@
 # A socket never timed out, and a descriptor was lost
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A process that got an ignored signal, such as `SIGCHLD`, more often than its `SO_RCVTIMEO` or `SO_SNDTIMEO` waited for ever.
 And a `recvmsg` with `MSG_WAITALL` that such a signal interrupted returned all its bytes, but not the descriptors that came with the later ones.
 

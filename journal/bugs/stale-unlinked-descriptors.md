@@ -1,5 +1,7 @@
 # Descriptors of unlinked FIFOs and folders went stale
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** After `mkfifo p; exec 3<>p; rm p`, `fstat` of the descriptor failed with `ESTALE` within seconds, and so did `cat`. So did an open folder, and `O_PATH`.
 
 **Cause.** Only opening a regular file takes a hold, so the storage nodes destroyed the inode. FUSE hears nothing of the opening of a FIFO or a path.

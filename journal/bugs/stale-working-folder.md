@@ -1,5 +1,7 @@
 # The working folder's attributes were old
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** Python did not find a module that another node had just made and synced in `/rack`, since the folder's time had not moved.
 
 **Cause.** Attributes lasted for a second, and only a lookup renewed them. `.`, `..` and the top of a mount are reached with none.

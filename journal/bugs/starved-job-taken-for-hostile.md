@@ -1,5 +1,7 @@
 # A starved job was taken for a hostile one
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Two users appended to one file, one of them from evicted memory. Other work kept that job's pager from its CPU, and the job was killed for keeping the file locked in page faults.
 
 **Cause.** The [rule against stalls](a-stalled-listing-locked-a-folder.md) excused late memory nodes, but not a pager that could not run.

@@ -1,5 +1,7 @@
 # Starved nodes were taken for sick
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** With 60 busy processes for each CPU and no fault, nodes were suspected 16 times in 30 s, at times all three memory nodes at once. No job started, and paging jobs stalled for 9 s.
 Each suspicion doubled a node's probation, so on a crowded host some answers took over a minute.
 

@@ -1,5 +1,7 @@
 # `status` was a second late about new chunks
 
+**Found by.** The authors, whose documents had it as a caveat at `fec2033`.
+
 **How it showed.** While a link between storage nodes was cut, new chunks had two copies of three, and `status` showed all copies for about a second more.
 
 **Cause.** A commit needs two receipts, and the third copy is counted later. So the leader allows every chunk a second before it tells the manager. To report each at once would

@@ -1,5 +1,7 @@
 # Admitted jobs on two nodes failed for lack of room
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** Four `sbatch -N2` jobs were all started. Their steps then deadlocked, and the manager failed one.
 
 **Cause.** Only the first node's memory was reserved.

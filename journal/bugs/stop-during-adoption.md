@@ -1,5 +1,7 @@
 # A stop signal hung a job that was making an agent
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job that throttled its workers with `SIGSTOP` and `SIGCONT`, as `cpulimit` does, never ended. Nearly every run.
 
 **Cause.** An agent is made by a go-between, which is born in the program's process group and is not traced. It stopped with the group. The supervisor

@@ -1,5 +1,7 @@
 # Storage nodes that had moved or been added could not be found
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** After the storage nodes got new addresses, or an added node was elected at the rack's start, no file could be read and no job started.
 
 **Cause.** A client had one address for each node. The map's outdated one replaced that of `rack.toml`, and could be corrected only through a call to the leader. A node that was not in

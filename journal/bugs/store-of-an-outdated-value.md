@@ -1,5 +1,7 @@
 # A store was dropped if it equalled an outdated page
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** Two nodes took turns to store a word in a mapped file and `msync` it. A value that the node still had cached was not saved, and `1001` over a cached `1000` left `2221`.
 Nothing kept SQLite's WAL mode from running on two nodes, where it can corrupt its database.
 

@@ -1,5 +1,7 @@
 # A punched hole brought an earlier store back
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** One thread stored rising values to a memfd while another punched their page. A load gave an earlier value 1,563 times in 25,754 holes.
 
 **Cause.** After we have answered a punch, the kernel truncates its cache. A store that had followed the hole was thrown away there, and an earlier one, already

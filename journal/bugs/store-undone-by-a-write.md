@@ -1,5 +1,7 @@
 # A store was undone by a `write` that came before it
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** One thread waited until it saw another's `pwrite` in a mapping of a `/rack` file, and stored over it. Now and then the file ended up with the `pwrite`'s bytes.
 
 **Cause.** FUSE copies a `write` into the page, and sends the request afterwards. A write-back of the store could reach us first. Or the page could be dropped and read again in between, without the bytes.

@@ -1,5 +1,7 @@
 # A store zeroed another node's append
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** One node mapped a file of 100 bytes, and another appended and synced 100 more. After two `msync`s of a store to byte 0, the appended bytes were zeros.
 
 **Cause.** We fill the last page, and its twin, with all that the file has. The kernel zeroes what lies beyond its own size when it writes the page back.

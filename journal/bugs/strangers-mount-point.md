@@ -1,5 +1,7 @@
 # Root mounted wherever a stranger's link led
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Found by reading. A local account made `/var/tmp/files` a link, and root's `splitkernel mount /var/tmp/files` covered its target with the rack's files, where anybody may write. With `/etc` as the target, that gives root.
 
 **Cause.** The checks of [the rack's folder](strangers-rack-folder.md) left out the mount point and the dashboard's `--token-file`. They also let an absent rack folder or credential pass, and then looked for it again, when a stranger's could be there.

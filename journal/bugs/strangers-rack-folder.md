@@ -1,5 +1,7 @@
 # Root trusted a folder that a stranger had made
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** An account made `/var/tmp/my-rack` before root ran `up` there. Root overwrote a file through a planted link, and signed credentials with
 a planted key, with which the account ran a job as root.
 

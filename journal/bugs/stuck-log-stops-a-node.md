@@ -1,5 +1,7 @@
 # A node whose log was stuck stopped serving, and still seemed well
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A memory node's log was on its spill disk, which was frozen. The node stopped for good, and `status` never named the disk.
 
 **Cause.** Every thread wrote its own lines, and waited for as long as that took. This one was logging the disk's failure under the node's lock. Heartbeats log nothing, so they went on.

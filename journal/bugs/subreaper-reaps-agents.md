@@ -1,5 +1,7 @@
 # A subreaper reaped agents
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** Under `tini -s` or a build tool's wrapper, `wait` gave a child that nobody had started, killed by `SIGKILL`, for each paged descendant.
 
 **Cause.** An agent is made an orphan so that it goes to pid 1. Only the adopted process itself stopped being a subreaper meanwhile, and not its ancestors.

@@ -1,5 +1,7 @@
 # `sync` and `syncfs` saved nothing
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job wrote files, and `syncfs` returned 0. Its node then died, and the files were gone.
 
 **Cause.** Most kernels send FUSE no request for these calls. Where one does, we saved only files that had been closed.

@@ -1,5 +1,7 @@
 # Page tables went in one message
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job of 1.2 GB had over 256 MiB of tables in one group. After one memory node's loss the survivors' link was closed and made again
 for ever. Repair never ended, and every job that wrote hung.
 

@@ -1,5 +1,7 @@
 # The tasks of a killed `srun` took a part of their input for the whole
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** After `kill -KILL` of `srun -n3 sh -c 'cat > new; mv new good'`, its tasks saw their input end, and went on to replace the good file.
 
 **Cause.** Each task has a process group of its own, and a pipe whose only writer is `srun`.

@@ -1,5 +1,7 @@
 # A terminal's input never ended within a line
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** `printf abc | splitkernel run --pty -- cat` waited for ever.
 
 **Cause.** The end of the input is typed as Ctrl-D, which within a line only hands that line over.

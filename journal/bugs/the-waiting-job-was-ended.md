@@ -1,5 +1,7 @@
 # A full memory node ended the wrong job
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A job within its `--mem` scattered its pages, and after one node's loss its records left the survivors no frames. A dense bystander was killed for lack of room.
 Another job freed most of each region, whose records stayed; that one was cured earlier, by compacting them.
 

@@ -1,5 +1,7 @@
 # A time limit at the end of time
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A user gave a job a limit of 2^63 seconds less the node's uptime, and had it begin in the last millisecond of a second.
 The compute monitor aborted, and every job on it died. A few tries were enough.
 

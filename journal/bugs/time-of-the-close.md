@@ -1,5 +1,7 @@
 # A file got the time of its close
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** A target that was written before its source changed, and closed after, looked newer, and `make` left it. A time that `utime` set after stores to a mapping was overwritten.
 
 **Cause.** A commit stamped the file with its own time. Stores to a mapping were committed after the `utime`.

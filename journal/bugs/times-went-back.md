@@ -1,5 +1,7 @@
 # A later change had an older time
 
+**Found by.** The checker of the promises, with real programs and no fault.
+
 **How it showed.** In `/tmp` and `/dev/shm`, a file that was written just after another had been made was older than that, by up to a tick. CPython's `test_touch_common` failed.
 
 **Cause.** Those mounts use the write-back cache, so the kernel stamps writes, with its coarse clock. We stamped the rest with the fine one.

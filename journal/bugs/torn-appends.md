@@ -1,5 +1,7 @@
 # Appends were torn, misplaced or overwritten
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** With two nodes appending, some lines of 100 bytes had the other's inside them. A reader on the appender's node saw its record where another node's was.
 With `RWF_APPEND`, half of all synced records were overwritten.
 

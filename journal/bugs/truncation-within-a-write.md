@@ -1,5 +1,7 @@
 # Another node's truncation fell within a `write`
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** With a `write` stalled in a page fault, a reader got its bytes, then the old ones, and then the new again. If the write extended the file, a read waited 5 s and failed with `ESTALE`.
 
 **Cause.** We lower the kernel's size by a `getattr`, on which it drops all pages, also those whose new bytes it has yet to send. During a write that extends the file it takes no size at all.

@@ -1,5 +1,7 @@
 # Another node's truncation fell within an append
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** One node appended to a log and read it, and another emptied it now and then. Some 60 reads in 20 s gave zeros. With an appender that could also read, they failed with `ESTALE`.
 
 **Cause.** The kernel puts an append at its own size. After our answer it waits for any read of that page, and then raises its size to the append's end, whatever it has been told meanwhile.

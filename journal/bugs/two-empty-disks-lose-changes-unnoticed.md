@@ -1,5 +1,7 @@
 # After two disks were lost, one file's writes went into another
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** One member of the names group was behind, and the two others came back with empty disks. The group went on from the outdated log, and all sessions with it.
 A program still had a file open that the group had forgotten. Its next `write` and `fsync` succeeded, and changed a new file that had been given the same inode number.
 The managers could give out job ids again in the same way.

@@ -1,5 +1,7 @@
 # An unlock hid a lost write
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** With all disks full, a program on a login machine locked a counter, wrote to it and unlocked it, and every call returned 0. The next holder found the old count.
 
 **Cause.** An unlock saves the file's writes, and reported their loss only by failing the job. A login machine has no job.

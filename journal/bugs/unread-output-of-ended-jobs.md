@@ -1,5 +1,7 @@
 # The unread output of ended jobs
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A user attached to one short job after another, and kept each link open. Every ended job kept up to three threads and its output in the compute monitor:
 1 MiB, or 8 MiB if the user said that bytes were consumed but gave no receipt. A link cost 96 KiB of the user's allowance, which so had room for over 30 GB.
 

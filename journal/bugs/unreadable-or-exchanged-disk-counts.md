@@ -1,5 +1,7 @@
 # A disk that could not be read, or had been exchanged, went on counting
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** With every read of a storage node failing, the node stayed up and `status` showed all copies. So it did when an older disk was mounted in place of a running node's.
 By reading, a failed disk's copies also counted again if a drain was undone at the moment of the failure.
 

@@ -1,5 +1,7 @@
 # A command exited 0 though its output file was not saved
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** On a full rack, `seq 20000 > FILE` failed, but `splitkernel run -- seq 20000 > FILE` exited 0 and left FILE empty.
 
 **Cause.** A rack file tells of a failed write when a descriptor is closed. `run` dropped its standard output with `dup2`, which throws that

@@ -1,5 +1,7 @@
 # A rename or an unlock saved nothing
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** One node wrote and synced a file. Another renamed it into place and crashed, and the name had the old file again.
 Changes that came before the unlock of a shared `fcntl` lock could be lost in the same way.
 

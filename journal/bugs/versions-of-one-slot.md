@@ -1,5 +1,7 @@
 # Thousands of versions of one page
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** 2,900 forked workers each filled the same 2 MiB, and both holders of that region panicked, which lost other jobs' pages. With 2,000 workers, the node that
 took over the region after a loss was so slow that it was called sick, again and again.
 

@@ -1,5 +1,7 @@
 # A view overtook a job on the way to its shim
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** While views changed, about one job in a thousand ended as FAILED: "the process that served it crashed".
 The node's log said nothing.
 

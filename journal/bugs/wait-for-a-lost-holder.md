@@ -1,5 +1,7 @@
 # The wait for a lost holder's lease had no margin
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A job that listed the folder of a node without power took 2.9 s, and on a busy host over the promised 3.
 
 **Cause.** A node must outlive an outage of 2.5 s, and its unsaved changes with it, so its lease cannot end sooner. We ask for 2.62 s of lost pings, and the last ping takes 0.05 s to be lost.

@@ -1,5 +1,7 @@
 # `wait` failed for a job that had succeeded
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** `wait A B` exited 1 with "you have no job B", if B completed and 20,000 other jobs ended while it waited for A.
 
 **Cause.** Jobs are watched in turn, and nothing was left of one that had dropped out of the history.

@@ -1,5 +1,7 @@
 # Waiting appends took every buffer
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A job starved its own large append, and the same user's job on a second node appended to that file. Another user's write of one byte to another file there took 21 s, until the first job ended.
 A login machine that falls silent within an append does the same for the grace time.
 

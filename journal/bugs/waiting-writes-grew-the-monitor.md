@@ -1,5 +1,7 @@
 # Waiting writes grew the monitor
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** Found by reading. A job of 64M, whose 900 threads each wrote the same megabyte to a file of their own, grew its monitor by 812 MB, and was charged nothing.
 
 **Cause.** A write that finds no buffer is copied, so that the FUSE thread can go on. The kernel puts no bound on the requests that programs wait for.

@@ -1,5 +1,7 @@
 # Each process and each job keeps some memory on the compute node
 
+**Found by.** The authors, whose documents had it as a caveat at `fec2033`.
+
 **How it shows.** 700 forked processes in a cache of 16M keep about 40M. Each job takes 0.9 MiB or more, so some tens of small jobs pass the monitor's bound of 64 MiB and 0.5% of theirs.
 
 **Cause.** A process's agent, and the pages with its command line, [cannot be evicted](../../docs/differences.md#memory-that-stays-on-the-compute-node): eviction waits for the agent, and the kernel does not wait for a page that `/proc` reads.

@@ -1,5 +1,7 @@
 # Workers' pages all went to one pair of nodes
 
+**Found by.** The review of `fec2033` that listed the first bugs.
+
 **How it showed.** 170 forked workers each filled the same 2 MiB of addresses, well within `--mem`. The job was killed for lack of room while four of six memory nodes were nearly empty.
 
 **Cause.** A page's number was its address, and placement hashes the job and the number but not the space, so that a fork moves nothing.

@@ -1,5 +1,7 @@
 # A write-back of shared memory woke itself for ever
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** A job with a cache of 16M, whose processes wrote to memfds and mapped them, hung with one thread of its shim spinning. We saw it once, in a minute of random calls.
 
 **Cause.** A write-back took room for its dirty copies first, and then found too little for its pages. It gave the first back and waited for room, which was then enough to wake it at once.

@@ -1,5 +1,7 @@
 # Writes and drops of pages waited for each other
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** By reading [the fix](store-undone-by-a-write.md) that makes them take turns.
 
 **Causes.** A `write` to a set-id file clears those bits after it has announced itself, and we took that request for the write's end. A drop then waited for the write's locked page, and the write for the drop.

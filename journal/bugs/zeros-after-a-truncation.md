@@ -1,5 +1,7 @@
 # A reader got zeros after a truncation
 
+**Found by.** One of those who fixed and checked the first bugs. Which one was not recorded.
+
 **How it showed.** One program kept rewriting a file with `O_TRUNC`. Another, on any node, read zeros that nobody had written.
 
 **Cause.** We answered a read with less than the kernel expected, and it filled the rest of the page with zeros. It then lowers its size, but not if anything has
