@@ -100,6 +100,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Lost data
 
 - [output-options-ignored](bugs/output-options-ignored.md): `SBATCH_OPEN_MODE=append` emptied the file, and a step's output went to another node's `/tmp`
+- [lmdb-joined-late](bugs/lmdb-joined-late.md): two login machines that started one LMDB together both committed
 - [unlock-hides-a-lost-write](bugs/unlock-hides-a-lost-write.md): on a login machine, an unlock succeeded though the writes under the lock were lost
 - [tasks-outlive-a-killed-srun](bugs/tasks-outlive-a-killed-srun.md): the tasks of a killed `srun` ran on, and took a part of their input for the whole.
 - [two-empty-disks-lose-changes-unnoticed](bugs/two-empty-disks-lose-changes-unnoticed.md): after two members' disks were lost, one file's writes went into another

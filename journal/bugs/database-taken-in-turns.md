@@ -17,5 +17,4 @@ Its readers look at their data before that, so a descriptor's first lock on byte
 **Cost.** A question for each open file at each turn. With `synchronous = NORMAL`, one more commit for each transaction. The same questions for any shared lock on one of a file's first 4,096 bytes by a descriptor that cannot write.
 That first lock on byte 0 also waits for any truncation of those files, and a program that uses byte 0 of a mapped file as a readers' lock on several nodes can get `EBUSY`.
 
-**Still open.** If two login machines start LMDB together, the first is refused and tries again. Then neither is the first user, and a writer never locks the index after mapping it
-(`two_login_machines_that_both_join_an_index_late_do_not_both_commit`, expected to fail). Claiming at the shared lock would refuse ordinary lock files. Looking at a process's mappings when it writes has not been tried.
+**Later.** [Two login machines that started LMDB together](lmdb-joined-late.md) could still both get it.

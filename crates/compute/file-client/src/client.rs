@@ -100,6 +100,7 @@ impl Client {
         ));
         let databases = Databases::new(
             session.clone(),
+            kernel_cache.clone(),
             committer.clone(),
             revalidator.clone(),
             mappings.clone(),

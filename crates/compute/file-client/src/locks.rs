@@ -155,12 +155,14 @@ impl Locks {
             handle: file.id,
             was_exclusive: lock.mode == LockMode::Exclusive,
             has_shared_one_byte: lock.mode == LockMode::Shared && lock.first == lock.last,
+            index_sign: None,
             is_stored,
             may_be_closed,
         };
         for old in owners.extract_if(.., |held| held.owns(lock)) {
             new.was_exclusive |= old.was_exclusive;
             new.has_shared_one_byte |= old.has_shared_one_byte;
+            new.index_sign = old.index_sign;
             new.is_stored |= old.is_stored;
         }
         owners.push(new);

@@ -61,7 +61,8 @@ impl Mappings {
         Ok(())
     }
 
-    async fn register(
+    /// Tells the other nodes, and leaves the kernel's copy as it is.
+    pub async fn register(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         wanted: MappingClaim,

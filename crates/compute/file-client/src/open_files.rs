@@ -335,7 +335,7 @@ impl OpenFiles {
             state.losses.remove_mappable_handle(&job, file.inode.id);
         }
         if state.mappable_handles == 0 {
-            (state.is_own_index, state.index_sign) = (false, None);
+            state.is_own_index = false;
             if !state.twins.are_worth_keeping() {
                 state.drop_twins();
             }

@@ -1,7 +1,7 @@
 //! The threads that make calls on our own mount, to touch an inode or read for a [`Probe`], and the readers that a probe
 //! must outwait.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
@@ -137,19 +137,20 @@ impl Prober {
         touched.await.is_ok()
     }
 
-    /// Whether the thread's process has a shared, writable mapping of the file: proc_pid_maps(5).
-    pub async fn is_mapped_for_writing(&self, inode: InodeId, thread: u32) -> bool {
+    /// The files of which the thread's process has a shared, writable mapping: proc_pid_maps(5).
+    pub async fn mapped_for_writing(&self, thread: u32) -> HashSet<InodeId> {
         let (tell, outcome) = oneshot::channel();
         let order = move |_: PathBuf, (major, minor): (u32, u32)| {
-            let (device, number) = (format!("{major:02x}:{minor:02x}"), inode.0.to_string());
+            let device = format!("{major:02x}:{minor:02x}");
+            let file_of = |line: &str| match line.split_ascii_whitespace().collect::<Vec<_>>()[..] {
+                [_, "rw-s", _, on, file, ..] if on == device => file.parse().ok().map(InodeId),
+                _ => None,
+            };
             let maps = std::fs::read(format!("/proc/{thread}/maps")).unwrap_or_default();
-            _ = tell.send(String::from_utf8_lossy(&maps).lines().any(|line| {
-                let fields: Vec<_> = line.split_ascii_whitespace().skip(1).take(4).collect();
-                matches!(fields[..], ["rw-s", _, on, file] if on == device && file == number)
-            }));
+            _ = tell.send(String::from_utf8_lossy(&maps).lines().filter_map(file_of).collect());
         };
         self.orders.get().map(|orders| orders.send(Box::new(order)));
-        outcome.await.unwrap_or(false)
+        outcome.await.unwrap_or_default()
     }
 
     /// Has the kernel look up a path from `start`, each name until that is not `ESTALE` or this is dropped.

@@ -15,6 +15,18 @@ use crate::jobs::JobRecord;
 
 const NOTED_MAX: usize = 16;
 
+/// A lock on a file that was not mapped yet, which suggests that it is a [database's](crate::databases) index.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IndexSign {
+    /// LMDB's first user has byte 0 to itself until it has mapped the file, and then shares it.
+    Founder,
+    /// Its later users share byte 0 first, and may never lock the file again. Only a login machine must note this sign
+    /// and the next, since it hears of no mapping.
+    Joiner,
+    /// SQLite's users share another byte, and lock the file again once they have mapped it.
+    User,
+}
+
 /// Somebody on this machine who may hold a lock on the file. The storage monitors know the ranges.
 #[derive(Clone, Copy)]
 pub struct LockOwner {
@@ -23,6 +35,7 @@ pub struct LockOwner {
     pub handle: u64,
     pub was_exclusive: bool,
     pub has_shared_one_byte: bool,
+    pub index_sign: Option<IndexSign>,
     /// False while all its locks were granted under a lease.
     pub is_stored: bool,
     /// A descriptor of that handle has been closed. The kernel does not say whether it was the last.

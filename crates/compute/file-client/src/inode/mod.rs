@@ -28,7 +28,7 @@ pub use self::ceiling::{Ceiling, Descent};
 use self::exposure::Exposure;
 pub use self::kernel_copy::KernelCopy;
 pub use self::layouts::Layouts;
-pub use self::locks::{LockOwner, NotedLocks, is_full_unlock};
+pub use self::locks::{IndexSign, LockOwner, NotedLocks, is_full_unlock};
 use self::losses::Losses;
 pub use self::pending::{Pending, Sealed};
 pub use self::table::Inodes;
@@ -49,15 +49,6 @@ pub enum MappingClaim {
     None,
     WithOthers,
     Alone,
-}
-
-/// A lock on a file that was not mapped yet, which suggests that it is a [database's](crate::databases) index.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IndexSign {
-    /// LMDB's first user has byte 0 to itself until it has mapped the file, and then shares it.
-    Founder,
-    /// All others share one byte first. Only a login machine must note that, since it hears of no mapping.
-    User,
 }
 
 /// Which patches, by their batches' numbers, must be checked for another node's changes to the same bytes.
@@ -113,7 +104,6 @@ pub struct State {
     pub store_checks: StoreChecks,
     /// It is a [database's](crate::databases) index, which this node has to itself.
     pub is_own_index: bool,
-    pub index_sign: Option<IndexSign>,
     pub was_mapped_since_sign: bool,
     /// It has had more than one name.
     pub was_linked: bool,
@@ -183,7 +173,6 @@ impl Inode {
             short_reads: Vec::new(),
             store_checks: StoreChecks::default(),
             is_own_index: false,
-            index_sign: None,
             was_mapped_since_sign: false,
             kernel_parent: None,
             kernel_copy: KernelCopy::accepted(&attributes),

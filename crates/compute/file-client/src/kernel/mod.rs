@@ -212,26 +212,18 @@ impl Volume {
         // The wait for another program's lock is not the rack's doing.
         let caller =
             if wait { Caller::begin(request.pid(), None, Purpose::Question) } else { self.asking(request) };
-        let (thread, is_unsupervised) = (request.pid(), self.root.is_unsupervised());
+        let unsupervised = self.root.is_unsupervised().then_some(request.pid());
         let request = request.request_id();
         let waiters = self.lock_waiters.clone();
         let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
             let set = async {
                 client.files.await_closed_locks(&file).await;
-                let is_mapped = async {
-                    match is_unsupervised {
-                        true => {
-                            client.kernel_cache.prober().is_mapped_for_writing(file.inode.id, thread).await
-                        }
-                        false => file.inode.state.lock().was_mapped_since_sign,
-                    }
-                };
-                client.databases.claim_if_mapped(&file, &lock, !is_unsupervised, is_mapped).await?;
+                let sign = client.databases.claim_if_mapped(&file, &lock, unsupervised).await?;
                 client.databases.before_lock(&file, &lock).await?;
                 let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await?;
                 if let LockOutcome::Done = outcome {
-                    client.databases.after_lock(&file, &lock).await?;
+                    client.databases.after_lock(&file, &lock, sign).await?;
                 }
                 Ok(outcome)
             };

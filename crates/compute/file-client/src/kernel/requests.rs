@@ -217,6 +217,9 @@ impl Filesystem for Volume {
             if is_probe {
                 return client.files.open_for_probe(inode);
             }
+            if flags.acc_mode() != OpenAccMode::O_RDONLY {
+                client.databases.claim_joined(thread).await?;
+            }
             let file = client.files.open(inode, flags, check).await?;
             if is_unsupervised {
                 client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
@@ -245,6 +248,7 @@ impl Filesystem for Volume {
         let (inode, user) = (convert::new_inode(FileKind::Regular, mode, owner), self.user(request));
         let thread = request.pid();
         let work = async move |client: Arc<Client>| {
+            client.databases.claim_joined(thread).await?;
             let (answer, file) =
                 client.files.create(root.inode(parent), name, inode, flags, user.as_ref(), thread).await?;
             if root.is_unsupervised() {
@@ -341,12 +345,16 @@ impl Filesystem for Volume {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        let file = self.file(handle);
+        let (file, thread) = (self.file(handle), request.pid());
         self.client.committer.note_end_of_write(&file.inode);
         self.serve_empty(self.saving(request), reply, async move |client| {
             let _locked = client.note_locked(file.inode.id);
+            let syncing = async {
+                client.databases.claim_joined(thread).await?;
+                client.files.fsync(&file).await
+            };
             // It may be waiting for the mapping of a node whose truncation waits for this lock.
-            KernelCache::lend_lock_during(&file.inode, client.files.fsync(&file)).await
+            KernelCache::lend_lock_during(&file.inode, syncing).await
         });
     }
 

@@ -90,19 +90,33 @@ fn the_first_lock_on_an_index_shows_what_was_written_since_the_data_was_opened()
     }
 }
 
-mod known_issues {
-    use super::*;
+/// Both start LMDB at once. The first is refused since the second has the file open, and tries again.
+#[test]
+fn two_login_machines_that_both_join_an_index_late_do_not_both_commit() {
+    let rack = Rack::up("");
+    let mount = super::SecondMount::of(&rack);
+    let [mut first, mut second] = [rack.files(), mount.folder.clone()].map(user_in);
+    first.run("Path('index').write_bytes(bytes(8192))");
+    for user in [&mut first, &mut second] {
+        user.run("early = open('data', O_CREAT | O_RDWR)");
+        user.run("f = open('index', O_RDWR); lockf(f, LOCK_SH, 1); m = mmap.mmap(f, 0)");
+    }
+    first.begin("open('data', O_RDWR)");
+    second.begin("open('new', O_CREAT | O_RDWR)");
+    assert_eq!([first.outcome(), second.outcome()], ["EBUSY"; 2]);
+    assert_eq!(second.ask("write(early, b'x'); fsync(early)"), "EBUSY");
 
-    /// Both start LMDB at once. The first is refused since the second has the file open, and tries again.
-    #[test]
-    fn two_login_machines_that_both_join_an_index_late_do_not_both_commit() {
-        let rack = Rack::up("");
-        let mount = crate::files::SecondMount::of(&rack);
-        let mut users = [rack.files(), mount.folder.clone()].map(user_in);
-        users[0].run("Path('index').write_bytes(bytes(8192))");
-        let join = "f = open('index', O_RDWR); lockf(f, LOCK_SH, 1); m = mmap.mmap(f, 0)";
-        let commit = "data = open('data', O_CREAT | O_RDWR); write(data, b'x'); fsync(data)";
-        let outcomes = users.each_mut().map(|user| user.ask(&format!("{join}; {commit}")));
-        sk_testkit::expected_to_fail(|| assert_ne!(outcomes, ["None"; 2]));
+    second.run("m.close(); close(f)");
+    first.run("data = open('data', O_RDWR); write(data, b'x'); fsync(data)");
+    assert_eq!(second.ask("open('index', O_RDWR)"), "EBUSY");
+}
+
+#[test]
+fn a_lock_on_byte_0_that_is_gone_makes_no_file_an_index() {
+    let (rack, job, mut other_node) = Puppet::pair();
+    other_node.run("Path('file').write_bytes(bytes(8192)); f = open('file', O_RDWR); m = mmap.mmap(f, 0)");
+    for mut user in [job, user_in(rack.files())] {
+        user.run("f, g = open('file', O_RDWR), open('file', O_RDWR); lockf(g, LOCK_EX, 1); close(g)");
+        user.run("m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1); lockf(f, LOCK_UN, 1); fsync(f)");
     }
 }
