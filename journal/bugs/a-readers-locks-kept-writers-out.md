@@ -12,6 +12,6 @@ The file client's own locks, for mappings, appends and truncations, were then re
 **Test.** `a_readers_locks_leave_room_for_those_that_writing_takes`.
 
 **And a lock could vanish.** A shared lock that was granted under a lease is stored when the lease is recalled. If the file had no room for it by then, it was dropped unsaid, with those noted after it,
-and another node got an exclusive one. Now its job fails (`store_noted_locks`). That was tried by hand and has no test, since taking 65,536 locks lasts too long.
+and another node got an exclusive one. At first we made its job fail, and [now it is stored](a-hoard-of-locks-ended-a-job.md).
 
-**Cost.** Whoever takes all of a file's locks can so end a job that has one there. A reader can still keep others' `fcntl` locks out, as a shared lock does on any Linux machine.
+**Cost.** None. A reader can still keep others' `fcntl` locks out, as a shared lock does on any Linux machine.

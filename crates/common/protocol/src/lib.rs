@@ -29,4 +29,5 @@ pub mod view;
 ///    The link between `run` and its job is resumable, and nodes report jobs that reach their time limits.
 /// 9. A session that holds very many files need not list them all.
 ///    A batch job can ask that every attempt empty its output files.
-pub const VERSION: u32 = 9;
+/// 10. A compute node says when it is idle, and a lock that was granted under a lease is never refused.
+pub const VERSION: u32 = 10;

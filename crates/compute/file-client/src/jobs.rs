@@ -81,7 +81,7 @@ impl JobRecord {
         Err(error)
     }
 
-    pub fn fail(&self, error: FileError) {
+    fn fail(&self, error: FileError) {
         if self.activity.lock().loss.replace(error).is_none() {
             (self.on_loss)(error);
         }

@@ -88,8 +88,9 @@ impl Locks {
         if noted.is_crowded() {
             self.store_noted_locks(&file.inode, &mut noted).await?;
         }
-        let job = file.job().as_ref().map(Arc::downgrade).unwrap_or_default();
-        if !noted.note_lock(lock, job, &self.places_for_notes) {
+        noted.is_overdrawn =
+            noted.is_overdrawn && file.inode.state.lock().lock_owners.iter().any(|held| held.is_stored);
+        if noted.is_overdrawn || !noted.note_lock(lock, &self.places_for_notes) {
             return Ok(false);
         }
         Self::note_owner(file, &lock, false);
@@ -220,14 +221,17 @@ impl Locks {
     }
 
     pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {
-        let noted = noted.take();
+        let locks = noted.take();
         for held in &mut inode.state.lock().lock_owners {
-            held.is_stored |= noted.iter().any(|(lock, _)| held.owns(lock));
+            held.is_stored |= locks.iter().any(|lock| held.owns(lock));
         }
-        for (lock, job) in noted {
+        for lock in locks {
             match self.session.change(Change::SetLock { inode: inode.id, lock }).await {
-                // The file has too many locks. Another node could now take this one, which the job relies on.
-                Err(error @ FileError::NoSpace) => _ = job.upgrade().inspect(|job| job.fail(error)),
+                // The file has too many locks, which may all be another user's. A program relies on this one.
+                Err(FileError::NoSpace) => {
+                    noted.is_overdrawn = true;
+                    self.session.store_granted_lock(inode.id, lock).await?
+                }
                 outcome => _ = outcome?,
             }
         }

@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Instant;
 
 use serde_json::Value;
-use sk_protocol::storage::{APPENDING, Change, InodeId, Lock, LockFamily, LockMode};
+use sk_protocol::storage::*;
 use sk_testkit::{Rack, finish, start, wait_for, wait_until};
 
 use crate::files::names_requests;
@@ -90,6 +90,57 @@ print('ready', flush=True); input()";
     std::fs::set_permissions(rack.files().join("top/0"), PermissionsExt::from_mode(0o600)).unwrap();
     let requests = names_requests(&rack) - before;
     assert!(requests < 600, "the recall took {requests} requests");
+}
+
+/// Takes 2^20 locks, after which no file gets more than 64. That is much quicker than taking one file's 65,536.
+async fn hoard_locks(rack: &Rack, session: SessionId) {
+    let client = crate::storage_sessions::client(rack, sk_transport::Peer::Admin);
+    let Ok(NamesReply::Inodes(numbers)) = client.ask(NamesRequest::ReserveInodes).await else { panic!() };
+    let step = |change, number| Step { change, number, at: FileTime::default() };
+    let locked_file = |(index, inode): (usize, u64)| {
+        let (name, new) = (index.to_string().into(), NewInode::new(FileKind::Regular, 0o644, 0, 0));
+        let (inode, family, mode) = (InodeId(inode), LockFamily::Record, LockMode::Shared);
+        let lock = move |owner| Lock { family, owner, pid: 0, mode, first: 0, last: 0 };
+        std::iter::once(step(Change::Create { parent: InodeId::FILES, name, inode: new }, Some(inode)))
+            .chain((0..64).map(move |owner| step(Change::SetLock { inode, lock: lock(owner) }, None)))
+    };
+    let files: Vec<_> = numbers.take(1 << 14).enumerate().collect();
+    for (files, sequence) in files.chunks(128).zip(1 << 40..) {
+        let steps = files.iter().copied().flat_map(locked_file).collect();
+        let id = ChangeId { session, sequence, finished_below: 0 };
+        client.ask(NamesRequest::Replay(id, steps)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lock_that_was_granted_under_a_lease_holds_though_another_user_has_all_of_the_files() {
+    const LOCK: &str = "import errno, fcntl, os
+file = os.open('/rack/0', os.O_RDONLY)
+def is_granted(at):
+    try:
+        return fcntl.lockf(file, fcntl.LOCK_SH, 1, at) is None
+    except OSError as error:
+        assert error.errno == errno.ENOSPC
+# The file has no room, so only a lease can grant it.
+while not is_granted(10): pass
+print('locked', flush=True); input()
+def hoard(): return sum(bool(is_granted(100 + 2 * n)) for n in range(200))
+assert hoard() == 0
+fcntl.lockf(file, fcntl.LOCK_UN)
+while not is_granted(10): pass
+assert hoard() < 16";
+    let rack = Rack::up("");
+    let hoarder = crate::storage_sessions::visitor(&rack).await;
+    hoard_locks(&rack, hoarder.id()).await;
+    let mut job = start(rack.account(ALICE).command(&format!("run {PYTHON}")).arg(LOCK));
+    assert_eq!(job.read_line(), "locked");
+
+    let inode = hoarder.lookup(InodeId::FILES, b"0").await.unwrap().inode;
+    let (family, mode) = (LockFamily::Record, LockMode::Exclusive);
+    let lock = Lock { family, owner: 0, pid: 0, mode, first: 10, last: 10 };
+    assert_eq!(hoarder.change(Change::SetLock { inode, lock }).await.err(), Some(FileError::Locked));
+    job.write_line("");
+    job.finish().succeeded();
 }
 
 #[test]

@@ -6,12 +6,10 @@
 //! Nobody can take an exclusive lock, or ask whether one would be granted, without recalling the lease. The
 //! noted locks become real before it is given back, so programs get the same answers as without it.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use sk_protocol::storage::{Lock, LockFamily};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use crate::jobs::JobRecord;
 
 const NOTED_MAX: usize = 16;
 
@@ -59,17 +57,18 @@ pub fn is_full_unlock(unlock: &Lock) -> bool {
 /// The locks and unlocks that the storage monitors have not been told, in order.
 #[derive(Default)]
 pub struct NotedLocks {
-    /// Each lock with the job that was told that it has it.
-    locks: Vec<(Lock, Weak<JobRecord>)>,
+    locks: Vec<Lock>,
     /// One of the node's few, held while there are any.
     place: Option<OwnedSemaphorePermit>,
+    /// Some were stored beyond the file's bound. None is noted until those are gone, or the bound would be none.
+    pub is_overdrawn: bool,
 }
 
 impl NotedLocks {
     /// Says whether there was a place for it.
-    pub fn note_lock(&mut self, lock: Lock, job: Weak<JobRecord>, places: &Arc<Semaphore>) -> bool {
+    pub fn note_lock(&mut self, lock: Lock, places: &Arc<Semaphore>) -> bool {
         self.place = self.place.take().or_else(|| places.clone().try_acquire_owned().ok());
-        self.locks.extend(self.place.is_some().then_some((lock, job)));
+        self.locks.extend(self.place.is_some().then_some(lock));
         self.place.is_some()
     }
 
@@ -78,15 +77,16 @@ impl NotedLocks {
             return;
         }
         if is_full_unlock(&unlock) {
-            self.locks.retain(|(lock, _)| lock.owner != unlock.owner);
+            self.locks.retain(|lock| lock.owner != unlock.owner);
             self.place.take_if(|_| self.locks.is_empty());
-        } else if self.locks.iter().any(|(lock, _)| lock.owner == unlock.owner) {
-            self.locks.push((unlock, Weak::new()));
+        } else if self.locks.iter().any(|lock| lock.owner == unlock.owner) {
+            self.locks.push(unlock);
         }
     }
 
-    pub fn take(&mut self) -> Vec<(Lock, Weak<JobRecord>)> {
-        std::mem::take(self).locks
+    pub fn take(&mut self) -> Vec<Lock> {
+        self.place = None;
+        std::mem::take(&mut self.locks)
     }
 
     pub fn is_empty(&self) -> bool {

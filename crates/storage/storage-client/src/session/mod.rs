@@ -202,6 +202,12 @@ impl Session {
         }
     }
 
+    /// Stores a lock that a program was given under a lease, even if the file has no room for it.
+    pub async fn store_granted_lock(&self, inode: InodeId, lock: Lock) -> Result<(), FileError> {
+        let change = Change::SetLock { inode, lock };
+        self.replay(vec![Step { change, number: None, at: Default::default() }]).await
+    }
+
     async fn replay(&self, steps: Vec<Step>) -> Result<(), FileError> {
         self.ask_once_only(|id| NamesRequest::Replay(id, steps)).await.map(drop)
     }

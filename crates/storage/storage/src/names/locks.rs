@@ -83,7 +83,25 @@ impl Locks {
         self.0.get(&inode).into_iter().flatten().filter(move |(_, held)| held.family == family)
     }
 
-    pub fn set(&mut self, inode: InodeId, session: SessionId, mut new: Lock) -> Outcome<()> {
+    pub fn set(&mut self, inode: InodeId, session: SessionId, new: Lock) -> Outcome<()> {
+        let locks = self.with(inode, session, new)?;
+        // An unlock too adds one, if it splits a range.
+        let has_grown = locks.len() > self.0.get(&inode).map_or(0, Vec::len);
+        // The file client's own are few, and whoever may only read a file must not keep others from writing it.
+        if new.family.is_for_programs() && has_grown && !self.has_room_for(locks.len()) {
+            return Err(FileError::NoSpace);
+        }
+        self.replace(inode, locks);
+        Ok(())
+    }
+
+    /// For a lock that a program was given under a lease, so there must be room. A session has only a few of those.
+    pub fn set_granted(&mut self, inode: InodeId, session: SessionId, new: Lock) -> Outcome<()> {
+        self.with(inode, session, new).map(|locks| self.replace(inode, locks))
+    }
+
+    /// The file's locks, as they would be with this one.
+    fn with(&self, inode: InodeId, session: SessionId, mut new: Lock) -> Outcome<Vec<(SessionId, Lock)>> {
         if new.first > new.last {
             return Err(FileError::Invalid);
         }
@@ -105,17 +123,15 @@ impl Locks {
             }
         }
         kept.extend((new.mode != LockMode::Unlocked).then_some((session, new)));
-        // An unlock too adds one, if it splits a range.
-        // The file client's own are few, and whoever may only read a file must not keep others from writing it.
-        if new.family.is_for_programs() && kept.len() > before.len() && !self.has_room_for(kept.len()) {
-            return Err(FileError::NoSpace);
-        }
-        if kept.is_empty() {
+        Ok(kept)
+    }
+
+    fn replace(&mut self, inode: InodeId, locks: Vec<(SessionId, Lock)>) {
+        if locks.is_empty() {
             self.0.remove(&inode);
         } else {
-            self.0.insert(inode, kept);
+            self.0.insert(inode, locks);
         }
-        Ok(())
     }
 
     fn has_room_for(&self, of_one_inode: usize) -> bool {

@@ -218,9 +218,15 @@ impl Names {
     /// Programs have seen these steps succeed, so none is refused for lack of room.
     fn replay(&mut self, session: SessionId, steps: Vec<Step>) -> Outcome {
         for step in steps {
-            match self.change(session, step) {
+            let outcome = match step.change {
+                Change::SetLock { inode, lock } if self.tree.inode(inode).is_ok() => {
+                    self.locks.set_granted(inode, session, lock)
+                }
+                _ => self.change(session, step).map(drop),
+            };
+            match outcome {
                 // We may destroy an orphan that nobody has open before the client forgets it.
-                Ok(_) | Err(FileError::InodeGone) => {}
+                Ok(()) | Err(FileError::InodeGone) => {}
                 Err(error) => return Err(error),
             }
         }
