@@ -8,6 +8,6 @@
 
 **Fix.** `trust::make_mount_point` checks every folder and link on the way, without asking a dead mount anything. The token's file is checked like a key. What was absent at the check is not resolved later.
 
-**Tests.** `root_mounts_nothing_where_a_stranger_could_have_led_it`, `the_dashboard_takes_no_token_that_a_stranger_has_chosen`. The race with an absent folder has none.
+**Tests.** `root_mounts_nothing_where_a_stranger_could_have_led_it`, `the_dashboard_takes_no_token_that_a_stranger_has_chosen`, `root_follows_no_link_that_a_stranger_puts_in_the_place_of_an_absent_rack_folder`.
 
 **Cost.** Root cannot mount below a folder of another user's, unless that user called `sudo`.

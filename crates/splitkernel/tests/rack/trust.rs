@@ -71,3 +71,27 @@ fn the_dashboard_takes_no_token_that_a_stranger_has_chosen() {
     let server = finish(rack.command("dashboard --token-file").arg(token));
     assert!(server.refusal().contains("could take the rack over"));
 }
+
+#[test]
+fn root_follows_no_link_that_a_stranger_puts_in_the_place_of_an_absent_rack_folder() {
+    let host = Rack::empty();
+    let script = "mkdir -m 1777 public; mkdir ours; echo nonsense > ours/rack.toml
+        ln -s ../ours public/aside; chown -h 61001 public/aside";
+    finish(Command::new("sh").args(["-ec", script]).current_dir(host.dir())).succeeded();
+    let (aside, rack) = (host.dir().join("public/aside"), host.dir().join("public/rack"));
+    let answers: Vec<_> = std::thread::scope(|scope| {
+        let ask = |_| finish(host.command("status").env("SPLITKERNEL_RACK", &rack)).stderr;
+        let asking = scope.spawn(move || (0..200).map(ask).collect());
+        while !asking.is_finished() {
+            std::fs::rename(&aside, &rack).unwrap();
+            std::fs::rename(&rack, &aside).unwrap();
+        }
+        asking.join().unwrap()
+    });
+    for answer in answers {
+        assert!(
+            answer.contains("there is no rack") || answer.contains("could take the rack over"),
+            "{answer}"
+        );
+    }
+}

@@ -143,3 +143,20 @@ fn a_user_in_many_groups_starts_jobs_from_a_job_and_keeps_those_groups() {
     let child = format!("timeout 30 {} run --mem 64M -- id -G | wc -w", rack.install(binary()));
     assert_eq!(finish(alice.command("run -- sh -c").arg(child)).succeeded(), "1501\n");
 }
+
+#[test]
+fn a_user_in_more_groups_than_a_handshake_takes_is_refused_a_credential() {
+    let rack = Rack::up("");
+    let id = rack.dir().join("id");
+    std::fs::write(&id, format!("#!/bin/sh\n[ $1 = -G ] && exec /usr/bin/seq $COUNT\necho {ALICE}\n"))
+        .unwrap();
+    std::fs::set_permissions(id, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let issue = |groups| {
+        finish(rack.command("credentials --user alice").env("PATH", rack.dir()).env("COUNT", groups))
+    };
+    let refused = issue("1501");
+    assert!(!refused.status.success() && refused.stderr.contains("more than 1500 groups"), "{refused:?}");
+    assert!(!Credential::path(rack.dir(), &Peer::User(rack.stranger(ALICE).user)).exists());
+    issue("1500").succeeded();
+    rack.stranger(ALICE).cli("jobs").succeeded();
+}

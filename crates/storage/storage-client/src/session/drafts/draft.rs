@@ -9,6 +9,8 @@ const NAME_BYTES: usize = 80;
 const STEP_BYTES: usize = size_of::<Step>();
 const UNSENT_BYTES_MAX: usize = 128 << 10;
 const ORPHANED_BYTES_MAX: u64 = 1 << 20;
+/// Each of a job's threads can add one, of up to 5 KiB, while earlier ones are being sent.
+const STEPS_PER_ENTRY_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Draft {
@@ -58,10 +60,11 @@ impl Draft {
         Ok(changed)
     }
 
-    pub fn take_unsent(&mut self) -> Vec<Step> {
+    /// Gives the steps of each entry.
+    pub fn take_unsent(&mut self) -> Vec<Vec<Step>> {
         self.is_stored = true;
         (self.unsent_bytes, self.orphaned_bytes) = (0, 0);
-        std::mem::take(&mut self.unsent)
+        std::mem::take(&mut self.unsent).chunks(STEPS_PER_ENTRY_MAX).map(Vec::from).collect()
     }
 
     pub fn count_bytes(&mut self) {
@@ -86,5 +89,27 @@ impl Draft {
             *ours = Attributes { size, stored_bytes, version, modified, ..*ours };
         }
         Attributes { size, stored_bytes, version, ..*ours }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::ids::{AttemptId, JobId};
+    use sk_protocol::storage::{FileKind, NewInode};
+
+    use super::*;
+
+    #[test]
+    fn any_number_of_steps_go_in_order_in_entries_that_fit_a_message() {
+        let (mut draft, parent, numbers) = (Draft::default(), InodeId(100), 100..5000);
+        let attempt = AttemptId { job: JobId(1), attempt: 0 };
+        draft.change(Change::MakeScratch { attempt, uid: 0, gid: 0 }, Some(parent)).unwrap();
+        for number in numbers.clone().skip(1) {
+            let (name, inode) = (number.to_string().into(), NewInode::new(FileKind::Regular, 0o644, 0, 0));
+            draft.change(Change::Create { parent, name, inode }, Some(InodeId(number))).unwrap();
+        }
+        let entries = draft.take_unsent();
+        assert!(entries.iter().all(|steps| steps.len() <= 1024));
+        assert!(entries.iter().flatten().map(|step| step.number.unwrap().0).eq(numbers));
     }
 }

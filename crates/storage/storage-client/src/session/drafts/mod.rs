@@ -26,8 +26,6 @@ use crate::session::expect_reply;
 const TREE_BYTES_MAX: usize = 8 << 20;
 /// A tree this small is kept even so, since it is not the cause.
 const TREE_BYTES_ALLOWED: usize = 64 << 10;
-/// Each of a job's threads can add one, of up to 5 KiB, while earlier ones are being sent.
-const STEPS_PER_ENTRY_MAX: usize = 1024;
 
 type Result<T> = std::result::Result<T, FileError>;
 
@@ -211,10 +209,10 @@ impl Session {
 
     async fn replay_unsent(self, folder: Arc<Folder>) {
         let _turn = folder.sending.lock().await;
-        let steps = folder.draft.lock().take_unsent();
-        for steps in steps.chunks(STEPS_PER_ENTRY_MAX) {
+        let entries = folder.draft.lock().take_unsent();
+        for steps in entries {
             if self.check_usable(&folder).is_ok()
-                && let Err(error) = self.replay(steps.into()).await
+                && let Err(error) = self.replay(steps).await
                 && error != FileError::SessionEnded
             {
                 tracing::error!(%error, "the names group refused what a job has done in its /tmp");
