@@ -1,10 +1,12 @@
 //! How TLS is set up: version 1.3, one cipher, no resumption, and certificates of the rack's authority at both ends.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::CredentialError;
@@ -14,6 +16,17 @@ use crate::credentials::damaged;
 pub(crate) struct Tls {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+}
+
+/// Credentials do not expire, though they have to name years: 1975 to 4096. A clock that was reset says 1970.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        const YEAR_2000: Duration = Duration::from_secs(946_684_800);
+        Some(UnixTime::since_unix_epoch(YEAR_2000))
+    }
 }
 
 impl Tls {
@@ -31,7 +44,7 @@ impl Tls {
             ..aws_lc_rs::default_provider()
         });
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(damaged)?
             .with_root_certificates(roots.clone())
@@ -40,7 +53,7 @@ impl Tls {
         client.resumption = rustls::client::Resumption::disabled();
 
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(damaged)?
             .with_client_cert_verifier(verifier.map_err(damaged)?)
