@@ -35,7 +35,7 @@ use std::io;
 pub use bounds::cgroup::delegated_cgroup;
 pub use bounds::priority::may_raise_priority;
 pub use bounds::sockets::can_list_sockets;
-pub use init::check_outlasts_job;
+pub use init::{check_outlasts_job, is_job_terminating};
 pub use program::{FileNaming, inherit_from_caller};
 pub use shim::job_shim;
 use sk_protocol::job::User;

@@ -4,6 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +19,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::signals::Signals;
 use super::{stdio, terminal};
+use crate::output;
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -30,7 +33,7 @@ struct Conversation {
     last_signal: Cell<Option<i32>>,
     input_error: Cell<Option<io::Error>>,
     /// Counted in ticks and not by the clock, so that a `run` which was itself stopped draws no conclusions.
-    ticks_without_output: Cell<u64>,
+    ticks_without_output: Arc<AtomicU64>,
 }
 
 /// Gives nothing if the link failed before the outcome and all output had arrived.
@@ -47,7 +50,7 @@ pub async fn converse(
         outcome: None.into(),
         last_signal: None.into(),
         input_error: None.into(),
-        ticks_without_output: 0.into(),
+        ticks_without_output: Arc::default(),
     };
     let send = async {
         tokio::join!(
@@ -125,7 +128,11 @@ impl Conversation {
                             open_streams -= i32::from(flow == Flow::End);
                             self.streams.handle(stream, flow)?;
                         }
-                        FromJob::Ended(outcome) => *self.outcome.borrow_mut() = Some(outcome),
+                        FromJob::Ended(outcome) => {
+                            // Its last output may be just behind.
+                            self.ticks_without_output.store(0, Relaxed);
+                            *self.outcome.borrow_mut() = Some(outcome);
+                        }
                         FromJob::Alive => {}
                     }
                 }
@@ -142,8 +149,8 @@ impl Conversation {
     async fn deliver_output(&self) -> io::Result<()> {
         let deliver = async |stream, to| {
             let write = |data| {
-                self.ticks_without_output.set(0);
-                stdio::write_all(to, data)
+                let ticks = self.ticks_without_output.clone();
+                stdio::write_all(to, data, move || ticks.store(0, Relaxed))
             };
             let delivered = self.streams.receive(stream, write).await.and(stdio::flush(to).await);
             if stream == Stream::Output {
@@ -160,13 +167,26 @@ impl Conversation {
     /// Returns if the job was killed on purpose and nobody reads what it left. The reader may be waiting
     /// for our death, which without us would have come at once.
     async fn abandon_output(&self) {
+        self.stalls_after_a_kill().await;
+        if [stdout(), stderr()].map(stdio::enlarge_pipe).contains(&true) {
+            self.ticks_without_output.store(0, Relaxed);
+            self.stalls_after_a_kill().await;
+        }
+        if stdio::has_room(stderr()) {
+            output::notice("the job was killed, and what nobody has read of its output is dropped");
+        }
+    }
+
+    async fn stalls_after_a_kill(&self) {
         let was_killed = |outcome: &Outcome| {
             outcome.reason.is_some() || self.last_signal.get().map(Exit::Signal) == Some(outcome.exit)
         };
         let mut ticks = ticks();
-        while self.ticks_without_output.get() < 2 || !self.outcome.borrow().as_ref().is_some_and(was_killed) {
+        while self.ticks_without_output.load(Relaxed) < 2
+            || !self.outcome.borrow().as_ref().is_some_and(was_killed)
+        {
             ticks.tick().await;
-            self.ticks_without_output.update(|ticks| ticks + 1);
+            self.ticks_without_output.fetch_add(1, Relaxed);
         }
     }
 }

@@ -7,12 +7,13 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::FileType;
 use rustix::io::Errno;
+use rustix::pipe::PIPE_BUF;
 use rustix::stdio::{stderr, stdout};
-use sk_protocol::compute::STREAM_PIECE_BYTES;
+use sk_protocol::compute::{STREAM_PIECE_BYTES, STREAM_WINDOW_BYTES};
 use tokio::task::spawn_blocking;
 
 use crate::output;
@@ -51,17 +52,39 @@ fn is_device(stream: BorrowedFd<'_>) -> bool {
     rustix::fs::fstat(stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_char_device())
 }
 
-pub async fn write_all(stream: BorrowedFd<'static>, mut data: Bytes) -> io::Result<()> {
-    let write = move || {
-        while !data.is_empty() {
-            match rustix::io::write(stream, &data) {
-                Err(Errno::AGAIN | Errno::INTR) => wait_until(stream, PollFlags::OUT),
-                written => data.advance(written?),
-            }
+pub async fn write_all(
+    stream: BorrowedFd<'static>,
+    data: Bytes,
+    on_progress: impl Fn() + Send + 'static,
+) -> io::Result<()> {
+    spawn_blocking(move || write_records(stream, &data, on_progress)).await?
+}
+
+/// Others may write to the same pipe, which keeps only a small write whole. So each is small, and ends with a record.
+pub fn write_records(stream: BorrowedFd<'_>, mut data: &[u8], on_progress: impl Fn()) -> io::Result<()> {
+    let is_file = rustix::fs::fstat(stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
+    while !data.is_empty() {
+        let mut piece = data;
+        if !is_file && data.len() > PIPE_BUF {
+            let last = |end| data[..PIPE_BUF].iter().rposition(|&byte| byte == end);
+            piece = &data[..last(b'\n').or_else(|| last(0)).map_or(PIPE_BUF, |at| at + 1)];
         }
-        Ok(())
-    };
-    spawn_blocking(write).await?
+        match rustix::io::write(stream, piece) {
+            Err(Errno::AGAIN | Errno::INTR) => wait_until(stream, PollFlags::OUT),
+            written => data = &data[written?..],
+        }
+        on_progress();
+    }
+    Ok(())
+}
+
+/// Lets a pipe take all that a job can have written, so that its reader can have it after we are gone.
+pub fn enlarge_pipe(stream: BorrowedFd<'_>) -> bool {
+    rustix::pipe::fcntl_setpipe_size(stream, 2 * STREAM_WINDOW_BYTES).is_ok()
+}
+
+pub fn has_room(stream: BorrowedFd<'_>) -> bool {
+    rustix::event::poll(&mut [PollFd::new(&stream, PollFlags::OUT)], Some(&Default::default())) == Ok(1)
 }
 
 /// See [`output::flush`].

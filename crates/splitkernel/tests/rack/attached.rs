@@ -64,6 +64,31 @@ fn streams_lose_nothing_and_keep_their_order() {
 }
 
 #[test]
+fn jobs_that_share_a_pipe_tear_none_of_each_others_lines() {
+    let write = "for _ in range(2000): os.write(1, sys.argv[1].encode() * 1000 + b'\\n')";
+    let script = format!(
+        "for letter in a b; do run --mem 64M -- /usr/bin/python3 -c \"import os, sys\n{write}\" $letter & done |
+        (sleep 2; grep -cxE 'a{{1000}}|b{{1000}}')"
+    );
+    assert_eq!(host_script(&Rack::up(""), &script).succeeded(), "4000\n");
+}
+
+#[test]
+fn a_slow_reader_gets_all_that_a_killed_job_has_written() {
+    let rack = Rack::up("");
+    let mut command = rack.command("run -- sh -c");
+    command
+        .arg("seq 70000; touch /rack/written; exec sleep 1000")
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped());
+    let mut run = command.spawn().unwrap();
+    wait_until("it has written", || rack.files().join("written").exists());
+    procfs::signal(run.id(), Signal::TERM);
+    assert_eq!(wait_for("run dies", || run.try_wait().unwrap()).signal(), Some(libc::SIGTERM));
+    assert_eq!(std::io::read_to_string(run.stdout.unwrap()).unwrap().lines().count(), 70_000);
+}
+
+#[test]
 fn closed_and_full_streams_behave_as_pipes_do() {
     let rack = Rack::up("");
     assert_eq!(host_script(&rack, "run yes | head -1; echo ${PIPESTATUS[0]}").succeeded(), "y\n141\n");

@@ -30,6 +30,7 @@ use sk_sys::launch::{close_others_on_exec, fork_single_threaded, reset_signals, 
 use self::log::PlannedLog;
 use self::output::Outputs;
 pub use self::output::check_outlasts_job;
+pub use self::signals::is_job_terminating;
 use self::terminal::Terminal;
 use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, ToInit};
@@ -144,6 +145,7 @@ impl Init {
                     }
                     ToInit::Terminate(reason) => {
                         kill_reason = Some(reason);
+                        signals::announce_termination();
                         signals::send(self.first_process, self.runs_script, Recipients::All, libc::SIGTERM);
                         // A stopped process could not act on it.
                         _ = send_signal(-1, libc::SIGCONT);

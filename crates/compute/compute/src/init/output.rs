@@ -19,6 +19,11 @@ use crate::control::BatchOutput;
 /// How far `logs --follow` may lag.
 const PUBLISH_DELAY: Duration = Duration::from_millis(250);
 const COPY_BYTES: usize = 64 << 10;
+/// A pipe cuts a write only when it is full. It then has 16 buffers, and any two in a row hold over a page.
+const FULL_PIPE_BYTES_MIN: usize = 32 << 10;
+/// How much of a line that may have been cut waits for its rest, and for how long.
+const LINE_BYTES_MAX: usize = 64 << 10;
+const LINE_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_FAILED: &str = "its output could not be saved";
 
 /// None for an attached job. Otherwise standard error is the last.
@@ -32,6 +37,9 @@ struct Sink {
     pipe: Option<PipeReader>,
     /// The log comes only just before the program starts.
     file: Option<File>,
+    /// The start of a line. Written at once, it could be followed by what another job appends.
+    held: Vec<u8>,
+    held_until: Option<Instant>,
 }
 
 /// For a path that the user chose. Here `/proc/self` is no process of theirs, but a copy of the shim.
@@ -85,7 +93,7 @@ impl Outputs {
     fn add(&mut self, file: Option<File>, user: &User) -> io::Result<OwnedFd> {
         let (reader, writer) = crate::pipe_for(user)?;
         rustix::io::ioctl_fionbio(&reader, true)?;
-        self.sinks.push(Sink { pipe: Some(reader), file });
+        self.sinks.push(Sink { pipe: Some(reader), file, held: Vec::new(), held_until: None });
         Ok(writer.into())
     }
 
@@ -97,7 +105,8 @@ impl Outputs {
     }
 
     pub fn time_to_publish(&self) -> Option<Duration> {
-        self.publish_at.map(|at| at.saturating_duration_since(Instant::now()))
+        let deadlines = self.sinks.iter().map(|sink| sink.held_until).chain([self.publish_at]);
+        deadlines.flatten().min().map(|at| at.saturating_duration_since(Instant::now()))
     }
 
     /// Copies a piece of whatever has arrived.
@@ -117,6 +126,7 @@ impl Outputs {
     pub fn finish(mut self, kill_reason: Option<&str>) -> anyhow::Result<()> {
         for sink in &mut self.sinks {
             while sink.copy_piece().context(WRITE_FAILED)? {}
+            sink.write_held(sink.held.len()).context(WRITE_FAILED)?;
         }
         if let Some((file, reason)) =
             self.sinks.last_mut().and_then(|sink| sink.file.as_mut()).zip(kill_reason)
@@ -130,15 +140,29 @@ impl Outputs {
 impl Sink {
     /// Returns whether there was anything to copy.
     fn copy_piece(&mut self) -> io::Result<bool> {
-        let (Some(pipe), Some(file)) = (&mut self.pipe, &mut self.file) else { return Ok(false) };
+        let (Some(pipe), Some(_)) = (&mut self.pipe, &self.file) else { return Ok(false) };
         let mut piece = [0; COPY_BYTES];
-        match pipe.read(&mut piece) {
-            Ok(0) => self.pipe = None,
-            Ok(length) => return file.write_all(&piece[..length]).map(|()| true),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error),
-        }
-        Ok(false)
+        let length = match pipe.read(&mut piece) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                let is_due = self.held_until.is_some_and(|until| until <= Instant::now());
+                return if is_due { self.write_held(self.held.len()) } else { Ok(false) };
+            }
+            length => length?,
+        };
+        self.pipe.take_if(|_| length == 0);
+        self.held.extend(&piece[..length]);
+        let unfinished = self.held.iter().rev().take_while(|&&byte| byte != b'\n').count();
+        let waits = length >= FULL_PIPE_BYTES_MIN && unfinished <= LINE_BYTES_MAX;
+        let has_written = self.write_held(self.held.len() - if waits { unfinished } else { 0 })?;
+        Ok(has_written || length > 0)
+    }
+
+    /// Returns whether that was anything.
+    fn write_held(&mut self, length: usize) -> io::Result<bool> {
+        self.file.iter_mut().try_for_each(|file| file.write_all(&self.held[..length]))?;
+        self.held.drain(..length);
+        self.held_until = (!self.held.is_empty()).then(|| Instant::now() + LINE_TIMEOUT);
+        Ok(length > 0)
     }
 
     /// Closing any descriptor of a rack file publishes it, and tells if that failed.

@@ -26,3 +26,17 @@ fn a_script_that_is_cancelled_along_with_its_steps_does_not_go_on_without_them()
     login.shell("scancel --me");
     assert_eq!(login.end_of(&job), "CANCELLED");
 }
+
+#[test]
+fn a_program_below_a_tasks_shell_has_time_to_save_its_work() {
+    const SAVE: &str = "shell=$PPID
+trap 'while [ -e /proc/$shell ]; do sleep 0.1; done; sleep 1; touch saved.$SLURM_PROCID; exit' TERM
+touch began.$SLURM_PROCID; sleep 1000 & wait";
+    let login = Login::up("--compute 2");
+    std::fs::write(login.path("save.sh"), SAVE).unwrap();
+    let job = login.sbatch("-N 2", "srun sh -c 'sh save.sh; echo finished'");
+    ["began.0", "began.1"].iter().for_each(|name| login.wait_for_file(name));
+    login.shell(&format!("scancel {job}"));
+    assert_eq!(login.end_of(&job), "CANCELLED");
+    assert_eq!(login.shell("echo saved.*"), "saved.0 saved.1");
+}

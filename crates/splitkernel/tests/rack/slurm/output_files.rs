@@ -16,6 +16,20 @@ fn writers_that_share_an_output_file_overwrite_none_of_each_others_lines() {
 }
 
 #[test]
+fn jobs_that_share_an_output_file_tear_none_of_each_others_long_lines() {
+    const WRITE: &str = "import os, time
+task = os.environ['SLURM_ARRAY_TASK_ID']
+open(task, 'w').close()
+while not (os.path.exists('1') and os.path.exists('2')): time.sleep(0.01)
+for _ in range(2000): os.write(1, task.encode() * 10_000 + b'\\n')";
+    let login = Login::up("");
+    login.script(&format!("/usr/bin/python3 - <<EOF\n{WRITE}\nEOF"));
+    login.shell("sbatch --wait --mem=64M -a 1-2 -o log --open-mode=append job.sh");
+    let whole = ["1", "2"].map(|task| task.repeat(10_000));
+    assert_eq!(login.read("log").lines().filter(|&line| whole.iter().any(|it| it == line)).count(), 4000);
+}
+
+#[test]
 fn a_task_that_starts_leaves_what_earlier_tasks_wrote() {
     let login = Login::up("");
     login.shell("echo old > out.compute-0");
@@ -75,4 +89,18 @@ fn folders_and_files_may_have_names_that_are_not_utf8() {
         timeout 60 srun -N 2 --mem 64M -i $name.in -o $name.%t cat
         cat $name.out $name.0 $name.1"#;
     assert_eq!(login.shell(script), ["words"; 4].join("\n"));
+}
+
+mod known_issues {
+    use super::Login;
+
+    #[test]
+    fn long_writes_of_a_batch_jobs_processes_to_its_output_are_not_mingled() {
+        const WRITE: &str = "import os
+letter = b'a' if (child := os.fork()) else b'b'
+for _ in range(100): os.write(1, letter * 250_000 + b'\\n')
+child and os.wait()";
+        let output = Login::up("").output_of("-c 2", &format!("/usr/bin/python3 - <<EOF\n{WRITE}\nEOF"));
+        sk_testkit::expected_to_fail(|| assert!(output.lines().all(|line| line.len() == 250_000)));
+    }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -131,7 +131,7 @@ impl Streams {
 /// holds by then.
 pub async fn copy_lines(
     source: impl AsyncRead + AsFd + Unpin,
-    mut sink: File,
+    sink: File,
     prefix: String,
     mut cut_off: watch::Receiver<bool>,
 ) -> io::Result<()> {
@@ -147,7 +147,7 @@ pub async fn copy_lines(
             }
         };
         if length == 0 {
-            return sink.write_all(&lines).and_then(|()| output::flush(sink));
+            return stdio::write_records(sink.as_fd(), &lines, || {}).and_then(|()| output::flush(sink));
         }
         let mut whole = 0;
         for line in piece[..length].split_inclusive(|&byte| byte == b'\n') {
@@ -158,7 +158,7 @@ pub async fn copy_lines(
                 whole = lines.len();
             }
         }
-        sink.write_all(lines.drain(..whole).as_slice())?;
+        stdio::write_records(sink.as_fd(), lines.drain(..whole).as_slice(), || {})?;
     }
 }
 

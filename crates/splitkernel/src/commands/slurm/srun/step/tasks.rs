@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
-use sk_compute::FileNaming;
+use sk_compute::{FileNaming, is_job_terminating};
 use sk_protocol::job::Program;
 use sk_sys::launch::send_signal;
 use sk_sys::tripwire::Tripwire;
@@ -25,6 +25,7 @@ use crate::output;
 
 /// How long to wait for further output once the tasks have ended. A daemon of theirs may hold their pipes for ever.
 const LAST_OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
+const GROUP_POLL: Duration = Duration::from_millis(50);
 
 pub struct Children {
     streams: Streams,
@@ -53,6 +54,14 @@ struct Groups(Vec<i32>);
 impl Groups {
     fn signal(&self, signal: i32) {
         self.0.iter().for_each(|group| _ = send_signal(-group, signal));
+    }
+}
+
+/// Kills what a task has left behind, once that has had `time` to end by itself.
+async fn end_group(group: i32, time: Duration) {
+    let (_killed, deadline) = (Groups(vec![group]), Instant::now() + time);
+    while Instant::now() < deadline && send_signal(-group, 0).is_ok() {
+        tokio::time::sleep(GROUP_POLL).await;
     }
 }
 
@@ -120,13 +129,16 @@ impl Children {
         let mut broadcast = std::pin::pin!(self.streams.broadcast(self.inputs).fuse());
         let mut next_blow = limit.map(|limit| (Instant::now() + limit, libc::SIGTERM));
         let (mut highest, mut is_ending) = (0, false);
+        let (mut has_sent_term, mut leftovers) = (false, JoinSet::new());
         loop {
             tokio::select! {
                 end = self.ends.join_next() => {
                     let Some(Ok(end)) = end else { break };
                     self.groups.0.retain(|&group| group != end.pid);
-                    // As under Slurm, what a task leaves behind ends with it.
-                    drop(Groups(vec![end.pid]));
+                    // As under Slurm, what a task leaves behind ends with it. But a shell dies of `SIGTERM` at once, while
+                    // its programs may still be saving their work.
+                    let is_asked_to_end = has_sent_term || is_job_terminating();
+                    leftovers.spawn(end_group(end.pid, if is_asked_to_end { kill_wait } else { Duration::ZERO }));
                     let code = end.report();
                     highest = highest.max(code);
                     let lost_a_node = end.rank.is_none() && end.status.is_ok_and(|status| status.signal().is_some());
@@ -140,6 +152,7 @@ impl Children {
                     (is_ending, next_blow) = (true, Some((Instant::now(), libc::SIGKILL)));
                 }
                 signal = self.signals.next() => {
+                    has_sent_term |= signal == libc::SIGTERM;
                     self.groups.signal(signal);
                     self.signals.follow(signal);
                 }
@@ -148,11 +161,13 @@ impl Children {
                         output::notice("the step reached its time limit");
                         highest = highest.max(1);
                     }
+                    has_sent_term |= signal == libc::SIGTERM;
                     self.groups.signal(signal);
                     next_blow = (signal == libc::SIGTERM).then(|| (Instant::now() + kill_wait, libc::SIGKILL));
                 }
             }
         }
+        leftovers.join_all().await;
         tokio::spawn(async move {
             tokio::time::sleep(LAST_OUTPUT_TIMEOUT).await;
             self.cut_off.send_replace(true)
