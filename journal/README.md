@@ -99,6 +99,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [steps-killed-their-programs-at-once](bugs/steps-killed-their-programs-at-once.md): under `srun`, a cancelled program below a shell got no time to save its work
+- [killed-jobs-last-output](bugs/killed-jobs-last-output.md): `run` dropped a killed job's last output, though its reader was reading
+- [drained-too-soon](bugs/drained-too-soon.md): `drain` let a node be switched off that still had a job's output, or that a job needed for its steps
 - [output-options-ignored](bugs/output-options-ignored.md): `SBATCH_OPEN_MODE=append` emptied the file, and a step's output went to another node's `/tmp`
 - [lmdb-joined-late](bugs/lmdb-joined-late.md): two login machines that started one LMDB together both committed
 - [unlock-hides-a-lost-write](bugs/unlock-hides-a-lost-write.md): on a login machine, an unlock succeeded though the writes under the lock were lost
@@ -136,6 +139,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [torn-output](bugs/torn-output.md): jobs that shared a pipe or an output file tore each other's lines
 - [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
 - [replaced-node-vouched-for-its-jobs](bugs/replaced-node-vouched-for-its-jobs.md): a job could run again at once if its node, though only cut off, was started on another machine
 - [requeue-at-the-time-limit](bugs/requeue-at-the-time-limit.md): a script that requeued itself on its time limit's `SIGTERM` ended as `TIMEOUT`
@@ -185,6 +189,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Security holes
 
+- [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
 - [a-stalled-listing-locked-a-folder](bugs/a-stalled-listing-locked-a-folder.md): a job that stalled in a listing held up every change to that folder on its node; a slow holder of a lock still can
@@ -217,6 +222,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [a-clock-that-says-1970](bugs/a-clock-that-says-1970.md): a node whose clock had been reset to 1970 could make and take no connection
 - [terminal-input-never-ends](bugs/terminal-input-never-ends.md): `run --pty` waited for ever if its input did not end with a newline
 - [last-output-given-up](bugs/last-output-given-up.md): `run` reported a job that had succeeded as killed, after a short outage at its end
 - [cut-off-managers-fenced-everybody](bugs/cut-off-managers-fenced-everybody.md): two managers that were cut off together killed every job when they came back

@@ -39,7 +39,7 @@ type Conversation = Resumable<FromJob, ToJob>;
 
 /// The jobs whose `run` commands are attached. Their output may still be on its way after they have ended.
 #[derive(Default)]
-struct Attachments(Mutex<BTreeMap<AttemptId, Attachment>>);
+pub struct Attachments(Mutex<BTreeMap<AttemptId, Attachment>>);
 
 struct Attachment {
     uid: u32,
@@ -48,9 +48,8 @@ struct Attachment {
     links: mpsc::Sender<AsyncLink>,
 }
 
-pub fn offer(listener: &Listener, jobs: Arc<Jobs>) {
+pub fn offer(listener: &Listener, jobs: Arc<Jobs>, attachments: Arc<Attachments>) {
     let (mut first, mut later) = (listener.accept(ATTACH_SERVICE), listener.accept(REATTACH_SERVICE));
-    let attachments = Arc::<Attachments>::default();
     tokio::spawn(async move {
         loop {
             tokio::select! {
@@ -63,6 +62,10 @@ pub fn offer(listener: &Listener, jobs: Arc<Jobs>) {
 }
 
 impl Attachments {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     /// Hands a new link to the job that it names, if that is the caller's own.
     async fn attach(self: Arc<Self>, jobs: Arc<Jobs>, peer: Peer, link: Link) -> Option<()> {
         let mut link = prepare(link)?;

@@ -7,8 +7,10 @@ use parking_lot::Mutex;
 use sk_file_client::{FileClient, Mounts};
 use sk_membership::Membership;
 use sk_memory_client::MemoryClient;
+use sk_protocol::manager::OrderNumber;
 use sk_transport::{Counter, NodeContext};
 
+use crate::attach::Attachments;
 use crate::bounds::Bounds;
 use crate::cache::NodeCache;
 use crate::cpus::CpuPool;
@@ -35,6 +37,9 @@ pub struct Monitor {
     pub machine_files: MachineFiles,
     pub cpus: Mutex<CpuPool>,
     pub jobs: Arc<Jobs>,
+    pub attachments: Arc<Attachments>,
+    /// The manager's last that has been carried out.
+    pub last_order: Mutex<OrderNumber>,
     pub jobs_started: Counter,
     pub jobs_ended: Counter,
 }

@@ -126,6 +126,8 @@ impl Monitor {
             log_reads: Default::default(),
             machine_files,
             jobs,
+            attachments: Default::default(),
+            last_order: Default::default(),
         });
         monitor.offer_services(UnixListener::from_std(relay)?);
         Ok(monitor)
@@ -137,14 +139,15 @@ impl Monitor {
         self.context
             .listener
             .serve::<ComputeRpc, _>(move |peer, request| service::answer(monitor.clone(), peer, request));
-        attach::offer(&self.context.listener, self.jobs.clone());
+        attach::offer(&self.context.listener, self.jobs.clone(), self.attachments.clone());
     }
 
     async fn follow_orders(self: &Arc<Self>) {
         let kill_wait = Duration::from_secs(self.context.config.kill_wait_seconds);
         let mut orders = self.membership.manager().orders(self.membership.id());
         loop {
-            match orders.next().await {
+            let (number, order) = orders.next().await;
+            match order {
                 Order::Start { virtual_node, spec, array_task, may_have_run } => {
                     let (attach, attached) = oneshot::channel();
                     let job = Arc::new(Job::new(virtual_node, attach));
@@ -162,6 +165,7 @@ impl Monitor {
                     self.jobs.get(attempt).inspect(|job| job.terminate(Stop { state, reason }, kill_wait));
                 }
             }
+            *self.last_order.lock() = number;
         }
     }
 }

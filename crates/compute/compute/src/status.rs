@@ -1,4 +1,4 @@
-//! Tells the manager, and the node's metrics, how much memory its jobs have.
+//! Tells the manager, and the node's metrics, how much memory its jobs have, and whether anything is left of them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +15,10 @@ pub async fn keep_reporting(monitor: &Monitor) {
     let cached_bytes = metrics.gauge("job_cached_bytes", "Job memory that is on this node");
     let memory_bytes = metrics.gauge("job_memory_bytes", "Job memory, wherever it is");
     loop {
+        // A job passes through these in this order, so none is missed.
+        let last_order = *monitor.last_order.lock();
         let jobs = monitor.jobs.all();
+        let (has_jobs, has_attachments) = (!jobs.is_empty(), !monitor.attachments.is_empty());
         let statuses = || jobs.iter().filter_map(|job| Some(job.running.get()?.shim.last_status()));
         let cached: u64 = statuses().map(|status| status.cached_bytes).sum();
         let used: u64 = statuses().map(|status| status.used_bytes).sum();
@@ -29,6 +32,7 @@ pub async fn keep_reporting(monitor: &Monitor) {
             ready: true,
             fully_replicated: true,
             details: BTreeMap::from([("job_memory_bytes".into(), used)]),
+            idle_after: (!has_jobs && !has_attachments).then_some(last_order),
             ..NodeStatus::default()
         });
         monitor.cpus.lock().observe(&std::fs::read_to_string("/proc/stat").unwrap_or_default());

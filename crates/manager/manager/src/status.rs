@@ -110,9 +110,12 @@ impl Survey<'_> {
         let configured = self.config.nodes.get(&name);
         let status = self.heard(name).cloned().unwrap_or_default();
         let (jobs, allocated_cpus) = self.state.queue.load_of(name);
+        let state = self.node_state(name);
+        let is_draining_jobs = name.role == Role::Compute && state == NodeState::Draining;
+        let left = is_draining_jobs.then(|| self.left_to_drain(name, &status)).flatten();
         NodeInfo {
             name,
-            state: self.node_state(name),
+            state,
             address: member
                 .map(|member| &member.address)
                 .or(configured.map(|node| &node.address))
@@ -126,16 +129,16 @@ impl Survey<'_> {
             cpus: member.map_or(0, |member| member.cpus),
             allocated_cpus,
             jobs,
-            note: status.warning.or(status.note),
+            note: status.warning.or(status.note).or(left),
             details: status.details,
         }
     }
 
     fn node_state(&self, name: NodeName) -> NodeState {
-        let RackState { members, queue, .. } = self.state;
+        let members = &self.state.members;
         let Some(status) = self.heard(name) else { return NodeState::Down };
         let is_drained = || match name.role {
-            Role::Compute => queue.load_of(name).0 == 0,
+            Role::Compute => self.left_to_drain(name, status).is_none(),
             Role::Memory => !members.view.placement.uses(name),
             Role::Storage | Role::Manager => {
                 status.fully_replicated && status.epoch >= members.storage_changed
@@ -155,6 +158,21 @@ impl Survey<'_> {
                 NodeState::Sick
             }
             _ => NodeState::Joining,
+        }
+    }
+
+    /// Why a compute node may not be switched off yet.
+    fn left_to_drain(&self, name: NodeName, status: &NodeStatus) -> Option<String> {
+        let RackState { members, queue, .. } = self.state;
+        let node = NodeId { name, incarnation: members.view.members.get(&name)?.incarnation };
+        if let (jobs @ 1.., _) = queue.load_of(name) {
+            Some(format!("{jobs} jobs left"))
+        } else if let Some(job) = queue.job_that_needs(name, members) {
+            Some(format!("job {job} needs it for its steps"))
+        } else {
+            // Its word may be older than its last job.
+            (status.idle_after < queue.last_start_on(node) || status.idle_after.is_none())
+                .then(|| "its jobs have ended, but some output is still unread".into())
         }
     }
 

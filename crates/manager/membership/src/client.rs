@@ -205,12 +205,12 @@ pub struct Orders {
     client: ManagerClient,
     node: NodeId,
     after: OrderNumber,
-    fetched: VecDeque<Order>,
+    fetched: VecDeque<(OrderNumber, Order)>,
 }
 
 impl Orders {
     /// Safe to cancel.
-    pub async fn next(&mut self) -> Order {
+    pub async fn next(&mut self) -> (OrderNumber, Order) {
         loop {
             if let Some(order) = self.fetched.pop_front() {
                 return order;
@@ -221,7 +221,7 @@ impl Orders {
             };
             for (number, order) in orders {
                 self.after = number;
-                self.fetched.push_back(order);
+                self.fetched.push_back((number, order));
             }
         }
     }

@@ -55,10 +55,6 @@ pub async fn execute(rack: &Rack, Arguments { node, no_wait, undo }: Arguments) 
 }
 
 fn progress(node: &NodeInfo) -> String {
-    let left = match (&node.note, node.jobs) {
-        (Some(note), _) => note.clone(),
-        (None, 0) => format!("{} left", ByteSize(node.used_bytes)),
-        (None, jobs) => format!("{jobs} jobs left"),
-    };
+    let left = node.note.clone().unwrap_or_else(|| format!("{} left", ByteSize(node.used_bytes)));
     format!("draining {}: {left}", node.name)
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use sk_protocol::ids::{NodeName, Role};
 use sk_testkit::{Rack, Running, TIMEOUT, binary, finish, procfs, start, wait_until};
@@ -83,6 +83,45 @@ fn draining_a_compute_node_lets_its_jobs_finish_and_gives_it_no_more() {
     assert!(rack.cli("jobs").succeeded().contains("PENDING"));
     rack.cli("drain --undo compute-0").succeeded();
     rack.cli(&format!("wait {id}")).succeeded();
+}
+
+#[test]
+fn a_compute_node_is_not_drained_while_it_has_the_output_of_an_ended_job() {
+    let rack = Rack::up("");
+    // It is less than the job can get rid of, and more than a pipe takes.
+    let mut job =
+        rack.command("run -- seq 30000").stdin(Stdio::null()).stdout(Stdio::piped()).spawn().unwrap();
+    wait_until("it has ended", || rack.cli("jobs").stdout.contains("COMPLETED"));
+    rack.cli("drain --no-wait compute-0").succeeded();
+    assert_eq!(rack.node("compute-0").state, "draining");
+    wait_until("it says why", || rack.cli("nodes").stdout.contains("output is still unread"));
+
+    let output = std::io::read_to_string(job.stdout.take().unwrap()).unwrap();
+    rack.cli("drain compute-0").succeeded();
+    rack.kill("compute-0");
+    assert!(job.wait().unwrap().success() && output.ends_with("\n30000\n"));
+}
+
+#[test]
+fn nodes_whose_clocks_say_1970_join_the_rack_and_serve() {
+    const CLOCK: &str = "#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    return syscall(SYS_clock_gettime, clock == CLOCK_REALTIME ? CLOCK_BOOTTIME : clock, time);
+}";
+    let rack = Rack::up("");
+    fs::write(rack.dir().join("clock.c"), CLOCK).unwrap();
+    finish(
+        Command::new("cc").args(["-shared", "-fPIC", "clock.c", "-o", "clock.so"]).current_dir(rack.dir()),
+    )
+    .succeeded();
+    for name in ["manager-0", "storage-0", "memory-0", "compute-0"] {
+        rack.kill(name);
+        finish(rack.command("start").arg(name).env("LD_PRELOAD", rack.dir().join("clock.so"))).succeeded();
+        rack.wait_for_state(name, "up");
+    }
+    assert_eq!(rack.shell("", "echo saved > /rack/note; sync /rack/note; cat /rack/note"), "saved\n");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

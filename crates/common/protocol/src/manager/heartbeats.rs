@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::OrderNumber;
 use crate::ids::{Epoch, NodeId};
 use crate::placement::{Filled, Room};
 use crate::rpc::{Payload, Service};
@@ -61,6 +62,8 @@ pub struct NodeStatus {
     pub filled: Vec<Filled>,
     /// A memory node's.
     pub room: Option<Room>,
+    /// A compute node's last order, if it has no job left of those so far, nor any output for their `run` commands.
+    pub idle_after: Option<OrderNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,6 +48,12 @@ impl Queue {
         self.loads.get(&node).map_or((0, 0), |load| (load.jobs.len() as u32, load.taken.cpus))
     }
 
+    /// The order that started the node's latest job, which may have ended.
+    pub fn last_start_on(&self, node: NodeId) -> Option<OrderNumber> {
+        let starts = self.jobs.values().filter_map(|job| job.start.as_ref());
+        starts.filter(|start| start.node == node).map(|start| start.order).max()
+    }
+
     pub fn orders(&self, node: NodeId, after: OrderNumber) -> Vec<(OrderNumber, Order)> {
         let mut orders = Vec::new();
         for &id in self.loads.get(&node.name).into_iter().flat_map(|load| &load.jobs) {

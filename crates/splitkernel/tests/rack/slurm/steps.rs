@@ -74,3 +74,18 @@ fn tasks_die_with_a_killed_srun_and_never_take_a_part_of_its_input_for_the_whole
     login.output_of("-N 2 -n 3", script);
     assert!(!login.path("finished").exists());
 }
+
+#[test]
+fn a_node_is_not_drained_while_a_job_needs_it_for_its_steps() {
+    let login = Login::up("--compute 2");
+    let script =
+        "set -e; touch began; until [ -e go ]; do sleep 0.1; done; srun printenv SLURMD_NODENAME | sort";
+    let id = login.sbatch("-N 2 -w compute-0", script);
+    login.wait_for_file("began");
+    login.shell("splitkernel drain --no-wait compute-1");
+    assert_eq!(login.rack.node("compute-1").state, "draining");
+    login.shell("touch go; splitkernel drain compute-1");
+    login.rack.kill("compute-1");
+    assert_eq!(login.end_of(&id), "COMPLETED");
+    assert_eq!(login.read(&format!("slurm-{id}.out")), "compute-0\ncompute-1\n");
+}

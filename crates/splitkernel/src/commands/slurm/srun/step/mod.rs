@@ -180,10 +180,16 @@ impl Step {
             others.retain(|node| !excluded.contains(&node.name) && !nodes.contains(&node.name));
             // The job was promised its own number of nodes, and must not go on as if a step had merely failed.
             let may_wait = wanted <= (job.tasks.nodes as usize).min(nodes.len() + others.len());
-            others.retain(|node| node.state == NodeState::Up);
+            // A draining node stays for as long as the job cannot do without it.
+            let is_up = |node: &NodeInfo| node.state == NodeState::Up;
+            let is_short =
+                may_wait && nodes.len() + others.iter().filter(|node| is_up(node)).count() < wanted;
+            others.retain(|node| is_up(node) || (is_short && node.state == NodeState::Draining));
             let found = nodes.len() + others.len();
             if found >= wanted || (self.may_crowd && found > 0) {
-                others.sort_by_key(|node| i64::from(node.allocated_cpus) - i64::from(node.cpus));
+                others.sort_by_key(|node| {
+                    (!is_up(node), i64::from(node.allocated_cpus) - i64::from(node.cpus))
+                });
                 nodes.extend(first_in_reach(&queue, &others, wanted - nodes.len()).await);
                 return Ok(nodes);
             }
