@@ -7,12 +7,11 @@ And a `recvmsg` with `MSG_WAITALL` that such a signal interrupted returned all i
 
 **Cause.** The supervisor restarts what an ignored signal has interrupted, and the socket's timeout began afresh each time. It carried a `recvmsg` on as a `recvfrom`, which closes descriptors.
 
-**Fix.** At the first interruption it reads the socket's timeout, and ends the call when that has passed with no progress. On a Unix socket, a `recvmsg` that has room for control messages is not carried on:
-it returns what it has, as it does on Linux when descriptors come.
+**Fix.** At the first interruption it reads the socket's timeout, and ends the call when that has passed with no progress. On a Unix socket, a `recvmsg` that has room for control messages was no longer carried on:
+it returned what it had, as it does on Linux when descriptors come.
 
 **Tests.** `ignored_signals_do_not_keep_a_socket_from_timing_out`, `ignored_signals_lose_no_descriptor_that_is_being_received`, `ignored_signals_cut_no_tcp_message_short_that_has_room_for_control`.
 
 **Cost.** A few calls more at each interruption. We do not see the wait begin, so it can last twice its timeout.
 
-**Still open.** That `recvmsg` is short even if no descriptor comes, where Linux would wait (`ignored_signals_cut_no_local_message_short_that_has_room_for_control`, expected to fail).
-We keep the fix, since a lost descriptor is worse than a short count. To carry the call on we would need the control buffer's length, which the kernel has overwritten by then. Stopping at the entry of such calls has not been tried.
+**Since then.** That `recvmsg` was short even if no descriptor came, so it is [now carried on](local-message-cut-short.md).

@@ -3,6 +3,7 @@
 
 #include <netinet/in.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/sem.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -183,6 +184,79 @@ PROMISE(ignored_signals_cut_no_local_message_short_that_has_room_for_control) {
     be_pestered();
     IN_CHILD(usleep(300000); CHECK(write(ends[1], bytes, 1) == 1));
     CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == 2);
+}
+
+static void send_descriptor(int socket, char *text) {
+    struct { struct cmsghdr header; int descriptor; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 1};
+    struct msghdr message = {NULL, 0, &(struct iovec){text, strlen(text)}, 1, &control, sizeof control};
+    CHECK(sendmsg(socket, &message, 0) == strlen(text));
+}
+
+static void *keep_forking(void *unused) {
+    for (;;) status_of(IN_CHILD());
+    return unused;
+}
+
+PROMISE(an_interrupted_local_message_ends_where_it_would_have_and_keeps_its_header) {
+    static char bytes[8];
+    static const struct iovec constant[] = {{bytes, 3}, {bytes + 3, 5}};
+    struct iovec variable[] = {{bytes, 3}, {bytes + 3, 5}};
+    struct { struct cmsghdr header; int descriptor; } control;
+    CHECK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing}, NULL) == 0);
+    be_pestered();
+    for (int round = 0; round < 6; round++) {
+        int ends[2], ending = round / 2;
+        struct iovec *parts = round % 2 ? (struct iovec *)constant : variable;
+        struct msghdr message = {NULL, 0, parts, 2, memset(&control, 0, sizeof control), sizeof control};
+        CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write(ends[1], "a", 1) == 1);
+        memset(bytes, 0, sizeof bytes);
+        pid_t receiver = getpid(), sender = IN_CHILD({
+            for (char *next = "bcde"; *next; next++) usleep(20000), kill(receiver, SIGCONT), CHECK(write(ends[1], next, 1) == 1);
+            if (ending == 0) send_descriptor(ends[1], "fg"), CHECK(write(ends[1], "h", 1) == 1);
+            if (ending == 1) CHECK(write(ends[1], "fg", 2) == 2 && shutdown(ends[1], SHUT_WR) == 0);
+            if (ending == 2) {
+                CHECK(write(ends[1], "fg", 2) == 2);
+                for (int unread = 1; unread > 0; usleep(20000)) CHECK(ioctl(ends[0], FIONREAD, &unread) == 0);
+                for (;;) kill(receiver, SIGALRM), usleep(20000);
+            }
+        });
+        CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == 7 && strcmp(bytes, "abcdefg") == 0);
+        if (ending == 2) kill(sender, SIGKILL);
+        while (waitpid(sender, NULL, 0) != sender) continue;
+        CHECK(message.msg_iov == parts && message.msg_iovlen == 2 && memcmp(variable, constant, sizeof variable) == 0);
+        CHECK(message.msg_controllen == (ending == 0 ? sizeof control : 0) && message.msg_flags == 0);
+        CHECK(ending == 0 ? control.header.cmsg_type == SCM_RIGHTS && close(control.descriptor) == 0 : is_zero(&control, sizeof control));
+    }
+}
+
+PROMISE(a_local_message_is_carried_on_while_another_thread_forks) {
+    char *data = map(4 * MIB, 0), control[64];
+    int ends[2];
+    pid_t receiver = getpid();
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+    IN_CHILD({
+        close(ends[0]), fill(data, 4 * MIB, 1);
+        for (long at = 0; at < 4 * MIB; at += PAGE, usleep(200)) CHECK(write(ends[1], data + at, PAGE) == PAGE), kill(receiver, SIGCONT);
+    });
+    churn();
+    // Even Linux would wake us for a SIGCHLD that the other thread blocks. And SIGCONT stops a traced thread though it is blocked.
+    sigset_t all;
+    CHECK(sigfillset(&all) == 0 && sigprocmask(SIG_BLOCK, &all, NULL) == 0);
+    start_thread(keep_forking, NULL);
+    struct iovec part = {data, 4 * MIB};
+    struct msghdr message = {NULL, 0, &part, 1, control, sizeof control};
+    CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == 4 * MIB && holds(data, 4 * MIB, 1));
+    CHECK(part.iov_base == data && message.msg_iov == &part && message.msg_controllen == 0);
+}
+
+PROMISE(ignored_signals_cut_no_local_message_short_that_names_its_sender) {
+    char bytes[2] = "", control[64];
+    struct msghdr message = {NULL, 0, &(struct iovec){bytes, 2}, 1, control, sizeof control};
+    int ends[2];
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && setsockopt(ends[0], SOL_SOCKET, SO_PASSCRED, &(int){1}, sizeof(int)) == 0);
+    be_pestered();
+    IN_CHILD(for (int i = 0; i < 2; i++, usleep(300000)) CHECK(write(ends[1], bytes, 1) == 1));
+    CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == 2 && message.msg_controllen > 0);
 }
 
 static void *keep_mapping(void *unused) {

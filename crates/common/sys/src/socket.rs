@@ -29,6 +29,18 @@ pub fn retransmissions(socket: impl AsFd) -> io::Result<u32> {
     if outcome == 0 { Ok(info.tcpi_total_retrans) } else { Err(io::Error::last_os_error()) }
 }
 
+/// Whether a Unix socket says who sent each message, by `SO_PASSCRED` or `SO_PASSPIDFD`.
+pub fn names_senders(socket: impl AsFd) -> bool {
+    [libc::SO_PASSCRED, libc::SO_PASSPIDFD].into_iter().any(|option| {
+        let (socket, mut value, mut length) = (socket.as_fd().as_raw_fd(), 0i32, 4);
+        // SAFETY: the kernel writes no more than `length` bytes to `value`.
+        unsafe {
+            libc::getsockopt(socket, libc::SOL_SOCKET, option, (&raw mut value).cast(), &raw mut length)
+        };
+        value != 0
+    })
+}
+
 fn set_option(socket: impl AsFd, level: i32, option: i32, value: i32) -> io::Result<()> {
     let (socket, value) = (socket.as_fd().as_raw_fd(), (&raw const value).cast());
     // SAFETY: the kernel reads no more than the four bytes that `value` points to.

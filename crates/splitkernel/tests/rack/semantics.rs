@@ -138,6 +138,9 @@ promises! {
         ignored_signals_do_not_keep_a_socket_from_timing_out,
         ignored_signals_lose_no_descriptor_that_is_being_received,
         ignored_signals_cut_no_tcp_message_short_that_has_room_for_control,
+        ignored_signals_cut_no_local_message_short_that_has_room_for_control,
+        an_interrupted_local_message_ends_where_it_would_have_and_keeps_its_header,
+        a_local_message_is_carried_on_while_another_thread_forks,
     ],
     agents: [
         a_subreaper_waits_for_its_descendants_and_for_nobody_else,
@@ -383,9 +386,9 @@ mod known_issues {
     }
 
     #[test]
-    fn ignored_signals_cut_no_local_message_short_that_has_room_for_control() {
+    fn ignored_signals_cut_no_local_message_short_that_names_its_sender() {
         sk_testkit::expected_to_fail(|| {
-            holds("interruptions", "ignored_signals_cut_no_local_message_short_that_has_room_for_control")
+            holds("interruptions", "ignored_signals_cut_no_local_message_short_that_names_its_sender")
         });
     }
 

@@ -94,6 +94,8 @@ pub enum Call {
     },
     /// A wait whose deadline we must note, in case we have to restart it.
     TimedWait,
+    /// A `recvmsg` with `MSG_WAITALL`, whose header we must note, in case we have to finish it.
+    ReceiveAll,
     /// `process_vm_writev`.
     WriteRemotely,
     /// `ftruncate` with its descriptor, or `truncate`.

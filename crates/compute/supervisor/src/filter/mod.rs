@@ -37,6 +37,7 @@ pub fn program() -> Vec<Instruction> {
     rules.extend(process_rules());
     rules.extend(shared_futex_rules());
     rules.extend(timed_wait_rules());
+    rules.push((SYS_recvmsg, receiving_clauses()));
     rules.extend(pinning_rules());
     rules.extend(file_rules());
     rules.extend(refusals());
@@ -184,6 +185,12 @@ fn timed_wait_rules() -> Rules {
         (SYS_semtimedop, trap_if_not_null(3)),
         (SYS_io_getevents, trap_if_not_null(4)),
     ]
+}
+
+/// A `recvmsg` that waits for all its bytes. If it is interrupted, the kernel overwrites what we need to finish it.
+fn receiving_clauses() -> Vec<Clause> {
+    let flags = argument(2);
+    vec![(vec![flags.has_any(MSG_WAITALL), !flags.has_any(MSG_PEEK | MSG_DONTWAIT | MSG_OOB)], Trap)]
 }
 
 /// Calls after which the kernel may write to pages behind the page tables or drop such pages, and opens that no file

@@ -4,6 +4,7 @@
 //! Those listed in signal(7) under "stop signals" fail with `EINTR` instead, and a long read or write
 //! returns early. Both are set going again here.
 
+mod messages;
 mod sockets;
 mod transfers;
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use sk_sys::ptrace::{Registers, Tracee};
 
+use self::messages::Overwritten;
 use crate::procfs;
 use crate::registers::{arguments, call_site};
 use crate::thread_memory::ThreadMemory;
@@ -30,7 +32,11 @@ const ERESTARTSYS: u64 = -512i64 as u64;
 pub struct Restart {
     /// When the latest timed wait that was trapped should end.
     trapped_deadline: Option<Instant>,
+    /// The room for control messages in the latest `recvmsg` that was trapped.
+    control_room: u64,
     followed: Option<Followed>,
+    /// Present from the entry to the exit of a [`Kind::RestOfMessage`].
+    overwritten: Option<Overwritten>,
 }
 
 /// A call that we have set going again, and follow to its end.
@@ -55,6 +61,7 @@ enum Phase {
 enum Kind {
     Wait,
     RestOfTransfer,
+    RestOfMessage,
 }
 
 impl Followed {
@@ -82,6 +89,23 @@ impl Restart {
         }
     }
 
+    /// For a `recvmsg` with `MSG_WAITALL`. Returns false if it is ours, and there is nothing more to receive.
+    ///
+    /// No layout call may be under way, since this stores to the thread's memory.
+    pub fn on_receive(&mut self, thread: &ThreadMemory, registers: &Registers) -> bool {
+        let Some(followed) = self.followed.as_ref().filter(|it| it.kind == Kind::RestOfMessage) else {
+            self.control_room = messages::control_room(thread, registers);
+            return true;
+        };
+        self.overwritten = Overwritten::ask_for_rest(thread, &followed.registers, self.control_room);
+        self.overwritten.is_some()
+    }
+
+    /// Whether the next [`Self::on_syscall`] stores to the thread's memory too.
+    pub fn will_store(&self) -> bool {
+        self.overwritten.is_some()
+    }
+
     /// The thread is on its way back to its own code, and has stopped for `signal` or for the tracer.
     pub fn on_interruption(
         &mut self,
@@ -99,10 +123,10 @@ impl Restart {
 
         let (again, kind) = if registers.rax == EINTR && is_restartable_wait(&registers) {
             (registers, Kind::Wait)
-        } else if let Some(rest) = transfers::rest(thread, &registers)
+        } else if let Some(rest) = self.rest(thread, &registers)
             && signal.map_or(Ok(true), |signal| is_spurious(tracee, signal))?
         {
-            (rest, Kind::RestOfTransfer)
+            rest
         } else {
             return Ok(());
         };
@@ -122,7 +146,8 @@ impl Restart {
     }
 
     /// The thread is entering or leaving a call. Returns whether [`Self::on_interruption`] must follow.
-    pub fn on_syscall(&mut self, tracee: Tracee) -> io::Result<bool> {
+    pub fn on_syscall(&mut self, thread: &ThreadMemory) -> io::Result<bool> {
+        let tracee = thread.tracee;
         let Some(mut followed) = self.followed.take() else { return Ok(false) };
         let registers = tracee.registers()?;
         match (&followed.phase, followed.kind) {
@@ -139,7 +164,10 @@ impl Restart {
                 self.followed = Some(followed).filter(|_| registers.rax == EINTR);
                 Ok(self.followed.is_some())
             }
-            (_, Kind::RestOfTransfer) => {
+            (_, Kind::RestOfTransfer | Kind::RestOfMessage) => {
+                if let Some(overwritten) = self.overwritten.take() {
+                    let _ = overwritten.restore(thread, registers.rax as i64);
+                }
                 let written = (registers.rax as i64).max(0) as u64;
                 let registers_now = Registers { rax: followed.registers.rax + written, ..followed.registers };
                 tracee.set_registers(&registers_now)?;
@@ -149,6 +177,13 @@ impl Restart {
                 Ok(written > 0 || [ERESTARTSYS, EINTR].contains(&registers.rax))
             }
         }
+    }
+
+    fn rest(&self, thread: &ThreadMemory, registers: &Registers) -> Option<(Registers, Kind)> {
+        if self.control_room > 0 && messages::is_partly_done(thread, registers) {
+            return Some((*registers, Kind::RestOfMessage));
+        }
+        transfers::rest(thread, registers).map(|rest| (rest, Kind::RestOfTransfer))
     }
 
     fn first_deadline(&self, thread: &ThreadMemory, registers: &Registers, now: Instant) -> Option<Instant> {

@@ -51,6 +51,10 @@ pub fn is_local(tracee: Tracee, descriptor: u64) -> bool {
     socket(tracee, descriptor).is_some_and(|it| socket_domain(it) == Ok(AddressFamily::UNIX))
 }
 
+pub fn names_senders(tracee: Tracee, descriptor: u64) -> bool {
+    socket(tracee, descriptor).is_some_and(sk_sys::socket::names_senders)
+}
+
 fn socket(tracee: Tracee, descriptor: u64) -> Option<OwnedFd> {
     // Closing a copy of a rack's file would wait for its writes.
     procfs::open_file(tracee.0, descriptor as i32).filter(|(kind, _)| kind.is_socket())?;

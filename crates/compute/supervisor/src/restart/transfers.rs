@@ -52,7 +52,7 @@ pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
                 FileType::CharacterDevice | FileType::Fifo | FileType::Socket if writes => true,
                 _ => is_endless(thread, descriptor),
             };
-            let [start, left] =
+            let (_, [start, left]) =
                 next_part(thread, buffer, length, done).filter(|_| goes_to_the_end && !may_not_wait)?;
             Some(replaced(registers, if writes { SYS_write } else { SYS_read }, &[descriptor, start, left]))
         }
@@ -65,12 +65,8 @@ pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
                 libc::SYS_sendmsg => SYS_sendto,
                 _ => waits_for_all(thread, descriptor, flags).then_some(SYS_recvfrom)?,
             };
-            let [_, _, vectors, count, control] = thread.read_words(header).ok()?;
-            // The rest may come with descriptors, which `recvfrom` would close. The caller must expect those to end its call.
-            if number == SYS_recvmsg && control != 0 && super::sockets::is_local(thread.tracee, descriptor) {
-                return None;
-            }
-            let [start, left] = next_part(thread, vectors, count, done)?;
+            let [_, _, vectors, count] = thread.read_words(header).ok()?;
+            let (_, [start, left]) = next_part(thread, vectors, count, done)?;
             Some(replaced(registers, simpler, &[descriptor, start, left, flags, 0, 0]))
         }
         _ => None,
@@ -93,12 +89,12 @@ fn kind_of(thread: &ThreadMemory, descriptor: u64) -> Option<FileType> {
     procfs::open_file(thread.tracee.0, descriptor as i32).map(|(kind, _)| kind)
 }
 
-/// What is left of the first of `count` I/O vectors that `done` bytes have not used up.
-fn next_part(thread: &ThreadMemory, vectors: u64, count: u64, mut done: u64) -> Option<[u64; 2]> {
+/// The first of `count` I/O vectors that `done` bytes have not used up: its index, and what is left of it.
+pub fn next_part(thread: &ThreadMemory, vectors: u64, count: u64, mut done: u64) -> Option<(u64, [u64; 2])> {
     for index in 0..count.min(UIO_MAXIOV as u64) {
         let [start, length] = thread.read_words(vectors.checked_add(16 * index)?).ok()?;
         if done < length {
-            return Some([start.checked_add(done)?, length - done]);
+            return Some((index, [start.checked_add(done)?, length - done]));
         }
         done -= length;
     }
@@ -110,7 +106,7 @@ fn is_endless(thread: &ThreadMemory, descriptor: u64) -> bool {
         .is_some_and(|(kind, (major, _))| kind.is_char_device() && major == MEMORY_DEVICES)
 }
 
-fn waits_for_all(thread: &ThreadMemory, descriptor: u64, flags: u64) -> bool {
+pub fn waits_for_all(thread: &ThreadMemory, descriptor: u64, flags: u64) -> bool {
     flags as i32 & (MSG_WAITALL | MSG_PEEK | MSG_DONTWAIT | MSG_OOB) == MSG_WAITALL
         && thread
             .tracee

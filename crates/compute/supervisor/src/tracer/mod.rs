@@ -161,8 +161,8 @@ impl Tracer {
     fn handle_with_followers(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
         let key = self.tracees.find(tracee).map(|task| task.space);
         self.unless_killed(tracee, |tracer| tracer.handle(tracee, stop))?;
-        while let Some(next) = key.and_then(|key| self.tracees.next_admitted(key)) {
-            self.handle_deferred(next, Stop::Trapped)?;
+        while let Some((next, stop)) = key.and_then(|key| self.tracees.next_admitted(key)) {
+            self.handle_deferred(next, stop)?;
         }
         while let Some((next, stop)) = self.remote_writes.next_admitted() {
             self.handle_deferred(next, stop)?;
@@ -281,9 +281,15 @@ impl Tracer {
             layout_calls::on_exit(&self.job, &mut self.tracees, &mut self.remote_writes, tracee)?;
             return self.tracees.resume(tracee, 0);
         }
+        if self.tracees.task(tracee).restart.will_store()
+            && !self.tracees.space_of_mut(tracee).admit(tracee, Stop::Syscall)
+        {
+            return Ok(());
+        }
+        let thread = self.tracees.memory_of(tracee);
         let task = self.tracees.task_mut(tracee);
         let Some(exit_action) = task.exit_action.take() else {
-            task.must_pause |= task.restart.on_syscall(tracee)?;
+            task.must_pause |= task.restart.on_syscall(&thread)?;
             return self.tracees.resume(tracee, 0);
         };
         let exit = tracee.registers()?;
@@ -301,7 +307,6 @@ impl Tracer {
                 task.exit_action = punch.follow(tracee, &exit)?.map(ExitAction::EndPunch)
             }
             ExitAction::EndWait(wait) => {
-                let thread = self.tracees.memory_of(tracee);
                 let next = self.job.subreapers.borrow_mut().end_wait(&thread, *wait, exit.rax as i64)?;
                 self.tracees.task_mut(tracee).exit_action = next.map(ExitAction::InjectedCall);
             }
@@ -349,7 +354,7 @@ impl Tracer {
     }
 
     fn on_exit(&mut self, tracee: Tracee) -> io::Result<()> {
-        self.tracees.space_of_mut(tracee).waiting.retain(|other| *other != tracee);
+        self.tracees.space_of_mut(tracee).waiting.retain(|(other, _)| *other != tracee);
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
         self.file_calls.forget(tracee);

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Instant;
 
 use sk_colocation::Colocation;
-use sk_sys::ptrace::{Registers, Tracee};
+use sk_sys::ptrace::{Registers, Stop, Tracee};
 use sk_sys::seccomp::NotificationFd;
 
 use super::charges::Charges;
@@ -71,11 +71,12 @@ impl Trap<'_> {
         }
         let may_go_on = match call {
             // We use the caller's memory for the others, and a fault where a stack has grown waits for any change.
-            Call::Layout(_) | Call::OpenHow(_) | Call::Submit { .. } => {
-                self.tracees.space_of_mut(tracee).admit(tracee)
+            Call::Layout(_) | Call::OpenHow(_) | Call::Submit { .. } | Call::ReceiveAll => {
+                self.tracees.space_of_mut(tracee).admit(tracee, Stop::Trapped)
             }
             Call::SystemInformation(_) => {
-                self.remote_writes.admit_store(tracee) && self.tracees.space_of_mut(tracee).admit(tracee)
+                self.remote_writes.admit_store(tracee)
+                    && self.tracees.space_of_mut(tracee).admit(tracee, Stop::Trapped)
             }
             Call::WriteRemotely => self.begin_remote_write()?,
             Call::Resize(descriptor) => self.remote_writes.begin_resize(self.tracees, tracee, descriptor),
@@ -165,6 +166,10 @@ impl Trap<'_> {
                 let thread = self.tracees.memory_of(tracee);
                 self.tracees.task_mut(tracee).restart.on_timed_wait(&thread, &self.entry, Instant::now());
                 None
+            }
+            Call::ReceiveAll => {
+                let thread = self.tracees.memory_of(tracee);
+                (!self.tracees.task_mut(tracee).restart.on_receive(&thread, &self.entry)).then_some(0)
             }
             Call::Open { flags } => {
                 if flags & libc::O_DIRECT != 0 {
@@ -273,7 +278,7 @@ impl Trap<'_> {
     fn begin_remote_write(&mut self) -> io::Result<bool> {
         let tracee = self.tracee;
         if self.tracees.task(tracee).remote_write.is_none() {
-            if !self.tracees.space_of_mut(tracee).admit(tracee) {
+            if !self.tracees.space_of_mut(tracee).admit(tracee, Stop::Trapped) {
                 return Ok(false);
             }
             let Some(write) = RemoteWrite::of(&self.tracees.memory_of(tracee), &self.entry) else {

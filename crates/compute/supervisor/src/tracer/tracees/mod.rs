@@ -7,7 +7,7 @@ mod task;
 use std::collections::HashMap;
 use std::io;
 
-use sk_sys::ptrace::{Resume, Tracee};
+use sk_sys::ptrace::{Resume, Stop, Tracee};
 
 pub use self::light::Light;
 pub use self::space::{AddressSpace, CallInProgress, Memory, SpaceKey};
@@ -51,7 +51,7 @@ impl Tracees {
     pub fn remove(&mut self, tracee: Tracee) {
         let space = self.space_of_mut(tracee);
         space.users.retain(|other| *other != tracee);
-        space.waiting.retain(|other| *other != tracee);
+        space.waiting.retain(|(other, _)| *other != tracee);
         let is_unused = space.users.is_empty();
         let key = self.tasks.remove(&tracee).expect("it was just used").space;
         if is_unused {
@@ -139,8 +139,8 @@ impl Tracees {
         space.users.iter().copied().find(|user| !self.tasks[user].is_exiting())
     }
 
-    /// A thread that was waiting for a layout call that has ended. The space may be gone.
-    pub fn next_admitted(&mut self, key: SpaceKey) -> Option<Tracee> {
+    /// A thread that was waiting for a layout call that has ended, and its stop. The space may be gone.
+    pub fn next_admitted(&mut self, key: SpaceKey) -> Option<(Tracee, Stop)> {
         self.spaces.get_mut(&key).filter(|space| space.layout_call.is_none())?.waiting.pop_front()
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use sk_pager::Space;
-use sk_sys::ptrace::{Registers, Tracee};
+use sk_sys::ptrace::{Registers, Stop, Tracee};
 
 use super::light::Light;
 use crate::paged::{Effect, ForkedSpace, Paged};
@@ -17,7 +17,7 @@ pub struct AddressSpace {
     pub users: Vec<Tracee>,
     /// The one layout call in progress, and the threads that are stopped until it ends.
     pub layout_call: Option<CallInProgress>,
-    pub waiting: VecDeque<Tracee>,
+    pub waiting: VecDeque<(Tracee, Stop)>,
 }
 
 pub enum Memory {
@@ -43,9 +43,9 @@ impl AddressSpace {
     }
 
     /// Says whether no layout call is in progress. If one is, the thread joins those that wait for its end.
-    pub fn admit(&mut self, tracee: Tracee) -> bool {
+    pub fn admit(&mut self, tracee: Tracee, stop: Stop) -> bool {
         if self.layout_call.is_some() {
-            self.waiting.push_back(tracee);
+            self.waiting.push_back((tracee, stop));
         }
         self.layout_call.is_none()
     }
