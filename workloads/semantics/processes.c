@@ -177,6 +177,20 @@ PROMISE(lock_and_map_a_file) {
     strcpy(mapped, "stored");
 }
 
+PROMISE(a_process_has_let_go_of_its_old_mappings_when_its_new_program_runs) {
+    char data[] = "/tmp/semantics-XXXXXX";
+    int other = mkstemp(data);
+    for (int i = 0; i < 10; i++) {
+        CHECK(status_of(IN_CHILD({
+            int file = open(data, O_RDWR | O_CLOEXEC);
+            CHECK(flock(file, LOCK_EX) == 0 && mmap(NULL, PAGE, PROT_READ, MAP_SHARED, file, 0) != MAP_FAILED);
+            churn();
+            CHECK(execlp("flock", "flock", "--nonblock", data, "true", NULL) == 0);
+        })) == 0);
+    }
+    CHECK(close(other) == 0 && unlink(data) == 0);
+}
+
 static void raise_stack_limit_for_ever(void) {
     for (long limit = 9 * MIB;; limit += PAGE) CHECK(setrlimit(RLIMIT_STACK, &(struct rlimit){limit, RLIM_INFINITY}) == 0);
 }

@@ -123,6 +123,7 @@ promises! {
         a_program_sees_no_extra_child_thread_signal_or_descriptor,
         tight_limits_do_not_keep_a_process_from_forking_or_growing,
         a_process_has_let_go_of_its_files_when_its_parent_hears_of_its_exit,
+        a_process_has_let_go_of_its_old_mappings_when_its_new_program_runs,
         raising_the_stack_limit_while_the_cache_is_full_does_not_hang,
         a_process_may_grow_under_a_seccomp_filter_of_its_own,
         a_child_that_makes_no_call_is_paged_all_the_same,

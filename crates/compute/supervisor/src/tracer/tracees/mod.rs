@@ -54,15 +54,13 @@ impl Tracees {
         space.waiting.retain(|(other, _)| *other != tracee);
         let is_unused = space.users.is_empty();
         let key = self.tasks.remove(&tracee).expect("it was just used").space;
+        self.retire_if_ending(key);
         if is_unused {
-            let space = self.spaces.remove(&key);
-            self.orphans.extend(space.and_then(|space| space.paged()?.orphan().ok()));
-        } else {
-            self.retire_if_ending(key);
+            self.spaces.remove(&key);
         }
     }
 
-    /// Takes a space from the pager once all its threads are exiting, and none is kept for a core file.
+    /// Takes a space from the pager once all its threads are exiting or have left it, and none is kept for a core file.
     pub fn retire_if_ending(&mut self, key: SpaceKey) {
         let is_leaving = |user| self.tasks[user].is_exiting() && !self.tasks[user].is_held_for_core;
         if self.spaces[&key].users.iter().all(is_leaving)
