@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use rustix::process::Pid;
+use sk_sys::ptrace::{self, Resume, Stop, Tracee};
 use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{Rack, Running, wait_until};
 
@@ -80,21 +81,18 @@ fn a_shim_that_crashes_while_it_waits_for_itself_ends_its_job() {
 #[test]
 fn a_job_ends_though_the_first_thread_of_its_killed_shim_is_left_to_close_its_files() {
     let rack = with_attacks(Rack::up(""));
-    let mut one_cpu = rustix::thread::CpuSet::new();
-    one_cpu.set(rustix::thread::sched_getcpu());
-    for _ in 0..8 {
-        let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
-        assert_eq!(job.read_line(), "ready");
-        let shim = procfs::shims(rack.pid("compute-0"))[0];
-        for thread in fs::read_dir(format!("/proc/{shim}/task")).unwrap().flatten() {
-            let thread = Pid::from_raw(thread.file_name().to_str().unwrap().parse().unwrap());
-            _ = rustix::thread::sched_setaffinity(thread, &one_cpu);
-        }
-        rustix::process::setpriority_process(Pid::from_raw(shim as i32), 19).unwrap();
-        procfs::signal(shim, Signal::KILL);
-        assert!(job.finish().refusal().contains("killed"));
-        wait_until("the shim is gone", || !procfs::is_alive(shim));
-    }
+    let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
+    assert_eq!(job.read_line(), "ready");
+    let shim = procfs::shims(rack.pid("compute-0"))[0];
+    let first = Tracee::seize(shim as i32).unwrap();
+    let has_reached = |stop| ptrace::wait(Some(first), false).unwrap() == Some((first, stop));
+    procfs::signal(shim, Signal::KILL);
+    wait_until("its first thread is exiting", || has_reached(Stop::Exiting));
+    wait_until("the others have exited", || fs::read_dir(format!("/proc/{shim}/task")).unwrap().count() == 1);
+    first.resume(Resume::Freely, 0).unwrap();
+    wait_until("it has closed its files", || has_reached(Stop::Dead));
+    assert!(job.finish().refusal().contains("killed"));
+    wait_until("the shim is gone", || !procfs::is_alive(shim));
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::os::unix::process::ExitStatusExt;
 use std::time::{Duration, Instant};
 
-use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{CuttableLink, Rack, Running, wait_until};
 
@@ -160,13 +159,23 @@ fn a_cut_between_two_memory_nodes_hangs_no_job() {
 #[test]
 fn last_copies_are_repaired_from_a_sick_memory_node() {
     let rack = Rack::up("--memory 4");
-    // So that the node is suspected before it has given its last copies away.
-    rack.reconfigure(|config| (config.repair_rate, config.grace_seconds) = (ByteSize(2 * MIB), 100));
+    rack.reconfigure(|config| config.grace_seconds = 100);
     let link = CuttableLink::new(&rack, "compute-0", "memory-1");
+    // So that the node has nobody to give its last copies to until it is suspected.
+    let spares = ["memory-2", "memory-3"];
+    for spare in spares {
+        rack.wait_until_replicated();
+        rack.kill(spare);
+        rack.wait_for_state(spare, "down");
+    }
     rack.wait_until_replicated();
     let mut job = start_hoarder(&rack, "compute-0");
-    link.cut();
     rack.kill("memory-0");
-    assert_intact(&mut job);
+    rack.wait_for_state("memory-0", "down");
+    link.cut();
+    job.write_line("");
+    rack.wait_for_state("memory-1", "sick");
+    spares.into_iter().for_each(|spare| rack.start(spare));
+    assert_eq!(job.read_line(), "True");
     rack.shell("--mem 64M", "true");
 }
