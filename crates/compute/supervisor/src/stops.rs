@@ -43,12 +43,17 @@ impl Stops {
         self.backlog.push_back((tracee, stop));
     }
 
+    /// Takes the thread's stop or death from the kernel now, if it has one, to be handled in its turn.
+    pub fn collect(&mut self, tracee: Tracee) {
+        self.backlog.extend(ptrace::wait(Some(tracee), false).ok().flatten());
+    }
+
     /// Whether `tracee` has left the stop that we had it in, which only a kill can make it do.
     pub fn was_killed(&mut self, tracee: Tracee) -> bool {
         if tracee.registers().is_err() {
             return true;
         }
-        self.backlog.extend(ptrace::wait(Some(tracee), false).ok().flatten());
+        self.collect(tracee);
         self.backlog.iter().any(|(other, _)| *other == tracee)
     }
 

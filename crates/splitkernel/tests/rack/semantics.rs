@@ -143,6 +143,13 @@ promises! {
         an_interrupted_local_message_ends_where_it_would_have_and_keeps_its_header,
         a_local_message_is_carried_on_while_another_thread_forks,
     ],
+    signals: [
+        no_thread_runs_on_once_a_fatal_signal_has_been_sent,
+        a_fatal_signal_from_the_kernel_comes_before_a_later_exit,
+        a_signal_that_its_sender_ignores_is_gone_when_kill_returns,
+        a_fatal_signal_still_waits_while_it_is_blocked_or_its_process_is_stopped,
+        a_child_can_be_collected_as_soon_as_its_pidfd_says_so,
+    ],
     agents: [
         a_subreaper_waits_for_its_descendants_and_for_nobody_else,
         a_group_may_be_stopped_while_its_members_get_their_agents,
@@ -390,6 +397,13 @@ mod known_issues {
     fn ignored_signals_cut_no_local_message_short_that_names_its_sender() {
         sk_testkit::expected_to_fail(|| {
             holds("interruptions", "ignored_signals_cut_no_local_message_short_that_names_its_sender")
+        });
+    }
+
+    #[test]
+    fn a_fatal_signal_ends_a_process_that_waits_in_vfork() {
+        sk_testkit::expected_to_fail(|| {
+            holds("signals", "a_fatal_signal_ends_a_process_that_waits_in_vfork")
         });
     }
 

@@ -96,7 +96,8 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         }
         libc::SYS_exit_group | libc::SYS_execve | libc::SYS_execveat => Call::EndOtherThreads,
         libc::SYS_prctl => Call::SetSubreaper,
-        libc::SYS_wait4 | libc::SYS_waitid => Call::WaitForAnyChild,
+        libc::SYS_wait4 => Call::Wait { is_for_any_child: a as i32 == -1 },
+        libc::SYS_waitid => Call::Wait { is_for_any_child: a as u32 == P_ALL },
         libc::SYS_sched_setaffinity => {
             Call::SetAffinity { target: a as i32, mask: c, mask_bytes: b as u32 as usize }
         }

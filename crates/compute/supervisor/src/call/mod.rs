@@ -70,7 +70,7 @@ pub enum Call {
     },
     /// `sysinfo`.
     SystemInformation(u64),
-    /// Sends `SIGKILL` or `SIGSTOP`, which an agent cannot block.
+    /// Sends a signal that is not ignored by default.
     Kill {
         target: i32,
         signal: i32,
@@ -86,7 +86,9 @@ pub enum Call {
     /// `PR_SET_CHILD_SUBREAPER`.
     SetSubreaper,
     /// `wait4` or `waitid`.
-    WaitForAnyChild,
+    Wait {
+        is_for_any_child: bool,
+    },
     SetAffinity {
         target: i32,
         mask: u64,

@@ -11,6 +11,7 @@ use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
 use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, argument, argument_high};
 use crate::call::{CHANGING_FIRST_FUTEX, CHANGING_SECOND_FUTEX, COPYING_ADVICE};
 use crate::paged::LARGE_FILE_MAPPING;
+use crate::procfs::IGNORED_BY_DEFAULT;
 use crate::restart::SHORTEST_TIMED_EPOLL_MS;
 
 const USERFAULTFD_IOC_NEW: i32 = 0xAA00;
@@ -104,7 +105,11 @@ fn layout_rules() -> Rules {
 }
 
 fn process_rules() -> Rules {
-    let unblockable = |index| any_of([SIGKILL, SIGSTOP].map(|signal| argument(index).is(signal)), Trap);
+    let unless_harmless = |index| {
+        let harmless = IGNORED_BY_DEFAULT.into_iter().chain([0]);
+        vec![(harmless.map(|signal| !argument(index).is(signal)).collect(), Trap)]
+    };
+    let wait = |any: Test, flags: u32| any_of([any, argument(flags).has_any(WNOHANG)], Trap);
     let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
     prlimit.extend(trap_if_not_null(2));
     let mut fcntl = any_of([F_ADD_SEALS, F_GET_SEALS].map(|command| argument(1).is(command)), Trap);
@@ -132,15 +137,15 @@ fn process_rules() -> Rules {
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
         (SYS_prlimit64, prlimit),
         (SYS_seccomp, vec![(vec![argument(0).is(SECCOMP_SET_MODE_FILTER as i32)], Trap)]),
-        (SYS_wait4, vec![(vec![argument(0).is(-1)], Trap)]),
-        (SYS_waitid, vec![(vec![argument(0).is(P_ALL as i32)], Trap)]),
+        (SYS_wait4, wait(argument(0).is(-1), 2)),
+        (SYS_waitid, wait(argument(0).is(P_ALL as i32), 3)),
         (SYS_sched_setaffinity, always(Trap)),
-        (SYS_pidfd_send_signal, unblockable(1)),
-        (SYS_kill, unblockable(1)),
-        (SYS_tkill, unblockable(1)),
-        (SYS_tgkill, unblockable(2)),
-        (SYS_rt_sigqueueinfo, unblockable(1)),
-        (SYS_rt_tgsigqueueinfo, unblockable(2)),
+        (SYS_pidfd_send_signal, unless_harmless(1)),
+        (SYS_kill, unless_harmless(1)),
+        (SYS_tkill, unless_harmless(1)),
+        (SYS_tgkill, unless_harmless(2)),
+        (SYS_rt_sigqueueinfo, unless_harmless(1)),
+        (SYS_rt_tgsigqueueinfo, unless_harmless(2)),
         (SYS_execve, always(Trap)),
         (SYS_execveat, always(Trap)),
         (SYS_exit_group, always(Trap)),

@@ -2,29 +2,65 @@
 
 use std::io;
 
+use libc::*;
+
 use super::{malformed, status_field};
+
+pub const IGNORED_BY_DEFAULT: [i32; 4] = [SIGCHLD, SIGCONT, SIGURG, SIGWINCH];
+const STOPPING: [i32; 4] = [SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU];
+const DUMPING: [i32; 10] =
+    [SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS];
+
+/// A thread's sets of signals at one moment. Each has a bit for each signal, as [`signal_set`] gives them.
+#[derive(Clone, Copy, Default)]
+pub struct Signals {
+    /// For the thread or for its process.
+    pub pending: u64,
+    pub blocked: u64,
+    /// With `SIG_IGN`.
+    pub ignored: u64,
+    caught: u64,
+}
+
+impl Signals {
+    pub fn of(pid: i32) -> io::Result<Self> {
+        let status = super::read(pid, "status")?;
+        let set = |label| {
+            let digits = status.lines().find_map(|line| line.strip_prefix(label)).ok_or_else(malformed)?;
+            u64::from_str_radix(digits.trim(), 16).map_err(|_| malformed())
+        };
+        let pending = set("SigPnd:")? | set("ShdPnd:")?;
+        Ok(Self { pending, blocked: set("SigBlk:")?, ignored: set("SigIgn:")?, caught: set("SigCgt:")? })
+    }
+
+    fn fatal(&self) -> u64 {
+        !(self.caught | self.ignored | signal_set(IGNORED_BY_DEFAULT) | signal_set(STOPPING))
+    }
+
+    /// Those that end all the threads of an untraced process as they are sent, unless they are blocked.
+    pub fn fatal_at_once(&self) -> u64 {
+        self.fatal() & !signal_set(DUMPING)
+    }
+}
+
+/// Leaves out numbers that are no signals.
+pub fn signal_set(signals: impl IntoIterator<Item = i32>) -> u64 {
+    signals.into_iter().filter(|it| (1..=64).contains(it)).fold(0, |set, signal| set | 1 << (signal - 1))
+}
 
 /// Whether delivering `signal` would do nothing at all.
 pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
-    let ignored_by_default = matches!(signal, libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH);
-    Ok(is_in_set(pid, "SigIgn:", signal)? || ignored_by_default && !catches(pid, signal)?)
+    Signals::of(pid)
+        .map(|it| (it.ignored | signal_set(IGNORED_BY_DEFAULT) & !it.caught) & signal_set([signal]) != 0)
 }
 
 /// Whether delivering `signal` would end the task's process.
 pub fn dies_of(pid: i32, signal: i32) -> io::Result<bool> {
-    use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
-    let is_harmless =
-        matches!(signal, SIGCHLD | SIGCONT | SIGURG | SIGWINCH | SIGSTOP | SIGTSTP | SIGTTIN | SIGTTOU);
-    Ok(!is_harmless && !catches(pid, signal)? && !ignores(pid, signal)?)
+    Signals::of(pid).map(|it| it.fatal() & signal_set([signal]) != 0)
 }
 
 pub fn catches(pid: i32, signal: i32) -> io::Result<bool> {
-    is_in_set(pid, "SigCgt:", signal)
-}
-
-fn is_in_set(pid: i32, set: &str, signal: i32) -> io::Result<bool> {
-    let mask = u64::from_str_radix(&status_field(pid, set)?, 16).map_err(|_| malformed())?;
-    Ok(mask >> (signal - 1) & 1 == 1)
+    Signals::of(pid).map(|it| it.caught & signal_set([signal]) != 0)
 }
 
 /// The rule of kill(2), with root for `CAP_KILL`.

@@ -3,6 +3,9 @@
 //! FUSE copies a write into the cached page before it sends the request, and a fatal signal withdraws one that no server has
 //! read yet (`fs/fuse/dev.c`). Others may by then have loaded bytes that the file never gets. So the victims are paused
 //! first, and stay so until the kill has been made or has failed. For kills that we do not see coming there is `killed_writes`.
+//!
+//! Linux acts on a fatal or ignored signal as it is sent, but for a tracee only when one thread has taken it
+//! (`kernel/signal.c`). The others must not run on meanwhile, so they stay paused until then.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -15,7 +18,7 @@ use super::killed_writes::is_write;
 use super::signals::is_meant;
 use super::tracees::{ExitAction, Tracees};
 use crate::call::Call;
-use crate::procfs;
+use crate::procfs::{self, Signals, signal_set};
 
 /// A thread that only a kill can wake, as in `vfork`, never stops. It is looked for after this long.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -28,12 +31,25 @@ pub struct Kills {
     kills: HashMap<Tracee, Kill>,
     /// The victims' threads that we keep in their stops.
     paused: HashMap<Tracee, Stop>,
+    /// By the process that has been sent each.
+    deliveries: HashMap<Tracee, Delivery>,
+}
+
+/// A signal that one thread is to take while the others stay paused.
+struct Delivery {
+    /// Which, as a set.
+    signals: u64,
+    /// The thread that we have let go for that, until it pauses again.
+    taker: Option<Tracee>,
+    deadline: Instant,
 }
 
 struct Kill {
     /// Where its maker waits, until that is let go.
     stop: Option<Stop>,
     processes: HashSet<Tracee>,
+    /// What it sends, if that is left for a thread to take.
+    signals: u64,
     /// Those of their threads that may still be writing.
     running: Vec<Tracee>,
     look_at: Instant,
@@ -47,13 +63,22 @@ impl Kills {
 
     /// Returns true if the thread is to stay in this stop for now.
     pub fn defer(&mut self, tracees: &mut Tracees, tracee: Tracee, stop: Stop) -> io::Result<bool> {
-        self.kills.remove(&tracee);
+        if let Some(kill) = self.kills.remove(&tracee).filter(|kill| kill.stop.is_none() && kill.signals != 0)
+        {
+            kill.processes.iter().for_each(|&process| self.begin_delivery(process, kill.signals));
+        }
         self.paused.remove(&tracee);
-        if matches!(stop, Stop::Paused { .. }) && is_victim(&self.kills, tracees.task(tracee).process) {
+        let (process, is_pause) = (tracees.task(tracee).process, matches!(stop, Stop::Paused { .. }));
+        if let Some(delivery) = self.deliveries.get_mut(&process) {
+            tracees.task_mut(tracee).must_pause = true;
+            let is_over = is_pause || matches!(stop, Stop::Exiting | Stop::Dead);
+            delivery.taker.take_if(|taker| *taker == tracee && is_over);
+        }
+        if is_pause && self.is_victim(process) {
             self.paused.insert(tracee, stop);
             return Ok(true);
         }
-        let processes = victims(tracees, tracee, stop)?;
+        let (processes, signals) = victims(tracees, tracee, stop)?;
         let running: Vec<_> =
             processes.iter().flat_map(|&it| other_threads_of(tracees, it, tracee)).collect();
         if running.is_empty() {
@@ -62,14 +87,20 @@ impl Kills {
         running.iter().for_each(|&thread| tracees.pause(thread));
         let (stop, now) = (Some(stop), Instant::now());
         let (look_at, deadline) = (now + LOOK_INTERVAL, now + WRITE_TIMEOUT);
-        self.kills.insert(tracee, Kill { stop, processes, running, look_at, deadline });
+        self.kills.insert(tracee, Kill { stop, processes, signals, running, look_at, deadline });
         Ok(true)
     }
 
-    /// The threads whose kills are safe by now, each with the stop from which it is to go ahead.
+    fn begin_delivery(&mut self, process: Tracee, signals: u64) {
+        let deadline = Instant::now() + WRITE_TIMEOUT;
+        self.deliveries.entry(process).or_insert(Delivery { signals, taker: None, deadline }).signals |=
+            signals;
+    }
+
+    /// The threads whose kills are safe by now, and those that are to take signals, each with the stop from which it is to go ahead.
     pub fn take_ready(&mut self, tracees: &mut Tracees) -> Vec<(Tracee, Stop)> {
-        let Self { kills, paused } = self;
-        if kills.is_empty() && paused.is_empty() {
+        let Self { kills, paused, deliveries } = self;
+        if kills.is_empty() && paused.is_empty() && deliveries.is_empty() {
             return Vec::new();
         }
         kills.retain(|maker, _| tracees.contains(*maker));
@@ -90,6 +121,7 @@ impl Kills {
                 kill.stop.take_if(|_| kill.running.is_empty() || now >= kill.deadline).map(|it| (maker, it)),
             );
         }
+        ready.retain(|&(maker, stop)| !self.defer_exit(tracees, maker, stop));
         for &(maker, stop) in &ready {
             // Its next stop tells us that the kill is over.
             match stop {
@@ -97,55 +129,135 @@ impl Kills {
                 _ => tracees.task_mut(maker).must_pause = true,
             }
         }
+        ready.extend(self.choose_takers(tracees, now));
         ready
+    }
+
+    /// A fatal signal that we did not see being sent still comes before a later `exit_group`, and gives the status.
+    fn defer_exit(&mut self, tracees: &Tracees, maker: Tracee, stop: Stop) -> bool {
+        if stop != Stop::Trapped
+            || !maker.registers().is_ok_and(|it| it.orig_rax as i64 == libc::SYS_exit_group)
+        {
+            return false;
+        }
+        let process = tracees.task(maker).process;
+        let fatal = Signals::of(maker.0).map_or(0, |it| it.pending & it.fatal_at_once());
+        let is_taker = |thread: Tracee| procfs::is_still(thread.0) && would_take(thread, fatal);
+        let must_wait = fatal != 0
+            && !is_stopped(tracees, &self.paused, process)
+            && other_threads_of(tracees, process, maker).any(is_taker);
+        if must_wait {
+            self.kills.remove(&maker);
+            self.paused.insert(maker, stop);
+            self.begin_delivery(process, fatal);
+        }
+        must_wait
+    }
+
+    /// Also ends the deliveries of which nothing is left to take.
+    fn choose_takers(&mut self, tracees: &Tracees, now: Instant) -> Vec<(Tracee, Stop)> {
+        let (Self { kills, paused, deliveries }, mut takers) = (self, Vec::new());
+        deliveries.retain(|&process, Delivery { signals, taker, deadline }| {
+            let is_alive = tracees.contains(process) && now < *deadline;
+            if !is_alive || taker.is_some() || kills.values().any(|kill| kill.processes.contains(&process)) {
+                return is_alive;
+            }
+            let (held, coming): (Vec<_>, Vec<_>) =
+                threads_of(tracees, process).partition(|it| paused.contains_key(it));
+            if is_stopped(tracees, paused, process) {
+                return false;
+            }
+            *taker = held.into_iter().find(|&it| paused[&it] != Stop::Trapped && would_take(it, *signals));
+            takers.extend(taker.and_then(|it| paused.remove_entry(&it)));
+            taker.is_some() || coming.into_iter().any(|it| would_take(it, *signals))
+        });
+        takers
     }
 
     /// The paused threads that have outlived their kills, each with its stop.
     pub fn take_survivors(&mut self, tracees: &Tracees) -> Vec<(Tracee, Stop)> {
-        let is_free = |thread: &Tracee, _: &mut Stop| !is_victim(&self.kills, tracees.task(*thread).process);
-        self.paused.extract_if(is_free).collect()
+        let mut paused = std::mem::take(&mut self.paused);
+        let survivors =
+            paused.extract_if(|thread, _| !self.is_victim(tracees.task(*thread).process)).collect();
+        self.paused = paused;
+        survivors
+    }
+
+    fn is_victim(&self, process: Tracee) -> bool {
+        self.deliveries.contains_key(&process)
+            || self.kills.values().any(|kill| kill.processes.contains(&process))
     }
 }
 
-fn is_victim(kills: &HashMap<Tracee, Kill>, process: Tracee) -> bool {
-    kills.values().any(|kill| kill.processes.contains(&process))
+/// The processes whose threads must pause before this one goes on, and the signal that they will then have to take, as a set.
+fn victims(tracees: &Tracees, tracee: Tracee, stop: Stop) -> io::Result<(HashSet<Tracee>, u64)> {
+    let own = tracees.task(tracee).process;
+    let only = |thread: Option<i32>| {
+        HashSet::from_iter(thread.and_then(|it| Some(tracees.find(Tracee(it))?.process)))
+    };
+    let all = || HashSet::<_>::from_iter(tracees.tasks().map(|(_, task)| task.process));
+    let (mut targets, signal) = match stop {
+        Stop::Trapped => match Call::decode(&tracee.registers()?) {
+            Call::EndOtherThreads => ([own].into(), SIGKILL),
+            Call::Kill { target: target @ 1.., signal } => (only(tracee.resolve(target).ok()), signal),
+            Call::Kill { target, signal } => {
+                (all().into_iter().filter(|&process| is_meant(tracee, target, process)).collect(), signal)
+            }
+            Call::KillByDescriptor { pidfd, signal, flags } => {
+                // A flag can make it a group's, and a folder in `/proc` does not say whose it is.
+                let target = procfs::pidfd_target(tracee.0, pidfd).filter(|_| flags == 0);
+                (if target.is_some() { only(target) } else { all() }, signal)
+            }
+            _ => return Ok(Default::default()),
+        },
+        Stop::Signal(signal)
+            if other_threads_of(tracees, own, tracee).next().is_some()
+                && procfs::dies_of(tracee.0, signal)? =>
+        {
+            ([own].into(), SIGKILL)
+        }
+        _ => return Ok(Default::default()),
+    };
+    if signal == SIGKILL {
+        return Ok((targets, 0));
+    }
+    let signals = signal_set([signal]);
+    targets.retain(|&process| must_take_first(tracees, process, signals, process == own));
+    Ok((targets, signals))
 }
 
-/// The processes whose threads may be killed if this one goes on.
-fn victims(tracees: &Tracees, tracee: Tracee, stop: Stop) -> io::Result<HashSet<Tracee>> {
-    let own = tracees.task(tracee).process;
-    let process_of = |thread: i32| Some(tracees.find(Tracee(thread))?.process);
-    Ok(HashSet::from_iter(match stop {
-        Stop::Trapped => match Call::decode(&tracee.registers()?) {
-            Call::EndOtherThreads => Some(own),
-            Call::Kill { target: target @ 1.., signal: SIGKILL } => {
-                tracee.resolve(target).ok().and_then(process_of)
-            }
-            Call::Kill { target, signal: SIGKILL } => {
-                let processes = tracees.tasks().map(|(_, task)| task.process);
-                return Ok(processes.filter(|&process| is_meant(tracee, target, process)).collect());
-            }
-            Call::KillByDescriptor { pidfd, signal: SIGKILL, flags } => {
-                // A flag can make it a group's, and a folder in `/proc` does not say whose it is.
-                match procfs::pidfd_target(tracee.0, pidfd).filter(|_| flags == 0) {
-                    Some(target) => process_of(target),
-                    None => return Ok(tracees.tasks().map(|(_, task)| task.process).collect()),
-                }
-            }
-            _ => None,
-        },
-        Stop::Signal(signal) if other_threads_of(tracees, own, tracee).next().is_some() => {
-            procfs::dies_of(tracee.0, signal)?.then_some(own)
-        }
-        _ => None,
-    }))
+/// Whether other threads could outrun what Linux would do at once. Others' ignored signals would pause it too often.
+fn must_take_first(tracees: &Tracees, process: Tracee, signals: u64, is_sender: bool) -> bool {
+    let sets = |thread: Tracee| Signals::of(thread.0).ok();
+    let Some(actions) = threads_of(tracees, process).nth(1).and_then(sets) else { return false };
+    // A thread unblocks the signals that it waits for.
+    let is_open = |thread: Tracee| {
+        sets(thread).is_some_and(|it| it.blocked & signals == 0)
+            && procfs::blocked_call(thread.0) != Some(libc::SYS_rt_sigtimedwait)
+    };
+    (actions.fatal_at_once() | if is_sender { actions.ignored } else { 0 }) & signals != 0
+        && threads_of(tracees, process).any(is_open)
+}
+
+/// On Linux too, a signal waits for a process that job control has stopped.
+fn is_stopped(tracees: &Tracees, paused: &HashMap<Tracee, Stop>, process: Tracee) -> bool {
+    threads_of(tracees, process).any(|it| paused.get(&it) == Some(&Stop::Paused { job_control: true }))
+}
+
+fn would_take(thread: Tracee, signals: u64) -> bool {
+    Signals::of(thread.0).is_ok_and(|it| it.pending & !it.blocked & signals != 0)
+}
+
+/// Those that are not exiting.
+fn threads_of(tracees: &Tracees, process: Tracee) -> impl Iterator<Item = Tracee> {
+    let users = tracees.find(process).into_iter().flat_map(|leader| &tracees.space(leader.space).users);
+    users
+        .copied()
+        .filter(move |&user| tracees.task(user).process == process && !tracees.task(user).is_exiting())
 }
 
 fn other_threads_of(tracees: &Tracees, process: Tracee, maker: Tracee) -> impl Iterator<Item = Tracee> {
-    let users = tracees.find(process).into_iter().flat_map(|leader| &tracees.space(leader.space).users);
-    users.copied().filter(move |&user| {
-        user != maker && tracees.task(user).process == process && !tracees.task(user).is_exiting()
-    })
+    threads_of(tracees, process).filter(move |&thread| thread != maker)
 }
 
 /// For a thread that has been asked to pause, and so begins no other call.

@@ -173,7 +173,8 @@ impl Tracer {
     /// Lets the kills go ahead that are safe by now, and the threads that have outlived theirs.
     fn advance_kills(&mut self) -> io::Result<()> {
         for (maker, stop) in self.kills.take_ready(&mut self.tracees) {
-            if !self.stops.was_killed(maker) {
+            let is_deferred = stop != Stop::Trapped && self.remote_writes.defer(&self.tracees, maker, stop);
+            if !is_deferred && !self.stops.was_killed(maker) {
                 self.unless_killed(maker, |tracer| tracer.dispatch(maker, stop))?;
             }
         }

@@ -139,13 +139,13 @@ impl Trap<'_> {
             Call::SystemInformation(address) => {
                 Some(virtual_node::describe(job, self.tracees, tracee, address))
             }
-            Call::Kill { target, signal } => {
+            Call::Kill { target, signal: signal @ (libc::SIGKILL | libc::SIGSTOP) } => {
                 if signal == libc::SIGKILL {
                     self.crashes.cut_short(tracee, |process| signals::is_meant(tracee, target, process));
                 }
                 signals::kill_sparing_agents(self.tracees, tracee, target, signal)
             }
-            Call::KillByDescriptor { pidfd, signal, .. } => {
+            Call::KillByDescriptor { pidfd, signal: signal @ (libc::SIGKILL | libc::SIGSTOP), .. } => {
                 procfs::pidfd_target(tracee.0, pidfd).and_then(|target| {
                     self.crashes.cut_short(tracee, |process| signal == libc::SIGKILL && process.0 == target);
                     signals::spare_if_agent(self.tracees, target)
@@ -158,7 +158,14 @@ impl Trap<'_> {
                 job.subreapers.borrow_mut().note_one();
                 None
             }
-            Call::WaitForAnyChild => {
+            Call::Wait { is_for_any_child } => {
+                // A pidfd or `/proc` may have shown a child's end, which its parent can collect only after we have.
+                let leaders =
+                    self.tracees.tasks().filter(|&(id, task)| task.process == id && task.is_exiting());
+                leaders.for_each(|(id, _)| self.stops.collect(id));
+                if !is_for_any_child {
+                    return Ok(None);
+                }
                 let wait = job.subreapers.borrow().begin_wait(&self.tracees.memory_of(tracee), &self.entry);
                 wait.and_then(|wait| self.run_then(ExitAction::EndWait(wait)))
             }
@@ -217,6 +224,8 @@ impl Trap<'_> {
             | Call::Sync(_)
             | Call::Resize(_)
             | Call::AddSeals { .. }
+            | Call::Kill { .. }
+            | Call::KillByDescriptor { .. }
             | Call::EndOtherThreads
             | Call::Other => None,
         })

@@ -1,0 +1,18 @@
+# Threads outran a signal
+
+**How it showed.** After `kill(child, SIGTERM)` had returned, a child with threads read the end of its input and exited 0, in over half of all rounds. A thread that ignored `SIGTERM` just while it sent that to its own group was killed by it.
+And `waitpid` with `WNOHANG` missed a child whose pidfd was readable.
+
+**Found by** a tester of the core, on a running rack.
+
+**Cause.** Linux decides as a signal is sent whether it is ignored, or ends every thread. For a tracee it only queues it, and wakes one thread. And a tracee's parent can collect it only after the tracer has.
+
+**Fix.** Calls that send signals are trapped, but for the four that are ignored by default. If a process with threads would die of the signal, or is the sender and ignores it, its threads are paused first, as for `SIGKILL`.
+Afterwards one is let go to take the signal, and the rest wait for that (`tracer/kills.rs`). The same is done at an `exit_group` with a fatal signal pending, whoever sent that. A wait with `WNOHANG` is trapped, and the tracer first collects those that have exited.
+
+**Tests.** `no_thread_runs_on_once_a_fatal_signal_has_been_sent`, `a_fatal_signal_from_the_kernel_comes_before_a_later_exit`, `a_signal_that_its_sender_ignores_is_gone_when_kill_returns`, `a_child_can_be_collected_as_soon_as_its_pidfd_says_so`.
+
+**Cost.** A stop for each such call, and a look in `/proc` if the target has threads.
+
+**Still open.** We do not see the kernel, or anybody outside the job, send a signal, so other threads run on until it is taken, though the status is right.
+A thread in `vfork` or another wait that only a kill ends takes no signal until that is over (`a_fatal_signal_ends_a_process_that_waits_in_vfork`, expected to fail). We could end it only with `SIGKILL`, which would give the wrong status.

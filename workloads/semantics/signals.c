@@ -1,0 +1,93 @@
+// Signals and exits take effect when they would on Linux, though a tracer hears of them first.
+#include "check.h"
+
+#include <poll.h>
+
+enum { ROUNDS = 300 };
+
+static int input[2], ready[2];
+
+static void in_thread(void *(*body)(void *)) { pthread_join(start_thread(body, NULL), NULL); }
+
+static void *answer_the_end_of_input(void *unused) {
+    char byte;
+    CHECK(write(ready[1], "", 1) == 1 && read(input[0], &byte, 1) == 0 && write(ready[1], "", 1) == 1);
+    _exit(0);
+}
+
+PROMISE(no_thread_runs_on_once_a_fatal_signal_has_been_sent) {
+    for (int round = 0; round < ROUNDS; round++) {
+        char byte;
+        CHECK(pipe(input) == 0 && pipe(ready) == 0);
+        pid_t child = IN_CHILD({
+            setpgid(0, 0), close(input[1]), start_thread(answer_the_end_of_input, NULL);
+            // Only now, since starting a thread blocks all signals.
+            CHECK(write(ready[1], "", 1) == 1 && pause());
+        });
+        CHECK(close(ready[1]) == 0 && read(ready[0], &byte, 1) == 1 && read(ready[0], &byte, 1) == 1 && usleep(1000) == 0);
+        CHECK((round % 3 == 2 ? syscall(SYS_tgkill, child, child, SIGTERM) : kill(round % 3 ? child : -child, SIGTERM)) == 0);
+        CHECK(close(input[1]) == 0 && status_of(child) == SIGTERM && read(ready[0], &byte, 1) == 0);
+        close(input[0]), close(ready[0]);
+    }
+}
+
+static void *exit_after_causing_sigio(void *unused) {
+    CHECK(pipe(input) == 0 && fcntl(input[0], F_SETOWN, getpid()) == 0 && fcntl(input[0], F_SETFL, O_ASYNC) == 0);
+    CHECK(usleep(1000) == 0 && write(input[1], "", 1) == 1);
+    _exit(0);
+}
+
+PROMISE(a_fatal_signal_from_the_kernel_comes_before_a_later_exit) {
+    cpu_set_t one;
+    CPU_ZERO(&one);
+    CPU_SET(sched_getcpu(), &one);
+    CHECK(sched_setaffinity(0, sizeof one, &one) == 0);
+    for (int round = 0; round < ROUNDS; round++) CHECK(status_of(IN_CHILD(in_thread(exit_after_causing_sigio))) == SIGIO);
+}
+
+static void *signal_the_others_in_the_group(void *unused) {
+    signal(SIGTERM, SIG_IGN), kill(0, SIGTERM), signal(SIGTERM, SIG_DFL), usleep(1000);
+    _exit(0);
+}
+
+PROMISE(a_signal_that_its_sender_ignores_is_gone_when_kill_returns) {
+    for (int round = 0; round < ROUNDS; round++)
+        CHECK(status_of(IN_CHILD(setpgid(0, 0), in_thread(signal_the_others_in_the_group))) == 0);
+}
+
+static void *wait_for_ever(void *unused) {
+    for (;;) pause();
+}
+
+PROMISE(a_fatal_signal_still_waits_while_it_is_blocked_or_its_process_is_stopped) {
+    int status;
+    sigset_t term;
+    CHECK(pipe(ready) == 0 && sigemptyset(&term) == 0 && sigaddset(&term, SIGTERM) == 0);
+    pid_t child = IN_CHILD(start_thread(wait_for_ever, NULL), raise(SIGSTOP), wait_for_ever(NULL));
+    CHECK(waitpid(child, &status, WUNTRACED) == child && kill(child, SIGTERM) == 0 && usleep(50000) == 0);
+    CHECK(waitpid(child, &status, WNOHANG) == 0 && kill(child, SIGCONT) == 0 && status_of(child) == SIGTERM);
+    CHECK(sigprocmask(SIG_BLOCK, &term, NULL) == 0);
+    child = IN_CHILD({
+        start_thread(wait_for_ever, NULL);
+        for (int round = 0; round < ROUNDS; round++) CHECK(write(ready[1], "", 1) == 1 && sigwait(&term, &status) == 0);
+    });
+    for (int round = 0; round < ROUNDS; round++) CHECK(read(ready[0], &status, 1) == 1 && kill(child, SIGTERM) == 0);
+    CHECK(status_of(child) == 0);
+}
+
+PROMISE(a_child_can_be_collected_as_soon_as_its_pidfd_says_so) {
+    for (int round = 0; round < 5 * ROUNDS; round++) {
+        pid_t child = IN_CHILD(usleep(200));
+        struct pollfd exited = {syscall(SYS_pidfd_open, child, 0), POLLIN};
+        while (poll(&exited, 1, 0) == 0) sched_yield();
+        CHECK(waitpid(round % 2 ? child : -1, NULL, WNOHANG) == child && close(exited.fd) == 0);
+    }
+}
+
+PROMISE(a_fatal_signal_ends_a_process_that_waits_in_vfork) {
+    char byte;
+    CHECK(pipe(input) == 0 && pipe(ready) == 0);
+    pid_t child = IN_CHILD(if (vfork() == 0) close(input[1]), _exit(write(ready[1], "", 1) + read(input[0], &byte, 1)));
+    CHECK(read(ready[0], &byte, 1) == 1 && kill(child, SIGTERM) == 0);
+    CHECK(poll(&(struct pollfd){syscall(SYS_pidfd_open, child, 0), POLLIN}, 1, 3000) == 1);
+}
