@@ -84,11 +84,16 @@ fn a_job_ends_though_the_first_thread_of_its_killed_shim_is_left_to_close_its_fi
     let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
     assert_eq!(job.read_line(), "ready");
     let shim = procfs::shims(rack.pid("compute-0"))[0];
+    // A node of another rack that starts would free the shim, and then its job's pid 1 would tell.
+    let init = procfs::descendants(shim).into_iter().find(|&pid| procfs::name_of(pid) == "job-init").unwrap();
+    procfs::signal(init, Signal::STOP);
+    wait_until("pid 1 has stopped", || procfs::stat(init).unwrap()[0] == "T");
     let first = Tracee::seize(shim as i32).unwrap();
     let has_reached = |stop| ptrace::wait(Some(first), false).unwrap() == Some((first, stop));
     procfs::signal(shim, Signal::KILL);
     wait_until("its first thread is exiting", || has_reached(Stop::Exiting));
     wait_until("the others have exited", || fs::read_dir(format!("/proc/{shim}/task")).unwrap().count() == 1);
+    wait_until("the monitor has noticed", || procfs::stat(init).is_none_or(|fields| fields[0] != "T"));
     first.resume(Resume::Freely, 0).unwrap();
     wait_until("it has closed its files", || has_reached(Stop::Dead));
     assert!(job.finish().refusal().contains("killed"));

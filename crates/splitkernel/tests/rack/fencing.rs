@@ -170,7 +170,8 @@ fn last_copies_are_repaired_from_a_sick_memory_node() {
     }
     rack.wait_until_replicated();
     let mut job = start_hoarder(&rack, "compute-0");
-    rack.kill("memory-0");
+    // A node that is the only one left is never blamed, and a frozen one still counts.
+    rack.freeze("memory-0");
     rack.wait_for_state("memory-0", "down");
     link.cut();
     job.write_line("");
