@@ -21,7 +21,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use sk_protocol::storage::{Blocks, CHUNK_BYTES_MAX, ChunkError, ChunkId, Room};
 use sk_sys::shortage::is_shortage;
-use tokio::sync::{MutexGuard, Semaphore};
+use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 pub use self::health::Health;
 use self::index::{Condition, Entry, Index, Place};
@@ -48,8 +48,11 @@ pub struct ChunkStore {
     readers: Semaphore,
     writers: Semaphore,
     /// Writing, vouching for and deleting one chunk take turns.
-    chunk_locks: Vec<tokio::sync::Mutex<()>>,
+    chunk_locks: Vec<Arc<tokio::sync::Mutex<()>>>,
 }
+
+/// The thread that changes a chunk's file holds this, since its caller may give up while the disk is stuck.
+type Turn = OwnedMutexGuard<()>;
 
 /// Room for a chunk while it is written. Without it, all that arrive together would count on the same space.
 struct Reservation<'a> {
@@ -117,7 +120,7 @@ impl ChunkStore {
         if !(1..=CHUNK_BYTES_MAX).contains(&length) || !blocks.are_intact(id, 0) {
             return Err(ChunkError::Damaged);
         }
-        let _turn = self.lock(id).await;
+        let turn = self.lock(id).await;
         if self.vouch_locked(id, length as u32).await {
             return Ok(());
         }
@@ -125,7 +128,7 @@ impl ChunkStore {
         let written = if length <= PACKED_BYTES_MAX {
             self.packs.append(id, blocks, None).await
         } else {
-            self.write_own_file(id, blocks).await
+            self.write_own_file(id, blocks, turn).await
         };
         written.map_err(|error| match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => ChunkError::Full,
@@ -208,10 +211,11 @@ impl ChunkStore {
         blocking(move || fs::remove_file(path)).await
     }
 
-    async fn write_own_file(&self, id: ChunkId, blocks: Blocks) -> io::Result<()> {
+    async fn write_own_file(&self, id: ChunkId, blocks: Blocks, turn: Turn) -> io::Result<()> {
         let _writer = self.writers.acquire().await;
         let (own_files, index) = (self.own_files.clone(), self.index.clone());
         blocking(move || {
+            let _turn = turn;
             let outcome = own_files.write(id, &blocks);
             let condition = if outcome.is_ok() { Condition::Intact } else { Condition::Damaged };
             index.lock().insert(id, Entry::new(Place::OwnFile, blocks.data.len() as u32, condition));
@@ -293,20 +297,24 @@ impl ChunkStore {
     }
 
     async fn delete_if(&self, id: ChunkId, wanted: impl FnOnce(&Entry) -> bool) {
-        let _turn = self.lock(id).await;
+        let turn = self.lock(id).await;
         let removed = {
             let mut index = self.index.lock();
             index.get(id).filter(wanted).and_then(|_| index.remove(id))
         };
         if removed.is_some_and(|entry| entry.place == Place::OwnFile) {
             let path = self.own_files.path(id);
-            _ = blocking(move || fs::remove_file(path)).await;
+            let remove = move || {
+                let _turn = turn;
+                fs::remove_file(path)
+            };
+            _ = blocking(remove).await;
         }
     }
 
-    async fn lock(&self, id: ChunkId) -> MutexGuard<'_, ()> {
+    async fn lock(&self, id: ChunkId) -> Turn {
         let spread = id.session.0.wrapping_mul(0x9e37_79b9).wrapping_add(id.sequence);
-        self.chunk_locks[(spread % CHUNK_LOCKS) as usize].lock().await
+        self.chunk_locks[(spread % CHUNK_LOCKS) as usize].clone().lock_owned().await
     }
 }
 

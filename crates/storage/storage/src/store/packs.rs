@@ -2,6 +2,7 @@
 //!
 //! A deletion is not written down. If a restart brings a chunk back, the first sweep deletes it again.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -38,11 +39,13 @@ struct Append {
 impl Packs {
     pub fn open(folder: &Path, index: Arc<Mutex<Index>>) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
+        let mut oldest_first = BTreeSet::new();
         for file in fs::read_dir(folder)? {
+            oldest_first.extend(file?.file_name().to_str().and_then(PackId::parse));
+        }
+        for pack in oldest_first {
             let mut index = index.lock();
-            if let Some(pack) = file?.file_name().to_str().and_then(PackId::parse)
-                && let Err(error) = scan(&path(folder, pack), pack, &mut index)
-            {
+            if let Err(error) = scan(&path(folder, pack), pack, &mut index) {
                 index.packs.entry(pack).or_default().is_unread = true;
                 tracing::warn!(%pack, %error, "part of a pack is unreadable; its chunks will be repaired");
             }
@@ -85,7 +88,7 @@ fn scan(path: &Path, pack: PackId, index: &mut Index) -> io::Result<()> {
     let end = *file_bytes as usize;
     let mut reader = BufReader::with_capacity(64 << 10, file);
     let mut header = Header::new_zeroed();
-    let mut offset = 0;
+    let (mut offset, mut is_synced) = (0, false);
     while offset + HEADER_BYTES <= end {
         reader.read_exact(header.as_mut_bytes())?;
         let found = header.chunk(pack, offset);
@@ -94,7 +97,12 @@ fn scan(path: &Path, pack: PackId, index: &mut Index) -> io::Result<()> {
         // Of two copies, one may be the torn half of a move.
         let is_intact =
             || body::read(path, offset as u64, length, 0..u32::MAX).is_ok_and(|got| got.are_intact(id, 0));
-        if index.get(id).is_none() || is_intact() {
+        let has_another = index.get(id).is_some();
+        if !has_another || is_intact() {
+            // Compaction will remove the other, and a kill may have left this one in the page cache only.
+            if has_another && !std::mem::replace(&mut is_synced, true) {
+                reader.get_ref().sync_data()?;
+            }
             let is_cut_off = offset + body::size(length) > end;
             let condition = if is_cut_off { Condition::Damaged } else { Condition::Unchecked };
             index.insert(id, Entry::new(Place::Packed { pack, offset: offset as u32 }, length, condition));

@@ -1,6 +1,12 @@
+use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::time::Duration;
 
+use futures::FutureExt;
 use sk_protocol::storage::{BLOCK_BYTES, SessionId};
+use tokio::runtime::Builder;
+use zerocopy::IntoBytes;
 
 use super::*;
 
@@ -197,4 +203,59 @@ async fn a_pack_that_could_not_be_read_at_one_start_is_still_there_at_the_next()
     store.compact_packs().await;
     fs::rename(moved, link).unwrap();
     assert_eq!(ChunkStore::open(folder.path(), None).unwrap().check(id).await, Ok(10));
+}
+
+#[test]
+fn a_deletion_that_was_given_up_while_the_disk_was_stuck_does_not_take_a_later_copy() {
+    let runtime = || Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap();
+    let (folder, stuck, later) = (tempfile::tempdir().unwrap(), runtime(), runtime());
+    let store = ChunkStore::open(folder.path(), None).unwrap();
+    let id = later.block_on(put(&store, 0, CHUNK_BYTES_MAX));
+    let (go_on, wait) = std::sync::mpsc::channel::<()>();
+    stuck.spawn_blocking(move || wait.recv());
+    stuck.block_on(async { assert!(store.delete(id).now_or_never().is_none()) });
+
+    later.block_on(async {
+        _ = tokio::time::timeout(Duration::from_secs(1), put(&store, 0, CHUNK_BYTES_MAX)).await;
+        drop(go_on);
+        stuck.spawn_blocking(|| ()).await.unwrap();
+        put(&store, 0, CHUNK_BYTES_MAX).await;
+        assert_eq!(store.check(id).await, Ok(CHUNK_BYTES_MAX as u32));
+    });
+}
+
+/// A file system whose power can be cut.
+struct OwnDisk(tempfile::TempDir);
+
+impl OwnDisk {
+    fn run(&self, script: &str) -> bool {
+        Command::new("sh").args(["-ec", script]).current_dir(&self.0).status().unwrap().success()
+    }
+}
+
+impl Drop for OwnDisk {
+    fn drop(&mut self) {
+        self.run("umount --lazy disk");
+    }
+}
+
+#[tokio::test]
+async fn a_chunk_survives_a_kill_in_the_middle_of_its_move_and_then_a_power_loss() {
+    let disk = OwnDisk(tempfile::tempdir().unwrap());
+    assert!(disk.run("mkfs.ext4 -q image 32M >/dev/null; mkdir disk; mount -o loop image disk"));
+    let folder = disk.0.path().join("disk");
+    let sync_names = || File::open(folder.join(PACKS_FOLDER)).unwrap().sync_all().unwrap();
+    let (id, blocks) = chunk(0, 5000);
+    ChunkStore::open(&folder, None).unwrap().put(id, blocks.clone()).await.unwrap();
+    let pack = PackId { number: 1, key: 0 };
+    let header = record::Header::new(id, 5000, pack, 0);
+    let moved = [header.as_bytes(), &blocks.data, &body::encode_checksums(&blocks)].concat();
+    let mut unsynced = File::create_new(folder.join(PACKS_FOLDER).join(pack.to_string())).unwrap();
+    unsynced.write_all(&moved).unwrap();
+
+    ChunkStore::open(&folder, None).unwrap().compact_packs().await;
+    sync_names();
+    sk_sys::power_cut::drop_unsynced_writes(&unsynced).unwrap();
+    assert!(disk.run("cp --sparse=always image after; umount --lazy disk; mount -o loop after disk"));
+    assert_eq!(ChunkStore::open(&folder, None).unwrap().check(id).await, Ok(5000));
 }
