@@ -8,7 +8,7 @@
 
 **Fix.** Once a read has got nothing for a second, each round asks for a quarter as many pages. A round that brings some doubles that, and starts the grace time anew.
 
-**Test.** `a_large_read_ends_though_no_disk_can_give_all_its_pages_in_a_second`. It is weak: without the fix it passed one run of two, probably because a node brought the one region back to DRAM.
+**Test.** `a_large_read_ends_though_no_disk_can_give_all_its_pages_in_a_second`. At first it read one region, and passed one run of two without the fix, probably because a node brought that back to DRAM. Now its pages are from far more regions than fit there, and it failed two runs of two.
 The three jobs above, run once with the fix, were alive and still scanning after 200 s.
 
 **Cost.** After an outage of over a second, a large read takes up to nine round trips more.

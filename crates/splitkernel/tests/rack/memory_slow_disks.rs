@@ -104,10 +104,11 @@ fn disks_that_all_stop_for_some_seconds_take_writes_as_soon_as_they_answer_again
 #[test]
 fn a_large_read_ends_though_no_disk_can_give_all_its_pages_in_a_second() {
     let mut spilled = Spilled::on(2, 2, 90);
-    let wide = Pages::new((0..512).map(|at| (1 << 30) + at), 1);
-    write(&spilled.job, std::slice::from_ref(&wide)).unwrap();
-    // These push both its copies out to the disks.
-    write(&spilled.job, &Vec::from_iter((120..180).map(|index| mebibyte(index, 1, false)))).unwrap();
-    spilled.disks.iter_mut().for_each(|disk| disk.set_speed(1.5e6, 0.0));
+    spilled.all.extend((120..180).map(|index| mebibyte(index, 1, false)));
+    write(&spilled.job, &spilled.all[120..]).unwrap();
+    // From everywhere, so that a node cannot bring them back to DRAM, which holds under half of their regions.
+    let numbers = spilled.all.iter().flat_map(|pages| pages.versions.iter().map(|page| page.number.0));
+    let wide = Pages::new(numbers.step_by(90), 1);
+    spilled.disks.iter_mut().for_each(|disk| disk.set_speed(f64::INFINITY, 0.015));
     assert_right(&spilled.compute, &spilled.job, &[wide]);
 }
