@@ -138,10 +138,11 @@ impl<S: StateMachine> Replica<S> {
         };
         let lagging = voters.iter().filter(|voter| is_leader && !is_current(voter));
         let waiting = (leader.is_none() && voters.contains(&self.me)).then(|| {
+            let names: Vec<_> = voters.iter().map(|voter| self.name_of(*voter).to_string()).collect();
             format!(
-                "the {} nodes have no leader; most of their {} replicas must be up",
+                "the {} nodes have no leader; most of {} must be up, or be replaced under the same name",
                 self.role,
-                voters.len()
+                names.join(", ")
             )
         });
         GroupStatus {

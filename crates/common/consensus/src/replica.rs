@@ -76,7 +76,7 @@ pub struct Replica<S: StateMachine> {
     /// The last that it was told of: the old leader's vote, and the successor.
     pub last_handover: Mutex<Option<(Vote, MemberId)>>,
     /// The nodes of this role that the managers know of.
-    pub roster: Mutex<Option<Addresses>>,
+    pub roster: Arc<Mutex<Option<Addresses>>>,
     /// The last leader whose history was found to go on from this replica's.
     pub vetted: Mutex<Option<Vote>>,
     pub is_obsolete: Notify,
@@ -118,7 +118,7 @@ impl<S: StateMachine> Replica<S> {
             started: Instant::now(),
             connector: OnceLock::new(),
             last_handover: Mutex::default(),
-            roster: Mutex::default(),
+            roster: Arc::default(),
             vetted: Mutex::default(),
             is_obsolete: Notify::new(),
             obstacle: Mutex::default(),

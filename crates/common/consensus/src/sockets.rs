@@ -1,19 +1,20 @@
 //! Puts a replica on the rack's transport.
 
+use std::collections::BTreeMap;
 use std::io::{Write, stderr};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
 use sk_sys::shortage;
 use sk_transport::{Client, Endpoint, NodeContext, Peer, Rpc};
 
-use crate::MemberId;
 use crate::disk::Folder;
 use crate::group::Group;
 use crate::machine::StateMachine;
@@ -21,6 +22,9 @@ use crate::messages::{Call, Request, Response};
 use crate::network::{Connection, Network};
 use crate::replica::Replica;
 use crate::witnesses::partner_of;
+use crate::{Addresses, MemberId};
+
+const TRY_AN_ADDRESS_FOR: Duration = Duration::from_secs(3);
 
 struct ConsensusRpc;
 
@@ -30,18 +34,81 @@ impl Rpc for ConsensusRpc {
     type Response = Response;
 }
 
+#[derive(Clone)]
 struct Sockets {
     endpoint: Endpoint,
     config: Arc<RackConfig>,
     role: Role,
+    roster: Arc<Mutex<Option<Addresses>>>,
+    routes: Arc<Mutex<BTreeMap<NodeName, Route>>>,
+}
+
+/// The way to a member that has given the managers another address than the one that is listed here. It may have moved
+/// while this node ran, or either may be outdated. So they take turns until one answers.
+///
+/// All connections share this, and it goes by time, since Raft drops late calls and many connections before they fail.
+#[derive(Default)]
+struct Route {
+    has_moved: bool,
+    unanswered_since: Option<Instant>,
+}
+
+impl Sockets {
+    fn address_for_a_call(&self, name: NodeName, listed: &str) -> String {
+        let given = self.roster.lock().as_ref().and_then(|nodes| nodes.get(&name.index.into()).cloned());
+        let Some(given) = given.filter(|given| given != listed) else { return listed.into() };
+        let mut routes = self.routes.lock();
+        let route = routes.entry(name).or_default();
+        if route.unanswered_since.get_or_insert_with(Instant::now).elapsed() > TRY_AN_ADDRESS_FOR {
+            *route = Route { has_moved: !route.has_moved, unanswered_since: Some(Instant::now()) };
+        }
+        if route.has_moved { given } else { listed.into() }
+    }
+}
+
+struct Member {
+    sockets: Sockets,
+    listed_address: String,
+    client: Mutex<Arc<Client<ConsensusRpc>>>,
+}
+
+impl Member {
+    fn client(&self) -> Arc<Client<ConsensusRpc>> {
+        self.client.lock().clone()
+    }
+}
+
+impl Connection for Member {
+    fn call(&self, call: Call, timeout: Duration) -> BoxFuture<'_, Option<Response>> {
+        let name = self.client().name();
+        let address = self.sockets.address_for_a_call(name, &self.listed_address);
+        if address != self.client().address() {
+            *self.client.lock() = Arc::new(self.sockets.endpoint.client(name, &address));
+        }
+        Box::pin(async move {
+            let response = Client::call(&self.client(), call, timeout).await.ok()?;
+            self.sockets.routes.lock().entry(name).and_modify(|route| route.unanswered_since = None);
+            Some(response)
+        })
+    }
+
+    fn report_trouble(&self) {
+        self.client().report_trouble();
+    }
+
+    fn ping(&self) -> BoxFuture<'_, bool> {
+        let client = self.client();
+        async move { sk_transport::ping(client.address()).await }.boxed()
+    }
 }
 
 impl Network for Sockets {
-    /// The rack's file wins over the log, so that a member can move to another address.
+    /// The rack's file wins over the log, so that members can move to other addresses.
     fn connect(&self, member: MemberId, logged_address: &str) -> Box<dyn Connection> {
         let name = NodeName::new(self.role, member as u16);
         let address = self.config.nodes.get(&name).map_or(logged_address, |node| &node.address);
-        Box::new(self.endpoint.client::<ConsensusRpc>(name, address))
+        let client = Mutex::new(Arc::new(self.endpoint.client(name, address)));
+        Box::new(Member { sockets: self.clone(), listed_address: address.into(), client })
     }
 
     fn witnesses(&self) -> Vec<Box<dyn Connection>> {
@@ -55,14 +122,6 @@ impl Network for Sockets {
 impl Connection for Client<ConsensusRpc> {
     fn call(&self, call: Call, timeout: Duration) -> BoxFuture<'_, Option<Response>> {
         Client::call(self, call, timeout).map(Result::ok).boxed()
-    }
-
-    fn report_trouble(&self) {
-        Client::report_trouble(self);
-    }
-
-    fn ping(&self) -> BoxFuture<'_, bool> {
-        sk_transport::ping(self.address()).boxed()
     }
 }
 
@@ -93,8 +152,13 @@ impl<S: StateMachine> Group<S> {
 
         let nodes = context.config.nodes_of(name.role);
         let configured = nodes.map(|(name, node)| (name.index.into(), node.address.clone())).collect();
-        let sockets =
-            Sockets { endpoint: context.endpoint.clone(), config: context.config.clone(), role: name.role };
+        let sockets = Sockets {
+            endpoint: context.endpoint.clone(),
+            config: context.config.clone(),
+            role: name.role,
+            roster: replica.roster.clone(),
+            routes: Arc::default(),
+        };
         let running = replica.clone();
         tokio::spawn(async move {
             // All that the monitor has derived from an obsolete state must go with it.

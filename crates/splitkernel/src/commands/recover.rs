@@ -10,6 +10,9 @@ use crate::rack::Rack;
 /// from every member of its group. This ends that wait. If one of the remaining disks is old or empty, changes that
 /// only the missing member still had are lost. So for a storage node it also ends all running jobs and mounts, which
 /// may have seen those changes.
+///
+/// Two of the group's three members must still run, and a spare storage node cannot stand in for one. If two are gone,
+/// first start one of them again with an empty disk.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The members that will not answer, as `status` names them
