@@ -9,10 +9,17 @@
 **Fix.** The managers' leader tells the names group its highest job id and epoch whenever they change, and hears the highest that was ever said. Only committed numbers are told,
 so a higher one proves that the log has gone back. The state machine makes that comparison itself, so a deposed leader's late answer does no harm. It then begins an era, as [new managers](new-managers-reuse-ids.md) do.
 
-The first leader after a start counts no storage node as ready until it has compared, and holds a submission back for up to a second.
+Each replica compares after its start, and until then counts no storage node as ready, and holds a submission back for up to a second. The managers must work without the storage nodes,
+so the job is accepted then, but its id skips to the clock's microseconds. At first it got the next id, which could be an earlier job's. A leap by a fixed amount would not do, since the lost part may have made the same one.
 
-**Tests.** `job_ids_and_epochs_do_not_go_back_when_all_managers_are_given_old_disks`, `numbers_leap_once_if_the_storage_nodes_know_higher_ones_and_not_otherwise`.
+A loss that raised neither number is [found by its marks](two-old-disks-lose-changes-unnoticed.md).
 
-**Cost.** Both disk formats are 6. While jobs are submitted, the names group makes up to 20 more commits a second. If all managers restart while the storage nodes are down, each submission takes a second longer.
+**Tests.** `job_ids_and_epochs_do_not_go_back_when_all_managers_are_given_old_disks`, `numbers_leap_once_if_the_storage_nodes_know_higher_ones_and_not_otherwise`,
+`managers_with_old_disks_give_no_id_again_while_the_storage_nodes_are_down`.
 
-**Not covered.** Those jobs are accepted unchecked, since the managers must work without the storage nodes. Nor is a loss noticed if the lost part of the log raised neither number.
+**Cost.** Both disk formats changed. While jobs are submitted, the names group makes up to 20 more commits a second. If all managers restart while the storage nodes are down, each submission takes a second longer,
+and ids have 16 digits from then on.
+
+**Not covered.** An id is given again if it was given while the storage nodes were down, and the managers then get old disks before any storage or compute node has heard of it. That job never ran, and is lost with the disks.
+Everything that is left is then as if it had never been submitted. So the id could be kept from coming again only by skipping ids after every restart of the managers, or by having each submission wait for the storage nodes.
+`an_id_that_the_storage_nodes_never_heard_of_is_not_given_again_by_managers_with_old_disks` is expected to fail.

@@ -15,4 +15,4 @@ so that verdict needs a second census, all of whose questions come later.
 
 **Cost.** Losing two of a group's disks at once ends all running jobs, even if the third had everything.
 
-**Not taken.** Waiting for `recover`, which would keep the rack down although the third disk is most often current. Two *old* disks beside one that is behind cannot be noticed in this way.
+**Not taken.** Waiting for `recover`, which would keep the rack down although the third disk is most often current. Two *old* disks beside one that is behind cannot be noticed in this way, [but in another](two-old-disks-lose-changes-unnoticed.md).

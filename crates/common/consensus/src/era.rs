@@ -1,4 +1,4 @@
-//! An operator's override, or the loss of most members' disks, begins an *era*, in which entries that were committed before may be missing.
+//! An operator's override, the loss of most members' disks, or proof that the log has gone back, begins an *era*, in which entries that were committed before may be missing.
 
 use crate::{MemberId, Vote};
 
@@ -16,4 +16,9 @@ pub fn of(term: u64) -> u64 {
 /// By the clock, so that the era is also later than one that only the missing members know of.
 pub fn first_vote_after(term: u64, unix_seconds: u64) -> Vote {
     Vote::new((of(term) + 1).max(unix_seconds.min(CLOCK_SECONDS_MAX)) * TERMS_PER_ERA, NOBODY)
+}
+
+/// The same, and also later than the era of a term that somebody else claims to have seen.
+pub fn first_vote_after_both(term: u64, claimed: u64, unix_seconds: u64) -> Vote {
+    first_vote_after(term, unix_seconds.max(of(claimed) + 1))
 }

@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use openraft::impls::leader_id_adv::LeaderId;
+use openraft::raft::VoteRequest;
 use openraft::{BasicNode, ChangeMembers, Raft, ReadPolicy};
-use sk_protocol::ids::{GroupId, NodeName};
+use sk_protocol::ids::{GroupId, LogMark, NodeName};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
 use crate::status::GroupStatus;
-use crate::{Encoded, MemberId, Types};
+use crate::{Encoded, LogId, MemberId, Types, era};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -40,7 +41,7 @@ impl<S: StateMachine> Clone for Group<S> {
 impl<S: StateMachine> Group<S> {
     /// Returns once the command is durable on a quorum, and applied here. Concurrent commands share a sync.
     pub async fn propose(&self, command: &S::Command) -> Result<S::Reply, GroupError> {
-        let write = self.as_leader()?.client_write(Encoded::of(command));
+        let write = self.as_leader()?.client_write(Encoded::of(&(self.0.nonce, command)));
         Ok(self.while_leading(COMMIT_TIMEOUT, write).await?.data.decode())
     }
 
@@ -63,6 +64,48 @@ impl<S: StateMachine> Group<S> {
     pub fn read_own_term<T>(&self, term: u64, read: impl FnOnce(&S) -> T) -> Option<T> {
         let applied = self.0.machine.applied.read();
         (applied.last?.leader_id == LeaderId { term, node_id: self.0.me }).then(|| read(&applied.state))
+    }
+
+    /// The last command that was applied here.
+    pub fn mark(&self) -> LogMark {
+        self.0.machine.applied.read().history.end()
+    }
+
+    /// Whether this replica has applied that command, or an era has begun since, in which it may be lost.
+    pub fn accounts_for(&self, mark: LogMark) -> bool {
+        let is_applied = self.0.machine.applied.read().history.contains(mark);
+        is_applied || era::of(mark.term) < self.0.status.borrow().era()
+    }
+
+    /// Succeeds if the group [accounts for](Self::accounts_for) a mark that somebody has seen. If it has gone back
+    /// instead, its leader begins an era, and the next one will succeed.
+    pub async fn confirm(&self, mark: LogMark) -> Result<(), GroupError> {
+        if self.accounts_for(mark) {
+            return Ok(());
+        }
+        let vote = self.0.log.vote();
+        // A deposed leader lacks the marks of later ones.
+        self.read(|_| ()).await?;
+        if self.accounts_for(mark) {
+            return Ok(());
+        }
+        let term = vote.map_or(0, |vote| vote.leader_id.term);
+        // The status may not show the latest election yet.
+        if era::of(mark.term) >= era::of(term) {
+            let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let first = era::first_vote_after_both(term, mark.term, now);
+            // A running Raft takes a vote only by granting it, and a leader grants it only in a handover of its own.
+            let mut request = VoteRequest::new(first, Some(LogId::new(first.leader_id, 0)));
+            request.leadership_transfer_from = vote;
+            if self.as_leader()?.vote(request).await.is_ok_and(|response| response.vote_granted) {
+                tracing::error!(
+                    "the {} nodes have lost changes that they had confirmed, so most of their disks must be old; \
+                     jobs that may have seen those changes end, as after `recover`",
+                    self.0.role
+                );
+            }
+        }
+        Err(GroupError::NotLeader(None))
     }
 
     pub fn status(&self) -> GroupStatus {

@@ -9,6 +9,7 @@ mod era;
 mod follow;
 mod group;
 mod handover;
+mod history;
 mod lineage;
 mod log;
 mod log_file;

@@ -15,8 +15,8 @@ use crate::Types;
 use crate::disk::Disk;
 
 pub const LOG_FILE: &str = "log";
-/// 1: the first. 2: logs and snapshots name their group.
-const FORMAT: u32 = 2;
+/// 1: the first. 2: logs and snapshots name their group. 3: and the leaders that wrote them.
+const FORMAT: u32 = 3;
 const QUEUED_WRITES_MAX: usize = 1024;
 /// The file grows by this many zeros at a time, because a sync that changes no size skips the file system's journal.
 const GROWTH_BYTES: usize = 1 << 20;

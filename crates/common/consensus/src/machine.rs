@@ -11,10 +11,11 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sk_protocol::ids::GroupId;
+use sk_protocol::ids::{GroupId, LogMark};
 use tokio::sync::watch;
 
 use crate::disk::Disk;
+use crate::history::History;
 use crate::{Encoded, LogId, Snapshot, SnapshotMeta, StoredMembership, Types, log_file};
 
 const SNAPSHOT_FILE: &str = "snapshot";
@@ -44,6 +45,7 @@ pub struct Applied<S> {
     pub state: S,
     pub last: Option<LogId>,
     pub membership: StoredMembership,
+    pub history: History,
 }
 
 pub struct Machine<S> {
@@ -67,7 +69,12 @@ impl<S: StateMachine> Machine<S> {
         let snapshot = stored.map(|(_, meta, snapshot)| Snapshot { meta, snapshot });
         let machine = Self {
             group: group.map(OnceLock::from).unwrap_or_default(),
-            applied: RwLock::new(Applied { state, last: None, membership: StoredMembership::default() }),
+            applied: RwLock::new(Applied {
+                state,
+                last: None,
+                membership: StoredMembership::default(),
+                history: History::default(),
+            }),
             progress: watch::Sender::new(0),
             disk,
             snapshot: Mutex::new(snapshot.clone()),
@@ -93,7 +100,9 @@ impl<S: StateMachine> Machine<S> {
 
     fn restore(&self, snapshot: &Snapshot) -> io::Result<()> {
         let mut applied = self.applied.write();
-        applied.state.restore(&snapshot.snapshot).map_err(io::Error::other)?;
+        let (state, history) = History::split_off(&snapshot.snapshot).ok_or(io::ErrorKind::InvalidData)?;
+        applied.state.restore(state).map_err(io::Error::other)?;
+        applied.history = history;
         applied.last = snapshot.meta.last_log_id;
         applied.membership = snapshot.meta.last_membership.clone();
         self.progress.send_replace(applied.last.map_or(0, |last| last.index));
@@ -104,9 +113,9 @@ impl<S: StateMachine> Machine<S> {
         let applied = self.applied.read();
         self.log_bytes.store(0, Ordering::Relaxed);
         let meta = SnapshotMeta { last_log_id: applied.last, last_membership: applied.membership.clone() };
-        let finish = applied.state.begin_snapshot();
+        let (finish, history) = (applied.state.begin_snapshot(), applied.history.clone());
         drop(applied);
-        Snapshot { meta, snapshot: finish().into() }
+        Snapshot { meta, snapshot: history.append_to(finish()).into() }
     }
 
     fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
@@ -188,7 +197,10 @@ impl<S: StateMachine> RaftStateMachine<Types> for Driver<S> {
                 }
                 EntryPayload::Normal(command) => {
                     self.0.log_bytes.fetch_add(command.0.len() + ENTRY_OVERHEAD_BYTES, Ordering::Relaxed);
-                    let answer = applied.state.apply(command.decode());
+                    let (nonce, command) = command.decode();
+                    let (term, index) = (entry.log_id.leader_id.term, entry.log_id.index);
+                    applied.history.extend(LogMark { term, nonce, index });
+                    let answer = applied.state.apply(command);
                     if responder.is_some() {
                         reply = Encoded::of(&answer);
                     }

@@ -63,6 +63,8 @@ fn config() -> Config {
 pub struct Replica<S: StateMachine> {
     pub me: MemberId,
     pub role: Role,
+    /// Goes with each command that this process proposes.
+    pub nonce: u64,
     pub machine: Arc<Machine<S>>,
     pub status: watch::Sender<GroupStatus>,
     /// Absent until the census is complete.
@@ -109,6 +111,7 @@ impl<S: StateMachine> Replica<S> {
         Ok(Self {
             me: name.index.into(),
             role: name.role,
+            nonce: rand::random(),
             machine: Arc::new(machine),
             status,
             raft: OnceLock::new(),

@@ -25,7 +25,7 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
-    /// Zero at first. Leaps, to less than 2³², when an operator overrides a census or most disks are found empty.
+    /// Zero at first. Leaps, to less than 2³², when an operator overrides a census or most disks are found empty or old.
     /// What was confirmed in an earlier era may have been lost.
     pub fn era(&self) -> u64 {
         crate::era::of(self.term)

@@ -139,6 +139,22 @@ typed_number! {
     GroupId(u64)
 }
 
+/// A place in a group's history. Whoever has seen it can later prove that the group has gone back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogMark {
+    pub term: u64,
+    /// The leader's random number. A group that has gone back has the same terms again.
+    pub nonce: u64,
+    /// Of an entry in the log.
+    pub index: u64,
+}
+
+impl LogMark {
+    pub fn has_same_leader(self, other: Self) -> bool {
+        (self.term, self.nonce) == (other.term, other.nonce)
+    }
+}
+
 /// One life of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {

@@ -30,4 +30,5 @@ pub mod view;
 /// 9. A session that holds very many files need not list them all.
 ///    A batch job can ask that every attempt empty its output files.
 /// 10. A compute node says when it is idle, and a lock that was granted under a lease is never refused.
+///     The names group and its callers show each other how far they have seen its log, and the managers'.
 pub const VERSION: u32 = 10;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_protocol::ids::{JobId, NodeId, Role};
+use sk_protocol::ids::{JobId, LogMark, NodeId, Role};
 use sk_protocol::manager::NodeStatus;
-use sk_protocol::storage::{Disk, NamesReply, NamesRequest};
+use sk_protocol::storage::{Disk, Introduction, NamesReply, NamesRequest};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -26,6 +26,7 @@ impl Monitor {
     pub async fn do_duties(self: &Arc<Self>) -> anyhow::Result<()> {
         let mut group = self.group.watch();
         let mut leading = JoinSet::new();
+        tokio::spawn(self.clone().compare_while_following());
         loop {
             let status = group.borrow_and_update().clone();
             self.heartbeats.report(NodeStatus {
@@ -34,9 +35,6 @@ impl Monitor {
                 warning: status.shortage,
                 ..NodeStatus::default()
             });
-            if status.caught_up && status.leader.is_some_and(|leader| leader != self.name) {
-                self.is_log_vouched_for.send_replace(true);
-            }
             if !status.is_leader {
                 leading.shutdown().await;
             } else if leading.is_empty() {
@@ -90,21 +88,50 @@ impl Monitor {
         }
     }
 
-    /// If all replicas' disks were emptied or are old, only the storage nodes know which job ids and epochs have been given out.
+    /// If most replicas' disks were emptied or are old, only the storage nodes know how far the log had come, and which
+    /// job ids and epochs have been given out.
     async fn compare_with_storage(self: Arc<Self>) {
-        let (group, mut applied) = (self.group.id().expect("a leader knows its group"), self.group.applied());
+        let (mut applied, mut confirmed) = (self.group.applied(), None);
         loop {
-            let (known, past) = self.read(|state| (state.high_water(), state.past));
-            let answer = self.storage.ask(NamesRequest::Introduce(group, known)).await;
-            if let Ok(NamesReply::Introduced { had_others, high_water }) = answer
-                && ((past, high_water) == (Past::Settled, known)
+            let (said, past) = (self.introduction(confirmed), self.read(|state| state.past));
+            let answer = self.storage.ask(NamesRequest::Introduce(said)).await;
+            if let Ok(NamesReply::Introduced { had_others, high_water, mark }) = answer
+                && self.group.confirm(mark).await.is_ok()
+                && ((past, high_water) == (Past::Settled, said.high_water)
                     || self.propose(Command::Introduced { had_others, high_water }).await.is_ok())
+            {
+                confirmed = Some(mark);
+                self.is_log_vouched_for.send_replace(true);
+                self.alarm.notify_one();
+                while self.group.mark() == mark && applied.changed().await.is_ok() {}
+            }
+            sleep(HIGH_WATER_PAUSE).await;
+        }
+    }
+
+    /// So that this replica can lead later on, though the storage nodes may be down by then.
+    async fn compare_while_following(self: Arc<Self>) {
+        let mut group = self.group.watch();
+        while group.wait_for(|status| status.caught_up).await.is_ok() && !*self.is_log_vouched_for.borrow() {
+            let answer = self.storage.ask(NamesRequest::Introduce(self.introduction(None))).await;
+            sleep(HIGH_WATER_PAUSE).await;
+            if let Ok(NamesReply::Introduced { mark, high_water, .. }) = answer
+                && self.group.accounts_for(mark)
+                && self.read(|state| state.high_water().join(high_water) == state.high_water())
             {
                 self.is_log_vouched_for.send_replace(true);
                 self.alarm.notify_one();
-                while self.read(RackState::high_water) == known && applied.changed().await.is_ok() {}
             }
-            sleep(HIGH_WATER_PAUSE).await;
+        }
+    }
+
+    fn introduction(&self, replaces: Option<LogMark>) -> Introduction {
+        let group = self.group.id().expect("a replica that has caught up knows its group");
+        Introduction {
+            group,
+            mark: self.group.mark(),
+            high_water: self.read(RackState::high_water),
+            replaces,
         }
     }
 

@@ -26,4 +26,5 @@ pub use start::run;
 /// 4. Reports have miss curves, and jobs are expected to use their mean.
 /// 5. Attempts begin, and wait for their children. Commands name their era.
 /// 6. The storage nodes' answer has the highest job id and epoch.
-pub const DISK_FORMAT: u32 = 6;
+/// 7. Commands name their leader.
+pub const DISK_FORMAT: u32 = 7;

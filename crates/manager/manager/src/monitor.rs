@@ -32,7 +32,7 @@ pub struct Monitor {
     pub detector: Mutex<Detector>,
     /// The detector may have something that cannot wait for the next tick.
     pub alarm: Notify,
-    /// Since this replica started, it has compared its log with the storage nodes, or left that to another leader.
+    /// Since this replica started, it has found that its log reaches as far as the storage nodes remember.
     pub is_log_vouched_for: watch::Sender<bool>,
     /// When each queued attached job was last asked after, at this replica.
     pub watched: Mutex<BTreeMap<JobId, Instant>>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName};
 use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome};
 use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Token};
 use sk_protocol::view::RackView;
@@ -169,7 +169,7 @@ impl ManagerClient {
     /// Take this once per incarnation.
     pub fn orders(&self, node: NodeId) -> Orders {
         let client = Self { timeout: None, ..self.clone() };
-        Orders { client, node, after: OrderNumber(0), fetched: VecDeque::new() }
+        Orders { client, node, after: OrderNumber(0), seen: LogMark::default(), fetched: VecDeque::new() }
     }
 
     /// Refused if the attempt is to be stopped, or the node is fenced.
@@ -205,6 +205,7 @@ pub struct Orders {
     client: ManagerClient,
     node: NodeId,
     after: OrderNumber,
+    seen: LogMark,
     fetched: VecDeque<(OrderNumber, Order)>,
 }
 
@@ -215,10 +216,14 @@ impl Orders {
             if let Some(order) = self.fetched.pop_front() {
                 return order;
             }
-            let response = self.client.ask(Request::Orders { node: self.node, after: self.after }).await;
-            let Ok(Response::Orders(orders)) = response else {
+            let response = self
+                .client
+                .ask(Request::Orders { node: self.node, after: self.after, seen: self.seen })
+                .await;
+            let Ok(Response::Orders(orders, mark)) = response else {
                 panic!("only a compute node asks for orders, and it is never refused: {response:?}");
             };
+            self.seen = mark;
             for (number, order) in orders {
                 self.after = number;
                 self.fetched.push_back((number, order));

@@ -6,6 +6,9 @@ use std::thread;
 
 use sk_testkit::{Rack, Running, wait_until};
 
+use crate::storage_histories::back_up_frozen;
+
+const STORAGE: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 const MANAGERS: [&str; 3] = ["manager-0", "manager-1", "manager-2"];
 
 /// Answers each line through a new process and a file, so that it needs the other monitors for every answer.
@@ -250,4 +253,73 @@ fn job_ids_and_epochs_do_not_begin_again_when_all_managers_disks_are_emptied() {
         "{jobs:?}"
     );
     wait_until("the last job has run", || rack.cli(&format!("logs {}", jobs[2])).stdout == "2\n");
+}
+
+fn restart_from_backups(rack: &Rack) {
+    MANAGERS.iter().for_each(|name| rack.kill(name));
+    MANAGERS.iter().for_each(|name| rack.restore(name));
+    MANAGERS.iter().for_each(|name| rack.back_up(name));
+    MANAGERS.iter().for_each(|name| rack.start(name));
+}
+
+#[test]
+fn managers_with_old_disks_give_no_id_again_while_the_storage_nodes_are_down() {
+    let rack = Rack::up("");
+    let submit = |words: &str| rack.cli(&format!("submit --parsable -- echo {words}")).succeeded();
+    back_up_frozen(&rack, &MANAGERS);
+    let mut jobs = vec![submit("0")];
+    rack.cli(&format!("wait {}", jobs[0])).succeeded();
+    STORAGE.iter().for_each(|name| rack.kill(name));
+    for words in ["1", "2"] {
+        restart_from_backups(&rack);
+        jobs.push(submit(words));
+    }
+    assert_eq!(BTreeSet::from_iter(&jobs).len(), 3, "{jobs:?}");
+    STORAGE.iter().for_each(|name| rack.start(name));
+    // If it has a node by the time that the loss is noticed, it ends like all that have one.
+    let outcome = rack.cli(&format!("wait {}", jobs[2]));
+    assert!(outcome.status.success() || outcome.stderr.contains("NODE_FAIL"), "{outcome:?}");
+    rack.shell("", "true");
+}
+
+#[test]
+fn a_job_does_not_run_twice_when_old_disks_lose_its_start_and_neither_an_id_nor_an_epoch() {
+    let rack = Rack::up("");
+    let mut first = start_echo(&rack);
+    let mut submit = rack.command("submit --parsable --no-requeue -d afterany:1 --wrap");
+    let second = sk_testkit::finish(submit.arg("echo ran >> /rack/second")).succeeded();
+    back_up_frozen(&rack, &MANAGERS);
+    assert_answers(&mut first);
+    first.finish().succeeded();
+    rack.cli(&format!("wait {second}")).succeeded();
+    restart_from_backups(&rack);
+
+    rack.cli("cancel 1");
+    wait_until("both have ended", || {
+        rack.json("jobs")
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|job| job["state"] == "NODE_FAIL" || job["state"] == "CANCELLED")
+    });
+    assert_eq!(rack.shell("", "cat /rack/second"), "ran\n");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn an_id_that_the_storage_nodes_never_heard_of_is_not_given_again_by_managers_with_old_disks() {
+        let rack = Rack::up("");
+        let submit = || rack.cli("submit --parsable -- true").succeeded();
+        rack.shell("", "true");
+        STORAGE.iter().for_each(|name| rack.kill(name));
+        back_up_frozen(&rack, &MANAGERS);
+        let lost = submit();
+        MANAGERS.iter().for_each(|name| rack.kill(name));
+        MANAGERS.iter().for_each(|name| rack.restore(name));
+        rack.cli("up").succeeded();
+        let later = submit();
+        sk_testkit::expected_to_fail(|| assert_ne!(later, lost));
+    }
 }

@@ -7,7 +7,9 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
 use sk_testkit::{Rack, wait_until};
 
-use crate::storage::{bring_back, lose, save, storage_rack, verify, wait_until_stored, with_cold_mount};
+use crate::storage::{
+    bring_back, lose, save, storage_rack, verify, wait_until_stored, with_cold_mount, with_detail,
+};
 
 const FOUNDERS: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 
@@ -209,6 +211,35 @@ fn a_member_that_returns_after_recover_drops_what_the_others_gave_up() {
 }
 
 #[test]
+fn spares_take_the_seat_of_a_member_that_recover_gave_up_and_it_can_get_one_again() {
+    let rack = storage_rack(5);
+    save(&rack, 0..9);
+    rack.wait_until_replicated();
+    rack.cli("down").succeeded();
+    start_the_other_roles(&rack);
+    (2..5).for_each(|index| rack.start(&format!("storage-{index}")));
+    wait_until("the override is taken", || {
+        rack.cli("recover --without storage-0,storage-1").status.success()
+    });
+    // One member and two spares are no quorum.
+    wait_until_a_problem_says(&rack, "most of storage-0, storage-1, storage-2 must be up");
+    fs::remove_dir_all(rack.disk("storage-1").join("names")).unwrap();
+    rack.start("storage-1");
+    wait_until("a spare has the seat", || {
+        rack.cli("recover --without storage-0");
+        with_detail(&rack, "names_member").contains(&"storage-3".into())
+    });
+    rack.shell("", "head -c 1M /dev/zero > /rack/new; sync /rack/new");
+
+    rack.cli("up").succeeded();
+    rack.cli("drain storage-2").succeeded();
+    assert!(with_detail(&rack, "names_member").contains(&"storage-0".into()));
+    lose(&rack, "storage-3");
+    assert_eq!(rack.shell("", "wc -c < /rack/new"), "1048576\n");
+    verify(&rack, 0..9);
+}
+
+#[test]
 fn a_file_that_was_lost_with_two_disks_takes_no_more_writes_since_another_gets_its_number() {
     let rack = storage_rack(3);
     save(&rack, 0..1);
@@ -229,6 +260,42 @@ fn a_file_that_was_lost_with_two_disks_takes_no_more_writes_since_another_gets_i
     verify(&rack, 0..1);
 }
 
+/// Backs the nodes up while they run.
+pub fn back_up_frozen(rack: &Rack, nodes: &[&str]) {
+    for node in nodes {
+        rack.freeze(node);
+        rack.back_up(node);
+        rack.resume(node);
+    }
+}
+
+/// Saves bytes that only storage-0 and storage-1 know of, and their backups do not.
+fn write_after_two_backups(rack: &Rack) -> fs::File {
+    let mut file = fs::File::create(rack.files().join("log")).unwrap();
+    file.sync_all().unwrap();
+    lose(rack, "storage-2");
+    back_up_frozen(rack, &FOUNDERS[..2]);
+    file.write_all(b"lost").and_then(|()| file.sync_all()).unwrap();
+    file
+}
+
+#[test]
+fn a_mount_that_has_seen_what_two_old_disks_lost_takes_no_more_writes() {
+    let rack = storage_rack(3);
+    save(&rack, 0..1);
+    let mut file = write_after_two_backups(&rack);
+    FOUNDERS[..2].iter().for_each(|node| rack.kill(node));
+    FOUNDERS[..2].iter().for_each(|node| rack.restore(node));
+    FOUNDERS.iter().for_each(|node| rack.start(node));
+    file.write_all(b"after a hole").and_then(|()| file.sync_all()).unwrap_err();
+    wait_until("the loss is reported", || has_noticed_a_loss(&rack));
+    verify(&rack, 0..1);
+}
+
+fn has_noticed_a_loss(rack: &Rack) -> bool {
+    FOUNDERS.iter().any(|node| rack.log(node).contains("have lost changes that they had confirmed"))
+}
+
 #[test]
 fn storage_nodes_serve_again_after_they_were_given_other_addresses() {
     let rack = storage_rack(3);
@@ -242,6 +309,20 @@ fn storage_nodes_serve_again_after_they_were_given_other_addresses() {
         });
         verify(&rack, 0..9);
     }
+}
+
+#[test]
+fn a_member_that_moves_to_another_address_while_the_others_run_catches_up() {
+    let rack = storage_rack(3);
+    lose(&rack, "storage-2");
+    save(&rack, 0..9);
+    let mut config = rack.config();
+    let node = config.nodes.get_mut(&"storage-2".parse().unwrap()).unwrap();
+    node.address = node.address.replace(node.address.split(':').next().unwrap(), "127.0.0.11");
+    write_config(&rack, &config);
+    bring_back(&rack, "storage-2");
+    lose(&rack, "storage-0");
+    verify(&rack, 0..9);
 }
 
 #[test]
@@ -261,6 +342,18 @@ fn nodes_with_an_old_rack_file_find_a_names_group_of_added_nodes() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    fn what_two_old_disks_lost_while_the_whole_rack_was_down_is_reported() {
+        let rack = storage_rack(3);
+        drop(write_after_two_backups(&rack));
+        rack.cli("down").succeeded();
+        FOUNDERS[..2].iter().for_each(|node| rack.restore(node));
+        rack.cli("up").succeeded();
+        sk_testkit::expected_to_fail(|| {
+            assert!(rack.shell("", "cat /rack/log") == "lost" || has_noticed_a_loss(&rack))
+        });
+    }
 
     #[test]
     fn both_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one() {

@@ -114,3 +114,34 @@ fn a_log_is_not_opened_beside_another_groups_snapshot() {
     let refusal = Replica::open(name(0), Vec::new(), FragileDisk::with(files), Ledger::default()).err();
     assert!(refusal.is_some_and(|error| error.to_string().contains("different racks")));
 }
+
+#[test]
+fn a_mark_that_old_disks_have_lost_begins_one_era_though_the_log_has_passed_it_again() {
+    let mut cluster = Cluster::new(3);
+    cluster.commit(7);
+    (0..3).for_each(|member| cluster.wait_until_it_has(member, 7));
+    let backups = [0, 1].map(|member| (member, cluster.back_up(member)));
+    let kept = cluster.group(0).mark();
+    cluster.switch_off(&[2]);
+    cluster.commit(8);
+    cluster.wait_until_it_has(0, 8);
+    let lost = cluster.group(0).mark();
+    cluster.switch_off(&[0, 1]);
+    cluster.shelf.extend(backups);
+    (0..3).for_each(|member| cluster.start(member));
+    // The history is then in a snapshot.
+    (1000..1200).for_each(|number| cluster.commit(number));
+    cluster.switch_off(&[0, 1, 2]);
+    (0..3).for_each(|member| cluster.start(member));
+
+    let era_after = |mark| {
+        wait_for("a leader to account for it", || {
+            let leader = cluster.group(cluster.roles().0);
+            cluster.clients.block_on(leader.confirm(mark)).ok().map(|()| leader.status().era())
+        })
+    };
+    assert_eq!(era_after(kept), 0);
+    let era = era_after(lost);
+    assert!(era > 0 && era_after(lost) == era);
+    cluster.commit(9);
+}

@@ -9,7 +9,7 @@ pub use heartbeats::*;
 use serde::{Deserialize, Serialize};
 pub use status::*;
 
-use crate::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName};
+use crate::ids::{AttemptId, Incarnation, JobId, LogMark, NodeId, NodeName};
 use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome};
 use crate::rpc::Rpc;
 use crate::typed_number;
@@ -77,6 +77,8 @@ pub enum Request {
     Orders {
         node: NodeId,
         after: OrderNumber,
+        /// From the last answer. It shows if the managers' log has gone back since.
+        seen: LogMark,
     },
     /// Asks for leave to run the attempt. Until then it has done nothing, and goes back to the queue if its node fails.
     Begin {
@@ -179,7 +181,7 @@ pub enum Response {
         node: NodeId,
         view: RackView,
     },
-    Orders(Vec<(OrderNumber, Order)>),
+    Orders(Vec<(OrderNumber, Order)>, LogMark),
     Job(Box<JobInfo>),
     /// All that is left of a watched job that has dropped out of the history.
     Forgotten(JobState, Exit),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::ids::{Epoch, GroupId, Incarnation, JobId, NodeId, NodeName};
+use crate::ids::{Epoch, GroupId, Incarnation, JobId, LogMark, NodeId, NodeName};
 use crate::rpc::Rpc;
 
 /// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
@@ -57,14 +57,23 @@ pub enum NamesRequest {
     ConfirmLeader,
     /// Answered with `Done` once the chunks committed so far have all their copies, or after a second with `NotDurable`.
     AwaitCopies,
-    /// From the managers, who name their group, and say how far they have counted. Answered with `Introduced`.
-    Introduce(GroupId, HighWater),
+    /// From the managers, who say how far they have come. Answered with `Introduced`.
+    Introduce(Introduction),
     /// Answered with the `Conflict` that is left once the other sessions in this lock's way have freed the locks of files
     /// that were closed before, or after a second. Fails with `Locked` if one is still at it, so that it is worth asking again.
     ConfirmConflict(SessionId, InodeId, Lock),
     /// Answered with new `Inquiries`, or after a second. It also says that the session is seeing to the earlier ones.
     AwaitInquiries(SessionId),
     AnswerInquiry(Inquiry),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Introduction {
+    pub group: GroupId,
+    pub high_water: HighWater,
+    pub mark: LogMark,
+    /// The mark that is kept gives way only if it is this one, which the sender has found in its log.
+    pub replaces: Option<LogMark>,
 }
 
 /// The highest numbers that the managers have given out. The names group keeps them, in case all managers get old disks.
@@ -162,10 +171,11 @@ pub enum NamesReply {
     Incarnation(Incarnation),
     /// In place of a `Location`: the whole of a chunk that is still [inline](NewChunk::inline).
     Inline(Blocks),
-    /// Whether the rack has had other groups of managers, and the most that any has said.
+    /// Whether the rack has had other groups of managers, the most that any has said, and the mark that is kept for this one.
     Introduced {
         had_others: bool,
         high_water: HighWater,
+        mark: LogMark,
     },
     Inquiries(Vec<Inquiry>),
 }
@@ -188,11 +198,15 @@ pub struct NamesCall {
     pub request: NamesRequest,
     /// The caller cannot reach the leader, so pass the request on.
     pub relay: bool,
+    /// What earlier answers rested on.
+    pub seen: Vec<LogMark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are answers")]
 pub enum NamesResponse {
-    Answer(Result<NamesReply, FileError>),
+    /// The leader's comes with the end of its log, which has all that the caller had seen.
+    Answer(Result<NamesReply, FileError>, Option<LogMark>),
     /// Ask again, at this node and address if one is given. A change may or may not have been made.
     NotLeader(Option<(Disk, String)>),
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_consensus::GroupError;
-use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
+use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName, Role};
 use sk_protocol::job::{JobInfo, JobState, shortened};
 use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
 use sk_transport::Peer;
@@ -87,7 +87,9 @@ impl Monitor {
                 )
                 .await
             }
-            Request::Orders { node, after } => self.orders(node, after).await,
+            Request::Orders { node, after, seen } => self.orders(node, after, seen).await,
+            // A lost part of the log may have begun it already.
+            Request::Begin { .. } if !self.await_vouching().await => Err(GroupError::Uncertain),
             Request::Begin { node, attempt } => command(Command::Begin { node, attempt }, ROOT).await,
             Request::Ended { node, attempt, outcome } => {
                 command(Command::Ended { node, attempt, outcome }, ROOT).await
@@ -99,12 +101,9 @@ impl Monitor {
                     return Ok(Response::Refused(refusal));
                 }
                 let past = self.read(|state| state.past);
-                if past == Past::Unknown {
+                // An old log would give an id again. But jobs are accepted while the storage nodes are down.
+                if past != Past::Settled || !self.await_vouching().await {
                     self.propose(Command::LeapJobIds).await?;
-                } else if past == Past::Settled {
-                    // An old log would give an id again. But jobs are accepted while the storage nodes are down.
-                    let mut is_vouched_for = self.is_log_vouched_for.subscribe();
-                    _ = tokio::time::timeout(VOUCHING_TIMEOUT, is_vouched_for.wait_for(|&is_so| is_so)).await;
                 }
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
                 command(Command::Submit { token, age, spec, all_nodes_known }, uid).await
@@ -136,6 +135,12 @@ impl Monitor {
         }
     }
 
+    /// Gives whether the storage nodes have vouched for the log in time.
+    async fn await_vouching(&self) -> bool {
+        let mut is_vouched_for = self.is_log_vouched_for.subscribe();
+        tokio::time::timeout(VOUCHING_TIMEOUT, is_vouched_for.wait_for(|&is_so| is_so)).await.is_ok()
+    }
+
     async fn command(&self, by: Option<AttemptId>, command: Command, uid: u32) -> Answer {
         Ok(match self.propose_for(by, command).await? {
             Reply::Done => Response::Done,
@@ -161,13 +166,13 @@ impl Monitor {
         self.started.elapsed() > START_UP || needed.all(is_known)
     }
 
-    /// Even a deposed leader has only committed orders, so they need no confirmation.
-    async fn orders(&self, node: NodeId, after: OrderNumber) -> Answer {
+    /// Even a deposed leader has only committed orders, so they need no quorum's confirmation.
+    async fn orders(&self, node: NodeId, after: OrderNumber, seen: LogMark) -> Answer {
+        self.group.confirm(seen).await?;
         let orders =
             |state: &RackState| Some(state.queue.orders(node, after)).filter(|orders| !orders.is_empty());
-        Ok(Response::Orders(
-            self.long_poll(self.news.of_orders(node.name), orders).await?.unwrap_or_default(),
-        ))
+        let orders = self.long_poll(self.news.of_orders(node.name), orders).await?;
+        Ok(Response::Orders(orders.unwrap_or_default(), self.group.mark()))
     }
 
     async fn watch(&self, id: JobId, seen: Option<Seen>, uid: u32) -> Answer {

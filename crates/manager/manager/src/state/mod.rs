@@ -123,7 +123,6 @@ pub struct RackState {
 pub enum Past {
     #[default]
     Unknown,
-    JobIdsPassed,
     /// There were none, or all have been passed.
     Settled,
 }
@@ -183,11 +182,7 @@ impl RackState {
                     queue.begin_era(began);
                 }
             }
-            Command::LeapJobIds if *past == Past::Unknown => {
-                *past = Past::JobIdsPassed;
-                queue.begin_era(now);
-            }
-            Command::LeapJobIds => {}
+            Command::LeapJobIds => queue.skip_ids_before(now),
             Command::Members(changes) => members.change(changes),
             Command::FenceHolds(node) => {
                 members.fence_holds(node);

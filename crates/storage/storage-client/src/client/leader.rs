@@ -76,8 +76,7 @@ impl StorageClient {
             let route = *routes.borrow_and_update();
             if search_after.is_none() && !listening_to.contains(&route) {
                 listening_to.push(route);
-                let call = NamesCall { request: request.clone(), relay: route.relay };
-                attempts.push(async move { (route, self.ask_once(route.disk, call).await) });
+                attempts.push(self.ask_by(route, request.clone()));
             }
             let search = async {
                 sleep(search_after.unwrap_or(SEARCH_AFTER + request.held_for())).await;
@@ -96,7 +95,7 @@ impl StorageClient {
             };
             listening_to.retain(|&other| other != taken);
             match response {
-                Some(NamesResponse::Answer(answer)) => {
+                Some(NamesResponse::Answer(answer, _)) => {
                     self.review_relay(taken);
                     return answer;
                 }
@@ -153,8 +152,7 @@ impl StorageClient {
             for route in routes.filter(|route| may_relay || !route.relay) {
                 if !listening_to.contains(&route) {
                     listening_to.push(route);
-                    let call = NamesCall { request: NamesRequest::ConfirmLeader, relay: route.relay };
-                    attempts.push(async move { (route, self.ask_once(route.disk, call).await) });
+                    attempts.push(self.ask_by(route, NamesRequest::ConfirmLeader));
                 }
             }
             let round_ends = (Instant::now() + (started.elapsed() / 20).clamp(PAUSE_MIN, PAUSE_MAX)).into();
@@ -162,10 +160,12 @@ impl StorageClient {
             {
                 listening_to.retain(|&other| other != route);
                 match response {
-                    Some(NamesResponse::Answer(Ok(NamesReply::Leader(leader)))) if leader == route.disk => {
+                    Some(NamesResponse::Answer(Ok(NamesReply::Leader(leader)), _))
+                        if leader == route.disk =>
+                    {
                         return Route { relay: false, ..route };
                     }
-                    Some(NamesResponse::Answer(_)) => return route,
+                    Some(NamesResponse::Answer(..)) => return route,
                     Some(NamesResponse::NotLeader(Some((disk, address)))) => {
                         self.learn_address(disk, &address)
                     }
@@ -176,10 +176,20 @@ impl StorageClient {
         }
     }
 
+    async fn ask_by(&self, route: Route, request: NamesRequest) -> (Route, Option<NamesResponse>) {
+        let seen = self.0.seen.marks();
+        let response =
+            self.ask_once(route.disk, NamesCall { request, relay: route.relay, seen: seen.clone() }).await;
+        if let Some(NamesResponse::Answer(_, Some(mark))) = response {
+            self.0.seen.advance(&seen, mark);
+        }
+        (route, response)
+    }
+
     /// Asks one node, once.
     pub async fn ask_once(&self, disk: Disk, call: NamesCall) -> Option<NamesResponse> {
         match self.node(disk)?.ask_names(call, ATTEMPT_TIMEOUT).await {
-            Err(CallError::TooLarge) => Some(NamesResponse::Answer(Err(FileError::TooLarge))),
+            Err(CallError::TooLarge) => Some(NamesResponse::Answer(Err(FileError::TooLarge), None)),
             outcome => outcome.ok(),
         }
     }

@@ -3,6 +3,7 @@
 mod fetch;
 mod leader;
 mod node;
+mod seen;
 mod spread;
 mod store;
 
@@ -21,6 +22,7 @@ use sk_transport::Endpoint;
 pub use self::fetch::FetchError;
 use self::leader::Router;
 use self::node::Node;
+use self::seen::Seen;
 pub use self::store::StoredChunk;
 
 #[derive(Clone)]
@@ -31,6 +33,7 @@ pub(crate) struct Shared {
     nodes: RwLock<BTreeMap<Disk, Arc<Node>>>,
     map: RwLock<Arc<DiskMap>>,
     pub router: Router,
+    seen: Seen,
     /// How long a read waits for copies that are out of reach.
     pub grace: Duration,
     /// Since when every new chunk has met full disks.
@@ -48,6 +51,7 @@ impl StorageClient {
             nodes: RwLock::default(),
             map: RwLock::default(),
             router: Router::new(Disk(first)),
+            seen: Seen::default(),
             full_since: Mutex::default(),
             refused_at: Mutex::default(),
             grace: Duration::from_secs(config.grace_seconds),

@@ -13,15 +13,16 @@ mod sessions;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
-use sk_protocol::ids::{GroupId, NodeId};
+use sk_protocol::ids::{GroupId, LogMark, NodeId};
 use sk_protocol::storage::{
     Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, HighWater, Identity,
-    InodeId, LeaseUpdate, Life, NamesReply, NewChunk, Receipt, Room, SessionHolder, SessionId, Step,
+    InodeId, Introduction, LeaseUpdate, Life, NamesReply, NewChunk, Receipt, Room, SessionHolder, SessionId,
+    Step,
 };
 
 pub use self::catalog::Catalog;
@@ -45,8 +46,8 @@ pub struct Names {
     locks: Locks,
     leases: Leases,
     catalog: Catalog,
-    /// Each group of managers that the rack has had.
-    managers: BTreeSet<GroupId>,
+    /// Each group of managers that the rack has had, and how far its log has come.
+    managers: BTreeMap<GroupId, LogMark>,
     high_water: HighWater,
 }
 
@@ -96,7 +97,7 @@ pub enum Command {
     BeginEra(u64, FileTime),
     /// Chunk stores have these inline chunks now.
     Checkpoint(Vec<NewChunk>),
-    Introduce(GroupId, HighWater),
+    Introduce(Introduction),
 }
 
 impl StateMachine for Names {
@@ -108,11 +109,14 @@ impl StateMachine for Names {
             Command::OpenSession { holder, token, now } => return self.open_session(holder, token, now),
             Command::EndSession(session, now) => self.end_session(session, now),
             Command::BeginEra(era, now) => self.begin_era(era, now),
-            Command::Introduce(managers, said) => {
-                self.managers.insert(managers);
-                self.high_water = self.high_water.join(said);
-                let had_others = self.managers.len() > 1;
-                return Ok(NamesReply::Introduced { had_others, high_water: self.high_water });
+            Command::Introduce(said) => {
+                let kept = self.managers.entry(said.group).or_default();
+                if said.replaces == Some(*kept) {
+                    *kept = said.mark;
+                }
+                let (mark, had_others) = (*kept, self.managers.len() > 1);
+                self.high_water = self.high_water.join(said.high_water);
+                return Ok(NamesReply::Introduced { had_others, high_water: self.high_water, mark });
             }
             Command::Fence(node, now) => self.fence(node, now),
             Command::Change(id, change, user, now) => {

@@ -22,17 +22,17 @@ type Answer = Result<Result<NamesReply, FileError>, GroupError>;
 
 pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> NamesResponse {
     if !is_allowed(&peer, &call.request) {
-        return NamesResponse::Answer(Err(FileError::NotPermitted));
+        return NamesResponse::Answer(Err(FileError::NotPermitted), None);
     }
     let mut group = replica.group.watch();
-    let (leads, era, known_leader) = {
+    let (leads, known_leader) = {
         let status = group.borrow();
-        (status.is_leader, status.era(), status.leader)
+        (status.is_leader, status.leader)
     };
     if leads {
-        return lead(&replica, era, call.request)
-            .await
-            .map_or(NamesResponse::NotLeader(None), NamesResponse::Answer);
+        let answer = lead(&replica, call).await;
+        let marked = |answer| NamesResponse::Answer(answer, Some(replica.group.mark()));
+        return answer.map_or(NamesResponse::NotLeader(None), marked);
     }
     // A spare hears from no leader, but it has asked one lately.
     let leader = known_leader.map_or_else(|| replica.client.likely_leader(), |name| Disk(name.index));
@@ -44,7 +44,7 @@ pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> Names
             response = replica.client.ask_once(leader, NamesCall { relay: false, ..call }) => response,
             _ = group.wait_for(|status| status.leader != known_leader) => return NamesResponse::NotLeader(None),
         };
-        if let Some(answer @ NamesResponse::Answer(_)) = response {
+        if let Some(answer @ NamesResponse::Answer(..)) = response {
             return answer;
         }
     }
@@ -69,9 +69,13 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
     }
 }
 
-async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
+async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> Answer {
     let now = SystemTime::now().into();
     request.session().inspect(|&session| replica.leadership.note_request(session));
+    for mark in seen {
+        replica.group.confirm(mark).await?;
+    }
+    let era = replica.group.status().era();
     if era > 0 && replica.group.read_local(Names::era) < era {
         _ = replica.group.propose(&Command::BeginEra(era, now)).await?;
     }
@@ -85,7 +89,7 @@ async fn lead(replica: &Replica, era: u64, request: NamesRequest) -> Answer {
         NamesRequest::Change(id, change, user) => Command::Change(id, change, user, now),
         NamesRequest::ReserveInodes => Command::ReserveInodes,
         NamesRequest::Replay(id, steps) => Command::Replay(id, steps),
-        NamesRequest::Introduce(managers, high_water) => Command::Introduce(managers, high_water),
+        NamesRequest::Introduce(introduction) => Command::Introduce(introduction),
         NamesRequest::Fence(node) => Command::Fence(node, now),
         NamesRequest::Query(session, query) => {
             return replica.group.read(|names| names.query(session, query)).await;

@@ -320,6 +320,11 @@ impl Queue {
         self.jobs.values_mut().filter_map(|job| job.start.as_mut()).for_each(|start| start.has_begun = true);
     }
 
+    /// To the clock's microseconds, which no count of jobs keeps up with. So it passes what any lost log gave out.
+    pub(super) fn skip_ids_before(&mut self, now: Timestamp) {
+        self.last_job.0 = self.last_job.0.max(now.0.saturating_mul(1000));
+    }
+
     pub(super) fn last_job(&self) -> JobId {
         self.last_job
     }
