@@ -278,7 +278,7 @@ fn managers_with_old_disks_give_no_id_again_while_the_storage_nodes_are_down() {
     STORAGE.iter().for_each(|name| rack.start(name));
     // If it has a node by the time that the loss is noticed, it ends like all that have one.
     let outcome = rack.cli(&format!("wait {}", jobs[2]));
-    assert!(outcome.status.success() || outcome.stderr.contains("NODE_FAIL"), "{outcome:?}");
+    assert!(outcome.status.success() || outcome.stdout.contains("NODE_FAIL"), "{outcome:?}");
     rack.shell("", "true");
 }
 
