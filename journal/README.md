@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Wrong answers
 
 - [torn-output](bugs/torn-output.md): jobs that shared a pipe or an output file tore each other's lines
+- [store-beyond-the-size](bugs/store-beyond-the-size.md): open: in a memfd or `/dev/shm`, stores past the file's size in its last page turn to zeros
 - [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
 - [replaced-node-vouched-for-its-jobs](bugs/replaced-node-vouched-for-its-jobs.md): a job could run again at once if its node, though only cut off, was started on another machine
 - [requeue-at-the-time-limit](bugs/requeue-at-the-time-limit.md): a script that requeued itself on its time limit's `SIGTERM` ended as `TIMEOUT`
@@ -227,6 +228,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Crashes and hangs
 
 - [a-clock-that-says-1970](bugs/a-clock-that-says-1970.md): a node whose clock had been reset to 1970 could make and take no connection
+- [mount-knows-only-retired-nodes](bugs/mount-knows-only-retired-nodes.md): after the storage nodes had been replaced, a login mount that lost its session never came back
 - [terminal-input-never-ends](bugs/terminal-input-never-ends.md): `run --pty` waited for ever if its input did not end with a newline
 - [last-output-given-up](bugs/last-output-given-up.md): `run` reported a job that had succeeded as killed, after a short outage at its end
 - [cut-off-managers-fenced-everybody](bugs/cut-off-managers-fenced-everybody.md): two managers that were cut off together killed every job when they came back

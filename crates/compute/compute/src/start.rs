@@ -72,9 +72,10 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
 async fn open_files(context: &NodeContext, membership: &Membership) -> anyhow::Result<FileClient> {
     let NodeContext { endpoint, config, name, .. } = context;
     loop {
-        match FileClient::start(endpoint.clone(), config, SessionHolder::Node(membership.id())).await {
+        let storage = StorageClient::new(endpoint.clone(), config);
+        match FileClient::start(&storage, config, SessionHolder::Node(membership.id())).await {
             Err(error) if error.downcast_ref() == Some(&FileError::SessionEnded) => {
-                let first = StorageClient::new(endpoint.clone(), config).first_allowed(*name).await?;
+                let first = storage.first_allowed(*name).await?;
                 membership.rejoin_as(first).await?;
             }
             opened => return opened,

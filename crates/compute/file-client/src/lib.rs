@@ -56,7 +56,6 @@ use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
 use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
 use sk_storage_client::{Session, StorageClient};
-use sk_transport::Endpoint;
 
 use crate::client::Client;
 pub use crate::job_files::{CachedFiles, JobFiles};
@@ -94,14 +93,13 @@ impl Mounts {
 impl FileClient {
     /// Waits until the storage monitors answer. Requests are then served on the calling runtime.
     pub async fn start(
-        endpoint: Endpoint,
+        storage: &StorageClient,
         config: &RackConfig,
         holder: SessionHolder,
     ) -> anyhow::Result<Self> {
-        let storage = StorageClient::new(endpoint, config);
         // A silent login machine is waited for far longer than a compute node, and its leases with it.
         let takes_leases = matches!(holder, SessionHolder::Node(_));
-        let session = Session::open(&storage, holder).await.context("cannot open the rack's files")?;
+        let session = Session::open(storage, holder).await.context("cannot open the rack's files")?;
         let client = Arc::new(Client::new(session, config.file_cache)?);
         if takes_leases {
             let dependents = Box::new(Dependents(Arc::downgrade(&client)));

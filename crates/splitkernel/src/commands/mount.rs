@@ -1,18 +1,23 @@
 //! `splitkernel mount`
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use sd_notify::NotifyState;
 use sk_file_client::{FileClient, detach_dead_mounts};
-use sk_protocol::storage::SessionHolder;
+use sk_protocol::ids::Role;
+use sk_protocol::storage::{Disk, SessionHolder};
+use sk_storage_client::StorageClient;
 
 use crate::interruptions::Interruptions;
 use crate::rack::Rack;
 
 const WORKERS: usize = 4;
 const UNMOUNT_POLL: Duration = Duration::from_millis(250);
+const CONFIG_POLL: Duration = Duration::from_secs(2);
 /// How long to try to save what open files have not yet saved, before leaving anyway.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -36,14 +41,19 @@ pub fn execute(rack: &Rack, Arguments { directory }: Arguments) -> Result<()> {
 }
 
 async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
-    let (config, endpoint) = rack.connect()?;
+    let (mut config, endpoint) = rack.connect()?;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let holder = SessionHolder::Visitor { description: format!("{host}:{}", directory.display()) };
     let mut interruptions = Interruptions::catch()?;
     loop {
         tracing::info!("waiting for the storage nodes");
+        // Any addresses that the last session learnt are lost with it, so those in the file must be current.
+        config = rack.config().unwrap_or(config);
+        let storage = StorageClient::new(endpoint.clone(), &config);
+        let mut following = pin!(follow_addresses(rack, &storage));
         let client = tokio::select! {
-            client = FileClient::start(endpoint.clone(), &config, holder.clone()) => client?,
+            client = FileClient::start(&storage, &config, holder.clone()) => client?,
+            never = &mut following => match never {},
             _ = interruptions.next() => return Ok(()),
         };
         let mut mount = client.mount_files(directory).with_context(|| {
@@ -62,10 +72,23 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
                 tracing::warn!("the rack gave this mount up for dead, so its open files fail; mounting again");
                 continue;
             }
+            never = following => match never {},
             () = unmounted => {}
             _ = interruptions.next() => {}
         }
         _ = tokio::time::timeout(CLOSE_TIMEOUT, client.close()).await;
         return Ok(());
+    }
+}
+
+/// All the storage nodes that we know may have been replaced while we were silent, and then only `rack.toml` names others.
+async fn follow_addresses(rack: &Rack, storage: &StorageClient) -> Infallible {
+    loop {
+        tokio::time::sleep(CONFIG_POLL).await;
+        // It may be in the middle of an edit.
+        let Ok(config) = rack.config() else { continue };
+        for (name, node) in config.nodes_of(Role::Storage) {
+            storage.learn_address(Disk(name.index), &node.address);
+        }
     }
 }

@@ -134,3 +134,17 @@ assert os.preadv(file, [mapping], 0) == 48 * MIB
 assert all(mapping[index * MIB:(index + 1) * MIB] == piece(index) for index in range(48))";
     python(&Rack::up(""), "-c 2 --cache 32M", script).finish().succeeded();
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_store_beyond_a_shared_objects_size_is_kept_in_its_last_page() {
+        let script = "
+file = os.memfd_create('short'); os.ftruncate(file, 4096); mapping = mmap.mmap(file, 4096); os.ftruncate(file, 100)
+mapping[200] = 7; mapping.flush(); print(mapping[200])";
+        let rack = Rack::up("");
+        let loaded = python(&rack, "", script).finish().succeeded();
+        sk_testkit::expected_to_fail(|| assert_eq!(loaded, "7\n"));
+    }
+}

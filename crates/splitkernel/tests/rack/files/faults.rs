@@ -1,6 +1,7 @@
 //! What programs see of files when something goes wrong.
 
 use sk_membership::ManagerClient;
+use sk_protocol::config::{NodeConfig, RackConfig};
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::storage::LEASE_TERM;
 use sk_testkit::procfs;
@@ -223,4 +224,40 @@ fn a_mount_that_went_silent_mounts_itself_again_and_its_old_descriptors_fail() {
     assert_eq!(user.ask("path.read_text()"), "'newer'");
     user.run("new = open(path, O_WRONLY); flock(new, LOCK_EX | LOCK_NB); write(new, b'newest'); close(new)");
     assert_eq!(job.ask("Path('file').read_text()"), "'newest'");
+}
+
+#[test]
+fn a_mount_that_was_silent_while_all_storage_nodes_were_replaced_comes_back() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.grace_seconds = 5);
+    let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    user.run(&format!("path = Path({:?}); path.write_text('saved')", rack.files().join("file")));
+    user.run("old = open(path, O_WRONLY); flock(old, LOCK_EX)");
+    rack.freeze("mount");
+    job.run("f = open('file', O_WRONLY); flock(f, LOCK_EX)");
+
+    let mut config = rack.config();
+    let save =
+        |config: &RackConfig| std::fs::write(rack.dir().join("rack.toml"), toml::to_string(config).unwrap());
+    let old: Vec<_> = config.nodes_of(Role::Storage).map(|(name, node)| (name, node.clone())).collect();
+    for (name, node) in &old {
+        // Another loopback address, so that the port is ours already.
+        let (address, new) =
+            (node.address.replace("127.0.0.1", "127.0.0.2"), NodeName::new(Role::Storage, name.index + 3));
+        config
+            .nodes
+            .insert(new, NodeConfig { address, data_dir: format!("disks/{new}").into(), ..node.clone() });
+        save(&config).unwrap();
+        rack.cli("credentials").succeeded();
+        rack.cli(&format!("start {new}")).succeeded();
+    }
+    for (name, _) in old {
+        rack.cli(&format!("drain {name}")).succeeded();
+        rack.kill(&name.to_string());
+        config.nodes.remove(&name);
+        save(&config).unwrap();
+    }
+    rack.resume("mount");
+    wait_until("it is mounted again", || user.ask("path.is_file()") == "True");
+    assert_eq!(user.ask("path.read_text()"), "'saved'");
 }
