@@ -141,6 +141,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [given-up-mount-serves-its-cache](bugs/given-up-mount-serves-its-cache.md): after a login mount was given up, old descriptors read cached bytes and not `ENOTCONN`
 - [torn-output](bugs/torn-output.md): jobs that shared a pipe or an output file tore each other's lines
 - [store-beyond-the-size](bugs/store-beyond-the-size.md): open: in a memfd or `/dev/shm`, stores past the file's size in its last page turn to zeros
 - [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
@@ -227,6 +228,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [new-agent-closes-rack-files](bugs/new-agent-closes-rack-files.md): a whole job stood still while a new agent's copy of a descriptor waited for a silent machine
 - [a-clock-that-says-1970](bugs/a-clock-that-says-1970.md): a node whose clock had been reset to 1970 could make and take no connection
 - [mount-knows-only-retired-nodes](bugs/mount-knows-only-retired-nodes.md): after the storage nodes had been replaced, a login mount that lost its session never came back
 - [terminal-input-never-ends](bugs/terminal-input-never-ends.md): `run --pty` waited for ever if its input did not end with a newline

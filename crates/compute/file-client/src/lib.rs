@@ -44,11 +44,13 @@ mod system_calls;
 mod truncations;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
+use futures::future::join_all;
 use sk_fuse::Mount;
 pub use sk_fuse::detach_dead_mounts;
 use sk_protocol::config::RackConfig;
@@ -60,6 +62,7 @@ use sk_storage_client::{Session, StorageClient};
 use crate::client::Client;
 pub use crate::job_files::{CachedFiles, JobFiles};
 use crate::kernel::Volume;
+use crate::kernel_cache::WHOLE_FILE;
 use crate::leases::Dependents;
 
 type Result<T, E = FileError> = std::result::Result<T, E>;
@@ -173,6 +176,15 @@ impl FileClient {
     /// until the mount is dropped, so that no program sees an error and acts on it.
     pub async fn fenced(&self) {
         self.0.session.ended().await;
+    }
+
+    /// After [`Self::fenced`]. The kernel would go on serving open files from its cache, though their locks are gone.
+    ///
+    /// A drop that waits for one of the kernel's requests goes on when the mount has been dropped.
+    pub async fn drop_cached_pages(&self) {
+        let open: BTreeMap<_, _> =
+            self.0.files.all().iter().map(|file| (file.inode.id, file.inode.clone())).collect();
+        join_all(open.values().map(|inode| self.0.kernel_cache.drop_pages(inode, WHOLE_FILE))).await;
     }
 
     /// When the storage monitors last took the session to be alive.

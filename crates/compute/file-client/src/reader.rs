@@ -100,6 +100,10 @@ impl Reader {
             true => self.fetch_pages(inode, &range, thread).await,
             false => RangeReader::with_pending(&self.session, inode).read(range.clone()).await,
         };
+        if self.session.has_ended() {
+            // What we have cached may be outdated by now.
+            contents = Err(FileError::SessionEnded);
+        }
         let is_padded =
             fills_shared_pages && contents.as_ref().is_ok_and(|it| end_of(&range, it) < range.end);
         let mut state = inode.state.lock();

@@ -52,6 +52,11 @@ pub async fn is_seeking(thread: u32) -> bool {
     call_of(thread).await.is_some_and(|(number, _)| number == libc::SYS_lseek)
 }
 
+/// Unlike the other questions, this one waits for nothing.
+pub fn is_agent(thread: u32) -> bool {
+    std::fs::read(format!("/proc/{thread}/comm")).is_ok_and(|name| name == b"sk-agent\n")
+}
+
 /// Its number and its arguments: proc_pid_syscall(5).
 async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     let look = move || loop {

@@ -70,6 +70,7 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
         tokio::select! {
             () = client.fenced() => {
                 tracing::warn!("the rack gave this mount up for dead, so its open files fail; mounting again");
+                _ = tokio::time::timeout(CLOSE_TIMEOUT, client.drop_cached_pages()).await;
                 continue;
             }
             never = following => match never {},

@@ -161,6 +161,11 @@ sk_agent_code_start:
     mov eax, {SYS_setpgid}
     xor edi, edi
     syscall
+    // First, so that the file client knows who closes these copies of the descriptors.
+    mov eax, {SYS_prctl}
+    mov edi, {PR_SET_NAME}
+    lea rsi, [rip + .Lsk_name]
+    syscall
     mov eax, {SYS_close_range}
     xor edi, edi
     mov esi, -1
@@ -177,10 +182,6 @@ sk_agent_code_start:
     test rax, rax
     js .Lsk_leave_result
     mov qword ptr [rbx + {SCRATCH}], 0
-    mov eax, {SYS_prctl}
-    mov edi, {PR_SET_NAME}
-    lea rsi, [rip + .Lsk_name]
-    syscall
     mov eax, {SYS_clone}
     mov edi, {CLONE_FLAGS} | {SIGCHLD}
     xor esi, esi

@@ -21,6 +21,7 @@ use crate::jobs::JobRecord;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::WRITE_TIMEOUT;
 use crate::release_barrier::SENTINEL;
+use crate::system_calls;
 
 type Contexts<'a> = [SecurityContext<'a>];
 
@@ -318,11 +319,17 @@ impl Filesystem for Volume {
             return reply.error(Errno::ENOSYS);
         }
         let file = self.file(handle);
+        // A new agent closes its copies of a process's descriptors, while the whole job waits. That is no `close` of the program's.
+        let has_work =
+            file.access != OpenAccMode::O_RDONLY || !file.inode.state.lock().lock_owners.is_empty();
+        if has_work && !self.root.is_unsupervised() && system_calls::is_agent(request.pid()) {
+            return reply.ok();
+        }
         for held in &mut file.inode.state.lock().lock_owners {
             held.may_be_closed |= held.handle == file.id;
         }
         self.client.committer.note_other_call(&file.inode, request.pid());
-        if file.access == OpenAccMode::O_RDONLY && file.inode.state.lock().lock_owners.is_empty() {
+        if !has_work {
             return reply.ok();
         }
         self.serve_empty(self.saving(request), reply, async move |client| {

@@ -261,3 +261,36 @@ fn a_mount_that_was_silent_while_all_storage_nodes_were_replaced_comes_back() {
     wait_until("it is mounted again", || user.ask("path.is_file()") == "True");
     assert_eq!(user.ask("path.read_text()"), "'saved'");
 }
+
+#[test]
+fn a_mount_that_was_given_up_serves_no_cached_bytes_to_a_holder_of_a_lock() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.grace_seconds = 5);
+    let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    user.run(&format!("path = Path({:?}); path.write_text('old ' * 4096)", rack.files().join("file")));
+    user.run("old = open(path, O_RDONLY); flock(old, LOCK_EX); read(old, 3); None");
+    // These cannot be written back.
+    user.run("other = open(path.with_name('other'), O_CREAT | O_RDWR); ftruncate(other, 8192)");
+    user.run("stores = mmap.mmap(other, 0); stores[0] = 1");
+    rack.freeze("mount");
+    job.run("f = open('file', O_WRONLY); flock(f, LOCK_EX); write(f, b'new'); close(f)");
+    rack.resume("mount");
+    wait_until("it is mounted again", || user.ask("path.is_file()") == "True");
+    assert_eq!(user.ask("pread(old, 3, 0)"), "ENOTCONN");
+}
+
+#[test]
+fn a_process_is_paged_while_a_silent_machine_holds_up_a_file_that_it_has_open() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.grace_seconds = 600);
+    let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    user.run(&format!("f = open({:?}, O_CREAT | O_RDWR)", rack.files().join("file")));
+    job.run("f = open('file', O_WRONLY)");
+    rack.freeze("mount");
+    // A `close` would now wait for the login machine, so the child makes none, and does not exit.
+    job.run("write(f, b'x'); said, say = pipe(); import select");
+    job.run("_ = fork() or (b'x' * (100 << 20), write(say, b'.'), signal.pause())");
+    let was_paged = job.ask("select.select([said], [], [], 60)[0] == [said]");
+    rack.resume("mount");
+    assert_eq!(was_paged, "True");
+}

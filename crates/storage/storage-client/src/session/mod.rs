@@ -117,6 +117,10 @@ impl Session {
         _ = self.0.ended.subscribe().wait_for(|&ended| ended).await;
     }
 
+    pub fn has_ended(&self) -> bool {
+        *self.0.ended.borrow()
+    }
+
     /// Gives up all locks, scratch folders and unlinked files at once.
     pub async fn close(&self) {
         self.abort();

@@ -1,0 +1,15 @@
+# A login mount that was given up still served its cache
+
+**Found by.** A tester of the clients, on a running rack.
+
+**How it showed.** A program held a lock and had read the file. Its mount was paused past the grace time, and a job took the lock and rewrote the file. After the mount had come back, the program's `pread` gave the old bytes.
+
+**Cause.** The kernel asks nobody about a cached page, also after its connection has been aborted.
+
+**Fix.** The mount first drops the pages of every open file, and answers no read once its session has ended.
+
+**Test.** `a_mount_that_was_given_up_serves_no_cached_bytes_to_a_holder_of_a_lock`.
+
+**Cost.** It comes back up to 2 s later. A program that runs from the old mount gets `SIGBUS` at once, and no longer only at its next miss.
+
+**What is left.** While the mount is still paused or cut off, it does not know that it was given up, and cached pages are read as before. Any file that is already open may be that old.
