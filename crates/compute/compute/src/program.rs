@@ -62,6 +62,7 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
         ("SLURMD_NODENAME", text(&name)),
         ("SLURM_NNODES", text(&tasks.nodes)),
         ("SLURM_NPROCS", text(&tasks.count)),
+        ("SLURM_TASKS_PER_NODE", Some(tasks_per_node(tasks))),
         ("SLURM_JOB_CPUS_PER_NODE", text(&cpus)),
         ("SLURM_JOB_UID", text(&node.user.uid)),
         ("SLURM_JOB_PARTITION", spec.labels.partition.clone().or(text(&DEFAULT_PARTITION))),
@@ -85,6 +86,15 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
     }
     // The caller's own temporary folder is not in the job's `/tmp`, and anywhere else is read-only.
     program.environment.retain(|(key, value)| key != "TMPDIR" || !is_below_host_tmp(Path::new(value)));
+}
+
+/// In Slurm's short form, such as `3(x2),2`. The first nodes take what is left over.
+fn tasks_per_node(Tasks { count, nodes, .. }: Tasks) -> String {
+    let (each, left_over) = (u64::from(count / nodes.max(1)), count % nodes.max(1));
+    let runs = [(each + 1, left_over), (each, nodes - left_over)].into_iter().filter(|&(_, nodes)| nodes > 0);
+    let describe =
+        |(tasks, nodes)| if nodes == 1 { format!("{tasks}") } else { format!("{tasks}(x{nodes})") };
+    runs.map(describe).collect::<Vec<_>>().join(",")
 }
 
 fn is_below_host_tmp(path: &Path) -> bool {

@@ -39,7 +39,7 @@ impl StreamOptions {
 
     pub fn export(&self, program: &mut Program) {
         let Some(list) = &self.export else { return };
-        let items: Vec<_> = list.split(',').collect();
+        let items: Vec<_> = split_outside_quotes(list);
         if !items.iter().any(|item| item.eq_ignore_ascii_case("ALL")) {
             program.environment.retain(|(key, _)| {
                 let key = key.to_string_lossy();
@@ -51,6 +51,27 @@ impl StreamOptions {
             program.set_variable(key, Some(value));
         }
     }
+}
+
+/// As under Slurm, quotes go only if they enclose a whole item.
+fn split_outside_quotes(list: &str) -> Vec<&str> {
+    const QUOTES: [char; 2] = ['"', '\''];
+    let (mut items, mut start, mut open) = (Vec::new(), 0, None);
+    for (at, letter) in list.char_indices() {
+        match open {
+            Some(quote) => open = open.filter(|_| letter != quote),
+            // An apostrophe that is never closed is a letter like any other.
+            None if QUOTES.contains(&letter) && list[at + 1..].contains(letter) => open = Some(letter),
+            None if letter == ',' => items.push(&list[std::mem::replace(&mut start, at + 1)..at]),
+            None => {}
+        }
+    }
+    items.push(&list[start..]);
+    for item in &mut items {
+        *item =
+            QUOTES.iter().find_map(|&quote| item.strip_prefix(quote)?.strip_suffix(quote)).unwrap_or(item);
+    }
+    items
 }
 
 /// The compute node sets the variables that describe the job itself.

@@ -1,8 +1,10 @@
 //! How the caller's paths look to a job.
 
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use sk_protocol::compute::PRIVATE_FOLDERS;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::unseen_directory_warning;
@@ -22,19 +24,14 @@ pub struct Paths {
 }
 
 impl Paths {
-    pub fn new(rack: &Rack, config: &RackConfig) -> Self {
+    pub fn new(rack: &Rack, config: &RackConfig) -> Result<Self> {
         let files = match rack.is_seen_from_a_job() {
             true => std::env::var_os(FILES_VARIABLE).map(PathBuf::from),
             // Looking inside could hang, if the mount's process is stopped.
             false => Some(rack.files_dir()).filter(|_| crate::host::Host::was_used(rack)),
         };
         let mount_points = config.mounts.keys().cloned().chain(["/rack".into()]).collect();
-        Self {
-            here: std::env::current_dir().unwrap_or_default(),
-            rack_dir: rack.dir().into(),
-            files,
-            mount_points,
-        }
+        Ok(Self { here: working_folder()?, rack_dir: rack.dir().into(), files, mount_points })
     }
 
     pub fn as_jobs_see_it(&self, path: &Path) -> PathBuf {
@@ -83,6 +80,49 @@ impl Paths {
         );
         Ok(pattern)
     }
+}
+
+/// If another machine has moved it, the kernel gives its old path until the new one has been used. A job would then run
+/// in whatever has taken its place.
+fn working_folder() -> Result<PathBuf> {
+    if let Some(path) = checked_working_folder() {
+        return Ok(path);
+    }
+    let mut folder = PathBuf::from(".");
+    while let Some(parent) = look_up_in_parent(&folder) {
+        folder = parent;
+    }
+    checked_working_folder()
+        .context("the current folder has been removed or moved; `cd` to where the job should run")
+}
+
+fn checked_working_folder() -> Option<PathBuf> {
+    let path = std::env::current_dir().ok()?;
+    match identity(&path).and_then(|named| Ok(named == identity(Path::new("."))?)) {
+        Ok(is_ours) => is_ours.then_some(path),
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::StaleNetworkFileHandle
+            ) =>
+        {
+            None
+        }
+        // We may well be in a folder that we could not enter.
+        Err(_) => Some(path),
+    }
+}
+
+/// Uses the folder's present name. Gives its parent, if that is on the same file system.
+fn look_up_in_parent(folder: &Path) -> Option<PathBuf> {
+    let (parent, (device, inode)) = (folder.join(".."), identity(folder).ok()?);
+    identity(&parent).ok().filter(|&above| above.0 == device && above.1 != inode)?;
+    let entry = std::fs::read_dir(&parent).ok()?.flatten().find(|entry| entry.ino() == inode)?;
+    entry.metadata().is_ok().then_some(parent)
+}
+
+fn identity(path: &Path) -> io::Result<(u64, u64)> {
+    path.metadata().map(|found| (found.dev(), found.ino()))
 }
 
 /// By its spelling. Only the compute node can tell where a link leads.

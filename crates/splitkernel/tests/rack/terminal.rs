@@ -28,3 +28,15 @@ fn a_terminals_input_ends_though_its_last_line_does_not() {
     let output = finish(shell.env("SPLITKERNEL_RACK", rack.dir())).succeeded();
     assert_eq!(output.trim(), "abc3");
 }
+
+#[test]
+fn a_terminal_hangs_up_when_its_reader_has_left() {
+    let rack = Rack::up("");
+    let mut shell = Command::new("bash");
+    shell
+        .args(["-c", r#"timeout 40 "$0" run --pty -- yes | head -c 1; echo ${PIPESTATUS[0]}"#])
+        .arg(binary());
+    // It dies of `SIGHUP`, unless it first notices that its write has failed.
+    let output = finish(shell.env("SPLITKERNEL_RACK", rack.dir())).succeeded();
+    assert!(["y129\n", "y1\n"].contains(&output.as_str()), "{output}");
+}

@@ -160,7 +160,7 @@ impl Init {
                 break exit;
             }
             self.outputs.copy()?;
-            self.terminal.iter_mut().for_each(Terminal::copy);
+            self.terminal.take_if(|terminal| !terminal.copy());
         };
         if exit != Exit::KILLED {
             control::send(monitor, &FromInit::Exiting)?;

@@ -59,7 +59,8 @@ impl Terminal {
         inward.into_iter().chain([outward])
     }
 
-    pub fn copy(&mut self) {
+    /// Returns false once nobody reads the output. Dropping the terminal then hangs it up.
+    pub fn copy(&mut self) -> bool {
         if self.input.as_ref().is_some_and(|input| !fill(input, &mut self.typed)) {
             // A terminal has no end of input, only the key that stands for it. Within a line, that only ends the line.
             let modes = rustix::termios::tcgetattr(&self.master);
@@ -70,7 +71,7 @@ impl Terminal {
         self.is_in_a_line = self.typed.last().map_or(self.is_in_a_line, |last| !b"\r\n".contains(last));
         drain(&self.master, &mut self.typed);
         fill(&self.master, &mut self.shown);
-        drain(&self.output, &mut self.shown);
+        drain(&self.output, &mut self.shown)
     }
 
     /// Copies the rest of the output, once no process is left to write more.
@@ -92,11 +93,15 @@ fn fill(source: impl AsFd, buffer: &mut Vec<u8>) -> bool {
     matches!(read, Ok(1..) | Err(Errno::AGAIN | Errno::INTR))
 }
 
-/// What nobody reads any more is dropped.
-fn drain(sink: impl AsFd, buffer: &mut Vec<u8>) {
+/// What nobody reads any more is dropped, and false is returned.
+fn drain(sink: impl AsFd, buffer: &mut Vec<u8>) -> bool {
     match (!buffer.is_empty()).then(|| rustix::io::write(sink, buffer)) {
         Some(Ok(written)) => drop(buffer.drain(..written)),
         None | Some(Err(Errno::AGAIN | Errno::INTR)) => {}
-        Some(Err(_)) => buffer.clear(),
+        Some(Err(_)) => {
+            buffer.clear();
+            return false;
+        }
     }
+    true
 }

@@ -31,7 +31,10 @@ pub struct Row {
 
 pub const FIELDS: &[Field<Row>] = &[
     field('i', &["JobID", "JobArrayID"], "JOBID", |row| row.id.clone()),
-    field('A', &["JobIDRaw"], "JOBID", |row| row.job.attempt.job.to_string()),
+    field('A', &["JobIDRaw"], "JOBID", |row| {
+        let has_several_tasks = row.id.ends_with(']');
+        if has_several_tasks { JobName::of(&row.job).id } else { row.job.attempt.job }.to_string()
+    }),
     field('F', &["ArrayJobID"], "ARRAY_JOB_ID", |row| JobName::of(&row.job).id.to_string()),
     field('K', &["ArrayTaskID"], "ARRAY_TASK_ID", |row| {
         row.id.split_once('_').map_or("N/A", |(_, indexes)| indexes.trim_matches(['[', ']'])).into()

@@ -40,3 +40,24 @@ touch began.$SLURM_PROCID; sleep 1000 & wait";
     assert_eq!(login.end_of(&job), "CANCELLED");
     assert_eq!(login.shell("echo saved.*"), "saved.0 saved.1");
 }
+
+#[test]
+fn the_raw_id_of_a_line_of_waiting_tasks_stands_for_them_all() {
+    let login = Login::up("");
+    login.sbatch("-a 0-5%1", "touch began; sleep 1000");
+    login.wait_for_file("began");
+    assert_eq!(login.shell("scancel $(squeue -h -t PD -o %A); squeue -h -t PD"), "");
+}
+
+mod known_issues {
+    use super::Login;
+
+    #[test]
+    fn an_arrays_first_task_that_cancels_itself_leaves_the_others() {
+        let login = Login::up("");
+        let array = login
+            .sbatch("-a 0-2%1", "[ $SLURM_ARRAY_TASK_ID != 0 ] || { scancel $SLURM_JOB_ID; sleep 1000; }");
+        let states = login.end_of(&array);
+        sk_testkit::expected_to_fail(|| assert_eq!(states, "CANCELLED\nCOMPLETED\nCOMPLETED"));
+    }
+}

@@ -114,3 +114,15 @@ fn a_job_that_is_submitted_while_the_managers_restart_gets_the_usual_layout() {
     submitter.finish().succeeded();
     assert_eq!(login.read("out"), "1\n");
 }
+
+#[test]
+fn a_job_runs_in_its_submitters_folder_though_another_machine_has_moved_that() {
+    let login = Login::up("");
+    let script = "mkdir -p run/inner; cd run/inner
+        splitkernel run -D /rack/work -- sh -c 'mv run old; mkdir -p run/inner'
+        sbatch -W -o /dev/null --wrap 'touch result'";
+    login.shell(script);
+    assert!(login.path("old/inner/result").exists() && !login.path("run/inner/result").exists());
+    let script = "cd run/inner; splitkernel run -D /rack/work -- rm -r run; sbatch --wrap true";
+    assert!(login.try_shell(script).refusal().contains("has been removed"));
+}

@@ -89,3 +89,32 @@ fn a_node_is_not_drained_while_a_job_needs_it_for_its_steps() {
     assert_eq!(login.end_of(&id), "COMPLETED");
     assert_eq!(login.read(&format!("slurm-{id}.out")), "compute-0\ncompute-1\n");
 }
+
+#[test]
+fn tasks_on_every_node_know_their_layout_their_index_and_what_was_exported() {
+    let login = Login::up("--compute 2");
+    let script = "echo $SLURM_TASKS_PER_NODE; srun sh -c 'echo $SPLITKERNEL_ARRAY_TASK_ID $A $B'";
+    login.output_of(r#"-N 2 -n 3 -a 7 -o slurm-%A.out --export="ALL,'A=x,y',B=it's""#, script);
+    assert_eq!(login.read("slurm-1.out"), format!("2,1\n{}", "7 x,y it's\n".repeat(3)));
+}
+
+#[test]
+fn a_step_with_a_terminal_is_refused_if_some_of_it_would_not_be_done() {
+    let login = Login::up("");
+    assert!(login.try_shell("srun --pty -n 2 touch ran").refusal().contains("only one task"));
+    let script =
+        "for options in '' '-n 1 -t 1' '-n 1 -o out'; do srun --pty $options touch ran 2> /dev/null; done
+        srun --pty bash --norc && srun --pty -n 1 echo alone";
+    assert!(login.output_of("-n 2", script).ends_with("alone\n"));
+    assert!(!login.path("ran").exists());
+}
+
+#[test]
+fn a_step_reaches_a_node_that_has_moved_to_another_address() {
+    let login = Login::up("--compute 2");
+    let address = login.rack.node("compute-1").address.replace("127.0.0.1", "127.0.0.2");
+    login.rack.kill("compute-1");
+    let _moved = sk_testkit::start(&mut login.rack.command(&format!("node compute-1 --address {address}")));
+    wait_until("it has joined", || login.rack.node("compute-1").address == address);
+    assert_eq!(login.output_of("-N 2 -w compute-0 --no-requeue", "srun echo here"), "here\nhere\n");
+}

@@ -9,7 +9,7 @@ mod step;
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -71,10 +71,6 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
         std::env::set_current_dir(directory)
             .with_context(|| format!("cannot enter {}", directory.display()))?;
     }
-    if arguments.pty {
-        let error = std::process::Command::new(&arguments.command[0]).args(&arguments.command[1..]).exec();
-        return Err(error).with_context(|| format!("cannot run {}", arguments.command[0].display()));
-    }
     let mut program = Program { arguments: arguments.command.clone(), ..sk_compute::inherit_from_caller() };
     arguments.streams.export(&mut program);
     let job = ThisJob::from_environment().context("the job's SPLITKERNEL_ variables are gone")?;
@@ -82,18 +78,30 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
         Some(step) => step,
         None => arguments.step_within(&job)?,
     };
+    if arguments.pty {
+        arguments.check_pty(step.tasks)?;
+        ensure!(
+            step.is_plain_on(&job),
+            "inside a job, --pty takes no time limit and no other node; leave it out"
+        );
+        let mut command = std::process::Command::new(&program.arguments[0]);
+        let error = command.args(&program.arguments[1..]).env_clear().envs(program.environment).exec();
+        return Err(error).with_context(|| format!("cannot run {}", arguments.command[0].display()));
+    }
     step.run(rack, &job, program).await
 }
 
 async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     let Arguments { options, streams, pty, command, .. } = &arguments;
     let queue = Queue::connect(rack)?;
-    let paths = Paths::new(rack, &queue.config);
+    let paths = Paths::new(rack, &queue.config)?;
     let spec = options.spec(&queue, &arguments.tasks, command[0].as_ref()).await?;
     let mut program = options.program(&paths, command.clone());
     streams.export(&mut program);
     environment::describe_submission(&mut program, &paths, options, &arguments.tasks, streams);
-    if !pty {
+    if *pty {
+        arguments.check_pty(spec.tasks.expect("it was laid out"))?;
+    } else {
         let mut step = arguments.step(spec.tasks.expect("it was laid out"));
         for pattern in [&mut step.output, &mut step.error].into_iter().flatten() {
             *pattern = paths.output_file(&program.directory, pattern)?;
@@ -114,6 +122,24 @@ fn command_for(step: &Step, command: &[OsString]) -> Result<Vec<OsString>> {
 }
 
 impl Arguments {
+    /// Only the task with the terminal runs. That changes nothing for a shell, whose other tasks would end for lack of input.
+    fn check_pty(&self, tasks: Tasks) -> Result<()> {
+        const SHELLS: [&str; 8] = ["sh", "bash", "dash", "zsh", "ksh", "csh", "tcsh", "fish"];
+        let is_shell = SHELLS.iter().any(|shell| Path::new(&self.command[0]).ends_with(shell))
+            && self.command[1..].iter().all(|word| word.as_encoded_bytes().starts_with(b"-"));
+        ensure!(
+            tasks.count == 1 || is_shell,
+            "--pty runs only one task of {}; add -n 1, or leave it out",
+            tasks.count
+        );
+        let StreamOptions { input, output, error, .. } = &self.streams;
+        ensure!(
+            [input, output, error].iter().all(|it| it.is_none()),
+            "--pty takes no -i, -o or -e; leave it out"
+        );
+        Ok(())
+    }
+
     /// What the options leave open is as in the job.
     fn step_within(&self, job: &ThisJob) -> Result<Step> {
         let cpus_each = self.options.cpus.unwrap_or(job.tasks.cpus_each);

@@ -62,7 +62,7 @@ pub struct Step {
 pub struct Part {
     number: u32,
     nodes: Vec<NodeName>,
-    /// The `SLURM_` variables of the step's own job, which its child job has replaced.
+    /// The `SLURM_` variables of the step's own job, and ours about its array, which its child job has replaced.
     variables: Vec<(String, String)>,
 }
 
@@ -97,6 +97,13 @@ impl ThisJob {
 }
 
 impl Step {
+    /// Whether its first task may simply take our place.
+    pub fn is_plain_on(&self, job: &ThisJob) -> bool {
+        self.seconds.is_none()
+            && self.listed_nodes.first().is_none_or(|&first| first == job.node)
+            && !self.excluded_nodes.contains(&job.node)
+    }
+
     pub async fn run(mut self, rack: &Rack, job: &ThisJob, mut program: Program) -> Result<ExitCode> {
         let is_first = self.part.is_none();
         let part = match self.part.take() {
@@ -140,7 +147,7 @@ impl Step {
             Some((key.to_str()?.to_owned(), value.to_str()?.to_owned()))
         };
         let mut variables: Vec<_> = program.environment.iter().filter_map(text).collect();
-        variables.retain(|(key, _)| key.starts_with("SLURM_"));
+        variables.retain(|(key, _)| key.starts_with("SLURM_") || key.starts_with("SPLITKERNEL_ARRAY_"));
         let mut set = |keys: &[&str], value: &dyn ToString| {
             variables.extend(keys.iter().map(|key| (format!("SLURM_{key}"), value.to_string())));
         };
