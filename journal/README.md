@@ -79,6 +79,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 
 ## Checking and measuring
 
+- [liars-strangers-and-clocks](liars-strangers-and-clocks.md): a job that lies to its pager, bytes before authentication on every port, and wall clocks that step
 - [auditing](auditing.md): checking the whole rack's promises under faults, and what that found
 - [why-the-audits-missed-so-much](why-the-audits-missed-so-much.md): the blind spots behind a hundred bugs, the failure in CI, and what is still not looked at
 - [earlier-audits](earlier-audits.md): the results of every audit but the last
@@ -99,6 +100,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [job-ran-in-the-wrong-folder](bugs/job-ran-in-the-wrong-folder.md): after another machine had renamed a shell's folder, its `sbatch` ran in a new one of that name
 - [steps-killed-their-programs-at-once](bugs/steps-killed-their-programs-at-once.md): under `srun`, a cancelled program below a shell got no time to save its work
 - [killed-jobs-last-output](bugs/killed-jobs-last-output.md): `run` dropped a killed job's last output, though its reader was reading
 - [drained-too-soon](bugs/drained-too-soon.md): `drain` let a node be switched off that still had a job's output, or that a job needed for its steps
@@ -142,6 +144,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Wrong answers
 
 - [given-up-mount-serves-its-cache](bugs/given-up-mount-serves-its-cache.md): after a login mount was given up, old descriptors read cached bytes and not `ENOTCONN`
+- [small-departures-from-slurm](bugs/small-departures-from-slurm.md): `mpirun` could not start, `--export` split quotes, `srun --pty` dropped tasks, and three more
+- [isolation-limits-differed](bugs/isolation-limits-differed.md): two attempts of a job ran at once while a new `silence_ms` was rolled out
 - [torn-output](bugs/torn-output.md): jobs that shared a pipe or an output file tore each other's lines
 - [store-beyond-the-size](bugs/store-beyond-the-size.md): open: in a memfd or `/dev/shm`, stores past the file's size in its last page turn to zeros
 - [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
@@ -229,6 +233,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Crashes and hangs
 
 - [new-agent-closes-rack-files](bugs/new-agent-closes-rack-files.md): a whole job stood still while a new agent's copy of a descriptor waited for a silent machine
+- [silent-spares-delayed-a-fence](bugs/silent-spares-delayed-a-fence.md): after drained storage nodes were switched off, a frozen compute node was not fenced for up to 30 s
+- [steps-missed-a-moved-node](bugs/steps-missed-a-moved-node.md): steps could not reach a compute node that had moved to another address
+- [child-failed-for-a-restart](bugs/child-failed-for-a-restart.md): a job's child was failed for lack of room while one node was being restarted
+- [returning-is-not-restarting](bugs/returning-is-not-restarting.md): a fence undid a drain, and a node that woke after it was replaced fenced its replacement for ever
 - [a-clock-that-says-1970](bugs/a-clock-that-says-1970.md): a node whose clock had been reset to 1970 could make and take no connection
 - [mount-knows-only-retired-nodes](bugs/mount-knows-only-retired-nodes.md): after the storage nodes had been replaced, a login mount that lost its session never came back
 - [terminal-input-never-ends](bugs/terminal-input-never-ends.md): `run --pty` waited for ever if its input did not end with a newline

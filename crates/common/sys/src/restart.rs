@@ -3,12 +3,22 @@
 use std::ffi::CString;
 use std::os::unix::ffi::OsStringExt;
 
+const MARK: &str = "SPLITKERNEL_HAS_REPLACED_ITSELF";
+
 /// Returns only if that failed.
 pub fn replace_this_process() -> std::io::Error {
     let arguments: Vec<_> = std::env::args_os().flat_map(|word| CString::new(word.into_vec())).collect();
+    let variables = std::env::vars_os().filter(|(key, _)| key != MARK).chain([(MARK.into(), "1".into())]);
+    let environment: Vec<_> = variables
+        .flat_map(|(key, value)| CString::new([key.into_vec(), value.into_vec()].join(&b'=')))
+        .collect();
     // `Command::exec` would first make `SIGPIPE` deadly, while other threads still write to closed links.
-    let Err(error) = nix::unistd::execv(c"/proc/self/exe", &arguments);
+    let Err(error) = nix::unistd::execve(c"/proc/self/exe", &arguments, &environment);
     error.into()
+}
+
+pub fn has_replaced_itself() -> bool {
+    std::env::var_os(MARK).is_some()
 }
 
 /// Takes back the name that [`replace_this_process`] changed.

@@ -43,10 +43,10 @@ pub async fn serve(monitor: Arc<Monitor>, listener: UnixListener) {
         let (context, view) = (monitor.context.clone(), monitor.membership.view());
         let caller = (user, job.node.attempt);
         tokio::spawn(async move {
-            // A node that was added after our file was read is only in the view.
+            // A node may have been added or moved since our file was read. Managers are only in that.
             let address_of = |name| {
                 let configured = context.config.nodes.get(&name).map(|node| &node.address);
-                configured.or(view.members.get(&name).map(|member| &member.address)).cloned()
+                view.members.get(&name).map(|member| &member.address).or(configured).cloned()
             };
             _ = context.endpoint.relay(socket, caller, address_of).await;
             drop((of_user, of_node));

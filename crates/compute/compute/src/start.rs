@@ -45,7 +45,9 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let sandbox = Sandbox::start().await?;
     let cpus = CpuPool::of_this_process()?;
     let cache_bytes = context.node().capacity.map_or(DEFAULT_CACHE_BYTES, |size| size.0);
-    let membership = Membership::join(&context, cache_bytes, cpus.size() as u32).await?;
+    let membership =
+        Membership::enter(&context, cache_bytes, cpus.size() as u32, sk_sys::restart::has_replaced_itself())
+            .await?;
     let files = open_files(&context, &membership).await?;
     let serve = async {
         let monitor =

@@ -183,7 +183,10 @@ impl Monitor {
                     .collect()
             });
             for (&node, since) in &held_since {
-                if since.elapsed() > self.config.isolation_limit() + KILLING_TIME {
+                // Ours counts too, as an override may have lost the node's word.
+                let its_own = self.read(|state| state.members.isolation_limits.get(&node.name).copied());
+                let limit = its_own.unwrap_or_default().max(self.config.isolation_limit());
+                if since.elapsed().saturating_sub(KILLING_TIME) > limit {
                     let _ = self.propose(Command::JobsGone(node)).await;
                 }
             }

@@ -27,4 +27,5 @@ pub use start::run;
 /// 5. Attempts begin, and wait for their children. Commands name their era.
 /// 6. The storage nodes' answer has the highest job id and epoch.
 /// 7. Commands name their leader.
+///    Nodes have isolation limits of their own, and may return by themselves.
 pub const DISK_FORMAT: u32 = 7;

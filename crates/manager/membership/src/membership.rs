@@ -1,7 +1,7 @@
 //! One node's place in the rack.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use sk_protocol::ids::{Incarnation, NodeId};
 use sk_protocol::manager::{NodeStatus, Request, Token};
@@ -9,9 +9,13 @@ use sk_protocol::view::{MemberState, RackView};
 use sk_transport::{CallError, NodeContext};
 use tokio::sync::watch;
 
+use crate::ManagerError;
 use crate::client::ManagerClient;
 use crate::heartbeat::Heartbeats;
 use crate::probes::{Prober, answer_probes};
+
+/// Each try is an entry in the managers' log.
+const RETURN_PAUSE: Duration = Duration::from_secs(5);
 
 /// Heartbeats go on for as long as the process lives.
 #[derive(Clone)]
@@ -19,24 +23,37 @@ pub struct Membership {
     manager: ManagerClient,
     heartbeats: Arc<Heartbeats>,
     prober: Arc<Prober>,
-    application: Arc<dyn Fn(Incarnation) -> Request + Send + Sync>,
+    application: Arc<dyn Fn(Incarnation, bool) -> Request + Send + Sync>,
 }
 
 impl Membership {
     /// Waits for the manager, and becomes a new incarnation. That fences the one before.
     pub async fn join(context: &NodeContext, capacity_bytes: u64, cpus: u32) -> anyhow::Result<Self> {
+        Self::enter(context, capacity_bytes, cpus, false).await
+    }
+
+    /// The same, for a monitor that may have started afresh by itself, after a fence.
+    pub async fn enter(
+        context: &NodeContext,
+        capacity_bytes: u64,
+        cpus: u32,
+        is_returning: bool,
+    ) -> anyhow::Result<Self> {
         answer_probes(context)?;
+        let isolation_limit = context.config.isolation_limit();
         let (name, address) = (context.name, context.node().address.clone());
-        let application = Arc::new(move |at_least| Request::Join {
+        let application = Arc::new(move |at_least, is_returning| Request::Join {
             token: Token(rand::random()),
             name,
             address: address.clone(),
             capacity_bytes,
             cpus,
             at_least,
+            is_returning,
+            isolation_limit,
         });
         let manager = ManagerClient::new(&context.endpoint, &context.config);
-        let (node, view) = manager.join(application(Incarnation::default())).await?;
+        let (node, view) = apply(&manager, application(Incarnation::default(), is_returning)).await?;
         tracing::info!(incarnation = %node.incarnation, "joined the rack");
         let heartbeats = Heartbeats::start(context, node, view)?;
         Ok(Self { manager, prober: Prober::start(context, heartbeats.clone()), heartbeats, application })
@@ -49,7 +66,7 @@ impl Membership {
 
     /// Like [`Self::rejoin`], as this incarnation or a later one.
     pub async fn rejoin_as(&self, at_least: Incarnation) -> anyhow::Result<NodeId> {
-        let (node, view) = self.manager.join((self.application)(at_least)).await?;
+        let (node, view) = apply(&self.manager, (self.application)(at_least, true)).await?;
         tracing::info!(incarnation = %node.incarnation, "joined the rack again");
         self.heartbeats.start_again_as(node, view);
         Ok(node)
@@ -100,5 +117,19 @@ impl Membership {
 
     pub fn manager(&self) -> &ManagerClient {
         &self.manager
+    }
+}
+
+/// A monitor that has been replaced waits for its place to be free. If it ended, it would be started again, and take it.
+async fn apply(manager: &ManagerClient, application: Request) -> Result<(NodeId, RackView), ManagerError> {
+    let is_returning = matches!(application, Request::Join { is_returning: true, .. });
+    loop {
+        match manager.join(application.clone()).await {
+            Err(ManagerError::Refused(reason)) if is_returning => {
+                tracing::warn!(reason, "waiting to join again")
+            }
+            answer => return answer,
+        }
+        tokio::time::sleep(RETURN_PAUSE).await;
     }
 }

@@ -52,6 +52,22 @@ fn no_task_of_a_frozen_nodes_job_runs_beside_its_next_attempt() {
 }
 
 #[test]
+fn a_job_waits_for_its_last_attempt_as_long_as_that_nodes_own_settings_let_it_run() {
+    let (rack, outside) = (Rack::up("--compute 2"), Outside::new());
+    let config = sk_protocol::config::RackConfig { silence_ms: 12_000, ..rack.config() };
+    fs::write(rack.dir().join("rack.toml"), toml::to_string(&config).unwrap()).unwrap();
+    for node in ["compute-0", "compute-1"] {
+        rack.kill(node);
+        rack.cli(&format!("start {node}")).succeeded();
+    }
+    let job = sbatch(&rack, "", &outside.caller());
+    let first = outside.next_call();
+    rack.freeze(&node_of(&rack, &job));
+    let _second = outside.next_call();
+    assert!(has_hung_up(&first));
+}
+
+#[test]
 fn a_node_kills_its_jobs_only_if_it_hears_neither_the_managers_nor_the_names_group() {
     let (rack, outside) = (Rack::up(""), Outside::new());
     let job = sbatch(&rack, "--no-requeue", &outside.caller());

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use sk_protocol::ids::{NodeName, Role};
-use sk_testkit::{Rack, Running, TIMEOUT, binary, finish, procfs, start, wait_until};
+use sk_testkit::{Rack, Running, TIMEOUT, binary, finish, procfs, start, wait_for, wait_until};
 use sk_transport::{MetricsRpc, Peer};
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -100,6 +100,48 @@ fn a_compute_node_is_not_drained_while_it_has_the_output_of_an_ended_job() {
     rack.cli("drain compute-0").succeeded();
     rack.kill("compute-0");
     assert!(job.wait().unwrap().success() && output.ends_with("\n30000\n"));
+}
+
+#[test]
+fn a_drain_outlasts_a_fence_but_not_a_restart() {
+    let rack = Rack::up("");
+    rack.cli("drain compute-0").succeeded();
+    rack.freeze("compute-0");
+    let was_fenced = |name: &str| rack.log(name).contains("the fence of compute-0 holds");
+    wait_until("it is fenced", || ["manager-0", "manager-1", "manager-2"].into_iter().any(was_fenced));
+    rack.resume("compute-0");
+    let is_back = |state: &String| ["up", "drained"].contains(&state.as_str());
+    assert_eq!(wait_for("it is back", || Some(rack.node("compute-0").state).filter(is_back)), "drained");
+
+    rack.kill("compute-0");
+    rack.start("compute-0");
+    rack.wait_for_state("compute-0", "up");
+}
+
+#[test]
+fn a_frozen_node_that_was_replaced_wakes_without_harm_and_serves_once_its_place_is_free() {
+    let rack = Rack::up("");
+    let old = rack.pid("compute-0");
+    rack.freeze("compute-0");
+    // The same port on another address, which no other rack uses.
+    let address = rack.node("compute-0").address.replace("127.0.0.1", "127.0.0.2");
+    let replacement = start(
+        rack.command("node compute-0 --data-dir").arg(rack.dir().join("new")).args(["--address", &address]),
+    );
+    wait_until("it has joined", || rack.node("compute-0").address == address);
+    let mut job = rack.spawn("", &["sh", "-c", "echo began; cat"]);
+    assert_eq!(job.read_line(), "began");
+
+    procfs::signal(old, procfs::Signal::CONT);
+    wait_until("the old one has asked to join", || {
+        let log = rack.log("compute-0");
+        log.contains("has taken its place") || log.matches("joined the rack").count() > 1
+    });
+    job.write_line("unharmed");
+    assert_eq!(job.finish().succeeded(), "unharmed\n");
+    drop(replacement);
+    wait_until("the old one is back", || rack.node("compute-0").address != address);
+    rack.shell("", "true");
 }
 
 #[test]

@@ -72,6 +72,10 @@ pub enum Request {
         cpus: u32,
         /// The storage monitors have fenced all earlier ones.
         at_least: Incarnation,
+        /// The monitor comes back by itself after a fence. Nobody has started it.
+        is_returning: bool,
+        /// As the node's own copy of the rack's file has it.
+        isolation_limit: Duration,
     },
     /// Waits a moment for orders, if there are none after this one.
     Orders {

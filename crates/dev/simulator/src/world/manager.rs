@@ -85,6 +85,8 @@ impl Manager {
             capacity_bytes: 1 << 30,
             cpus: 1,
             at_least: Incarnation(0),
+            is_returning: false,
+            isolation_limit: Default::default(),
         };
         let Reply::Joined(node) = self.apply(Command::Join(application)) else {
             panic!("{name} was refused")

@@ -76,10 +76,13 @@ impl Hearing {
         }
     }
 
-    /// While most storage nodes are silent no fence could hold, and the replicas may be the ones that are cut off. So
+    /// While most of the names group is silent no fence could hold, and the replicas may be the ones that are cut off. So
     /// a compute node's silence grows no further than it takes to suspect it.
     fn spare_compute_nodes_if_cut_from_storage(&mut self, view: &RackView) {
-        let storage = || self.members(view).filter(|node| node.name.role == Role::Storage);
+        let last_word = |node| self.get(node)?.status.as_ref()?.details.get("names_member").copied();
+        let storage = || {
+            self.members(view).filter(|&node| node.name.role == Role::Storage && last_word(node) != Some(0))
+        };
         let is_silent = |&node: &NodeId| self.unheard(node) >= Unheard::For(self.timing.suspect_after);
         if 2 * storage().filter(is_silent).count() > storage().count() {
             let earliest = self.clock.saturating_sub(self.timing.suspect_after);

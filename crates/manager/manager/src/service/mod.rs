@@ -80,9 +80,27 @@ impl Monitor {
             _ if !status.is_leader => Err(GroupError::NotLeader(status.leader)),
             Request::View => Err(GroupError::Uncertain),
             Request::Status { .. } => self.group.read(|_| ()).await.map(|()| Response::Status(self.status())),
-            Request::Join { token, name, address, capacity_bytes, cpus, at_least } => {
+            Request::Join {
+                token,
+                name,
+                address,
+                capacity_bytes,
+                cpus,
+                at_least,
+                is_returning,
+                isolation_limit,
+            } => {
                 command(
-                    Command::Join(Application { token, name, address, capacity_bytes, cpus, at_least }),
+                    Command::Join(Application {
+                        token,
+                        name,
+                        address,
+                        capacity_bytes,
+                        cpus,
+                        at_least,
+                        is_returning,
+                        isolation_limit,
+                    }),
                     ROOT,
                 )
                 .await

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{Epoch, Incarnation, NodeId, NodeName, Role};
@@ -22,6 +23,7 @@ const CPUS_MAX: u32 = 1 << 14;
 const INCARNATION_MAX: Incarnation = Incarnation(1 << 60);
 const ADDRESS_BYTES_MAX: usize = 512;
 
+/// See [`sk_protocol::manager::Request::Join`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Application {
     pub token: Token,
@@ -30,6 +32,8 @@ pub struct Application {
     pub capacity_bytes: u64,
     pub cpus: u32,
     pub at_least: Incarnation,
+    pub is_returning: bool,
+    pub isolation_limit: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,7 +62,10 @@ pub struct Members {
     pub unconfirmed_fences: BTreeMap<NodeName, Incarnation>,
     /// The fenced compute nodes that may not know it, and whose jobs may so still act on the world outside.
     pub lingering: BTreeMap<NodeName, Incarnation>,
+    /// For how long that may be, as each node said when it joined.
+    pub isolation_limits: BTreeMap<NodeName, Duration>,
     ready: BTreeSet<NodeName>,
+    /// A fence does not end a drain, since its node may be switched off at any moment.
     draining: BTreeSet<NodeName>,
     tokens: BTreeMap<NodeName, VecDeque<(Token, Incarnation)>>,
 }
@@ -81,12 +88,26 @@ impl Members {
         self.serving(role).filter(|(_, member)| member.state == MemberState::Up)
     }
 
+    /// The nodes that may be given new work, or are down and may come back to it.
+    pub fn expected(&self, role: Role) -> impl Iterator<Item = (NodeId, &Member)> {
+        self.of_role(role).filter(|(node, _)| !self.draining.contains(&node.name))
+    }
+
     pub fn is_ready(&self, node: NodeName) -> bool {
         self.ready.contains(&node)
     }
 
     pub(super) fn join(&mut self, now: Timestamp, application: Application) -> Result<NodeId, String> {
-        let Application { token, name, address, capacity_bytes, cpus, at_least } = application;
+        let Application {
+            token,
+            name,
+            address,
+            capacity_bytes,
+            cpus,
+            at_least,
+            is_returning,
+            isolation_limit,
+        } = application;
         if name.role == Role::Manager {
             return Err("the manager's replicas are fixed by the rack's file, and do not join".into());
         }
@@ -101,6 +122,16 @@ impl Members {
         let tokens = self.tokens.entry(name).or_default();
         if let Some(&(_, incarnation)) = tokens.iter().find(|(known, _)| *known == token) {
             return Ok(NodeId { name, incarnation });
+        }
+        if let Some(other) = self.view.members.get(&name)
+            && is_returning
+            && other.address != address
+            && other.state != MemberState::Fenced
+        {
+            return Err(format!(
+                "another {name} has taken its place, at {}; stop one of the two",
+                other.address
+            ));
         }
         // The storage monitors' fences outlast the loss of every replica's disk. Counting from the clock usually passes
         // them, and otherwise the node asks again.
@@ -117,10 +148,16 @@ impl Members {
         if self.view.members.get(&name).is_none_or(|last| last.address == address) {
             self.lingering.remove(&name);
         }
+        let last_limit = self.isolation_limits.get(&name).filter(|_| self.lingering.contains_key(&name));
+        self.isolation_limits
+            .insert(name, last_limit.map_or(isolation_limit, |&last| last.max(isolation_limit)));
+        if !is_returning {
+            self.draining.remove(&name);
+        }
         let member = Member {
             incarnation,
             address,
-            state: MemberState::Up,
+            state: self.serving_state(name),
             capacity_bytes,
             cpus,
             cut_from: BTreeSet::new(),
@@ -267,7 +304,6 @@ impl Members {
         Arc::make_mut(&mut self.view).members.entry(node.name).and_modify(|member| member.state = state);
         if state == MemberState::Fenced {
             self.ready.remove(&node.name);
-            self.draining.remove(&node.name);
             if node.name.role == Role::Compute {
                 self.unconfirmed_fences.insert(node.name, node.incarnation);
                 self.lingering.insert(node.name, node.incarnation);

@@ -11,7 +11,7 @@ use sk_protocol::job::{Exit, JobState, Outcome, Resources, Timestamp};
 use sk_protocol::view::{Member, MemberState};
 
 use super::Members;
-use super::capacity::{Share, suits};
+use super::capacity::{Share, reservable_bytes, suits};
 use super::expectation::Expectation;
 use super::queue::{Job, Priority, Queue, Start};
 
@@ -291,7 +291,10 @@ impl Queue {
             return false;
         }
         let (rooms, mut has_failed_any) = (self.rooms(members), false);
-        let free_memory = members.reservable_bytes().saturating_sub(self.reserved_bytes);
+        let spaces =
+            members.expected(Role::Memory).map(|(node, member)| members.room(node, member).space_bytes);
+        let free_memory = reservable_bytes(spaces).saturating_sub(self.reserved_bytes);
+        let is_down = |(_, member): &(NodeId, &Member)| member.state == MemberState::Fenced;
         for id in self.queued_children() {
             let job = &self.jobs[&id];
             if job.state != JobState::Pending {
@@ -300,9 +303,10 @@ impl Queue {
             let spec = self.spec_of(job).clone();
             let mut suitable = rooms.iter().filter(|room| self.suits(room, job)).peekable();
             let has_memory = spec.reservation().0 <= free_memory.max(self.borrowable_bytes(job));
-            if suitable.peek().is_none()
-                || (has_memory && suitable.any(|room| room.fits(&spec.resources, Priority::Child)))
-            {
+            let mut down = members.expected(Role::Compute).filter(is_down);
+            let has_cache = suitable.clone().any(|room| room.fits(&spec.resources, Priority::Child))
+                || down.any(|(node, member)| suits(&spec.resources, node.name, member));
+            if suitable.peek().is_none() || (has_memory && has_cache) {
                 break;
             }
             let reason = "it cannot fit beside the jobs that are waiting for it; lower --mem or --cache, here or for its parent";

@@ -125,6 +125,30 @@ fn a_child_is_failed_only_when_nothing_else_could_ever_make_room() {
 }
 
 #[test]
+fn a_child_waits_for_a_node_that_is_down_and_would_make_room() {
+    let mut rack = Rack::new(1, &[4, 4, 4, 4]);
+    let parent = rack.submit(attached(1, 1));
+    rack.lose("memory-3");
+    let child = rack.submit(JobSpec { parent: Some(parent), ..attached(1, 4) });
+    assert_eq!(rack.state_of(child), Pending);
+    rack.join("memory-3", 4);
+    assert_eq!(rack.state_of(child), Running);
+
+    let mut rack = Rack::new(2, &[4, 4, 4]);
+    let greedy = |parent| {
+        let mut spec = JobSpec { parent, ..attached(1, 1) };
+        spec.resources.cache = Some(ByteSize(GIB / 3 * 2));
+        spec
+    };
+    rack.lose("compute-1");
+    let parent = rack.submit(greedy(None));
+    let child = rack.submit(greedy(Some(parent)));
+    assert_eq!(rack.state_of(child), Pending);
+    rack.join("compute-1", 1);
+    assert_eq!(rack.state_of(child), Running);
+}
+
+#[test]
 fn a_draining_compute_node_finishes_its_jobs_and_gets_no_more() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let running = rack.submit(attached(1, 1));

@@ -267,7 +267,16 @@ fn a_node_that_joins_from_another_machine_does_not_vouch_for_the_jobs_on_its_old
     let job = rack.submit(batch(|batch| batch.requeue = true));
     let old = rack.lose(&rack.node_of(job));
     let (token, address, at_least) = (Token(1), "elsewhere".into(), Incarnation(0));
-    let application = Application { token, name: old.name, address, capacity_bytes: GIB, cpus: 4, at_least };
+    let application = Application {
+        token,
+        name: old.name,
+        address,
+        capacity_bytes: GIB,
+        cpus: 4,
+        at_least,
+        is_returning: false,
+        isolation_limit: Default::default(),
+    };
     rack.apply(Command::Join(application));
     rack.assert_waits(job, "must have stopped");
     rack.apply(Command::JobsGone(old));

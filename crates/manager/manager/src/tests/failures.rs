@@ -137,6 +137,8 @@ fn a_repeated_application_does_not_fence_its_own_node() {
         let name = name("compute-0");
         Command::Join(Application {
             at_least: Incarnation(0),
+            is_returning: false,
+            isolation_limit: Default::default(),
             token: Token(token),
             name,
             address: String::new(),
@@ -147,6 +149,18 @@ fn a_repeated_application_does_not_fence_its_own_node() {
     let (first, second) = (rack.apply(join(1)), rack.apply(join(2)));
     assert_eq!((rack.apply(join(1)), rack.apply(join(2))), (first, second.clone()));
     assert_eq!(Reply::Joined(rack.id("compute-0")), second);
+}
+
+#[test]
+fn silent_storage_nodes_outside_the_names_group_delay_no_fence() {
+    let mut rack = Rack::new(2, &[4, 4, 4]);
+    let spares: Vec<_> = (3..7).map(|index| rack.join(&format!("storage-{index}"), 4).name).collect();
+    let mut watched = Watched::of(rack, 3);
+    watched.spares.extend(&spares);
+    watched.run(500);
+    watched.silent.extend(spares.into_iter().chain([name("compute-0")]));
+    watched.run(4000);
+    assert_eq!(watched.state("compute-0"), Fenced);
 }
 
 #[test]

@@ -104,6 +104,8 @@ impl Rack {
             capacity_bytes: gib * GIB,
             cpus: 4,
             at_least: Incarnation(0),
+            is_returning: false,
+            isolation_limit: Default::default(),
         };
         let Reply::Joined(node) = self.apply(Command::Join(application)) else {
             panic!("{node} was refused")

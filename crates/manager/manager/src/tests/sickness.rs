@@ -182,6 +182,8 @@ fn a_node_that_is_fenced_and_joins_again_between_two_ticks_must_still_prove_itse
     let (token, name) = (Token(1), name("compute-0"));
     watched.rack.apply(Command::Join(Application {
         at_least: Incarnation(0),
+        is_returning: false,
+        isolation_limit: Default::default(),
         token,
         name,
         address: String::new(),

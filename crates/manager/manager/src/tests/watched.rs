@@ -22,6 +22,8 @@ pub struct Watched {
     pub unheard_by_leader: BTreeSet<NodeName>,
     pub cuts: Vec<(NodeName, NodeId, Unreachable)>,
     pub has_leader: bool,
+    /// The storage nodes that say that they are not in the names group.
+    pub spares: BTreeSet<NodeName>,
 }
 
 impl Watched {
@@ -44,6 +46,7 @@ impl Watched {
             unheard_by_leader: BTreeSet::new(),
             cuts: Vec::new(),
             has_leader: true,
+            spares: BTreeSet::new(),
         };
         watched.run(1000);
         watched
@@ -73,7 +76,9 @@ impl Watched {
             }
             for (&name, member) in view.members.iter().filter(|(name, _)| !self.silent.contains(name)) {
                 let cuts = self.cuts.iter().filter(|(from, ..)| *from == name).map(|&(_, to, how)| (to, how));
-                let beat = beat(NodeId { name, incarnation: member.incarnation }, cuts.collect(), Vec::new());
+                let mut beat =
+                    beat(NodeId { name, incarnation: member.incarnation }, cuts.collect(), Vec::new());
+                beat.status.details.extend(self.spares.contains(&name).then(|| ("names_member".into(), 0)));
                 self.witnesses.iter_mut().for_each(|(_, witness)| witness.heard(beat.clone()));
                 if !self.unheard_by_leader.contains(&name) {
                     self.detector.heard(beat);

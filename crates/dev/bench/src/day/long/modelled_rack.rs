@@ -188,6 +188,8 @@ impl Manager {
             capacity_bytes,
             cpus,
             at_least: Default::default(),
+            is_returning: false,
+            isolation_limit: Default::default(),
         };
         let Reply::Joined(node) = self.apply(Command::Join(application)) else { bail!("{name} was refused") };
         self.apply(Command::Members(vec![MemberChange::Ready(node, true)]));
