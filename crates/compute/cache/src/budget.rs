@@ -12,6 +12,8 @@ const AGENT_PAGES: u64 = 3;
 const REQUEST_BYTES_A_PAGE: u64 = 104;
 /// Kept free for what cannot wait for room: urgent faults, and growth that we hear of afterwards.
 const MARGIN_PAGES: u64 = 192;
+/// Page tables and records take no room from the cache up to this, and what a dense job would need.
+const FREE_TABLE_PAGES: u64 = 4096;
 /// Fewer scattered victims at a time would not pay for a batch's three TLB shootdowns. More would keep stores waiting.
 const SCATTERED_BATCH: u64 = 128;
 
@@ -127,6 +129,7 @@ struct Sums {
     guessed: Counter,
     inherited: Counter,
     shared: Counter,
+    regions: Counter,
 }
 
 /// All in pages, unless they say otherwise.
@@ -173,10 +176,10 @@ impl Budget {
     }
 
     pub fn counts(&self) -> Counts {
-        let Sums { cached, total, duplicates, stored, guessed, inherited, shared, .. } = &self.sums;
-        let [cached, total, duplicates, stored, guessed, inherited, shared] =
-            [cached, total, duplicates, stored, guessed, inherited, shared].map(Counter::get);
-        Counts { cached, total, duplicates, stored, guessed, inherited, shared }
+        let Sums { cached, total, duplicates, stored, guessed, inherited, shared, regions, .. } = &self.sums;
+        let [cached, total, duplicates, stored, guessed, inherited, shared, regions] =
+            [cached, total, duplicates, stored, guessed, inherited, shared, regions].map(Counter::get);
+        Counts { cached, total, duplicates, stored, guessed, inherited, shared, regions }
     }
 
     /// How many more pages fit in the cache. It is negative while there are too many.
@@ -349,6 +352,7 @@ impl Budget {
         sums.duplicates.replace(old.duplicates, new.duplicates);
         sums.stored.replace(old.stored, new.stored);
         sums.guessed.replace(old.guessed, new.guessed);
+        sums.regions.replace(old.regions, new.regions);
         sums.used.replace(old.cached + reserved, new.cached);
         if new.cached > old.cached || new.total > old.total {
             self.record_peaks();
@@ -382,8 +386,20 @@ impl Budget {
 
     fn pageable(&self) -> u64 {
         let geometry = self.geometry();
-        let left = geometry.limit.saturating_sub(self.unpaged() + self.promised.get() + MARGIN_PAGES);
+        let limit = geometry.limit.min(self.left_by_tables());
+        let left = limit.saturating_sub(self.unpaged() + self.promised.get() + MARGIN_PAGES);
         left.max(self.immovable.get() + geometry.floor())
+    }
+
+    /// The node holds a job to its reservation, with only a little more for page tables and our records of pages.
+    fn left_by_tables(&self) -> u64 {
+        let regions = self.sums.regions.get();
+        // A region's digests take the third page.
+        let pages = 2 * regions + regions.min(self.sums.stored.get());
+        match pages.saturating_sub(FREE_TABLE_PAGES + self.reservation / 128) {
+            0 => u64::MAX,
+            excess => self.reservation.saturating_sub(excess),
+        }
     }
 
     fn unpaged(&self) -> u64 {

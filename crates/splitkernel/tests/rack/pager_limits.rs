@@ -40,6 +40,17 @@ fn a_buffer_that_forked_children_have_moved_is_charged_once() {
 }
 
 #[test]
+fn a_sparse_job_is_not_killed_for_the_zeros_that_were_guessed_for_it() {
+    const MAIN: &str = "
+        long bytes = 40L << 30, wrong = 0;
+        volatile char *memory = mmap(0, bytes, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+        for (long at = 0; at < bytes; at += 2 << 20) memory[at] = 1;
+        for (long at = 0; at < bytes; at += 2 << 20) wrong += memory[at] != 1;
+        return wrong > 0;";
+    succeeds(&Rack::up(""), "-c 2 --mem 400M", MAIN);
+}
+
+#[test]
 fn a_job_with_more_file_mappings_than_its_node_has_descriptors_still_reaches_its_memory() {
     const MAIN: &str = r#"
         char *volatile memory = malloc(48 << 20);

@@ -23,6 +23,8 @@ pub struct Counts {
     pub inherited: u64,
     /// Frames that are known to be shared, and are charged once.
     pub shared: u64,
+    /// Not pages, but the regions that have records.
+    pub regions: u64,
 }
 
 impl std::iter::Sum for Counts {
@@ -35,6 +37,7 @@ impl std::iter::Sum for Counts {
             guessed: sum.guessed + one.guessed,
             inherited: sum.inherited + one.inherited,
             shared: sum.shared + one.shared,
+            regions: sum.regions + one.regions,
         })
     }
 }
@@ -75,6 +78,7 @@ impl Ledger {
             guessed: self.guessed,
             inherited: self.inherited,
             shared: self.frames.len() as u64,
+            regions: self.regions,
         }
     }
 
