@@ -250,6 +250,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [write-back-woke-itself](bugs/write-back-woke-itself.md): a write-back of shared memory could spin for ever when room was short, and hang its job
 - [execve-leaves-the-agent](bugs/execve-leaves-the-agent.md): after `execve`, a paged process's old mappings and their locks could stay for ever
 - [sparse-job-killed-for-guesses](bugs/sparse-job-killed-for-guesses.md): a job that touched lone pages was killed at a quarter of its `--mem`
+- [ignored-layout-call-races](bugs/ignored-layout-call-races.md): threads that mapped over the same pages at once got their job killed
 - [execve-over-a-shared-file](bugs/execve-over-a-shared-file.md): `execve` hung a job that had a private mapping of a dirty shared file
 - [dead-shim-unnoticed](bugs/dead-shim-unnoticed.md): a killed shim that waited for its own mount left its job running for ever
 - [client-killed-with-its-watchdog](bugs/client-killed-with-its-watchdog.md): a file client that was killed together with its watchdog could not die, nor its node start again (open on older kernels)

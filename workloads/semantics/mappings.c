@@ -256,3 +256,21 @@ PROMISE(no_small_change_passes_for_no_change) {
         for (page = words; page < end; page += WORDS) CHECK(page[0] == 0 && page[OTHER] == (mask | bit));
     }
 }
+
+static char *contested;
+
+static void *keep_replacing(void *file) {
+    for (int round = 0; round < 10000; round++) {
+        int flags = MAP_FIXED | MAP_PRIVATE | (file ? 0 : MAP_ANONYMOUS);
+        CHECK(mmap(contested, 2 * PAGE, PROT_READ, flags, file ? *(int *)file : -1, 0) == contested);
+    }
+    return NULL;
+}
+
+PROMISE(threads_may_replace_the_same_pages_at_once) {
+    int file = open("/bin/sh", O_RDONLY);
+    contested = map(256 * MIB, 0);
+    pthread_t others[] = {start_thread(keep_replacing, &file), start_thread(keep_replacing, &file)};
+    keep_replacing(NULL);
+    for (int i = 0; i < 2; i++) pthread_join(others[i], NULL);
+}

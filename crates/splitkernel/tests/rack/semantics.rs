@@ -49,6 +49,7 @@ promises! {
         the_main_stack_grows_to_its_limit_and_no_further,
         the_break_moves_as_far_as_asked_and_allowed,
         replaced_and_unmapped_pages_never_come_back,
+        threads_may_replace_the_same_pages_at_once,
         mremap_carries_evicted_pages_along,
         advice_drops_exactly_what_it_names,
         protected_pages_and_generated_code_survive_eviction,

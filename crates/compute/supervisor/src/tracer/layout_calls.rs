@@ -83,10 +83,7 @@ pub fn begin(
         if let LayoutCall::Map(map) = &call {
             paged::count_if_shared(job, tracee, map);
         }
-        // Its end matters only if another thread could cause an adoption meanwhile.
-        if space.users.len() > 1 {
-            space.layout_call = Some(CallInProgress { tracee, registers: *entry, effect: None });
-        }
+        space.follow_if_shared(tracee, entry);
         return Ok(None);
     };
     let unpaged_bytes = paged.unpaged_bytes();
@@ -95,7 +92,10 @@ pub fn begin(
         charges.make_room(tracees);
     }
     match plan {
-        Plan::Ignore => Ok(None),
+        Plan::Ignore => {
+            tracees.space_of_mut(tracee).follow_if_shared(tracee, entry);
+            Ok(None)
+        }
         Plan::Answer(result) => Ok(Some(result)),
         Plan::Run(registers, effect) => {
             tracees.space_of_mut(tracee).layout_call =

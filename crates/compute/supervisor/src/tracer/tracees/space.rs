@@ -33,7 +33,7 @@ pub struct CallInProgress {
     pub tracee: Tracee,
     /// As the program set them.
     pub registers: Registers,
-    /// `None` if the space is not paged.
+    /// `None` if it touches no paged memory.
     pub effect: Option<Effect>,
 }
 
@@ -48,6 +48,13 @@ impl AddressSpace {
             self.waiting.push_back((tracee, stop));
         }
         self.layout_call.is_none()
+    }
+
+    /// For a layout call that touches no paged memory. Its end matters only if another thread could page some meanwhile.
+    pub fn follow_if_shared(&mut self, tracee: Tracee, entry: &Registers) {
+        if self.users.len() > 1 {
+            self.layout_call = Some(CallInProgress { tracee, registers: *entry, effect: None });
+        }
     }
 
     /// Ends the layout call in progress, if it is this thread's.
