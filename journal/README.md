@@ -177,6 +177,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [another-thread-takes-the-signal](bugs/another-thread-takes-the-signal.md): open: an ignored signal cuts a call short if another thread takes it first
 - [local-message-cut-short](bugs/local-message-cut-short.md): an ignored signal cut a `recvmsg` on a Unix socket short (open where it gets credentials)
 - [threads-outrun-a-signal](bugs/threads-outrun-a-signal.md): a process with threads ran on after a fatal signal and exited 0, or died of an ignored one (open in `vfork`)
+- [reset-taken-for-an-end](bugs/reset-taken-for-an-end.md): after an ignored signal, a reset connection seemed to end cleanly
 - [socket-never-times-out](bugs/socket-never-times-out.md): ignored signals kept a socket from timing out, and cost a `recvmsg` its descriptors
 - [subreaper-reaps-agents](bugs/subreaper-reaps-agents.md): a subreaper was told of killed children that it never had
 - [store-revived-by-a-hole](bugs/store-revived-by-a-hole.md): punching a hole in shared memory brought an earlier store back

@@ -163,17 +163,67 @@ PROMISE(ignored_signals_lose_no_descriptor_that_is_being_received) {
     CHECK(control.descriptor >= 0);
 }
 
-PROMISE(ignored_signals_cut_no_tcp_message_short_that_has_room_for_control) {
+static void connect_by_tcp(int ends[2]) {
     struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK(bind(listener, &address, sizeof address) == 0 && listen(listener, 1) == 0);
+    CHECK(getsockname(listener, &address, &(socklen_t){sizeof address}) == 0);
+    CHECK(connect(ends[1] = socket(AF_INET, SOCK_STREAM, 0), &address, sizeof address) == 0);
+    CHECK((ends[0] = accept(listener, NULL, NULL)) >= 0 && close(listener) == 0);
+}
+
+static void reset_soon(int end) {
+    CHECK(setsockopt(end, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)) == 0);
+    IN_CHILD(usleep(300000));
+    close(end);
+}
+
+PROMISE(ignored_signals_do_not_hide_that_a_connection_was_reset) {
+    char *data = map(64 * MIB, 0);
+    int ends[2];
+    long done;
+    be_pestered();
+    connect_by_tcp(ends);
+    CHECK(write(ends[1], data, 1) == 1);
+    reset_soon(ends[1]);
+    while ((done = recv(ends[0], data, 2, MSG_WAITALL)) > 0) continue;
+    FAILS(done, ECONNRESET);
+    connect_by_tcp(ends);
+    reset_soon(ends[1]);
+    while ((done = write(ends[0], data, 64 * MIB)) > 0) continue;
+    FAILS(done, ECONNRESET);
+}
+
+PROMISE(ignored_signals_raise_no_sigpipe_in_a_write_that_has_begun) {
+    char *data = map(4 * MIB, 0);
+    int ends[2];
+    for (int round = 0; round < 20; round++) {
+        CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+        IN_CHILD(CHECK(read(ends[1], data, 1) == 1); usleep(10000); kill(getppid(), SIGWINCH); shutdown(ends[1], SHUT_RD));
+        CHECK(write(ends[0], data, 4 * MIB) > 0);
+    }
+}
+
+PROMISE(ignored_signals_cost_no_bytes_that_came_before_a_reset) {
+    char bytes[2] = "";
+    int ends[2];
+    be_pestered();
+    connect_by_tcp(ends);
+    CHECK(write(ends[1], bytes, 1) == 1);
+    reset_soon(ends[1]);
+    CHECK(recv(ends[0], bytes, 2, MSG_WAITALL) == 1);
+    FAILS(recv(ends[0], bytes, 2, MSG_WAITALL), ECONNRESET);
+}
+
+PROMISE(ignored_signals_cut_no_tcp_message_short_that_has_room_for_control) {
     char bytes[2] = "", control[64];
     struct msghdr message = {.msg_iov = &(struct iovec){bytes, 2}, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-    int listener = socket(AF_INET, SOCK_STREAM, 0), sender = socket(AF_INET, SOCK_STREAM, 0);
-    CHECK(bind(listener, &address, sizeof address) == 0 && listen(listener, 1) == 0);
-    CHECK(getsockname(listener, &address, &(socklen_t){sizeof address}) == 0 && connect(sender, &address, sizeof address) == 0);
-    CHECK(write(sender, bytes, 1) == 1);
+    int ends[2];
+    connect_by_tcp(ends);
+    CHECK(write(ends[1], bytes, 1) == 1);
     be_pestered();
-    IN_CHILD(usleep(300000); CHECK(write(sender, bytes, 1) == 1));
-    CHECK(recvmsg(accept(listener, NULL, NULL), &message, MSG_WAITALL) == 2);
+    IN_CHILD(usleep(300000); CHECK(write(ends[1], bytes, 1) == 1));
+    CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == 2);
 }
 
 PROMISE(ignored_signals_cut_no_local_message_short_that_has_room_for_control) {

@@ -139,6 +139,8 @@ promises! {
         ignored_signals_cut_no_positioned_or_copying_transfer_short,
         ignored_signals_do_not_keep_a_socket_from_timing_out,
         ignored_signals_lose_no_descriptor_that_is_being_received,
+        ignored_signals_do_not_hide_that_a_connection_was_reset,
+        ignored_signals_raise_no_sigpipe_in_a_write_that_has_begun,
         ignored_signals_cut_no_tcp_message_short_that_has_room_for_control,
         ignored_signals_cut_no_local_message_short_that_has_room_for_control,
         an_interrupted_local_message_ends_where_it_would_have_and_keeps_its_header,
@@ -398,6 +400,13 @@ mod known_issues {
     fn ignored_signals_cut_no_local_message_short_that_names_its_sender() {
         sk_testkit::expected_to_fail(|| {
             holds("interruptions", "ignored_signals_cut_no_local_message_short_that_names_its_sender")
+        });
+    }
+
+    #[test]
+    fn ignored_signals_cost_no_bytes_that_came_before_a_reset() {
+        sk_testkit::expected_to_fail(|| {
+            holds("interruptions", "ignored_signals_cost_no_bytes_that_came_before_a_reset")
         });
     }
 

@@ -169,8 +169,10 @@ impl Restart {
                     let _ = overwritten.restore(thread, registers.rax as i64);
                 }
                 let written = (registers.rax as i64).max(0) as u64;
-                let registers_now = Registers { rax: followed.registers.rax + written, ..followed.registers };
-                tracee.set_registers(&registers_now)?;
+                // Linux would keep such an error for the next call. We cannot put it back, and without it a broken stream would seem whole.
+                let is_broken = sockets::is_only_report(tracee, &followed.registers, registers.rax as i64);
+                let rax = if is_broken { registers.rax } else { followed.registers.rax + written };
+                tracee.set_registers(&Registers { rax, ..followed.registers })?;
                 // Only a socket with a timeout fails so. After progress, that starts afresh.
                 followed.phase = Phase::InterruptedAgain;
                 self.followed = Some(followed).filter(|_| registers.rax == EINTR);

@@ -47,6 +47,19 @@ pub fn error_at_timeout(tracee: Tracee, registers: &Registers) -> i32 {
     }
 }
 
+/// Whether the `result` of a call was the reason for a connection's end, which the kernel gives only once.
+///
+/// A Unix socket forgets that even in a call that returns some bytes.
+pub fn is_only_report(tracee: Tracee, registers: &Registers, result: i64) -> bool {
+    let is_remote = |&(index, _): &(usize, Timeout)| {
+        socket(tracee, arguments(registers)[index])
+            .is_some_and(|it| socket_domain(it) != Ok(AddressFamily::UNIX))
+    };
+    (1..=EHWPOISON.into()).contains(&-result)
+        && ![EINTR, EAGAIN, EFAULT, EPIPE, ENOMEM, ENOBUFS].contains(&(-result as i32))
+        && places(registers).iter().any(is_remote)
+}
+
 pub fn is_local(tracee: Tracee, descriptor: u64) -> bool {
     socket(tracee, descriptor).is_some_and(|it| socket_domain(it) == Ok(AddressFamily::UNIX))
 }

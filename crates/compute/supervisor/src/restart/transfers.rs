@@ -15,6 +15,22 @@ const MEMORY_DEVICES: u32 = 1;
 
 /// If the thread is returning from such a call that is partly done, a call that does the next part.
 pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
+    let rest = next_call(thread, registers)?;
+    let [descriptor, start, left, flags, ..] = arguments(&rest);
+    // A socket that has taken some bytes raises no `SIGPIPE` in that call. A program's own filter may allow only `write`.
+    Some(match rest.orig_rax as i64 {
+        libc::SYS_sendto => Registers { r10: flags | MSG_NOSIGNAL as u64, ..rest },
+        libc::SYS_write
+            if kind_of(thread, descriptor) == Some(FileType::Socket)
+                && procfs::has_own_filter(thread.tracee.0).is_ok_and(|has_one| !has_one) =>
+        {
+            replaced(&rest, SYS_sendto, &[descriptor, start, left, MSG_NOSIGNAL as u64, 0, 0])
+        }
+        _ => rest,
+    })
+}
+
+fn next_call(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
     let [descriptor, buffer, length, flags, ..] = arguments(registers);
     let done = u64::try_from(registers.rax as i64).ok().filter(|&done| done > 0)?;
     let rest = |start: u64, length: u64| {
