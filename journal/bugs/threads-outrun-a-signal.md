@@ -14,5 +14,8 @@ Afterwards one is let go to take the signal, and the rest wait for that (`tracer
 
 **Cost.** A stop for each such call, and a look in `/proc` if the target has threads.
 
+**A flaw in the first fix,** found by another tester: a signal for one thread paused them all if any other could have died of it, which took 3.4 ms where it had taken 85 µs. Now only its receiver is asked
+(`a_harmless_signal_for_one_thread_wakes_no_other`).
+
 **Still open.** We do not see the kernel, or anybody outside the job, send a signal, so other threads run on until it is taken, though the status is right.
 A thread in `vfork` or another wait that only a kill ends takes no signal until that is over (`a_fatal_signal_ends_a_process_that_waits_in_vfork`, expected to fail). We could end it only with `SIGKILL`, which would give the wrong status.

@@ -75,6 +75,22 @@ PROMISE(a_fatal_signal_still_waits_while_it_is_blocked_or_its_process_is_stopped
     CHECK(status_of(child) == 0);
 }
 
+static void *count_wake_ups(void *unused) {
+    struct rusage usage;
+    char byte;
+    CHECK(read(input[0], &byte, 1) == 1 && getrusage(RUSAGE_THREAD, &usage) == 0 && usage.ru_nvcsw < ROUNDS / 2);
+    return unused;
+}
+
+PROMISE(a_harmless_signal_for_one_thread_wakes_no_other) {
+    sigset_t user;
+    CHECK(pipe(input) == 0 && sigemptyset(&user) == 0 && sigaddset(&user, SIGUSR1) == 0);
+    pthread_t bystander = start_thread(count_wake_ups, NULL);
+    CHECK(signal(SIGHUP, SIG_IGN) != SIG_ERR && sigprocmask(SIG_BLOCK, &user, NULL) == 0);
+    for (int round = 0; round < ROUNDS; round++) CHECK(raise(SIGHUP) == 0 && raise(SIGUSR1) == 0 && usleep(500) == 0);
+    CHECK(write(input[1], "", 1) == 1 && pthread_join(bystander, NULL) == 0);
+}
+
 PROMISE(a_child_can_be_collected_as_soon_as_its_pidfd_says_so) {
     for (int round = 0; round < 5 * ROUNDS; round++) {
         pid_t child = IN_CHILD(usleep(200));

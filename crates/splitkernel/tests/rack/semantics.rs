@@ -151,6 +151,7 @@ promises! {
         a_fatal_signal_from_the_kernel_comes_before_a_later_exit,
         a_signal_that_its_sender_ignores_is_gone_when_kill_returns,
         a_fatal_signal_still_waits_while_it_is_blocked_or_its_process_is_stopped,
+        a_harmless_signal_for_one_thread_wakes_no_other,
         a_child_can_be_collected_as_soon_as_its_pidfd_says_so,
     ],
     agents: [

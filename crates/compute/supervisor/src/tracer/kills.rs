@@ -222,12 +222,32 @@ fn victims(tracees: &Tracees, tracee: Tracee, stop: Stop) -> io::Result<(HashSet
         return Ok((targets, 0));
     }
     let signals = signal_set([signal]);
-    targets.retain(|&process| must_take_first(tracees, process, signals, process == own));
+    let receiver = receiving_thread(tracee)?;
+    // The sender takes its own before it goes on.
+    let heeds_ignored = |process| process == own && receiver != Some(tracee);
+    targets.retain(|&process| must_take_first(tracees, process, receiver, signals, heeds_ignored(process)));
     Ok((targets, signals))
 }
 
+/// For a call that sends a signal to one thread, and not to a process.
+fn receiving_thread(sender: Tracee) -> io::Result<Option<Tracee>> {
+    let registers = sender.registers()?;
+    let id = match registers.orig_rax as i64 {
+        libc::SYS_tkill => registers.rdi,
+        libc::SYS_tgkill | libc::SYS_rt_tgsigqueueinfo => registers.rsi,
+        _ => return Ok(None),
+    };
+    Ok(sender.resolve(id as i32).ok().map(Tracee))
+}
+
 /// Whether other threads could outrun what Linux would do at once. Others' ignored signals would pause it too often.
-fn must_take_first(tracees: &Tracees, process: Tracee, signals: u64, is_sender: bool) -> bool {
+fn must_take_first(
+    tracees: &Tracees,
+    process: Tracee,
+    receiver: Option<Tracee>,
+    signals: u64,
+    heeds_ignored: bool,
+) -> bool {
     let sets = |thread: Tracee| Signals::of(thread.0).ok();
     let Some(actions) = threads_of(tracees, process).nth(1).and_then(sets) else { return false };
     // A thread unblocks the signals that it waits for.
@@ -235,8 +255,8 @@ fn must_take_first(tracees: &Tracees, process: Tracee, signals: u64, is_sender: 
         sets(thread).is_some_and(|it| it.blocked & signals == 0)
             && procfs::blocked_call(thread.0) != Some(libc::SYS_rt_sigtimedwait)
     };
-    (actions.fatal_at_once() | if is_sender { actions.ignored } else { 0 }) & signals != 0
-        && threads_of(tracees, process).any(is_open)
+    (actions.fatal_at_once() | if heeds_ignored { actions.ignored } else { 0 }) & signals != 0
+        && receiver.map_or_else(|| threads_of(tracees, process).any(is_open), is_open)
 }
 
 /// On Linux too, a signal waits for a process that job control has stopped.
