@@ -195,6 +195,20 @@ print('ready', flush=True), input(), go.set(), input(), os.close(held)";
     job.finish().succeeded();
 }
 
+/// Until a heartbeat has told a new node that the rack has room, each of a job's writes is saved before it returns.
+fn wait_until_writes_are_buffered(rack: &Rack) {
+    const WRITE: &str = "import os, sys
+file = os.open('/rack/probe', os.O_CREAT | os.O_WRONLY)
+for _ in sys.stdin: os.write(file, b'x'); print(os.lseek(file, 0, os.SEEK_CUR), flush=True)";
+    let mut writer = rack.spawn("", &["python3", "-c", WRITE]);
+    wait_until("a write returns before it is saved", || {
+        writer.write_line("");
+        let written: u64 = writer.read_line().parse().unwrap();
+        std::fs::metadata(rack.files().join("probe")).unwrap().len() < written
+    });
+    writer.finish().succeeded();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn appends_that_wait_for_another_nodes_hold_up_no_other_users_writes() {
     // The node has twenty buffers for such writes.
@@ -203,8 +217,8 @@ logs = [os.open(f'/rack/{n}', os.O_WRONLY | os.O_APPEND) for n in range(32)]
 [threading.Thread(target=os.write, args=[log, bytes(1 << 20)]).start() for log in logs]
 print('ready', flush=True)";
     let rack = Rack::up("");
-    // Until a heartbeat has told a new node that the rack has room, a job's writes go one at a time.
-    rack.account(MALLORY).shell("cd /rack; touch $(seq 0 31); sleep 2").succeeded();
+    rack.account(MALLORY).shell("cd /rack; touch $(seq 0 31)").succeeded();
+    wait_until_writes_are_buffered(&rack);
     // As a node does whose jobs are slow in the middle of their appends.
     let other_node = crate::storage_sessions::visitor(&rack).await;
     let (family, mode) = (LockFamily::Append, LockMode::Exclusive);
