@@ -263,6 +263,32 @@ async fn a_mount_that_dies_loses_its_locks_after_the_grace_time() {
     tokio::time::timeout(TIMEOUT, take_lock).await.unwrap();
 }
 
+/// No leader lasts as long as the grace time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_mount_that_dies_loses_its_locks_though_the_leader_keeps_changing() {
+    let rack = storage_rack(3);
+    rack.reconfigure(|config| config.grace_seconds = 12);
+    let (dying, waiting) = (visitor(&rack).await, visitor(&rack).await);
+    let inode = create(&dying, InodeId::FILES).await;
+    dying.change(Change::SetLock { inode, lock: LOCK }).await.unwrap();
+    dying.abort();
+    let mut take_lock = std::pin::pin!(async {
+        while waiting.change(Change::SetLock { inode, lock: LOCK }).await.is_err() {
+            waiting.await_lock(inode, LOCK, Default::default()).await.unwrap();
+        }
+    });
+    for _ in 0..5 {
+        if tokio::time::timeout(Duration::from_secs(8), &mut take_lock).await.is_ok() {
+            return;
+        }
+        rack.wait_until_replicated();
+        let leader = names_leader(&rack);
+        rack.kill(&leader);
+        rack.start(&leader);
+    }
+    panic!("the lock is still held");
+}
+
 /// It is heard all the while, so neither a fence nor its silence ends its session.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_holder_that_never_gives_a_recalled_lease_back_loses_its_session() {

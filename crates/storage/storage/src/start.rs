@@ -24,6 +24,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     listener.serve::<NamesRpc, _>(move |peer, call| service::names::answer(served.clone(), peer, call));
 
     tokio::spawn(leader::run(replica.clone()));
+    tokio::spawn(leader::silences_copy::follow(replica.clone()));
     let kept = local.clone();
     tokio::select! {
         failure = tokio::spawn(async move { upkeep::run(&kept).await }) => failure?,

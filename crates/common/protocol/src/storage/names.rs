@@ -65,6 +65,8 @@ pub enum NamesRequest {
     /// Answered with new `Inquiries`, or after a second. It also says that the session is seeing to the earlier ones.
     AwaitInquiries(SessionId),
     AnswerInquiry(Inquiry),
+    /// From another member. Any member answers it, with `Silences`, or with `Done` if it knows of none.
+    Silences,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +134,7 @@ impl NamesRequest {
             | Self::ConfirmConflict(..)
             | Self::AwaitInquiries(..)
             | Self::AnswerInquiry(_)
+            | Self::Silences
             | Self::ConfirmLeader => None,
         }
     }
@@ -178,6 +181,8 @@ pub enum NamesReply {
         mark: LogMark,
     },
     Inquiries(Vec<Inquiry>),
+    /// How long ago a leader counted them, and for how many of its ticks each session that had missed a heartbeat was silent.
+    Silences(Duration, Vec<(SessionId, u64)>),
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

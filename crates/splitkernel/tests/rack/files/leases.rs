@@ -167,6 +167,30 @@ fn a_holder_whose_machine_is_out_of_reach_is_not_waited_for_until_its_fence() {
     assert!(logs.contains("ending the session of compute-0"), "{logs}");
 }
 
+/// `has_file` opens the file on the node that is lost, and `change` must then wait for that.
+fn assert_a_writer_waits_for_no_fence(has_file: &str, change: &str) {
+    let (rack, [mut holder, mut writer], lose) =
+        holder_to_lose(|rack| rack.reconfigure(|config| config.silence_ms = 4000));
+    writer.run("f = open('file', O_CREAT | O_WRONLY); write(f, b'old'); fsync(f)");
+    holder.run(has_file);
+    // It takes any lease back.
+    writer.run("write(f, b'older'); fsync(f)");
+    lose(&rack);
+    writer.run(change);
+    let logs = ["storage-0", "storage-1", "storage-2"].map(|node| rack.log(node)).concat();
+    assert!(logs.contains("ending the session of compute-0"), "{logs}");
+}
+
+#[test]
+fn a_mapper_whose_machine_is_out_of_reach_is_not_waited_for_until_its_fence() {
+    assert_a_writer_waits_for_no_fence("m = mmap.mmap(open('file', O_RDWR), 0)", "write(f, b'x'); fsync(f)");
+}
+
+#[test]
+fn an_appender_whose_machine_is_out_of_reach_is_not_waited_for_until_its_fence() {
+    assert_a_writer_waits_for_no_fence("f = open('file', O_RDWR | O_APPEND)", "ftruncate(f, 0)");
+}
+
 #[test]
 fn a_node_that_reaches_one_storage_node_still_writes_but_gives_its_leases_back_unasked() {
     let rack = Rack::up("--compute 2");

@@ -1,20 +1,22 @@
-//! Ends the session of a compute node that keeps others waiting for a lease, as soon as its outage has outlasted what
-//! it must survive. The manager's fence would come a second later, since it has to allow for late heartbeats.
+//! Ends the session of a compute node that keeps others waiting for a lease, or for one of the file client's own locks, as
+//! soon as its outage has outlasted what it must survive. The manager's fence would come a second later, since it has to
+//! allow for late heartbeats.
 //!
 //! A node that is within reach, but keeps a recalled lease all the same, has a deadline too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt};
-use sk_protocol::storage::{InodeId, SessionId};
+use sk_protocol::storage::{InodeId, LONG_POLL, SessionId};
 use sk_transport::ping;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use super::Replica;
-use crate::names::{Command, Names};
+use super::deadlocks::Wait;
+use crate::names::{Command, Locks, Names};
 
 /// For the recalls that an earlier leader made.
 const TICK: Duration = Duration::from_millis(40);
@@ -31,6 +33,29 @@ const ROUND_PAUSE: Duration = Duration::from_millis(250);
 /// If the managers find the holder sick, and otherwise, when the fault may as well be this leader's.
 const ROUNDS_FOR_THE_SICK: u32 = 20;
 const ROUNDS_MAX: u32 = 80;
+
+/// A waiter asks again once it has been answered.
+const WAIT_LIFETIME: Duration = LONG_POLL.saturating_mul(2);
+
+/// The latest waits for the file client's own locks, which programs never asked for.
+#[derive(Default)]
+pub struct ClientWaits(HashMap<(SessionId, InodeId, u8), Wait>);
+
+impl ClientWaits {
+    pub fn note(&mut self, wait: Wait) {
+        self.0.insert((wait.session, wait.inode, wait.lock.family as u8), wait);
+    }
+
+    fn in_the_way(&mut self, locks: &Locks) -> BTreeSet<SessionId> {
+        let holders = |wait: &Wait| locks.conflicts(wait.inode, wait.session, wait.lock);
+        self.0.retain(|_, wait| wait.renewed.elapsed() < WAIT_LIFETIME && holders(wait).next().is_some());
+        self.0.values().flat_map(holders).map(|(holder, _)| holder).collect()
+    }
+}
+
+fn lockers_in_the_way(replica: &Replica, names: &Names) -> BTreeSet<SessionId> {
+    replica.leadership.client_waits.lock().in_the_way(names.locks())
+}
 
 /// For how many rounds a holder has kept one and the same recalled lease.
 #[derive(Default)]
@@ -82,8 +107,9 @@ pub async fn run(replica: &Replica) -> Infallible {
         tokio::select! {
             Some(session) = watches.next() => drop(watched.remove(&session)),
             _ = async { tokio::select! { _ = ticks.tick() => {}, _ = recalls.changed() => {} } } => {
-                let in_the_way = replica.group.read_local(|names| names.leases().in_the_way());
-                let new = in_the_way.into_iter().filter(|&session| watched.insert(session));
+                let in_the_way = |names: &Names| (names.leases().in_the_way(), lockers_in_the_way(replica, names));
+                let (holders, lockers) = replica.group.read_local(in_the_way);
+                let new = holders.into_iter().chain(lockers).filter(|&session| watched.insert(session));
                 watches.extend(new.map(|session| async move {
                     watch(replica, session).await;
                     session
@@ -113,7 +139,11 @@ fn pings<F: Future>(ping: impl Fn() -> F) -> impl Stream<Item = (Instant, F::Out
 async fn watch(replica: &Replica, session: SessionId) -> Option<()> {
     let node = replica.group.read_local(|names| names.node_of(session))?;
     let address = || Some(replica.view.borrow().as_ref()?.members.get(&node.name)?.address.clone());
-    let is_in_the_way = |names: &Names| names.has_session(session) && names.leases().is_in_the_way(session);
+    let is_in_the_way = |names: &Names| {
+        names.has_session(session)
+            && (names.leases().is_in_the_way(session)
+                || lockers_in_the_way(replica, names).contains(&session))
+    };
     let out_of_reach = async {
         let (mut absence, mut pings) =
             (Absence::default(), pings(|| async { Some(ping(&address()?).await) }));

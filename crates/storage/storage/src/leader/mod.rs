@@ -11,6 +11,7 @@ mod members;
 mod repair;
 mod sessions;
 mod silence;
+pub mod silences_copy;
 mod tidy;
 mod trash;
 
@@ -78,6 +79,7 @@ impl Replica {
 pub struct Leadership {
     heard: Mutex<HashMap<SessionId, LastHeard>>,
     silences: Mutex<Silences>,
+    pub silences_copy: silences_copy::SilencesCopy,
     lapses: Mutex<Lapses>,
     started: OnceLock<Instant>,
     /// Spares those who wait for its leases a tick.
@@ -86,6 +88,7 @@ pub struct Leadership {
     repaired_losses: Mutex<Option<u64>>,
     backlog: Mutex<Backlog>,
     pub lock_waits: Mutex<deadlocks::Waits>,
+    pub client_waits: Mutex<holdups::ClientWaits>,
     pub inquiries: inquiries::Inquiries,
     /// Wakes the holders of leases, who are too many to wake for every command.
     pub recalls: watch::Sender<()>,
@@ -114,7 +117,6 @@ pub async fn run(replica: Arc<Replica>) {
     let mut status = replica.group.watch();
     while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
         replica.leadership.heard.lock().clear();
-        *replica.leadership.silences.lock() = Silences::default();
         let tasks = async {
             let replica = &replica;
             tokio::join!(

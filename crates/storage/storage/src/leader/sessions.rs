@@ -1,11 +1,11 @@
 //! Ends silent sessions, and destroys the unlinked files that no session holds.
 
 use std::collections::{HashMap, HashSet};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use sk_protocol::storage::{Held, PAGE_ITEMS_MAX, SessionHeartbeat, SessionId};
 
-use super::{Replica, Silences};
+use super::{Replica, Silences, silences_copy};
 use crate::names::{Command, Names};
 
 #[derive(Default)]
@@ -21,6 +21,8 @@ impl From<SessionHeartbeat> for LastHeard {
 }
 
 pub async fn run(replica: &Replica) {
+    let inherited = silences_copy::inherit(replica).await;
+    *replica.leadership.silences.lock() = inherited;
     loop {
         tokio::time::sleep(Silences::TICK).await;
         let (silent, unheld) = replica.group.read_local(|names| {
@@ -30,6 +32,8 @@ pub async fn run(replica: &Replica) {
             let silent = replica.leadership.silences.lock().tick(names, replica.config.grace_seconds);
             (silent, unheld_orphans(names, &heard))
         });
+        let long = replica.leadership.silences.lock().long();
+        replica.leadership.silences_copy.learn(Duration::ZERO, long);
         for session in silent {
             tracing::warn!(%session, "ending a silent session");
             _ = replica.group.propose(&Command::EndSession(session, SystemTime::now().into())).await;

@@ -29,6 +29,9 @@ pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> Names
         let status = group.borrow();
         (status.is_leader, status.leader)
     };
+    if call.request == NamesRequest::Silences {
+        return NamesResponse::Answer(Ok(replica.leadership.silences_copy.to_reply()), None);
+    }
     if leads {
         let answer = lead(&replica, call).await;
         let marked = |answer| NamesResponse::Answer(answer, Some(replica.group.mark()));
@@ -55,7 +58,7 @@ pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> Names
 fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
     match (peer, request) {
         (Peer::Node(NodeName { role: Role::Storage, .. }), _) => true,
-        (_, NamesRequest::Disk(..)) => false,
+        (_, NamesRequest::Disk(..) | NamesRequest::Silences) => false,
         (Peer::Admin, _) | (Peer::Node(_), NamesRequest::ConfirmLeader) => true,
         (
             Peer::Node(node),
@@ -100,6 +103,7 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
         NamesRequest::ConfirmLeader => {
             return replica.group.read(|_| Ok(NamesReply::Leader(replica.disk))).await;
         }
+        NamesRequest::Silences => unreachable!("any member answers it"),
         NamesRequest::AwaitCopies => return await_copies(replica).await,
         NamesRequest::Map => {
             return Ok(Ok(NamesReply::Map(replica.group.read_local(|names| names.catalog().map().clone()))));
@@ -168,6 +172,8 @@ async fn await_lock(replica: &Replica, wait: Wait) -> Answer {
     let _waiting = Waiting(replica, wait);
     if wait.lock.family == LockFamily::Record {
         waits.lock().insert(wait);
+    } else if !wait.lock.family.is_for_programs() {
+        replica.leadership.client_waits.lock().note(wait);
     }
     let is_free = |names: &Names| names.locks().conflict(wait.inode, wait.session, &wait.lock).is_none();
     long_poll(replica, replica.group.applied(), is_free).await;
