@@ -6,9 +6,10 @@
 //!
 //! - `..` is followed with no lookup, and would lead from a working folder to its old parent.
 //! - A lookup only tries the locks for the move, one of which every rename between folders holds. If that fails, the
-//!   kernel gives up its locks and makes the call once more, and then reports `ESTALE`.
+//!   kernel gives up its locks and makes the call once more, and then reports `ESTALE`. So both of a rename's names must
+//!   be right by then, though the first try has looked up only one.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ use crate::system_calls;
 
 /// A thread whose first try went through may never ask again.
 const SIGHTINGS_MAX: usize = 1024;
+const THREADS_MAX: usize = 1 << 14;
 /// Our lookup can wait for a lock that the asking thread holds, if the folder has moved in the middle of its call.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// That is no rarity for nodes that race to rename one folder, and holds up all renames of the loser's node.
@@ -34,6 +36,8 @@ struct Sighting {
     thread: u32,
     folder: InodeId,
     place: Place,
+    /// If this is the old name in a rename, the folder that is to have the new one.
+    goal: Option<InodeId>,
 }
 
 pub struct MovedFolders {
@@ -41,11 +45,13 @@ pub struct MovedFolders {
     inodes: Arc<Inodes>,
     kernel_cache: Arc<KernelCache>,
     sightings: Mutex<VecDeque<Sighting>>,
+    /// What each thread has last asked about.
+    last_asked: Mutex<HashMap<u32, InodeId>>,
 }
 
 impl MovedFolders {
     pub fn new(session: Session, inodes: Arc<Inodes>, kernel_cache: Arc<KernelCache>) -> Self {
-        Self { session, inodes, kernel_cache, sightings: Mutex::default() }
+        Self { session, inodes, kernel_cache, sightings: Mutex::default(), last_asked: Mutex::default() }
     }
 
     /// A lookup by `thread` has found the folder here.
@@ -53,18 +59,24 @@ impl MovedFolders {
         let Ok(inode) = self.inodes.get(folder) else { return };
         let has_moved = *inode.state.lock().kernel_parent.get_or_insert(place.0) != place.0;
         if has_moved && !self.kernel_cache.prober().is_probing(thread) {
+            // A lookup follows the check of its own folder's permissions, unless a rename has walked its second path since.
+            let goal = self.last_asked.lock().get(&thread).copied().filter(|&asked| asked != place.0);
             let mut sightings = self.sightings.lock();
             sightings.truncate(SIGHTINGS_MAX - 1);
-            sightings.push_front(Sighting { thread, folder, place });
+            sightings.push_front(Sighting { thread, folder, place, goal });
         }
     }
 
     /// Returns once the kernel has the new names of the folders that `thread` has met, and of the inode, if it is one.
     pub async fn catch_up(&self, thread: u32, inode: &Inode) {
         let prober = self.kernel_cache.prober();
-        while let Some(Sighting { folder, place: (parent, name), .. }) = self.take_sighting(thread) {
+        self.note_question(thread, inode.id);
+        while let Some(Sighting { folder, place: (parent, name), goal, .. }) = self.take_sighting(thread) {
             _ = timeout(LOOKUP_TIMEOUT, prober.look_up(parent, vec![name])).await;
-            _ = self.inodes.get(folder).map(|inode| inode.state.lock().kernel_parent = Some(parent));
+            self.note_parent(folder, parent);
+            if let Some(goal) = goal {
+                _ = timeout(LOOKUP_TIMEOUT, self.look_up_new_name(thread, goal)).await;
+            }
         }
         let (folder, kernel_parent) = {
             let state = inode.state.lock();
@@ -80,6 +92,33 @@ impl MovedFolders {
         if timeout(patience, prober.look_up(top, path)).await.is_ok() {
             inode.state.lock().kernel_parent = Some(folder.parent);
         }
+    }
+
+    async fn look_up_new_name(&self, thread: u32, goal: InodeId) {
+        if let Some(name) = system_calls::new_name(thread).await
+            && let Some(folder) = self.folder_at(goal, &name).await
+        {
+            self.kernel_cache.prober().look_up(goal, vec![name]).await;
+            self.note_parent(folder, goal);
+        }
+    }
+
+    pub async fn folder_at(&self, parent: InodeId, name: &Name) -> Option<InodeId> {
+        let found = self.session.lookup(parent, name).await.ok()?;
+        (found.kind == FileKind::Directory).then_some(found.inode)
+    }
+
+    /// The kernel now has the folder there.
+    pub fn note_parent(&self, folder: InodeId, parent: InodeId) {
+        _ = self.inodes.get(folder).map(|inode| inode.state.lock().kernel_parent = Some(parent));
+    }
+
+    fn note_question(&self, thread: u32, inode: InodeId) {
+        let mut last_asked = self.last_asked.lock();
+        if last_asked.len() >= THREADS_MAX {
+            last_asked.clear();
+        }
+        last_asked.insert(thread, inode);
     }
 
     fn take_sighting(&self, thread: u32) -> Option<Sighting> {

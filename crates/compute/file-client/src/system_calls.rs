@@ -2,11 +2,12 @@
 //!
 //! Looking can wait for an `execve`, so it is left to a thread that serves no request.
 
+use std::ffi::CStr;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use sk_protocol::storage::FileError;
+use sk_protocol::storage::{FileError, Name};
 
 use crate::Result;
 
@@ -46,6 +47,23 @@ fn submitted_flags(thread: u32, pointers: u64, count: u64) -> impl Iterator<Item
 pub async fn is_renaming(thread: u32) -> bool {
     let renames = [libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
     call_of(thread).await.is_some_and(|(number, _)| renames.contains(&number))
+}
+
+/// The last part of the new path, if the thread is in a rename.
+pub async fn new_name(thread: u32) -> Option<Name> {
+    let address = match call_of(thread).await? {
+        (libc::SYS_rename, [_, address, ..])
+        | (libc::SYS_renameat | libc::SYS_renameat2, [_, _, _, address, ..]) => address,
+        _ => return None,
+    };
+    let look = move || {
+        // The read ends early at a page that is missing.
+        let mut bytes = [0; libc::PATH_MAX as usize];
+        let length = File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut bytes, address).ok()?;
+        let path = CStr::from_bytes_until_nul(&bytes[..length]).ok()?;
+        path.to_bytes().rsplit(|&byte| byte == b'/').find(|part| !part.is_empty()).map(Name::from)
+    };
+    tokio::task::spawn_blocking(look).await.ok()?
 }
 
 pub async fn is_seeking(thread: u32) -> bool {

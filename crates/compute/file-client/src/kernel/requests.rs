@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::*;
-use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode};
+use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode, RenameMode};
 use sk_sys::rack_files;
 
 use super::contents::IncomingWrite;
@@ -203,7 +203,11 @@ impl Filesystem for Volume {
             if is_shared {
                 client.files.prepare_rename(job.as_ref(), &from).await?;
             }
-            client.namespace.rename(from, to, mode, user.as_ref()).await
+            let (parent, moves_both) = (from.0, is_shared && mode == RenameMode::Exchange && from.0 != to.0);
+            let other = if moves_both { client.moved_folders.folder_at(to.0, &to.1).await } else { None };
+            client.namespace.rename(from, to, mode, user.as_ref()).await?;
+            other.inspect(|&folder| client.moved_folders.note_parent(folder, parent));
+            Ok(())
         });
     }
 

@@ -144,6 +144,31 @@ fn an_open_folder_that_another_node_has_moved_can_be_moved_on() {
     }
 }
 
+/// Defines `exchange`, which gives 0 or the error's name.
+const EXCHANGE: &str = "import ctypes as c; libc = c.CDLL(None, use_errno=True); \
+    exchange = lambda *paths: libc.renameat2(-100, paths[0], -100, paths[1], 2) and errno.errorcode[c.get_errno()]";
+
+#[test]
+fn a_folder_that_another_node_has_moved_can_replace_another_such() {
+    let (rack, job, mut mover) = Puppet::pair();
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?})", rack.files()));
+    for mut puppet in [job, user] {
+        puppet.run("[makedirs(name, exist_ok=True) for name in ('old/x', 'old/y', 'a', 'b')]");
+        mover.run("rename('old/x', 'a/x'); rename('old/y', 'b/y')");
+        puppet.run("rename('a/x', 'b/y/'); rmdir('b/y')");
+    }
+}
+
+#[test]
+fn a_folder_that_was_exchanged_here_and_back_elsewhere_has_its_old_parent() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    [&mut first, &mut second].into_iter().for_each(|puppet| puppet.run(EXCHANGE));
+    first.run("makedirs('a/x'); makedirs('b/y'); mkdir('b/mark'); y = open('b/y', O_DIRECTORY)");
+    assert_eq!([&mut first, &mut second].map(|puppet| puppet.ask("exchange(b'a/x', b'b/y')")), ["0"; 2]);
+    assert_eq!(first.ask("access('../mark', F_OK, dir_fd=y)"), "True");
+}
+
 #[test]
 fn the_parent_of_a_working_folder_that_another_node_has_moved_is_its_new_one() {
     let (rack, first, mut second) = Puppet::pair();
@@ -268,4 +293,20 @@ fn a_mount_that_cannot_open_files_by_number_is_refused() {
     command.arg("--bounding-set=-dac_read_search").arg(sk_testkit::binary()).arg("--rack").arg(rack.dir());
     let mount = sk_testkit::finish(command.arg("mount").arg(rack.dir().join("other")));
     assert!(mount.stderr.contains("CAP_DAC_READ_SEARCH"), "{}", mount.stderr);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_another_node_keeps_moving_can_be_renamed() {
+        let (_rack, mut first, mut second) = Puppet::pair();
+        [&mut first, &mut second].into_iter().for_each(|puppet| puppet.run(EXCHANGE));
+        first.run(
+            "[makedirs(name) for name in ('a/x', 'b/x', 'c/x')]; kept = [open(name + '/x', O_PATH) for name in 'abc']; import time; end = time.monotonic() + 3",
+        );
+        keep_doing(&mut second, "exchange(b'a/x', b'b/x')");
+        let outcomes = "{exchange(b'a/x', b'c/x') for _ in iter(lambda: time.monotonic() < end, False)}";
+        sk_testkit::expected_to_fail(|| assert_eq!(first.ask(outcomes), "{0}"));
+    }
 }
