@@ -83,6 +83,7 @@ impl Client {
         ));
         let locks = Arc::new(Locks::new(
             session.clone(),
+            inodes.clone(),
             kernel_cache.clone(),
             committer.clone(),
             revalidator.clone(),

@@ -35,10 +35,14 @@ pub fn of_thread(thread: u32, uid: u32, gid: u32) -> Option<Identity> {
     Some(Identity { uid, groups, privileged_over, links_are_protected: *LINKS_ARE_PROTECTED })
 }
 
+pub fn is_for_running(flags: OpenFlags) -> bool {
+    flags.0 & FMODE_EXEC != 0
+}
+
 /// The kernel has checked the `open` too, but one by way of `/proc/self/fd` against attributes that may be a second old.
 pub fn check_open(file: &Attributes, flags: OpenFlags, thread: u32, (uid, gid): (u32, u32)) -> Result<()> {
     let wanted = match flags.acc_mode() {
-        OpenAccMode::O_RDONLY if flags.0 & FMODE_EXEC != 0 => Identity::EXECUTE,
+        OpenAccMode::O_RDONLY if is_for_running(flags) => Identity::EXECUTE,
         OpenAccMode::O_RDONLY => Identity::READ,
         OpenAccMode::O_WRONLY => Identity::WRITE,
         OpenAccMode::O_RDWR => Identity::READ | Identity::WRITE,

@@ -34,6 +34,7 @@ impl JobFiles {
         self.client.files.commit_writes_of(&self.record).await;
         // A loss is for the jobs that it hits.
         _ = self.client.session.flush().await;
+        self.client.files.announce_stores_of(&self.record).await;
         self.record.check_losses()
     }
 

@@ -1,9 +1,10 @@
-//! Locks across nodes. Taking one revalidates the file, and giving one up publishes its writes first.
+//! Locks across nodes. Taking one revalidates the file, and giving one up first publishes the job's writes to any file.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use sk_protocol::storage::{Change, FileError, FileKind, Lock, LockFamily, LockMode};
 use sk_storage_client::Session;
@@ -12,7 +13,7 @@ use tokio::sync::{Notify, Semaphore};
 use crate::Result;
 use crate::commit::Committer;
 use crate::handles::OpenFile;
-use crate::inode::{Inode, LockOwner, NotedLocks, is_full_unlock};
+use crate::inode::{Inode, Inodes, LockOwner, NotedLocks, is_full_unlock};
 use crate::kernel_cache::KernelCache;
 use crate::revalidator::Revalidator;
 
@@ -29,6 +30,7 @@ pub enum LockOutcome {
 
 pub struct Locks {
     session: Session,
+    inodes: Arc<Inodes>,
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
     revalidator: Arc<Revalidator>,
@@ -40,12 +42,14 @@ pub struct Locks {
 impl Locks {
     pub fn new(
         session: Session,
+        inodes: Arc<Inodes>,
         kernel_cache: Arc<KernelCache>,
         committer: Arc<Committer>,
         revalidator: Arc<Revalidator>,
     ) -> Self {
         Self {
             session,
+            inodes,
             kernel_cache,
             committer,
             revalidator,
@@ -58,12 +62,12 @@ impl Locks {
     pub async fn set(&self, file: &OpenFile, lock: Lock, interrupt: Option<&Notify>) -> Result<LockOutcome> {
         let inode = &file.inode;
         if lock.mode == LockMode::Unlocked {
-            self.unlock(inode, lock).await?;
+            self.unlock(file, lock).await?;
             return Ok(LockOutcome::Done);
         }
         // A conversion lets others in, as an unlock does.
         if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
-            self.publish_for(inode, &lock).await;
+            self.publish_for(file, &lock).await;
         }
         if !self.lock_under_lease(file, lock).await?
             && let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await?
@@ -119,7 +123,7 @@ impl Locks {
                 (Err(FileError::Locked), Some(interrupt)) => {
                     if lock.family == LockFamily::Flock {
                         // As flock(2) says. Or else two readers that both want to write would wait for ever.
-                        self.unlock(inode, Lock { mode: LockMode::Unlocked, ..lock }).await?;
+                        self.unlock(file, Lock { mode: LockMode::Unlocked, ..lock }).await?;
                     }
                     tokio::select! {
                         biased;
@@ -169,21 +173,22 @@ impl Locks {
         owners.push(new);
     }
 
-    pub async fn unlock_where(&self, inode: &Arc<Inode>, chosen: impl Fn(&LockOwner) -> bool) -> Result<()> {
-        let owners: Vec<_> = inode.state.lock().lock_owners.iter().copied().filter(chosen).collect();
+    pub async fn unlock_where(&self, file: &OpenFile, chosen: impl Fn(&LockOwner) -> bool) -> Result<()> {
+        let owners: Vec<_> = file.inode.state.lock().lock_owners.iter().copied().filter(chosen).collect();
         for LockOwner { family, owner, .. } in owners {
             let everything =
                 Lock { family, owner, pid: 0, mode: LockMode::Unlocked, first: 0, last: u64::MAX };
-            self.unlock(inode, everything).await?;
+            self.unlock(file, everything).await?;
         }
         Ok(())
     }
 
-    async fn unlock(&self, inode: &Arc<Inode>, lock: Lock) -> Result<()> {
+    async fn unlock(&self, file: &OpenFile, lock: Lock) -> Result<()> {
+        let inode = &file.inode;
         if !inode.state.lock().lock_owners.iter().any(|held| held.owns(&lock)) {
             return Ok(());
         }
-        self.publish_for(inode, &lock).await;
+        self.publish_for(file, &lock).await;
         let mut noted = inode.noted_locks.lock().await;
         if noted.is_crowded() {
             self.store_noted_locks(inode, &mut noted).await?;
@@ -204,7 +209,8 @@ impl Locks {
         }
     }
 
-    async fn publish_for(&self, inode: &Arc<Inode>, lock: &Lock) {
+    async fn publish_for(&self, file: &OpenFile, lock: &Lock) {
+        let inode = &file.inode;
         let may_have_dirty_mappings = {
             let state = inode.state.lock();
             // A database's readers, which lock single bytes, would otherwise lose its pages with every query.
@@ -217,7 +223,10 @@ impl Locks {
             // FUSE has no other way to ask the kernel for its dirty pages.
             self.kernel_cache.drop_all_pages(inode).await;
         }
-        self.committer.commit_all(inode).await;
+        // A lock file stands for others, which may stay open.
+        let is_held = inode.state.lock().lock_owners.iter().any(|held| held.owns(lock));
+        let others = if is_held { self.inodes.written_by(file.job().as_ref()) } else { Vec::new() };
+        join_all(others.iter().chain([inode]).map(|inode| self.committer.commit_all(inode))).await;
     }
 
     pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {

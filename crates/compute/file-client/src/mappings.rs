@@ -143,8 +143,12 @@ impl Mappings {
     }
 
     async fn catch_up(&self, inode: &Arc<Inode>, freed: DataVersion) -> Result<DataVersion> {
-        let asked_at = Instant::now();
-        let version = inode.learn(self.session.attributes(inode.id).await?, asked_at).version;
+        // The last unlock's answer may have told of a newer one, whose writer is waiting.
+        let mut version = inode.state.lock().attributes.version;
+        if version <= freed {
+            let asked_at = Instant::now();
+            version = inode.learn(self.session.attributes(inode.id).await?, asked_at).version;
+        }
         if version > freed {
             // It may be that of a commit of our own, whose answer is still on its way.
             let (sealed, mut settled) =

@@ -16,6 +16,7 @@ use crate::Result;
 use crate::commit::Committer;
 use crate::gate::Gate;
 use crate::handles::{Handles, ORPHAN_LIFETIME_MIN, OpenFile};
+use crate::identity::is_for_running;
 use crate::inode::{Inode, Inodes, Layouts};
 use crate::jobs::JobRecord;
 use crate::kernel_cache::KernelCache;
@@ -107,10 +108,26 @@ impl OpenFiles {
             }
             state.learn_layout(0, layout, asked_at);
         }
+        if flags.acc_mode() == OpenAccMode::O_RDONLY {
+            self.check_no_runner_is_outdated(&inode).await?;
+        }
         let file = self.add_handle(inode, flags.acc_mode(), hold);
         self.guard_size(&file, flags).await?;
+        if is_for_running(flags) && file.inode.is_shared() {
+            // A linker's last stores may still be on their way.
+            self.committer.commit_all(&file.inode).await;
+            let state = &mut *file.inode.state.lock();
+            state.runners.push((file.id, state.attributes.version));
+        }
         self.revalidator.revalidate(&file.inode).await;
         Ok(file)
+    }
+
+    async fn check_no_runner_is_outdated(&self, inode: &Inode) -> Result<()> {
+        let outdated = || inode.state.lock().outdated_runners().collect::<Vec<_>>();
+        let runners = outdated();
+        self.await_queued_releases(runners.iter().filter_map(|&id| self.handles.find(id)).collect()).await;
+        if runners.is_empty() || outdated().is_empty() { Ok(()) } else { Err(FileError::Running) }
     }
 
     /// The handle is released if it fails.
@@ -221,7 +238,7 @@ impl OpenFiles {
     pub async fn close(&self, file: &OpenFile, lock_owner: u64) -> Result<()> {
         let saved =
             if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.committer.sync(file).await };
-        self.locks.unlock_where(&file.inode, |held| held.is_record_lock_of(lock_owner)).await?;
+        self.locks.unlock_where(file, |held| held.is_record_lock_of(lock_owner)).await?;
         saved?;
         if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.mappings.announce(&file.inode).await }
     }
@@ -296,12 +313,15 @@ impl OpenFiles {
     /// The end of a handle, after its last descriptor and mapping. Counts as under way from this call on.
     pub fn release(self: &Arc<Self>, id: u64) {
         let Some(file) = self.handles.find(id) else { return };
-        let state = file.inode.state.lock();
+        let mut state = file.inode.state.lock();
+        state.runners.retain(|&(handle, _)| handle != id);
         // What a mapping wrote arrives after `close`.
-        let must_commit = file.is_mappable() && !state.pending.is_empty();
+        let must_publish =
+            file.is_mappable() && (!state.pending.is_empty() || state.announced < state.attributes.version);
+        state.unannounced_releases += usize::from(must_publish);
         let must_unlock = state.lock_owners.iter().any(|held| held.handle == id);
         drop(state);
-        if !must_commit && !must_unlock {
+        if !must_publish && !must_unlock {
             self.handles.remove(id);
             return Self::end_handle(&file);
         }
@@ -312,11 +332,16 @@ impl OpenFiles {
         let files = self.clone();
         self.runtime.spawn(async move {
             files.committer.commit_all(&file.inode).await;
-            if let Err(error) = files.locks.unlock_where(&file.inode, |held| held.handle == id).await {
+            if let Err(error) = files.locks.unlock_where(&file, |held| held.handle == id).await {
                 tracing::debug!(%error, "the locks went with the file or the session");
             }
             Self::end_handle(&file);
             file.inode.releases.send_modify(|count| *count -= 1);
+            if must_publish {
+                // Locks and other jobs' ends do not wait for this. It fails only if the file or the session is gone.
+                _ = files.mappings.announce(&file.inode).await;
+                file.inode.state.lock().unannounced_releases -= 1;
+            }
         });
     }
 
@@ -387,12 +412,23 @@ impl OpenFiles {
 
     /// Returns when what the job has written to shared files is committed or lost.
     pub async fn commit_writes_of(&self, job: &Arc<JobRecord>) {
-        let mut inodes = self.inodes.unsettled();
-        inodes.retain(|inode| {
-            let state = inode.state.lock();
-            inode.is_shared() && state.losses.has_written_after(job, state.pending.settled_count())
-        });
+        let inodes = self.inodes.written_by(Some(job));
         join_all(inodes.iter().map(|inode| self.committer.commit_all(inode))).await;
+    }
+
+    /// Returns once other nodes' mappings have what an ended job has stored since it closed its descriptors.
+    pub async fn announce_stores_of(&self, job: &Arc<JobRecord>) {
+        // In this order, since a release makes its file unsettled before it takes it from the job.
+        let mapped: Vec<_> = job.mappable_files.lock().iter().copied().collect();
+        let mapped = mapped.into_iter().filter_map(|id| self.inodes.get(id).ok());
+        let released =
+            self.inodes.unsettled().into_iter().filter(|it| it.state.lock().unannounced_releases > 0);
+        let written: Vec<_> = mapped
+            .chain(released)
+            .filter(|inode| inode.state.lock().losses.has_written_after(job, 0))
+            .collect();
+        // It fails only if the file or the session is gone.
+        join_all(written.iter().map(|inode| self.mappings.announce(inode))).await;
     }
 
     pub async fn publish(&self) -> Result<()> {

@@ -112,6 +112,10 @@ impl Reader {
         if state.losses.since(file.losses_at_open).is_err() && (would_be_padded || !file.is_onlooker()) {
             contents = contents.and(Err(FileError::Unreadable));
         }
+        if into_cache && state.outdated_runners().next().is_some() {
+            tracing::warn!(inode = %inode.id, "another node has overwritten a running program, which gets SIGBUS");
+            contents = Err(FileError::Running);
+        }
         if into_cache {
             let with_twins = state.keeps_twins(true);
             match contents.as_deref() {

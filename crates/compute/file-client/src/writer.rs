@@ -201,6 +201,10 @@ impl Writer {
         if offset + data.len() as u64 > FILE_BYTES_MAX {
             return Err(FileError::TooLarge);
         }
+        if let Some(hole) = state.punching.clone() {
+            // Or its zeros would pass for stores, which the hole itself would then seem to have raced.
+            state.twins.zero(hole);
+        }
         let before = (kind == BatchKind::Patch).then(|| state.twins.before(offset, data));
         if kind == BatchKind::Patch {
             state.twins.end_at(offset + data.len() as u64);

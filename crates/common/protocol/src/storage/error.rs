@@ -50,6 +50,8 @@ pub enum FileError {
     Unreadable,
     #[error("programs on two nodes cannot share memory through a mapped file")]
     Mapped,
+    #[error("the file has changed while a program on this machine runs it")]
+    Running,
 }
 
 impl FileError {
@@ -63,6 +65,7 @@ impl FileError {
             Self::Locked | Self::Leased(_) => libc::EAGAIN,
             Self::Deadlock => libc::EDEADLK,
             Self::Mapped => libc::EBUSY,
+            Self::Running => libc::ETXTBSY,
             Self::Exists => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,
             Self::IsDirectory => libc::EISDIR,

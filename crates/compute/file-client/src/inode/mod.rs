@@ -93,6 +93,8 @@ pub struct State {
     pub cached_version: Option<DataVersion>,
     /// No other node's mapping lacks this version.
     pub announced: DataVersion,
+    /// The ends of handles whose stores those mappings may still lack.
+    pub unannounced_releases: usize,
     /// Where the kernel has a shared directory.
     pub kernel_parent: Option<InodeId>,
     pub kernel_copy: KernelCopy,
@@ -141,6 +143,8 @@ pub struct State {
     /// Those of the handles that could back a writable shared mapping.
     pub mappable_handles: usize,
     pub lock_owners: Vec<LockOwner>,
+    /// The handles by which programs run the file, each with the version that it started.
+    pub runners: Vec<(u64, DataVersion)>,
 }
 
 /// What the kernel has of a directory's listing.
@@ -168,6 +172,7 @@ impl Inode {
             lookups_hold: Weak::new(),
             cached_version: Some(attributes.version),
             announced: DataVersion::default(),
+            unannounced_releases: 0,
             kernel_size: attributes.size,
             ceiling: Ceiling::new(attributes.size),
             short_reads: Vec::new(),
@@ -201,6 +206,7 @@ impl Inode {
             noted_guard: None,
             mappable_handles: 0,
             lock_owners: Vec::new(),
+            runners: Vec::new(),
         };
         Self {
             id: attributes.inode,
@@ -264,6 +270,13 @@ impl State {
         self.attributes.kind == FileKind::Regular && self.cached_version != Some(self.attributes.version)
     }
 
+    /// Those who run a version that another node has overwritten. They share the kernel's pages with all who have the file
+    /// open, so it may be given none of the new version's. The kernel itself lets nobody here write a file that runs.
+    pub fn outdated_runners(&self) -> impl Iterator<Item = u64> {
+        let is_outdated = |version| self.writing_handles == 0 && version < self.attributes.version;
+        self.runners.iter().filter(move |(_, version)| is_outdated(*version)).map(|&(handle, _)| handle)
+    }
+
     /// But for its count of links, which matters only after a lookup.
     pub fn kernel_is_current(&self) -> bool {
         self.kernel_copy.has_permissions_of(&self.attributes) && !self.has_outdated_pages()
@@ -322,7 +335,7 @@ impl State {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.pending.is_empty() && self.unsaved_times.is_none()
+        self.pending.is_empty() && self.unsaved_times.is_none() && self.unannounced_releases == 0
     }
 
     /// Nobody can read the file again, so what is not yet on its way need never be sent.

@@ -9,6 +9,7 @@ use sk_protocol::storage::{Attributes, FileError, InodeId};
 
 use super::{Inode, Sharing};
 use crate::Result;
+use crate::jobs::JobRecord;
 
 /// Locks are taken in this order: the table, an inode's state, the unsettled inodes.
 #[derive(Default)]
@@ -82,6 +83,17 @@ impl Inodes {
 
     pub fn unsettled(&self) -> Vec<Arc<Inode>> {
         self.unsettled.lock().values().cloned().collect()
+    }
+
+    /// The shared files with writes of the job's that are not yet committed. A login machine counts as one job.
+    pub fn written_by(&self, job: Option<&Arc<JobRecord>>) -> Vec<Arc<Inode>> {
+        let mut inodes = self.unsettled();
+        inodes.retain(|inode| {
+            let state = inode.state.lock();
+            inode.is_shared()
+                && job.is_none_or(|job| state.losses.has_written_after(job, state.pending.settled_count()))
+        });
+        inodes
     }
 
     pub fn unmark_if_settled(&self, inode: &Inode) {

@@ -136,6 +136,7 @@ impl Volume {
         let Ok(inode) = self.client.inodes.get(id) else { return reply.error(Errno::ESTALE) };
         let directory = self.client.directories.get(handle.0);
         let file = directory.for_locks.get_or_init(|| self.client.files.open_for_locks(inode)).clone();
+        file.note_user(self.client.jobs.of_thread(request.pid()).as_ref());
         let mode = match operation & !libc::LOCK_NB {
             libc::LOCK_SH => LockMode::Shared,
             libc::LOCK_EX => LockMode::Exclusive,

@@ -155,6 +155,24 @@ fn a_flock_of_a_folder_holds_among_jobs_on_all_nodes() {
     first.run("flock(open('folder', O_RDONLY), LOCK_EX | LOCK_NB)");
 }
 
+#[test]
+fn giving_up_a_lock_file_publishes_writes_to_other_files_that_stay_open() {
+    let (rack, job, mut reader) = Puppet::pair();
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?})", rack.files()));
+    for mut writer in [job, user] {
+        writer.run("log = open('log', O_CREAT | O_TRUNC | O_WRONLY | O_APPEND)");
+        let unlocks = ["flock(f, LOCK_UN)", "lockf(f, LOCK_UN)", "close(dup(f))"];
+        for (count, unlock) in (1..).zip(unlocks.iter().cycle().take(9)) {
+            let lock = if unlock.starts_with("flock") { "flock" } else { "lockf" };
+            writer.run(&format!(
+                "f = open('lock', O_CREAT | O_RDWR); {lock}(f, LOCK_EX); write(log, b'x'); {unlock}"
+            ));
+            assert_eq!(reader.ask("len(Path('log').read_bytes())"), count.to_string(), "{unlock}");
+        }
+    }
+}
+
 mod known_issues {
     use super::Puppet;
 

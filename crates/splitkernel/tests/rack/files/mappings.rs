@@ -212,6 +212,53 @@ fn a_mapping_shows_a_synced_write_although_another_thread_had_appended() {
     }
 }
 
+/// Stores `sys.argv[1]` to a mapping whose descriptor is closed, so that no `close` comes after the store.
+const STORE_AFTER_CLOSE: &str = "import ctypes as c, os, sys
+libc, file = c.CDLL(None), os.open(sys.argv[2], os.O_RDWR)
+libc.mmap.restype = c.c_void_p
+page = libc.mmap(None, 4096, 3, 1, file, None)
+os.close(file)
+c.memset(page, int(sys.argv[1]), 1)";
+
+#[test]
+fn a_mapping_shows_what_another_machine_stored_before_its_job_ended_or_it_synced() {
+    let rack = Rack::up("--compute 2");
+    let links = ["storage-0", "storage-1", "storage-2"].map(|node| {
+        let link = sk_testkit::CuttableLink::new(&rack, "compute-0", node);
+        rack.wait_until_replicated();
+        link
+    });
+    let (mut mapper, file) = (Puppet::on(&rack, "compute-0"), rack.files().join("file"));
+    mapper.run("Path('file').write_bytes(bytes(4096)); m = mmap.mmap(open('file', O_RDWR), 0); m[0]");
+    // Left alone, it would hear of the store that much later.
+    links.iter().for_each(|link| link.delay(200));
+    rack.spawn("-w compute-1", &["python3", "-c", STORE_AFTER_CLOSE, "1", "/rack/file"]).finish().succeeded();
+    assert_eq!(mapper.ask("m[0]"), "1");
+
+    let mut store = std::process::Command::new("python3");
+    sk_testkit::finish(store.args(["-c", STORE_AFTER_CLOSE, "2"]).arg(file)).succeeded();
+    sk_testkit::finish(std::process::Command::new("sync").arg("-f").arg(rack.files())).succeeded();
+    assert_eq!(mapper.ask("m[0]"), "2");
+}
+
+#[test]
+fn holes_and_scattered_stores_in_each_jobs_own_bytes_of_a_page_are_no_race() {
+    const WORK: &str = "import ctypes as c, time
+end, start = time.monotonic() + 4, index * 1300
+while time.monotonic() < end:
+    for turn in range(4):
+        m[start:start + 1300:2] = bytes([1 + urandom(1)[0] % 255]) * 650
+    assert c.CDLL(None).fallocate(f, 3, c.c_long(start), c.c_long(1300)) == 0";
+    let (rack, first, second) = Puppet::pair();
+    let mut puppets = [first, second, Puppet::on(&rack, "compute-0")];
+    puppets[0].run("Path('file').write_bytes(bytes(4096))");
+    for (index, puppet) in puppets.iter_mut().enumerate() {
+        puppet.run(&format!("index, f = {index}, open('file', O_RDWR); m = mmap.mmap(f, 0)"));
+        puppet.begin(&format!("exec({WORK:?}); m.flush()"));
+    }
+    assert_eq!(puppets.each_mut().map(Puppet::outcome), ["None"; 3]);
+}
+
 mod known_issues {
     use std::time::Instant;
 

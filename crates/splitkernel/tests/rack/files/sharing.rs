@@ -169,3 +169,39 @@ fn a_folder_shows_each_of_this_nodes_changes_at_once() {
         }
     }
 }
+
+#[test]
+fn a_program_that_another_node_overwrites_never_runs_the_new_bytes() {
+    let (rack, job, mut writer) = Puppet::pair();
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?})", rack.files()));
+    for mut runner in [job, user] {
+        writer
+            .run("code = Path('/bin/cat').read_bytes(); Path('cat').write_bytes(code); chmod('cat', 0o755)");
+        runner.run("f = open('cat', O_RDONLY); cat = subprocess.Popen('./cat', 0, stdin=-1, stdout=-1)");
+        assert_eq!(runner.ask("cat.stdin.write(b'x'); cat.stdout.read(1)"), "b'x'");
+        writer.run("Path('cat').write_bytes(code + b'new')");
+        assert_eq!(runner.ask("subprocess.call(['./cat', '/dev/null'])"), "ETXTBSY");
+        assert_eq!(runner.ask("lockf(f, LOCK_SH); pread(f, 4, 0)"), "ETXTBSY");
+        assert_eq!(runner.ask("cat.stdin.close(); cat.wait()"), format!("-{}", libc::SIGBUS));
+        assert_eq!(runner.ask("close(f); subprocess.call(['./cat', '/dev/null'])"), "0");
+    }
+}
+
+#[test]
+fn a_program_that_has_ended_or_been_renamed_over_can_be_changed_at_once() {
+    let (_rack, mut runner, mut writer) = Puppet::pair();
+    let install =
+        |name| format!("Path('{name}').write_bytes(Path('/bin/cat').read_bytes()); chmod('{name}', 0o755)");
+    for _ in 0..20 {
+        writer.run(&install("cat"));
+        let run = "subprocess.call(['./cat', '/dev/null'])";
+        assert_eq!(runner.ask(&format!("first = {run}; {}; first, {run}", install("cat"))), "(0, 0)");
+    }
+    runner.run("cat = subprocess.Popen('./cat', stdin=-1)");
+    writer.run(&format!("{}; rename('new', 'cat')", install("new")));
+    assert_eq!(
+        runner.ask("subprocess.call(['./cat', '/dev/null']), cat.stdin.close(), cat.wait()"),
+        "(0, None, 0)"
+    );
+}
