@@ -106,6 +106,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [drained-too-soon](bugs/drained-too-soon.md): `drain` let a node be switched off that still had a job's output, or that a job needed for its steps
 - [output-options-ignored](bugs/output-options-ignored.md): `SBATCH_OPEN_MODE=append` emptied the file, and a step's output went to another node's `/tmp`
 - [lmdb-joined-late](bugs/lmdb-joined-late.md): two login machines that started one LMDB together both committed
+- [stores-after-close-were-not-announced](bugs/stores-after-close-were-not-announced.md): a mapping lacked what an ended job had stored, and a store to it was then lost
 - [unlock-hides-a-lost-write](bugs/unlock-hides-a-lost-write.md): on a login machine, an unlock succeeded though the writes under the lock were lost
 - [tasks-outlive-a-killed-srun](bugs/tasks-outlive-a-killed-srun.md): the tasks of a killed `srun` ran on, and took a part of their input for the whole.
 - [two-empty-disks-lose-changes-unnoticed](bugs/two-empty-disks-lose-changes-unnoticed.md): after two members' disks were lost, one file's writes went into another
@@ -157,6 +158,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [release-between-two-records](bugs/release-between-two-records.md): a description lock had two holders, once, on a crowded host
 - [parent-of-a-moved-folder](bugs/parent-of-a-moved-folder.md): `..` led to the old parent of a working folder that another node had moved
 - [second-run-after-recover](bugs/second-run-after-recover.md): a job whose start was lost with the managers' log ran again, without `--requeue`.
+- [unlock-published-one-file](bugs/unlock-published-one-file.md): giving up a lock file published no writes to other open files
+- [overwritten-program](bugs/overwritten-program.md): a program that another machine overwrote went on as a mixture of both versions
+- [hole-taken-for-a-race](bugs/hole-taken-for-a-race.md): jobs that punched holes in their own bytes of a mapped file got `EBUSY`
+- [two-moved-folders](bugs/two-moved-folders.md): a rename of two moved folders gave `ESTALE`, and an exchanged one had the wrong `..`
 - [moved-folder-is-stale](bugs/moved-folder-is-stale.md): the rename of a folder that another node had moved gave `ESTALE`
 - [store-undone-by-a-write](bugs/store-undone-by-a-write.md): a store to a mapped file was undone by a `write` whose bytes it had already seen
 - [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once
@@ -288,6 +293,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moved-member-never-catches-up](bugs/moved-member-never-catches-up.md): a storage node that moved while the others ran never got the names again
 - [override-votes-for-the-leader](bugs/override-votes-for-the-leader.md): `recover` without a leader that was only cut off left the group with no leader for ever
 - [execve-hangs-files](bugs/execve-hangs-files.md): a node's files hung if a thread entered `execve` while we read its `/proc/PID/stat`
+- [mappers-held-up-writers](bugs/mappers-held-up-writers.md): a lost or slow node that had a file mapped held up its writers for over 3 s
+- [new-leader-restarts-the-grace-time](bugs/new-leader-restarts-the-grace-time.md): a dead login machine kept its locks while the names group's leader kept changing
 - [recalls-without-a-deadline](bugs/recalls-without-a-deadline.md): `ls` waited for as long as a sick compute node kept a folder's lease
 - [no-repair-from-a-sick-node](bugs/no-repair-from-a-sick-node.md): repair asked no suspected node, so jobs stalled and none started.
 - [writer-cut-from-two-disks](bugs/writer-cut-from-two-disks.md): it could save nothing, so it never gave its leases back.

@@ -14,4 +14,4 @@ That also mends any other call that met a moved folder while somebody else was r
 
 **Attempt that failed.** Dropping the old name first. The kernel keeps it while a program has the folder open or works in it, and `getcwd` then failed too.
 
-**Cost.** One more lookup for each moved folder. A rename of one such folder over another still fails once, since the kernel tries only twice.
+**Cost.** One more lookup for each moved folder. A rename of one such folder over another [was mended later](two-moved-folders.md).

@@ -1,0 +1,15 @@
+# Giving up a lock file published no other file
+
+**How it showed.** Two jobs numbered the lines of a log under a lock file. Each kept the log open for appending, and opened it anew to count. Of 200 numbers, 30 were repeats.
+
+**Found by** a tester of files, on a running rack.
+
+**Cause.** An unlock committed only the file that was locked. The log's line waited its half second.
+
+**Fix** (`locks.rs`). An unlock or a conversion commits every file that the job has written, as a rename does. A login machine counts as one job.
+
+**Test.** `giving_up_a_lock_file_publishes_writes_to_other_files_that_stay_open`.
+
+**Cost.** An unlock waits for those commits, which on a login machine may be other users'.
+
+**Not taken.** Collecting the stores to other files' mappings. That drops all their pages, which a database would suffer at each query.
