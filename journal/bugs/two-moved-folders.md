@@ -13,4 +13,5 @@
 **Cost.** One more lookup for the rename of a moved folder, and for an exchange between folders.
 
 **Still open.** A folder that moves again before the second try still gives `ESTALE`, and nothing is changed (`a_folder_that_another_node_keeps_moving_can_be_renamed`, expected to fail).
+`mkdir` gets no second try at all, so beside another rename it gives `ESTALE` for a moved folder's name, and not `EEXIST`. A tester of files found that.
 The second lookup could be answered with a stand-in inode, since the names group renames by name. We have not built that: FUSE does not say which lookup is a path's last, and the kernel would put other folders below the stand-in.

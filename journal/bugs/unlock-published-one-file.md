@@ -1,6 +1,6 @@
 # Giving up a lock file published no other file
 
-**How it showed.** Two jobs numbered the lines of a log under a lock file. Each kept the log open for appending, and opened it anew to count. Of 200 numbers, 30 were repeats.
+**How it showed.** Two jobs numbered the lines of a log under a lock file. Each kept the log open for appending, and opened it anew to count. Of 200 numbers, 30 were repeats. Such a late write could also undo one that the lock's next holder had synced.
 
 **Found by** a tester of files, on a running rack.
 

@@ -236,14 +236,21 @@ impl OpenFiles {
 
     /// One descriptor's `close`.
     pub async fn close(&self, file: &OpenFile, lock_owner: u64) -> Result<()> {
-        let saved =
-            if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.committer.sync(file).await };
+        let saved = if file.access == OpenAccMode::O_RDONLY {
+            Ok(())
+        } else {
+            self.commit_stores_of(file.job().as_ref()).await;
+            self.committer.sync(file).await
+        };
         self.locks.unlock_where(file, |held| held.is_record_lock_of(lock_owner)).await?;
         saved?;
         if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.mappings.announce(&file.inode).await }
     }
 
     pub async fn fsync(&self, file: &OpenFile) -> Result<()> {
+        if file.inode.is_shared() {
+            self.commit_stores_of(file.job().as_ref()).await;
+        }
         self.committer.fsync(file).await?;
         if file.inode.state.lock().pending.has_part {
             // Our turn to append ends only when this call does, and a mapper's pages may be waiting for the next turn.
@@ -408,6 +415,12 @@ impl OpenFiles {
         }
         self.commit_writes_of(job).await;
         job.check_losses()
+    }
+
+    /// A mapping may outlive its descriptor, and then no `close` waits for what `munmap` writes back. So the job's next
+    /// change does, which could otherwise tell of a file that is not there yet.
+    pub async fn commit_stores_of(&self, job: Option<&Arc<JobRecord>>) {
+        join_all(self.inodes.patched_by(job).iter().map(|inode| self.committer.commit_all(inode))).await;
     }
 
     /// Returns when what the job has written to shared files is committed or lost.

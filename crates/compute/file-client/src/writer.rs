@@ -240,6 +240,7 @@ impl Writer {
             state.twins.update(write.offset, data, &whole);
         }
         if kind == BatchKind::Patch {
+            self.inodes.mark_patched(inode);
             state.twins.note_write_back(offset, data.len(), write.sequence);
         }
         let page_bytes = PAGE_BYTES as u64;

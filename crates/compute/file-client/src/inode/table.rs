@@ -16,6 +16,8 @@ use crate::jobs::JobRecord;
 pub struct Inodes {
     table: Mutex<Table>,
     unsettled: Mutex<HashMap<InodeId, Arc<Inode>>>,
+    /// Those of the unsettled that have had stores to a mapping.
+    patched: Mutex<HashMap<InodeId, Arc<Inode>>>,
 }
 
 #[derive(Default)]
@@ -29,6 +31,12 @@ struct Table {
 struct Entry {
     inode: Arc<Inode>,
     kernel_references: u64,
+}
+
+fn is_written_by(inode: &Inode, job: Option<&Arc<JobRecord>>) -> bool {
+    let state = inode.state.lock();
+    inode.is_shared()
+        && job.is_none_or(|job| state.losses.has_written_after(job, state.pending.settled_count()))
 }
 
 impl Inodes {
@@ -85,14 +93,20 @@ impl Inodes {
         self.unsettled.lock().values().cloned().collect()
     }
 
+    pub fn mark_patched(&self, inode: &Arc<Inode>) {
+        self.patched.lock().entry(inode.id).or_insert_with(|| inode.clone());
+    }
+
     /// The shared files with writes of the job's that are not yet committed. A login machine counts as one job.
     pub fn written_by(&self, job: Option<&Arc<JobRecord>>) -> Vec<Arc<Inode>> {
-        let mut inodes = self.unsettled();
-        inodes.retain(|inode| {
-            let state = inode.state.lock();
-            inode.is_shared()
-                && job.is_none_or(|job| state.losses.has_written_after(job, state.pending.settled_count()))
-        });
+        self.unsettled().into_iter().filter(|inode| is_written_by(inode, job)).collect()
+    }
+
+    /// Those of them with stores that the kernel has written back.
+    pub fn patched_by(&self, job: Option<&Arc<JobRecord>>) -> Vec<Arc<Inode>> {
+        let mut inodes: Vec<_> = self.patched.lock().values().cloned().collect();
+        inodes.retain(|inode| is_written_by(inode, job));
+        inodes.retain(|inode| inode.state.lock().pending.has_patches());
         inodes
     }
 
@@ -101,6 +115,7 @@ impl Inodes {
         let state = inode.state.lock();
         if state.is_settled() && *inode.releases.borrow() == 0 {
             self.unsettled.lock().remove(&inode.id);
+            self.patched.lock().remove(&inode.id);
             drop(state);
             table.remove_if_unused(inode.id);
         }

@@ -63,6 +63,9 @@ impl Volume {
     ) {
         let (thread, client, work) = (caller.thread, self.client.clone(), work(self.client.clone()));
         let mut serving = Box::pin(async move {
+            if matches!(caller.purpose, Purpose::Change | Purpose::Naming) {
+                client.files.commit_stores_of(caller.job()).await;
+            }
             if let Some(job) =
                 caller.job().filter(|_| caller.is_changing() && client.session.is_short_of_room())
             {

@@ -241,6 +241,36 @@ fn a_mapping_shows_what_another_machine_stored_before_its_job_ended_or_it_synced
     assert_eq!(mapper.ask("m[0]"), "2");
 }
 
+const FILLED_BYTES: usize = 16 << 20;
+
+/// Fills `data` with `byte` through a mapping whose descriptor is closed, and unmaps it.
+fn fill_after_close(byte: u8) -> String {
+    format!(
+        "import ctypes as c; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p; n = {FILLED_BYTES}; \
+        f = open('data', O_CREAT | O_RDWR); ftruncate(f, n); p = libc.mmap(None, n, 3, 1, f, None); close(f); \
+        c.memset(p, {byte}, n); libc.munmap(c.c_void_p(p), n)"
+    )
+}
+
+const LAST_BYTE: &str = "f = open('data', O_RDONLY); (pread(f, 1, fstat(f).st_size - 1)[0], close(f))[0]";
+
+#[test]
+fn a_file_that_was_filled_and_unmapped_is_saved_before_its_writers_next_change() {
+    let (rack, job, mut reader) = Puppet::pair();
+    let (mut user, mut byte) = (Puppet::on_login_machine(), 0);
+    user.run(&format!("chdir({:?})", rack.files()));
+    for mut writer in [job, user] {
+        for change in ["fsync(done)", "close(done)", "mkdir('folder'); rmdir('folder')"] {
+            byte += 1;
+            writer.run(&format!(
+                "done = open('done', O_CREAT | O_WRONLY); {}; {change}",
+                fill_after_close(byte)
+            ));
+            assert_eq!(reader.ask(LAST_BYTE), byte.to_string(), "{change}");
+        }
+    }
+}
+
 #[test]
 fn holes_and_scattered_stores_in_each_jobs_own_bytes_of_a_page_are_no_race() {
     const WORK: &str = "import ctypes as c, time
@@ -274,6 +304,18 @@ mod known_issues {
         sk_testkit::expected_to_fail(|| {
             holds_for("/rack/file", "a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread")
         });
+    }
+
+    #[test]
+    fn a_file_that_was_closed_filled_and_unmapped_is_read_elsewhere_at_once() {
+        let rack = Rack::up("");
+        let (mut user, mut reader) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+        user.run(&format!("chdir({:?})", rack.files()));
+        let seen = [1, 2, 3].map(|byte| {
+            user.run(&fill_after_close(byte));
+            reader.ask(LAST_BYTE)
+        });
+        sk_testkit::expected_to_fail(|| assert_eq!(seen, ["1", "2", "3"]));
     }
 
     #[test]
