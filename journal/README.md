@@ -145,6 +145,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [spill-setting-ignored](bugs/spill-setting-ignored.md): `up --node-spill` succeeded on a running rack, whose memory nodes kept their old size
 - [given-up-mount-serves-its-cache](bugs/given-up-mount-serves-its-cache.md): after a login mount was given up, old descriptors read cached bytes and not `ENOTCONN`
 - [small-departures-from-slurm](bugs/small-departures-from-slurm.md): `mpirun` could not start, `--export` split quotes, `srun --pty` dropped tasks, and three more
 - [isolation-limits-differed](bugs/isolation-limits-differed.md): two attempts of a job ran at once while a new `silence_ms` was rolled out
@@ -239,6 +240,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [unrecorded-node](bugs/unrecorded-node.md): a killed `up` left a node that `down` did not stop
 - [new-agent-closes-rack-files](bugs/new-agent-closes-rack-files.md): a whole job stood still while a new agent's copy of a descriptor waited for a silent machine
 - [silent-spares-delayed-a-fence](bugs/silent-spares-delayed-a-fence.md): after drained storage nodes were switched off, a frozen compute node was not fenced for up to 30 s
 - [steps-missed-a-moved-node](bugs/steps-missed-a-moved-node.md): steps could not reach a compute node that had moved to another address

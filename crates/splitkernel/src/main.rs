@@ -12,6 +12,7 @@ mod trust;
 mod users;
 
 use std::ffi::OsString;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -53,7 +54,12 @@ fn main() -> ExitCode {
     };
     if arguments.detach {
         // This fails only in a monitor that has restarted itself, and so has a session already.
-        let _ = rustix::process::setsid();
+        let is_new = rustix::process::setsid().is_ok();
+        // Whoever started us writes a byte once it has recorded our pid. Without that, `down` would never find us.
+        let is_of_the_rack = matches!(arguments.command, Command::Node(_) | Command::Mount(_));
+        if is_new && is_of_the_rack && std::io::stdin().read_exact(&mut [0]).is_err() {
+            return fail("the command that started this process has ended", FAILURE);
+        }
         sk_sys::descriptors::close_inherited();
     }
     let outcome = Rack::locate(arguments.rack).and_then(|rack| arguments.command.execute(&rack));

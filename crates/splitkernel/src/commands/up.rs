@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::Role;
+use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::manager::{NodeState, RackStatus};
 
 use super::credentials;
@@ -59,8 +59,11 @@ fn configure(rack: &Rack, host: &Host, shape: &Shape) -> Result<RackConfig> {
     let before = rack.config_path().exists().then(|| rack.config_as_written()).transpose()?;
     let after = shape.apply(before.clone(), rack.dir())?;
     if let Some(before) = &before {
-        let changed =
-            |name| before.trusted_network != after.trusted_network || before.nodes[name] != after.nodes[name];
+        let changed = |name: &NodeName| {
+            before.trusted_network != after.trusted_network
+                || before.nodes[name] != after.nodes[name]
+                || (name.role == Role::Memory && before.spill != after.spill)
+        };
         if let Some(name) =
             before.nodes.keys().find(|name| changed(name) && host.is_running(&name.to_string()))
         {

@@ -18,10 +18,11 @@ mod shape;
 
 use std::cell::Cell;
 use std::fs::{self, DirBuilder, File};
+use std::io::Write;
 use std::net::TcpListener;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -135,10 +136,12 @@ impl<'a> Host<'a> {
     fn start(&self, name: &str, command: &mut Command) -> Result<Started> {
         let log = self.rack.dir().join(format!("logs/{name}.log"));
         let output = File::options().create(true).append(true).open(&log)?;
-        let child = command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).spawn();
+        let (waiting, mut recorded) = std::io::pipe()?;
+        let child = command.stdin(waiting).stdout(output.try_clone()?).stderr(output).spawn();
         let pid = child.with_context(|| format!("cannot start {name}"))?.id();
         let process = Process::open(pid).context("this kernel has no pidfd; use Linux 6.16 or later")?;
         process.record(&self.rack.dir().join(format!("run/{name}.pid")))?;
+        recorded.write_all(&[0])?;
         Ok(Started { name: name.into(), process, log })
     }
 

@@ -204,3 +204,21 @@ fn the_demo_survives_its_own_crash_test_and_cleans_up() {
     assert_nothing_left(&scratch);
     assert_eq!(fs::read_dir(scratch.dir()).unwrap().count(), 0);
 }
+
+#[test]
+fn a_node_that_up_could_not_record_does_not_run_where_down_would_miss_it() {
+    let rack = Rack::up("");
+    rack.cli("down").succeeded();
+    // So `up` ends between starting that node and recording it, as if it had been killed there.
+    let record = rack.dir().join("run/manager-0.pid");
+    fs::create_dir(&record).unwrap();
+    assert!(!rack.cli("up").status.success());
+    fs::remove_dir(record).unwrap();
+    sk_testkit::wait_until("no process is left", || procfs::traces_of(rack.dir()).is_empty());
+}
+
+#[test]
+fn up_refuses_a_new_size_of_spill_for_memory_nodes_that_are_running() {
+    let rack = Rack::up("--node-spill 64M");
+    assert!(rack.cli("up --node-spill 128M").refusal().contains("other settings"));
+}
