@@ -31,6 +31,6 @@ pub mod view;
 ///    A batch job can ask that every attempt empty its output files.
 /// 10. A compute node says when it is idle, and a lock that was granted under a lease is never refused.
 ///     The names group and its callers show each other how far they have seen its log, and the managers'.
-///     A node that joins names its isolation limit, and says whether it returns by itself.
+///     A node that joins names its isolation limit, and says whether it returns by itself. Jobs claim their steps' nodes.
 ///     The names group's members tell each other which sessions are silent.
 pub const VERSION: u32 = 10;

@@ -27,5 +27,5 @@ pub use start::run;
 /// 5. Attempts begin, and wait for their children. Commands name their era.
 /// 6. The storage nodes' answer has the highest job id and epoch.
 /// 7. Commands name their leader.
-///    Nodes have isolation limits of their own, and may return by themselves.
+///    Nodes have isolation limits of their own, and may return by themselves. Jobs claim their steps' nodes.
 pub const DISK_FORMAT: u32 = 7;

@@ -110,6 +110,11 @@ impl ManagerClient {
         ask!(self, Request::Move { attempt, uid: self.uid }, Response::Done => ())
     }
 
+    /// See [`Request::Claim`].
+    pub async fn claim(&self, nodes: Vec<NodeName>) -> Result<(), ManagerError> {
+        ask!(self, Request::Claim { nodes }, Response::Done => ())
+    }
+
     /// Ends the job that the caller is in, as if its node had failed.
     pub async fn part_lost(&self, reason: String) -> Result<(), ManagerError> {
         ask!(self, Request::PartLost { reason }, Response::Done => ())

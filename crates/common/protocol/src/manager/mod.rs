@@ -131,6 +131,11 @@ pub enum Request {
         attempt: AttemptId,
         uid: u32,
     },
+    /// From inside a job that is about to start steps on these nodes. None is then drained before the job has ended.
+    /// Refused if one is draining already, and the job can do without it.
+    Claim {
+        nodes: Vec<NodeName>,
+    },
     /// From inside a job that has lost its tasks on another node. It ends as if its own node had failed.
     PartLost {
         reason: String,

@@ -130,6 +130,15 @@ impl Monitor {
             Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
             Request::CancelTask { job, uid } => command(Command::CancelTask { job, uid }, uid).await,
             Request::Requeue { attempt, uid } => command(Command::Requeue { attempt, uid }, uid).await,
+            Request::Claim { nodes } => {
+                let Some(attempt) = by else {
+                    return Ok(Response::Refused("only a job can claim nodes".into()));
+                };
+                // This keeps what is oversized out of the log.
+                let view = self.read(|state| state.members.view.clone());
+                let nodes = nodes.into_iter().filter(|name| view.members.contains_key(name)).collect();
+                command(Command::Claim { job: attempt.job, nodes }, ROOT).await
+            }
             Request::Move { attempt, uid } => {
                 // Inside a job, the compute node probes the link itself.
                 if let Some(node) =

@@ -93,6 +93,10 @@ impl Members {
         self.of_role(role).filter(|(node, _)| !self.draining.contains(&node.name))
     }
 
+    pub fn is_draining(&self, node: NodeName) -> bool {
+        self.draining.contains(&node)
+    }
+
     pub fn is_ready(&self, node: NodeName) -> bool {
         self.ready.contains(&node)
     }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod capacity;
+mod claims;
 mod describe;
 mod ending;
 mod expectation;
@@ -12,6 +13,7 @@ mod queue;
 mod schedule;
 mod stopping;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -88,6 +90,10 @@ pub enum Command {
     },
     /// A job needs an id before they have said so.
     LeapJobIds,
+    Claim {
+        job: JobId,
+        nodes: BTreeSet<NodeName>,
+    },
 }
 
 /// An entry of the log.
@@ -218,6 +224,7 @@ impl RackState {
             Command::CancelTask { job, uid } => queue.cancel_task(now, job, uid)?,
             Command::Requeue { attempt, uid } => queue.requeue(attempt, uid)?,
             Command::Move { attempt, uid } => queue.move_elsewhere(attempt, uid, members)?,
+            Command::Claim { job, nodes } => queue.claim(job, nodes, members)?,
             Command::PartLost { attempt, reason } => queue.part_lost(attempt, &reason),
             Command::Abandoned(jobs) => jobs.into_iter().for_each(|job| queue.abandon(now, job)),
         }

@@ -94,14 +94,12 @@ impl Queue {
         members.serving(Role::Compute).map(room).collect()
     }
 
-    /// A draining node still takes the children of its own jobs, and the steps of those that have several nodes. They might
-    /// never finish otherwise.
+    /// A draining node still takes the children of the jobs that it waits for, which might never finish otherwise.
     pub(super) fn suits(&self, room: &Room, job: &Job) -> bool {
-        let spec = self.spec_of(job);
-        let has_its_parent = || self.parents_start(job).is_some_and(|start| start.node == room.node);
-        let is_spread = |parent| spec.is_step && self.spec_of(&self.jobs[&parent]).nodes() > 1;
-        (room.is_up() || has_its_parent() || spec.parent.is_some_and(is_spread))
-            && suits(&spec.resources, room.node.name, room.member)
+        let is_awaited =
+            |parent: &Start| parent.node == room.node || parent.claimed.contains(&room.node.name);
+        (room.is_up() || self.parents_start(job).is_some_and(is_awaited))
+            && suits(&self.spec_of(job).resources, room.node.name, room.member)
     }
 
     fn parents_start(&self, job: &Job) -> Option<&Start> {
@@ -119,17 +117,6 @@ impl Queue {
         let usable =
             rooms.iter().filter(|room| room.is_up() && !spec.resources.excluded.contains(&room.node.name));
         spec.nodes() == 1 || usable.count() >= spec.nodes() as usize
-    }
-
-    /// A running job whose steps would have too few nodes without this one, which is draining.
-    pub fn job_that_needs(&self, name: NodeName, members: &Members) -> Option<JobId> {
-        let needs_it = |own: NodeName, id: &JobId| {
-            let spec = self.spec_of(&self.jobs[id]);
-            let may_use = |other| other != own && !spec.resources.excluded.contains(&other);
-            let others = || members.usable(Role::Compute).filter(|(other, _)| may_use(other.name)).count();
-            spec.nodes() > 1 && may_use(name) && 1 + others() < spec.nodes() as usize
-        };
-        self.loads.iter().find_map(|(&own, load)| load.jobs.iter().copied().find(|id| needs_it(own, id)))
     }
 
     pub(super) fn expectation(&self, job: &Job) -> Expectation {
@@ -268,6 +255,7 @@ impl Queue {
             expected,
             is_borrowed,
             spare_bytes,
+            claimed: Default::default(),
             has_begun: false,
             ending: None,
         };

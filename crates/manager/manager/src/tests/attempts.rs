@@ -159,6 +159,23 @@ fn a_job_on_two_nodes_starts_only_with_room_for_its_steps() {
 }
 
 #[test]
+fn a_job_gets_a_draining_node_for_a_step_only_if_its_claim_came_first() {
+    let mut rack = Rack::new(3, &[8, 8, 8]);
+    let node = name("compute-2");
+    let claim = |rack: &mut Rack, job| rack.apply(Command::Claim { job, nodes: [node].into() });
+    let [early, late] = [(); 2].map(|()| rack.submit(on_two_nodes()));
+    assert_eq!(claim(&mut rack, early), Reply::Done);
+    rack.apply(Command::Drain { node, draining: true });
+    assert!(matches!(claim(&mut rack, late), Reply::Refused(_)));
+    assert_eq!(rack.state.queue.job_that_needs(node, &rack.state.members), Some(early));
+    let step = rack.submit(step_of(early, "compute-2"));
+    assert_eq!(rack.state_of(step), Running);
+    rack.end(step, Completed);
+    rack.end(early, Completed);
+    assert_eq!(rack.state.queue.job_that_needs(node, &rack.state.members), None);
+}
+
+#[test]
 fn a_drained_node_gets_no_child_of_a_job_elsewhere() {
     let mut rack = Rack::new(2, &[8, 8, 8]);
     rack.apply(Command::Drain { node: name("compute-1"), draining: true });

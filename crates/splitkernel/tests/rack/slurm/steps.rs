@@ -118,3 +118,22 @@ fn a_step_reaches_a_node_that_has_moved_to_another_address() {
     wait_until("it has joined", || login.rack.node("compute-1").address == address);
     assert_eq!(login.output_of("-N 2 -w compute-0 --no-requeue", "srun echo here"), "here\nhere\n");
 }
+
+/// The drain could as well begin between a step's choice of the node and its start there.
+#[test]
+fn a_node_that_a_job_has_chosen_for_a_step_is_not_drained_before_that_job_ends() {
+    let login = Login::up("--compute 3");
+    let named = "srun -N 1 -n 1 -w compute-1 printenv SLURMD_NODENAME";
+    let script = format!(
+        "set -e; {named}; touch began; until [ -e go ]; do sleep 0.1; done
+        {named}; srun printenv SLURMD_NODENAME | sort"
+    );
+    let id = login.sbatch("-N 2 -w compute-0", &script);
+    login.wait_for_file("began");
+    login.shell("splitkernel drain --no-wait compute-1");
+    wait_until("it says why", || login.shell("splitkernel nodes").contains("job 1 needs it"));
+    login.shell("touch go; splitkernel drain compute-1");
+    login.rack.kill("compute-1");
+    assert_eq!(login.end_of(&id), "COMPLETED");
+    assert_eq!(login.read("slurm-1.out"), "compute-1\ncompute-1\ncompute-0\ncompute-2\n");
+}

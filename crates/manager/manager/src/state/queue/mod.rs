@@ -123,6 +123,8 @@ pub(super) struct Start {
     pub is_borrowed: bool,
     /// What it has reserved for its other nodes, and no step uses now.
     pub spare_bytes: u64,
+    /// The other nodes that its steps have used, or are about to.
+    pub claimed: BTreeSet<NodeName>,
     /// Its node has had leave to run it.
     pub has_begun: bool,
     /// Its own program has ended. The attempt is over once its children have too.

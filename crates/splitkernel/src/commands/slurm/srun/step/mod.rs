@@ -139,7 +139,7 @@ impl Step {
 
     /// Numbers the step, and chooses its nodes.
     async fn plan(&mut self, rack: &Rack, job: &ThisJob, program: &Program) -> Result<Part> {
-        let nodes = self.choose_nodes(rack, job).await?;
+        let nodes = self.claim_nodes(rack, job).await?;
         self.tasks.nodes = nodes.len() as u32;
         let (number, Tasks { count, cpus_each, .. }) = (cpus::next_step_number()?, self.tasks);
         let list = NodeList(nodes.clone()).to_string();
@@ -164,6 +164,27 @@ impl Step {
             set(&["JOB_NUM_NODES"], &nodes.len());
         }
         Ok(Part { number, nodes, variables })
+    }
+
+    /// Chooses again if a node's drain has begun meanwhile. A step that stays on this node needs no manager.
+    async fn claim_nodes(&self, rack: &Rack, job: &ThisJob) -> Result<Vec<NodeName>> {
+        let mut refusals = 0;
+        loop {
+            let nodes = self.choose_nodes(rack, job).await?;
+            let others: Vec<_> = nodes.iter().copied().filter(|&node| node != job.node).collect();
+            if others.is_empty() {
+                return Ok(nodes);
+            }
+            let queue = Queue::connect(rack)?;
+            let Err(refusal) = queue.while_rack_is_up(queue.manager.claim(others)).await? else {
+                return Ok(nodes);
+            };
+            refusals += 1;
+            if refusals == 2 {
+                output::notice(format_args!("waiting: {refusal}"));
+            }
+            tokio::time::sleep(NODES_POLL).await;
+        }
     }
 
     /// Those that were named, then this one, then those within reach that have the most CPUs to spare.
