@@ -12,6 +12,7 @@ mod cpus;
 mod curve;
 mod init;
 mod jobs;
+pub mod lines;
 mod log_reads;
 mod logs;
 mod machine_files;

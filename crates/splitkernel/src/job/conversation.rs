@@ -8,8 +8,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use rustix::stdio::{stderr, stdin, stdout};
+use sk_compute::lines::ready_bytes;
 use sk_compute::streams::Streams;
 use sk_protocol::compute::{Flow, FromJob, Stream, ToJob};
 use sk_protocol::job::{Exit, Outcome};
@@ -152,7 +153,20 @@ impl Conversation {
                 let ticks = self.ticks_without_output.clone();
                 stdio::write_all(to, data, move || ticks.store(0, Relaxed))
             };
-            let delivered = self.streams.receive(stream, write).await.and(stdio::flush(to).await);
+            // Nobody waits for a prompt in a file, so there the start of a line can wait for its rest.
+            let (is_file, mut held) = (stdio::is_file(to), BytesMut::new());
+            let write_lines = |data: Bytes| {
+                if !is_file {
+                    return write(data);
+                }
+                held.extend_from_slice(&data);
+                write(held.split_to(ready_bytes(&held, data.len())).freeze())
+            };
+            let mut delivered = self.streams.receive(stream, write_lines).await;
+            if delivered.is_ok() {
+                delivered = write(held.freeze()).await;
+            }
+            let delivered = delivered.and(stdio::flush(to).await);
             if stream == Stream::Output {
                 stdio::close_output();
             }

@@ -48,6 +48,10 @@ pub async fn read_piece(input: impl AsFd + Send + 'static) -> io::Result<Bytes> 
     spawn_blocking(read).await?
 }
 
+pub fn is_file(stream: BorrowedFd<'_>) -> bool {
+    rustix::fs::fstat(stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_file())
+}
+
 fn is_device(stream: BorrowedFd<'_>) -> bool {
     rustix::fs::fstat(stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_char_device())
 }
@@ -62,7 +66,7 @@ pub async fn write_all(
 
 /// Others may write to the same pipe, which keeps only a small write whole. So each is small, and ends with a record.
 pub fn write_records(stream: BorrowedFd<'_>, mut data: &[u8], on_progress: impl Fn()) -> io::Result<()> {
-    let is_file = rustix::fs::fstat(stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
+    let is_file = is_file(stream);
     while !data.is_empty() {
         let mut piece = data;
         if !is_file && data.len() > PIPE_BUF {

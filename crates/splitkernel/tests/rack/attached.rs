@@ -74,6 +74,20 @@ fn jobs_that_share_a_pipe_tear_none_of_each_others_lines() {
 }
 
 #[test]
+fn jobs_that_append_to_one_file_by_run_tear_none_of_each_others_long_lines() {
+    const WRITE: &str = "import os, sys, time
+open('/rack/' + sys.argv[1], 'w').close()
+while not (os.path.exists('/rack/a') and os.path.exists('/rack/b')): time.sleep(0.01)
+for _ in range(2000): os.write(1, sys.argv[1].encode() * 10_000 + b'\\n')";
+    let script = format!(
+        r#"log=$SPLITKERNEL_RACK/log
+        for letter in a b; do run --mem 64M -- /usr/bin/python3 -c "{WRITE}" $letter & done >> $log; wait
+        sort -u $log | wc -l; run -- printf %40000s > $log.start; wc -c < $log.start"#
+    );
+    assert_eq!(host_script(&Rack::up(""), &script).succeeded(), "2\n40000\n");
+}
+
+#[test]
 fn a_slow_reader_gets_all_that_a_killed_job_has_written() {
     let rack = Rack::up("");
     let mut command = rack.command("run -- sh -c");

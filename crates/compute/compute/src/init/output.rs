@@ -15,14 +15,12 @@ use sk_protocol::compute::PRIVATE_FOLDERS;
 use sk_protocol::job::User;
 
 use crate::control::BatchOutput;
+use crate::lines::ready_bytes;
 
 /// How far `logs --follow` may lag.
 const PUBLISH_DELAY: Duration = Duration::from_millis(250);
 const COPY_BYTES: usize = 64 << 10;
-/// A pipe cuts a write only when it is full. It then has 16 buffers, and any two in a row hold over a page.
-const FULL_PIPE_BYTES_MIN: usize = 32 << 10;
-/// How much of a line that may have been cut waits for its rest, and for how long.
-const LINE_BYTES_MAX: usize = 64 << 10;
+/// How long the start of a line waits for its rest.
 const LINE_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_FAILED: &str = "its output could not be saved";
 
@@ -151,9 +149,7 @@ impl Sink {
         };
         self.pipe.take_if(|_| length == 0);
         self.held.extend(&piece[..length]);
-        let unfinished = self.held.iter().rev().take_while(|&&byte| byte != b'\n').count();
-        let waits = length >= FULL_PIPE_BYTES_MIN && unfinished <= LINE_BYTES_MAX;
-        let has_written = self.write_held(self.held.len() - if waits { unfinished } else { 0 })?;
+        let has_written = self.write_held(ready_bytes(&self.held, length))?;
         Ok(has_written || length > 0)
     }
 
