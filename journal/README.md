@@ -84,6 +84,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [why-the-audits-missed-so-much](why-the-audits-missed-so-much.md): the blind spots behind a hundred bugs, the failure in CI, and what is still not looked at
 - [earlier-audits](earlier-audits.md): the results of every audit but the last
 - [attacking-the-fixes](attacking-the-fixes.md): what an outsider still found in memory semantics and isolation, and why no audit had
+- [testers](testers.md): what fresh testers found once every known script held, and the leads that are left
 - [simulating-memory](simulating-memory.md): the memory protocol under seeded faults
 - [simulating-the-cache](simulating-the-cache.md): the page cache against a model kernel, and the four bugs that it found
 - [measuring-slowdown](measuring-slowdown.md): how not to fool ourselves
