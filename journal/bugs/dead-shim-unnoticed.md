@@ -9,6 +9,7 @@ and closing that mapped one waits for the shim's own `/dev/shm`. If the first th
 
 **Fix.** A shim has a lifeline, as the monitor does: a pipe whose write end is held by an idle thread with no other descriptor. The monitor ends the job when it closes.
 
-**Test.** `a_job_ends_though_the_first_thread_of_its_killed_shim_is_left_to_close_its_files`.
+**Test.** `a_job_ends_though_the_first_thread_of_its_killed_shim_is_left_to_close_its_files`. It holds that thread at its exit, and stops the job's pid 1. At first it left the order to the scheduler,
+and could also pass because a node of another rack, as it started, freed the shim.
 
 **Cost.** A thread and a pipe for each job.

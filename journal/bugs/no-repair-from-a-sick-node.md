@@ -9,6 +9,6 @@ started, and a job that could not reach its pages stalled for as long as the cut
 
 **Fix.** It asks one that is still a holder, which it is only if no other has the group.
 
-**Test.** `last_copies_are_repaired_from_a_sick_memory_node`.
+**Test.** `last_copies_are_repaired_from_a_sick_memory_node`. The nodes that take the copies start only once the holder is suspected. At first repair could win that race.
 
 **Cost.** If such a node is silent, each pull from it holds up other repair for 3 s. That takes two failures.
