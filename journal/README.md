@@ -143,6 +143,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [store-zeroes-an-append](bugs/store-zeroes-an-append.md): a store to a mapped file's last page zeroed what another node had appended
 - [kernel-keeps-old-attributes](bugs/kernel-keeps-old-attributes.md): the kernel went by an old size, mode or count of links, and lost stores or showed zeros
 - [dead-spill-disk](bugs/dead-spill-disk.md): pages on a dead or hung spill disk counted as copies, and its node hung or killed jobs
+- [tls-writes-to-pinned-pages](bugs/tls-writes-to-pinned-pages.md): the kernel's TLS could decrypt into pages that were being evicted
 
 ### Wrong answers
 

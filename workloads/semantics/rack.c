@@ -167,6 +167,8 @@ PROMISE(no_call_changes_memory_unseen) {
     FAILS(syscall(0x40000000 | SYS_munmap, a, MIB), ENOSYS);
     FAILS(syscall(SYS_userfaultfd, 1), EPERM);
     FAILS(syscall(SYS_io_uring_setup, 1, a), EPERM);
+    // Any kernel would give EBADF for this SOL_TLS and TLS_RX.
+    FAILS(syscall(SYS_setsockopt, -1, 282, 2, a, 0), ENOPROTOOPT);
     FAILS(madvise(a, MIB, MADV_MERGEABLE), EINVAL);
     FAILS(madvise(map(MIB, MAP_GROWSDOWN), MIB, MADV_WIPEONFORK), EINVAL);
     long own = syscall(SYS_pidfd_open, getpid(), 0);

@@ -241,6 +241,8 @@ fn refusals() -> Rules {
         (SYS_userfaultfd, always(Refuse(EPERM))),
         // These families can write their results to pinned pages.
         (SYS_socket, any_of([AF_ALG, AF_RDS].map(|family| argument(0).is(family)), Refuse(EAFNOSUPPORT))),
+        // So can the kernel's TLS, as it decrypts. Libraries then do that themselves.
+        (SYS_setsockopt, vec![(vec![argument(1).is(SOL_TLS), argument(2).is(TLS_RX)], Refuse(ENOPROTOOPT))]),
         (SYS_mseal, always(Refuse(ENOSYS))),
         (SYS_memfd_secret, always(Refuse(ENOSYS))),
     ]
