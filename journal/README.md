@@ -112,6 +112,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unlock-hides-a-lost-write](bugs/unlock-hides-a-lost-write.md): on a login machine, an unlock succeeded though the writes under the lock were lost
 - [tasks-outlive-a-killed-srun](bugs/tasks-outlive-a-killed-srun.md): the tasks of a killed `srun` ran on, and took a part of their input for the whole.
 - [two-empty-disks-lose-changes-unnoticed](bugs/two-empty-disks-lose-changes-unnoticed.md): after two members' disks were lost, one file's writes went into another
+- [failed-up-kills-added-nodes](bugs/failed-up-kills-added-nodes.md): an interrupted `up` killed the nodes that it had added, with the only copies of jobs' pages
 - [two-old-disks-lose-changes-unnoticed](bugs/two-old-disks-lose-changes-unnoticed.md): after two members were given old disks, programs wrote on behind what was lost
 - [late-unlink-and-unsynced-move](bugs/late-unlink-and-unsynced-move.md): a stuck `unlink`, or a power loss after a kill in a compaction, cost a chunk a copy
 - [unreadable-or-exchanged-disk-counts](bugs/unreadable-or-exchanged-disk-counts.md): the copies on a disk that failed every read, or had been exchanged, went on counting
@@ -295,6 +296,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [what-each-process-and-job-costs](bugs/what-each-process-and-job-costs.md): hundreds of processes exceed a tiny cache, and tens of jobs the monitor's bound (open)
 - [the-waiting-job-was-ended](bugs/the-waiting-job-was-ended.md): a full memory node killed the job that waited, and not the one whose tables filled it
 - [storage-addresses](bugs/storage-addresses.md): storage nodes that had moved or been added could not be found
+- [census-waits-for-retired-nodes](bugs/census-waits-for-retired-nodes.md): after a disk was replaced, the rack's start waited for storage nodes that had been taken out
 - [moved-member-never-catches-up](bugs/moved-member-never-catches-up.md): a storage node that moved while the others ran never got the names again
 - [override-votes-for-the-leader](bugs/override-votes-for-the-leader.md): `recover` without a leader that was only cut off left the group with no leader for ever
 - [execve-hangs-files](bugs/execve-hangs-files.md): a node's files hung if a thread entered `execve` while we read its `/proc/PID/stat`

@@ -1,6 +1,6 @@
 //! The manager's numbered picture of the rack, which every node follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ pub struct RackView {
     pub placement: PlacementMap,
     /// All earlier ones are fenced, also of nodes that the manager has forgotten.
     pub first_incarnation: Incarnation,
+    /// The storage nodes that were drained when they stopped, and so can have had no seat in the names group since.
+    pub retired: BTreeSet<NodeName>,
 }
 
 impl RackView {

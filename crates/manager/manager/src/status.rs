@@ -141,7 +141,7 @@ impl Survey<'_> {
             Role::Compute => self.left_to_drain(name, status).is_none(),
             Role::Memory => !members.view.placement.uses(name),
             Role::Storage | Role::Manager => {
-                status.fully_replicated && status.epoch >= members.storage_changed
+                members.is_drained(name) && status.fully_replicated && status.epoch >= members.storage_changed
             }
         };
         match members.view.members.get(&name).map(|member| member.state) {

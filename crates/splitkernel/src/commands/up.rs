@@ -33,7 +33,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     ))
 }
 
-/// If this fails, whatever it started is stopped again.
+/// If this fails, whatever it started is stopped again, unless it has joined nodes that were running.
 pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
     shape.check()?;
     host::require_fitness_for(Role::Compute)?;
@@ -43,12 +43,14 @@ pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
     let config = configure(rack, &host, shape)?;
     credentials::issue_missing(rack, &config)?;
 
+    let was_running = config.nodes.keys().any(|node| host.is_running(&node.to_string()));
     let mut started = Vec::new();
     let outcome = tokio::select! {
         outcome = start_and_wait(rack, &host, &config, is_new, &mut started) => outcome,
         how = interruptions.next() => Err(anyhow::anyhow!(how)),
     };
-    if outcome.is_err() {
+    // In a running rack they may hold the only copies of something by now.
+    if outcome.is_err() && !was_running {
         host.stop(started)?;
     }
     outcome.map(|()| config)

@@ -36,6 +36,20 @@ fn every_node_is_a_process_with_its_own_port_and_disk() {
 }
 
 #[test]
+fn an_interrupted_up_leaves_the_nodes_that_it_has_added_to_a_running_rack() {
+    let rack = Rack::up("--memory 2");
+    rack.freeze("compute-0");
+    rack.wait_for_state("compute-0", "down");
+    let up = sk_testkit::start(&mut rack.command("up --memory 3"));
+    let is_up = |node: &sk_testkit::Node| node.name == "memory-2" && node.state == "up";
+    sk_testkit::wait_until("the new node is up", || rack.nodes().iter().any(is_up));
+    let added = rack.pid("memory-2");
+    up.signal(rustix::process::Signal::INT);
+    assert!(!up.finish().status.success());
+    assert!(procfs::is_alive(added));
+}
+
+#[test]
 fn down_cleans_up_after_crashes_and_up_finds_the_files_again() {
     let rack = Rack::up("--memory 2");
     rack.shell("", "echo kept > /rack/note; sync /rack/note");

@@ -61,6 +61,23 @@ fn former_members_that_start_first_wait_for_the_true_group_also_with_an_old_rack
 }
 
 #[test]
+fn nodes_that_were_drained_and_taken_out_are_not_waited_for_when_a_member_gets_a_new_disk() {
+    let rack = storage_rack(3);
+    let config = rack.config();
+    rack.cli("up --storage 5").succeeded();
+    save(&rack, 0..9);
+    for node in ["storage-3", "storage-4"] {
+        rack.cli(&format!("drain {node}")).succeeded();
+        lose(&rack, node);
+    }
+    rack.cli("down").succeeded();
+    write_config(&rack, &config);
+    rack.wipe("storage-1");
+    rack.cli("up").succeeded();
+    verify(&rack, 0..9);
+}
+
+#[test]
 fn a_disk_from_a_rack_with_the_same_file_and_credentials_is_refused() {
     let rack = storage_rack(4);
     rack.shell("", "echo trial > /rack/trial");

@@ -62,6 +62,7 @@ async fn follow_view(replica: &Replica, membership: &Membership) {
         let view = views.borrow_and_update().clone();
         let nodes = view.members.iter().filter(|(name, _)| name.role == Role::Storage);
         nodes.clone().for_each(|(name, node)| replica.client.learn_address(Disk(name.index), &node.address));
+        let nodes = nodes.filter(|(name, _)| !view.retired.contains(name));
         replica.group.set_roster(nodes.map(|(&name, node)| (name, node.address.clone())));
         replica.view.send_replace(Some(view));
         replica.news.notify_one();

@@ -306,5 +306,15 @@ fn progress(
         node.name.role == Role::Memory && members.view.placement.rooms.get(&node.name) != Some(room)
     };
     let room = status.room.filter(is_news).map(|room| MemberChange::Room(node, room));
-    ready.into_iter().chain(room).chain((!filled.is_empty()).then_some(MemberChange::Filled(node, filled)))
+    let has_drained = node.name.role == Role::Storage
+        && members.view.members[&node.name].state == MemberState::Draining
+        && status.fully_replicated
+        && status.epoch >= members.storage_changed
+        && !members.is_drained(node.name);
+    let drained = has_drained.then_some(MemberChange::Drained(node, status.epoch));
+    ready
+        .into_iter()
+        .chain(room)
+        .chain(drained)
+        .chain((!filled.is_empty()).then_some(MemberChange::Filled(node, filled)))
 }

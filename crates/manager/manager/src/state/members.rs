@@ -51,6 +51,8 @@ pub enum MemberChange {
     /// Sets [`Member::cut_from`].
     CutFrom(NodeId, BTreeSet<NodeName>),
     Room(NodeId, Room),
+    /// A storage node has given up its chunks and its seat, as of that view.
+    Drained(NodeId, Epoch),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -67,6 +69,8 @@ pub struct Members {
     ready: BTreeSet<NodeName>,
     /// A fence does not end a drain, since its node may be switched off at any moment.
     draining: BTreeSet<NodeName>,
+    /// The storage nodes among those that have finished.
+    drained: BTreeSet<NodeName>,
     tokens: BTreeMap<NodeName, VecDeque<(Token, Incarnation)>>,
 }
 
@@ -99,6 +103,10 @@ impl Members {
 
     pub fn is_ready(&self, node: NodeName) -> bool {
         self.ready.contains(&node)
+    }
+
+    pub fn is_drained(&self, node: NodeName) -> bool {
+        self.drained.contains(&node)
     }
 
     pub(super) fn join(&mut self, now: Timestamp, application: Application) -> Result<NodeId, String> {
@@ -168,6 +176,7 @@ impl Members {
         };
         let view = Arc::make_mut(&mut self.view);
         view.members.insert(name, member);
+        view.retired.remove(&name);
         // It comes back empty, and most likely as large as it was.
         view.placement.rooms.entry(name).and_modify(|room| room.pressure = Pressure::Low);
         self.publish([name.role].into());
@@ -194,6 +203,11 @@ impl Members {
                     (node, true)
                 }
                 MemberChange::Room(node, room) => (node, self.set_room(node, room)),
+                MemberChange::Drained(node, as_of) => {
+                    let holds = as_of >= self.storage_changed && self.draining.contains(&node.name);
+                    self.drained.extend(holds.then_some(node.name));
+                    (node, false)
+                }
                 MemberChange::Ready(node, _) if self.view.is_fenced(node) => (node, false),
                 MemberChange::Ready(node, ready) => {
                     set_membership(&mut self.ready, node.name, ready);
@@ -228,6 +242,7 @@ impl Members {
             }
         }
         let view = Arc::make_mut(&mut self.view);
+        view.retired.clear();
         (view.epoch.0, view.first_incarnation.0) = (leap(view.epoch.0, began), last.0 + 1);
         self.publish(Role::ALL.into());
     }
@@ -249,6 +264,7 @@ impl Members {
             self.check_can_spare(name, reserved_bytes)?;
         }
         set_membership(&mut self.draining, name, draining);
+        self.drained.retain(|node| self.draining.contains(node));
         if state != MemberState::Suspected
             && self.set_state(NodeId { name, incarnation }, self.serving_state(name))
         {
@@ -308,6 +324,7 @@ impl Members {
         Arc::make_mut(&mut self.view).members.entry(node.name).and_modify(|member| member.state = state);
         if state == MemberState::Fenced {
             self.ready.remove(&node.name);
+            Arc::make_mut(&mut self.view).retired.extend(self.drained.take(&node.name));
             if node.name.role == Role::Compute {
                 self.unconfirmed_fences.insert(node.name, node.incarnation);
                 self.lingering.insert(node.name, node.incarnation);
