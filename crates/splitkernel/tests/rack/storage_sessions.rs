@@ -377,3 +377,23 @@ async fn each_role_may_ask_only_for_what_it_needs_and_users_for_nothing() {
         assert_eq!(other.ask(request).await, Err(FileError::NotPermitted));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_commit_counts_on_nodes_that_were_drained_since_its_chunk_was_stored() {
+    let rack = storage_rack(3);
+    let mut config = rack.config();
+    config.grace_seconds = 2;
+    let client = StorageClient::new(endpoint(&rack, Peer::Admin), &config);
+    let session =
+        Session::open(&client, SessionHolder::Visitor { description: "test".into() }).await.unwrap();
+    let file = create(&session, InodeId::ROOT).await;
+    let (first, second) = (store(&session).await, store(&session).await);
+    rack.cli("up --storage 6").succeeded();
+    let old = ["storage-0", "storage-1", "storage-2"];
+    old.iter().for_each(|node| drop(rack.cli(&format!("drain {node}")).succeeded()));
+    // While they still run, the others fetch it from them.
+    commit(&session, file, first).await.unwrap();
+    old.iter().for_each(|node| rack.kill(node));
+    assert_eq!(commit(&session, file, second).await, Err(FileError::Unreadable));
+    assert_eq!(rack.shell("", "tr -cd '\\7' < /rack/file | wc -c"), format!("{CHUNK_BYTES}\n"));
+}

@@ -233,6 +233,8 @@ pub struct NewChunk {
     pub id: ChunkId,
     pub length: u32,
     pub receipts: Vec<Receipt>,
+    /// Of the map that the writer had before it asked for them.
+    pub map_version: u64,
     /// The chunk itself, in place of receipts. The log entry then makes it durable, which saves a sync. A names group
     /// that has no room for it answers `NotDurable`.
     pub inline: Option<Blocks>,

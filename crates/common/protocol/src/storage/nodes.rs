@@ -1,6 +1,6 @@
 //! The storage nodes, as the names group knows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,24 @@ impl DiskMap {
     /// Whether the node has not restarted since it gave this receipt.
     pub fn honours(&self, receipt: super::Receipt) -> bool {
         self.disks.get(&receipt.disk).is_some_and(|info| info.life == receipt.life)
+    }
+
+    /// The disks whose receipts still show that they have the chunk.
+    ///
+    /// One that drains, or has been counted out since, may have been switched off for good: nothing waits for chunks that
+    /// are not committed. One that was out already is the writer's last resort.
+    pub fn vouching(&self, chunk: &super::NewChunk) -> BTreeSet<Disk> {
+        let counts = |disk: &Disk| match self.disks[disk].state {
+            DiskState::Up => true,
+            DiskState::Draining => false,
+            DiskState::Down => chunk.map_version == self.version,
+        };
+        let honoured = chunk.receipts.iter().filter(|&&receipt| self.honours(receipt));
+        honoured.map(|receipt| receipt.disk).filter(counts).collect()
+    }
+
+    pub fn is_durable(&self, chunk: &super::NewChunk) -> bool {
+        self.vouching(chunk).len() >= self.durable_copies()
     }
 
     /// The disks that may take a chunk, best first, by rendezvous hashing weighted by capacity.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -30,15 +30,17 @@ pub struct Copies {
     pub(crate) chunk: ChunkId,
     pub(crate) length: u32,
     receipts: Arc<Mutex<Vec<Receipt>>>,
+    map_version: Arc<AtomicU64>,
 }
 
 impl Copies {
     pub fn none(chunk: ChunkId, length: usize) -> Self {
-        Self { chunk, length: length as u32, receipts: Arc::default() }
+        Self { chunk, length: length as u32, receipts: Arc::default(), map_version: Arc::default() }
     }
 
     pub fn describe(&self) -> NewChunk {
-        NewChunk { id: self.chunk, length: self.length, receipts: self.receipts(), inline: None }
+        let map_version = self.map_version.load(Ordering::Relaxed);
+        NewChunk { id: self.chunk, length: self.length, receipts: self.receipts(), map_version, inline: None }
     }
 
     pub fn receipts(&self) -> Vec<Receipt> {
@@ -55,8 +57,10 @@ impl Copies {
         receipts.push(receipt);
     }
 
-    pub fn forget(&self) {
+    /// Before any node is asked for a receipt that a commit will show.
+    pub fn begin_under(&self, map: &DiskMap) {
         self.receipts.lock().clear();
+        self.map_version.store(map.version, Ordering::Relaxed);
     }
 }
 
@@ -72,6 +76,7 @@ impl StorageClient {
     /// For the names group's leader, which has the chunk's bytes. May give too few receipts.
     pub async fn store_committed(&self, chunk: ChunkId, blocks: Blocks) -> Copies {
         let copies = Copies::none(chunk, blocks.data.len());
+        copies.begin_under(&self.map());
         self.offer(&copies, &ChunkRequest::Put { chunk, blocks }, None).await;
         copies
     }

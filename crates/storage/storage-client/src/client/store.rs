@@ -56,6 +56,7 @@ impl StorageClient {
         blocks: Blocks,
     ) -> Result<StoredChunk, FileError> {
         let copies = Copies::none(uncommitted.id, blocks.data.len());
+        copies.begin_under(&self.map());
         if blocks.data.len() >= RELAYED_BYTES_MIN {
             self.relay(&copies, blocks.clone()).await;
         }
@@ -63,14 +64,28 @@ impl StorageClient {
         Ok(StoredChunk { uncommitted, copies, inline: Mutex::default() })
     }
 
-    /// Gets receipts after a holder has restarted, or an inline chunk was refused. The nodes copy from each other if they must.
+    /// Gets receipts after a holder has restarted or left, or an inline chunk was refused. The nodes copy from each other if they must.
     pub(crate) async fn store_again(&self, chunk: &StoredChunk) -> Result<(), FileError> {
-        let copy = match chunk.inline.lock().take() {
-            Some(blocks) => ChunkRequest::Put { chunk: chunk.id(), blocks },
-            None => ChunkRequest::Copy(vec![chunk.location()]),
+        let (location, inline) = (chunk.location(), chunk.inline.lock().take());
+        chunk.copies.begin_under(&self.map());
+        if let Some(blocks) = inline {
+            return self.make_durable(&chunk.copies, ChunkRequest::Put { chunk: chunk.id(), blocks }).await;
+        }
+        let holders_stay_away = async {
+            let mut last_hope = Instant::now();
+            while last_hope.elapsed() <= self.0.grace {
+                tokio::time::sleep(HEDGE_AFTER).await;
+                let map = self.map();
+                if chunk.copies.count() > 0 || location.holders.iter().any(|&disk| !map.is_down(disk)) {
+                    last_hope = Instant::now();
+                }
+            }
         };
-        chunk.copies.forget();
-        self.make_durable(&chunk.copies, copy).await
+        tokio::select! {
+            biased;
+            outcome = self.make_durable(&chunk.copies, ChunkRequest::Copy(vec![location.clone()])) => outcome,
+            () = holders_stay_away => Err(FileError::Unreadable),
+        }
     }
 
     /// Sends one copy, to a node that passes it on. Whatever that leaves undone, the writer does itself.

@@ -411,14 +411,11 @@ impl Session {
         }
     }
 
-    /// Renews the receipts that lapsed because a node restarted between `store` and `commit`.
+    /// Renews the receipts that lapsed because a node restarted or left between `store` and `commit`.
     async fn store_again(&self, chunks: &[StoredChunk]) -> Result<(), FileError> {
         for chunk in chunks {
             self.locate(&chunk.location()).await?;
-            let map = self.0.client.map();
-            if chunk.describe().receipts.iter().filter(|&&receipt| map.honours(receipt)).count()
-                < map.durable_copies()
-            {
+            if !self.0.client.map().is_durable(&chunk.describe()) {
                 self.unless_ended(self.0.client.store_again(chunk)).await?;
             }
         }

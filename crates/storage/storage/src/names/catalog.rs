@@ -155,19 +155,6 @@ impl Catalog {
             .is_some_and(|chunk| chunk.holders.iter().filter(counts).count() >= self.map.copies_of(id))
     }
 
-    pub(super) fn is_durable(&self, chunk: &NewChunk) -> bool {
-        self.vouching(chunk).len() >= self.map.durable_copies()
-    }
-
-    fn vouching(&self, chunk: &NewChunk) -> BTreeSet<Disk> {
-        chunk
-            .receipts
-            .iter()
-            .filter(|&&receipt| self.map.honours(receipt))
-            .map(|receipt| receipt.disk)
-            .collect()
-    }
-
     pub(super) fn insert(&mut self, new: &NewChunk, used_bytes: u64) {
         self.chunks.insert(new.id, Chunk { length: new.length, used_bytes, holders: Vec::new() });
         match &new.inline {
@@ -178,14 +165,14 @@ impl Catalog {
 
     /// Does nothing if the chunk has fallen out of use, or its receipts have lapsed.
     pub(super) fn checkpoint(&mut self, stored: &NewChunk) {
-        if self.inline.contains(stored.id) && self.is_durable(stored) {
+        if self.inline.contains(stored.id) && self.map.is_durable(stored) {
             self.inline.remove(stored.id);
             self.count_receipts(stored);
         }
     }
 
     fn count_receipts(&mut self, chunk: &NewChunk) {
-        let disks = self.vouching(chunk);
+        let disks = self.map.vouching(chunk);
         self.edit_holders(chunk.id, |holders| *holders = disks.into_iter().collect());
     }
 

@@ -164,7 +164,7 @@ impl Names {
         let inline = chunks.clone().filter_map(|chunk| chunk.inline.as_ref());
         let is_durable = |chunk: &NewChunk| match chunk.inline {
             Some(_) => self.has_room(),
-            None => self.catalog.is_durable(chunk),
+            None => self.catalog.map().is_durable(chunk),
         };
         let holds = self.catalog.inline().can_take(inline) && chunks.into_iter().all(is_durable);
         if holds { Ok(()) } else { Err(FileError::NotDurable) }

@@ -89,7 +89,13 @@ impl Rack {
 
     fn store(&mut self, session: SessionId, length: u32, disks: &[u16]) -> NewChunk {
         let receipts = disks.iter().map(|&disk| self.receipt(disk)).collect();
-        NewChunk { id: ChunkId { session, sequence: self.next() }, length, receipts, inline: None }
+        NewChunk {
+            id: ChunkId { session, sequence: self.next() },
+            length,
+            receipts,
+            map_version: 0,
+            inline: None,
+        }
     }
 
     fn commit(&mut self, inode: InodeId, offset: u64, chunk: &NewChunk) -> Outcome {
@@ -269,7 +275,7 @@ fn after_an_override_no_receipt_counts_and_no_copy_is_spared_until_its_disk_was_
     let (lost_life, lost_version) = (rack.restart(Disk(1)), rack.names.catalog.map().version);
     rack.names = kept;
     rack.apply(Command::BeginEra(1, NOW));
-    assert!(!rack.names.catalog.is_durable(&chunk) && !rack.names.catalog.can_spare(chunk.id, Disk(0)));
+    assert!(!rack.names.catalog.map().is_durable(&chunk) && !rack.names.catalog.can_spare(chunk.id, Disk(0)));
     assert!(rack.names.catalog.map().version > lost_version && rack.restart(Disk(1)) > lost_life);
 }
 
@@ -293,7 +299,13 @@ fn any_change() -> impl Strategy<Value = Change> {
     let mode = prop::sample::select(&[RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange][..]);
     let chunk = (0..60u64, 0..90u32).prop_map(|(sequence, length)| {
         let receipts = [0, 1].map(|disk| Receipt { disk: Disk(disk), life: Life(1) }).into();
-        NewChunk { id: ChunkId { session: SessionId(1), sequence }, length, receipts, inline: None }
+        NewChunk {
+            id: ChunkId { session: SessionId(1), sequence },
+            length,
+            receipts,
+            map_version: 0,
+            inline: None,
+        }
     });
     prop_oneof![
         (parent(), name(), kind).prop_map(|(parent, name, kind)| Change::Create {
@@ -424,4 +436,18 @@ fn no_session_gets_the_id_of_one_that_an_override_lost_though_the_clock_has_step
         given.push(rack.open(compute(1, 1)).unwrap());
     }
     assert!(given.is_sorted_by(|earlier, later| earlier < later), "{given:?}");
+}
+
+#[test]
+fn a_receipt_from_a_node_that_is_counted_out_counts_only_if_the_writer_knew_that() {
+    let mut rack = Rack::new(3);
+    let session = rack.open(compute(0, 1)).unwrap();
+    let mut chunk = rack.store(session, 100, &[0, 1]);
+    for (state, if_known) in [(DiskState::Draining, false), (DiskState::Down, true)] {
+        chunk.map_version = rack.names.catalog.map().version;
+        rack.apply(Command::SetDiskState(Disk(0), state));
+        let map = rack.names.catalog.map();
+        assert!(!map.is_durable(&chunk));
+        assert_eq!(map.is_durable(&NewChunk { map_version: map.version, ..chunk.clone() }), if_known);
+    }
 }
