@@ -114,6 +114,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [two-empty-disks-lose-changes-unnoticed](bugs/two-empty-disks-lose-changes-unnoticed.md): after two members' disks were lost, one file's writes went into another
 - [failed-up-kills-added-nodes](bugs/failed-up-kills-added-nodes.md): an interrupted `up` killed the nodes that it had added, with the only copies of jobs' pages
 - [receipts-of-drained-nodes](bugs/receipts-of-drained-nodes.md): `fsync` confirmed a chunk whose only copies were on nodes that had been drained and switched off
+- [copy-of-a-rack-mingles](bugs/copy-of-a-rack-mingles.md): a backup that was tried out at other addresses reached the original rack, and deleted its files
 - [two-old-disks-lose-changes-unnoticed](bugs/two-old-disks-lose-changes-unnoticed.md): after two members were given old disks, programs wrote on behind what was lost
 - [late-unlink-and-unsynced-move](bugs/late-unlink-and-unsynced-move.md): a stuck `unlink`, or a power loss after a kill in a compaction, cost a chunk a copy
 - [unreadable-or-exchanged-disk-counts](bugs/unreadable-or-exchanged-disk-counts.md): the copies on a disk that failed every read, or had been exchanged, went on counting

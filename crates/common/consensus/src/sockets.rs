@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use sk_protocol::ids::{NodeName, Role};
 use sk_sys::shortage;
 use sk_transport::{Client, Endpoint, NodeContext, Peer, Rpc};
 
-use crate::disk::Folder;
+use crate::disk::{Disk, Folder};
 use crate::group::Group;
 use crate::machine::StateMachine;
 use crate::messages::{Call, Request, Response};
@@ -24,6 +24,9 @@ use crate::replica::Replica;
 use crate::witnesses::partner_of;
 use crate::{Addresses, MemberId};
 
+/// Where the node was when it last ran.
+const ADDRESS_FILE: &str = "address";
+const TWIN_TIMEOUT: Duration = Duration::from_secs(3);
 const TRY_AN_ADDRESS_FOR: Duration = Duration::from_secs(3);
 
 struct ConsensusRpc;
@@ -133,9 +136,11 @@ impl<S: StateMachine> Group<S> {
     /// others are spares for [`Group::set_voters`].
     pub async fn start(context: &NodeContext, folder: &Path, state: S) -> anyhow::Result<Self> {
         let (name, authority) = (context.name, context.credential.authority_key()?);
-        let replica = shortage::outlast(|| Folder::open(folder), |advice| tracing::error!("{advice}"))
-            .and_then(|disk| Replica::open(name, authority, Arc::new(disk), state));
-        let replica = Arc::new(replica.with_context(|| format!("cannot use {}", folder.display()))?);
+        let refusal = || format!("cannot use {}", folder.display());
+        let disk = shortage::outlast(|| Folder::open(folder), |advice| tracing::error!("{advice}"));
+        let disk = Arc::new(disk.with_context(refusal)?);
+        check_for_a_twin(context, &*disk).await.with_context(refusal)?;
+        let replica = Arc::new(Replica::open(name, authority, disk, state).with_context(refusal)?);
 
         let served = replica.clone();
         context.listener.serve::<ConsensusRpc, _>(move |peer, call| {
@@ -177,6 +182,26 @@ impl<S: StateMachine> Group<S> {
         }
         Ok(group)
     }
+}
+
+/// A disk has the other nodes' addresses, so a copy of a rack that is started elsewhere would mingle with the original.
+async fn check_for_a_twin(context: &NodeContext, disk: &dyn Disk) -> anyhow::Result<()> {
+    let (name, address) = (context.name, &context.node().address);
+    let last =
+        String::from_utf8(disk.read(ADDRESS_FILE).ok().flatten().unwrap_or_default()).unwrap_or_default();
+    if last == *address {
+        return Ok(());
+    }
+    if !last.is_empty() && last != context.listener.local_address().to_string() {
+        let twin = context.endpoint.client::<ConsensusRpc>(name, &last);
+        ensure!(
+            Client::call(&twin, Call { group: None, request: Request::Census }, TWIN_TIMEOUT).await.is_err(),
+            "it is a copy of the disk of {name} at {last}, which still runs; stop that, or give this copy of the rack \
+             credentials of its own"
+        );
+    }
+    disk.keep_if_possible(ADDRESS_FILE, address.as_bytes());
+    Ok(())
 }
 
 /// The operator's override: tells restarted replicas not to wait for `missing`. Returns those that were waiting.

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::io::Write;
+use std::process::Command;
 
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
-use sk_testkit::{Rack, wait_until};
+use sk_testkit::{Rack, finish, wait_until};
 
 use crate::storage::{
     bring_back, lose, save, storage_rack, verify, wait_until_stored, with_cold_mount, with_detail,
@@ -340,6 +341,24 @@ fn a_member_that_moves_to_another_address_while_the_others_run_catches_up() {
     bring_back(&rack, "storage-2");
     lose(&rack, "storage-0");
     verify(&rack, 0..9);
+}
+
+#[test]
+fn a_copy_of_a_running_rack_starts_at_other_addresses_only_with_credentials_of_its_own() {
+    let (original, copy) = (storage_rack(3), storage_rack(3));
+    save(&original, 0..9);
+    [&original, &copy].iter().for_each(|rack| drop(rack.cli("down").succeeded()));
+    for folder in ["disks", "credentials"] {
+        fs::remove_dir_all(copy.dir().join(folder)).unwrap();
+        finish(Command::new("cp").arg("-a").arg(original.dir().join(folder)).arg(copy.dir())).succeeded();
+    }
+    original.cli("up").succeeded();
+    let refusal = copy.cli("start storage-0");
+    assert!(refusal.stderr.contains("which still runs"), "{refusal:?}");
+
+    fs::remove_dir_all(copy.dir().join("credentials")).unwrap();
+    copy.cli("up").succeeded();
+    verify(&copy, 0..9);
 }
 
 #[test]
