@@ -251,7 +251,8 @@ fn spares_take_the_seat_of_a_member_that_recover_gave_up_and_it_can_get_one_agai
 
     rack.cli("up").succeeded();
     rack.cli("drain storage-2").succeeded();
-    assert!(with_detail(&rack, "names_member").contains(&"storage-0".into()));
+    wait_until("it has a seat again", || with_detail(&rack, "names_member").contains(&"storage-0".into()));
+    rack.wait_until_replicated();
     lose(&rack, "storage-3");
     assert_eq!(rack.shell("", "wc -c < /rack/new"), "1048576\n");
     verify(&rack, 0..9);

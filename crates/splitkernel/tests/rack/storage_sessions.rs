@@ -386,7 +386,7 @@ async fn no_commit_counts_on_nodes_that_were_drained_since_its_chunk_was_stored(
     let client = StorageClient::new(endpoint(&rack, Peer::Admin), &config);
     let session =
         Session::open(&client, SessionHolder::Visitor { description: "test".into() }).await.unwrap();
-    let file = create(&session, InodeId::ROOT).await;
+    let file = create(&session, InodeId::FILES).await;
     let (first, second) = (store(&session).await, store(&session).await);
     rack.cli("up --storage 6").succeeded();
     let old = ["storage-0", "storage-1", "storage-2"];
