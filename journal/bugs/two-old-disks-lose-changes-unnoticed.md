@@ -11,12 +11,15 @@ Its next `write` and `fsync` succeeded, and left zeros in place of the first. Ma
 Replicas keep each leader's last mark (`consensus/src/history.rs`). Every answer of the names group has a mark, and every request shows those that its client has seen.
 A leader that lacks one, though a quorum confirms it, begins an era and says so in its log. So a client that has seen a lost change is never served as if it had not.
 
-The managers' marks go to the names group within 50 ms, and to compute nodes with their orders. Replicas that have restarted let no job begin until they have compared theirs.
+The managers' marks go to the names group within 50 ms, and to compute nodes with their orders. A replica that has restarted, or has answered a census without leading, lets no job begin until it has compared its log.
+
+A tester of this fix found two holes in its first form. Marks named no group, so a mount that had outlived its rack ended every job of the next. And only a restart made a manager compare anew,
+so one that had been paused gave ids again.
 
 **Tests.** `a_mount_that_has_seen_what_two_old_disks_lost_takes_no_more_writes`, `a_job_does_not_run_twice_when_old_disks_lose_its_start_and_neither_an_id_nor_an_epoch`,
-`a_mark_that_old_disks_have_lost_begins_one_era_though_the_log_has_passed_it_again`, `an_old_leaders_late_answer_is_still_shown_to_the_new_one`.
+`a_mark_that_old_disks_have_lost_begins_one_era_though_the_log_has_passed_it_again`, `a_manager_that_was_paused_while_the_others_got_old_disks_gives_no_id_again`, `an_old_leaders_late_answer_is_still_shown_to_the_new_one`.
 
-**Cost.** The protocol is version 10, and both disk formats are 7. Each command has 10 bytes more, and each request and answer about 15. The names group makes up to 20 more commits a second while the managers make any.
+**Cost.** The protocol is version 10, and both disk formats are 7. Each command has 10 bytes more, and each request and answer about 25. The names group makes up to 20 more commits a second while the managers make any.
 Such a loss ends all running jobs, and for the names group all mounts.
 
 **Not taken.** An era whenever most members restart, which needs no witness, but would end every job each time.

@@ -72,9 +72,10 @@ impl<S: StateMachine> Group<S> {
     }
 
     /// Whether this replica has applied that command, or an era has begun since, in which it may be lost.
+    /// Another group's, from a client that has outlived its rack, says nothing about this one.
     pub fn accounts_for(&self, mark: LogMark) -> bool {
         let is_applied = self.0.machine.applied.read().history.contains(mark);
-        is_applied || era::of(mark.term) < self.0.status.borrow().era()
+        is_applied || self.id() != Some(mark.group) || era::of(mark.term) < self.0.status.borrow().era()
     }
 
     /// Succeeds if the group [accounts for](Self::accounts_for) a mark that somebody has seen. If it has gone back
@@ -136,6 +137,12 @@ impl<S: StateMachine> Group<S> {
     /// Says how badly this replica would serve the group's clients. A leader hands over to one with less.
     pub fn set_handicap(&self, handicap: u32) {
         self.0.succession.lock().set_handicap(handicap);
+    }
+
+    /// Counts the censuses that this replica has answered as other than a confirmed leader. The group cannot go back without one,
+    /// unless this replica restarts too.
+    pub fn censuses(&self) -> watch::Receiver<u64> {
+        self.0.censuses.subscribe()
     }
 
     /// Changes whenever commands have been applied here.

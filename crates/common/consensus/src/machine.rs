@@ -199,7 +199,8 @@ impl<S: StateMachine> RaftStateMachine<Types> for Driver<S> {
                     self.0.log_bytes.fetch_add(command.0.len() + ENTRY_OVERHEAD_BYTES, Ordering::Relaxed);
                     let (nonce, command) = command.decode();
                     let (term, index) = (entry.log_id.leader_id.term, entry.log_id.index);
-                    applied.history.extend(LogMark { term, nonce, index });
+                    let group = self.0.group.get().copied().unwrap_or_default();
+                    applied.history.extend(LogMark { group, term, nonce, index });
                     let answer = applied.state.apply(command);
                     if responder.is_some() {
                         reply = Encoded::of(&answer);

@@ -82,6 +82,7 @@ pub struct Replica<S: StateMachine> {
     /// The last leader whose history was found to go on from this replica's.
     pub vetted: Mutex<Option<Vote>>,
     pub is_obsolete: Notify,
+    pub censuses: watch::Sender<u64>,
     /// What the census under way is waiting for, in plain words.
     pub obstacle: Mutex<Option<String>>,
     partner: Partner,
@@ -124,6 +125,7 @@ impl<S: StateMachine> Replica<S> {
             roster: Arc::default(),
             vetted: Mutex::default(),
             is_obsolete: Notify::new(),
+            censuses: watch::Sender::new(0),
             obstacle: Mutex::default(),
             partner: Partner::open(disk.clone())?,
             disk,
@@ -303,6 +305,9 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn answer(&self, confirmed_leader: bool) -> Answer {
+        if !confirmed_leader {
+            self.censuses.send_modify(|count| *count += 1);
+        }
         let Some(&group) = self.machine.group.get() else { return Answer::default() };
         let (applied, applied_members) = {
             let applied = self.machine.applied.read();

@@ -142,6 +142,7 @@ typed_number! {
 /// A place in a group's history. Whoever has seen it can later prove that the group has gone back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogMark {
+    pub group: GroupId,
     pub term: u64,
     /// The leader's random number. A group that has gone back has the same terms again.
     pub nonce: u64,

@@ -26,7 +26,7 @@ impl Monitor {
     pub async fn do_duties(self: &Arc<Self>) -> anyhow::Result<()> {
         let mut group = self.group.watch();
         let mut leading = JoinSet::new();
-        tokio::spawn(self.clone().compare_while_following());
+        tokio::spawn(self.clone().compare_after_each_census());
         loop {
             let status = group.borrow_and_update().clone();
             self.heartbeats.report(NodeStatus {
@@ -62,7 +62,7 @@ impl Monitor {
                 self.read(|state| (self.detector.lock().verdicts(&state.members), state.past));
             // So no job starts that the news of earlier managers would end.
             changes.retain(|change| {
-                (past == Past::Settled && *self.is_log_vouched_for.borrow())
+                (past == Past::Settled && self.is_log_vouched_for())
                     || !matches!(change, MemberChange::Ready(node, _) if node.name.role == Role::Storage)
             });
             if changes.is_empty() {
@@ -93,6 +93,7 @@ impl Monitor {
     async fn compare_with_storage(self: Arc<Self>) {
         let (mut applied, mut confirmed) = (self.group.applied(), None);
         loop {
+            let censuses = *self.group.censuses().borrow();
             let (said, past) = (self.introduction(confirmed), self.read(|state| state.past));
             let answer = self.storage.ask(NamesRequest::Introduce(said)).await;
             if let Ok(NamesReply::Introduced { had_others, high_water, mark }) = answer
@@ -101,8 +102,7 @@ impl Monitor {
                     || self.propose(Command::Introduced { had_others, high_water }).await.is_ok())
             {
                 confirmed = Some(mark);
-                self.is_log_vouched_for.send_replace(true);
-                self.alarm.notify_one();
+                self.note_vouching(censuses);
                 while self.group.mark() == mark && applied.changed().await.is_ok() {}
             }
             sleep(HIGH_WATER_PAUSE).await;
@@ -110,19 +110,26 @@ impl Monitor {
     }
 
     /// So that this replica can lead later on, though the storage nodes may be down by then.
-    async fn compare_while_following(self: Arc<Self>) {
-        let mut group = self.group.watch();
-        while group.wait_for(|status| status.caught_up).await.is_ok() && !*self.is_log_vouched_for.borrow() {
+    async fn compare_after_each_census(self: Arc<Self>) {
+        let mut counts = self.group.censuses();
+        _ = self.group.watch().wait_for(|status| status.caught_up).await;
+        loop {
+            while self.is_log_vouched_for() && counts.changed().await.is_ok() {}
+            let censuses = *counts.borrow();
             let answer = self.storage.ask(NamesRequest::Introduce(self.introduction(None))).await;
-            sleep(HIGH_WATER_PAUSE).await;
             if let Ok(NamesReply::Introduced { mark, high_water, .. }) = answer
                 && self.group.accounts_for(mark)
                 && self.read(|state| state.high_water().join(high_water) == state.high_water())
             {
-                self.is_log_vouched_for.send_replace(true);
-                self.alarm.notify_one();
+                self.note_vouching(censuses);
             }
+            sleep(HIGH_WATER_PAUSE).await;
         }
+    }
+
+    fn note_vouching(&self, censuses: u64) {
+        self.vouched_after.send_modify(|after| *after = Some(censuses).max(*after));
+        self.alarm.notify_one();
     }
 
     fn introduction(&self, replaces: Option<LogMark>) -> Introduction {

@@ -32,8 +32,8 @@ pub struct Monitor {
     pub detector: Mutex<Detector>,
     /// The detector may have something that cannot wait for the next tick.
     pub alarm: Notify,
-    /// Since this replica started, it has found that its log reaches as far as the storage nodes remember.
-    pub is_log_vouched_for: watch::Sender<bool>,
+    /// The count of [`Group::censuses`] after which this replica last found that its log reaches as far as the storage nodes remember.
+    pub vouched_after: watch::Sender<Option<u64>>,
     /// When each queued attached job was last asked after, at this replica.
     pub watched: Mutex<BTreeMap<JobId, Instant>>,
 }
@@ -50,6 +50,10 @@ impl Monitor {
             return Err(GroupError::NotLeader(status.leader));
         }
         self.group.propose(&Proposal { now: Timestamp::now(), era: status.era(), by, command }).await
+    }
+
+    pub fn is_log_vouched_for(&self) -> bool {
+        *self.vouched_after.borrow() == Some(*self.group.censuses().borrow())
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&RackState) -> T) -> T {

@@ -34,7 +34,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         storage: StorageClient::new(context.endpoint.clone(), &context.config),
         detector: Mutex::new(Detector::new(context.name, replicas().count(), Timing::of(&context.config))),
         alarm: Notify::new(),
-        is_log_vouched_for: Default::default(),
+        vouched_after: Default::default(),
         watched: Mutex::default(),
     });
     metrics::register(&monitor, &context.metrics);

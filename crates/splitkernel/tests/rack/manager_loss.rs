@@ -283,6 +283,22 @@ fn managers_with_old_disks_give_no_id_again_while_the_storage_nodes_are_down() {
 }
 
 #[test]
+fn a_manager_that_was_paused_while_the_others_got_old_disks_gives_no_id_again() {
+    let rack = Rack::up("");
+    let submit = || rack.cli("submit --parsable -- true").succeeded();
+    rack.shell("", "true");
+    back_up_frozen(&rack, &MANAGERS[..2]);
+    rack.freeze("manager-2");
+    rack.wait_for_state("manager-2", "down");
+    let lost = submit();
+    STORAGE.iter().chain(&MANAGERS[..2]).chain(&["compute-0"]).for_each(|name| rack.kill(name));
+    MANAGERS[..2].iter().for_each(|name| rack.restore(name));
+    rack.resume("manager-2");
+    MANAGERS[..2].iter().for_each(|name| rack.start(name));
+    assert_ne!(submit(), lost);
+}
+
+#[test]
 fn a_job_does_not_run_twice_when_old_disks_lose_its_start_and_neither_an_id_nor_an_epoch() {
     let rack = Rack::up("");
     let mut first = start_echo(&rack);

@@ -3,7 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use openraft::raft::AppendEntriesRequest;
-use sk_protocol::ids::GroupId;
+use sk_protocol::ids::{GroupId, LogMark};
 
 use super::cluster::{Cluster, FragileDisk, Ledger, name, wait_for};
 use crate::messages::{Call, Request, Response};
@@ -141,6 +141,7 @@ fn a_mark_that_old_disks_have_lost_begins_one_era_though_the_log_has_passed_it_a
         })
     };
     assert_eq!(era_after(kept), 0);
+    assert_eq!(era_after(LogMark { group: GroupId(1), ..lost }), 0);
     let era = era_after(lost);
     assert!(era > 0 && era_after(lost) == era);
     cluster.commit(9);

@@ -164,8 +164,9 @@ impl Monitor {
 
     /// Gives whether the storage nodes have vouched for the log in time.
     async fn await_vouching(&self) -> bool {
-        let mut is_vouched_for = self.is_log_vouched_for.subscribe();
-        tokio::time::timeout(VOUCHING_TIMEOUT, is_vouched_for.wait_for(|&is_so| is_so)).await.is_ok()
+        let (mut vouched, censuses) = (self.vouched_after.subscribe(), self.group.censuses());
+        let is_current = |after: &Option<u64>| *after == Some(*censuses.borrow());
+        tokio::time::timeout(VOUCHING_TIMEOUT, vouched.wait_for(is_current)).await.is_ok()
     }
 
     async fn command(&self, by: Option<AttemptId>, command: Command, uid: u32) -> Answer {

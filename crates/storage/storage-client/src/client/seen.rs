@@ -30,7 +30,7 @@ mod tests {
 
     #[test]
     fn an_old_leaders_late_answer_is_still_shown_to_the_new_one() {
-        let (seen, mark) = (Seen::default(), |nonce, index| LogMark { term: 1, nonce, index });
+        let (seen, mark) = (Seen::default(), |nonce, index| LogMark { nonce, index, ..LogMark::default() });
         seen.advance(&[], mark(1, 10));
         seen.advance(&[mark(1, 10)], mark(1, 20));
         seen.advance(&[mark(1, 10)], mark(2, 30));
