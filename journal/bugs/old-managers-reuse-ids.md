@@ -12,10 +12,11 @@ so a higher one proves that the log has gone back. The state machine makes that 
 Each replica compares after its start, and until then counts no storage node as ready, and holds a submission back for up to a second. The managers must work without the storage nodes,
 so the job is accepted then, but its id skips to the clock's microseconds. At first it got the next id, which could be an earlier job's. A leap by a fixed amount would not do, since the lost part may have made the same one.
 
+Heartbeats name their node's epoch, and one that is higher than the log's has the same effect. Without that, nodes ignored the managers' views for good if the storage nodes had been down meanwhile.
 A loss that raised neither number is [found by its marks](two-old-disks-lose-changes-unnoticed.md).
 
 **Tests.** `job_ids_and_epochs_do_not_go_back_when_all_managers_are_given_old_disks`, `numbers_leap_once_if_the_storage_nodes_know_higher_ones_and_not_otherwise`,
-`managers_with_old_disks_give_no_id_again_while_the_storage_nodes_are_down`.
+`managers_with_old_disks_pass_the_views_that_only_memory_nodes_have_seen`, `managers_with_old_disks_give_no_id_again_while_the_storage_nodes_are_down`.
 
 **Cost.** Both disk formats changed. While jobs are submitted, the names group makes up to 20 more commits a second. If all managers restart while the storage nodes are down, each submission takes a second longer,
 and ids have 16 digits from then on.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::ids::{JobId, LogMark, NodeId, Role};
 use sk_protocol::manager::NodeStatus;
-use sk_protocol::storage::{Disk, Introduction, NamesReply, NamesRequest};
+use sk_protocol::storage::{Disk, HighWater, Introduction, NamesReply, NamesRequest};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -57,6 +57,7 @@ impl Monitor {
             }
         }
         loop {
+            self.pass_lost_views().await;
             // The detector's lock is never held while waiting for the state's.
             let (mut changes, past) =
                 self.read(|state| (self.detector.lock().verdicts(&state.members), state.past));
@@ -85,6 +86,14 @@ impl Monitor {
             if self.propose(Command::Members(changes)).await.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
+        }
+    }
+
+    /// A node with a view that this log has lost would ignore all of ours. The storage nodes may never have heard of it.
+    async fn pass_lost_views(&self) {
+        let high_water = HighWater { epoch: *self.newest_heard.lock(), ..HighWater::default() };
+        if self.read(|state| state.past == Past::Settled && state.members.view.epoch < high_water.epoch) {
+            _ = self.propose(Command::Introduced { had_others: false, high_water }).await;
         }
     }
 

@@ -21,6 +21,8 @@ const ECHO_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A dying process closes its sockets in no useful order, so one probe that gets through proves nothing.
 const PROBE_PAUSES_MS: [u64; 6] = [2, 8, 20, 50, 150, 300];
+/// Epochs may leap past what a node claims, and must not overflow.
+const EPOCH_MAX: Epoch = Epoch(1 << 59);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Hearing {
@@ -125,6 +127,10 @@ impl Hearing {
             if node.name.role != Role::Manager {
                 self.probe(node);
             }
+        }
+        if beat.epoch <= EPOCH_MAX {
+            let mut newest = self.monitor.newest_heard.lock();
+            *newest = beat.epoch.max(*newest);
         }
         let mut detector = self.monitor.detector.lock();
         let before = detector.status(beat.node);

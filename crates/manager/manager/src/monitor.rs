@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sk_consensus::{Group, GroupError};
 use sk_membership::Heartbeats;
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::ManagerRelayRpc;
 use sk_storage_client::StorageClient;
@@ -34,6 +34,8 @@ pub struct Monitor {
     pub alarm: Notify,
     /// The count of [`Group::censuses`] after which this replica last found that its log reaches as far as the storage nodes remember.
     pub vouched_after: watch::Sender<Option<u64>>,
+    /// The newest view that any node has said it has.
+    pub newest_heard: Mutex<Epoch>,
     /// When each queued attached job was last asked after, at this replica.
     pub watched: Mutex<BTreeMap<JobId, Instant>>,
 }

@@ -35,6 +35,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         detector: Mutex::new(Detector::new(context.name, replicas().count(), Timing::of(&context.config))),
         alarm: Notify::new(),
         vouched_after: Default::default(),
+        newest_heard: Mutex::default(),
         watched: Mutex::default(),
     });
     metrics::register(&monitor, &context.metrics);

@@ -283,6 +283,22 @@ fn managers_with_old_disks_give_no_id_again_while_the_storage_nodes_are_down() {
 }
 
 #[test]
+fn managers_with_old_disks_pass_the_views_that_only_memory_nodes_have_seen() {
+    let rack = Rack::up("");
+    let epoch = || rack.json("status")["epoch"].as_u64().unwrap();
+    STORAGE.iter().chain(&["compute-0"]).for_each(|name| rack.kill(name));
+    back_up_frozen(&rack, &MANAGERS);
+    for undo in ["", "--undo"].repeat(20) {
+        rack.cli(&format!("drain --no-wait {undo} memory-0")).succeeded();
+    }
+    // It returns only once the memory nodes have acted on a later view.
+    rack.cli("drain memory-0").succeeded();
+    let before = epoch();
+    restart_from_backups(&rack);
+    wait_until("the views are newer than the nodes'", || epoch() > before);
+}
+
+#[test]
 fn a_manager_that_was_paused_while_the_others_got_old_disks_gives_no_id_again() {
     let rack = Rack::up("");
     let submit = || rack.cli("submit --parsable -- true").succeeded();
