@@ -167,7 +167,7 @@ impl Survey<'_> {
         let node = NodeId { name, incarnation: members.view.members.get(&name)?.incarnation };
         if let (jobs @ 1.., _) = queue.load_of(name) {
             Some(format!("{jobs} jobs left"))
-        } else if let Some(job) = queue.job_that_needs(name, members) {
+        } else if let Some(job) = queue.job_that_needs(name) {
             Some(format!("job {job} needs it for its steps"))
         } else {
             // Its word may be older than its last job.

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Outcome, Timestamp};
 use sk_protocol::manager::Token;
 use sk_protocol::storage::HighWater;
@@ -196,7 +196,13 @@ impl RackState {
                 queue.fail_stranded_steps(now, members);
             }
             Command::JobsGone(node) => members.jobs_gone(node),
-            Command::Drain { node, draining } => members.drain(node, draining, queue.reserved_bytes())?,
+            Command::Drain { node, draining } => {
+                let begins = draining && !members.is_draining(node);
+                members.drain(node, draining, queue.reserved_bytes())?;
+                if begins && node.role == Role::Compute {
+                    queue.claim_where_needed(node, members);
+                }
+            }
             Command::Submit { token, age, spec, all_nodes_known } => {
                 if let Some(job) = queue.earlier_submission(now, token, age)? {
                     return Ok(Reply::Submitted(job));

@@ -167,12 +167,12 @@ fn a_job_gets_a_draining_node_for_a_step_only_if_its_claim_came_first() {
     assert_eq!(claim(&mut rack, early), Reply::Done);
     rack.apply(Command::Drain { node, draining: true });
     assert!(matches!(claim(&mut rack, late), Reply::Refused(_)));
-    assert_eq!(rack.state.queue.job_that_needs(node, &rack.state.members), Some(early));
+    assert_eq!(rack.state.queue.job_that_needs(node), Some(early));
     let step = rack.submit(step_of(early, "compute-2"));
     assert_eq!(rack.state_of(step), Running);
     rack.end(step, Completed);
     rack.end(early, Completed);
-    assert_eq!(rack.state.queue.job_that_needs(node, &rack.state.members), None);
+    assert_eq!(rack.state.queue.job_that_needs(node), None);
 }
 
 #[test]

@@ -137,3 +137,15 @@ fn a_node_that_a_job_has_chosen_for_a_step_is_not_drained_before_that_job_ends()
     assert_eq!(login.end_of(&id), "COMPLETED");
     assert_eq!(login.read("slurm-1.out"), "compute-1\ncompute-1\ncompute-0\ncompute-2\n");
 }
+
+#[test]
+fn a_drained_node_gets_no_step_when_the_next_ones_drain_begins() {
+    let login = Login::up("--compute 3");
+    let script =
+        "set -e; touch began; until [ -e go ]; do sleep 0.1; done; srun printenv SLURMD_NODENAME | sort";
+    let id = login.sbatch("-N 2 -w compute-0", script);
+    login.wait_for_file("began");
+    login.shell("splitkernel drain compute-1; splitkernel drain --no-wait compute-2; touch go");
+    assert_eq!(login.end_of(&id), "COMPLETED");
+    assert_eq!(login.read("slurm-1.out"), "compute-0\ncompute-2\n");
+}

@@ -208,11 +208,17 @@ impl Step {
             others.retain(|node| !excluded.contains(&node.name) && !nodes.contains(&node.name));
             // The job was promised its own number of nodes, and must not go on as if a step had merely failed.
             let may_wait = wanted <= (job.tasks.nodes as usize).min(nodes.len() + others.len());
-            // A draining node stays for as long as the job cannot do without it.
+            // A draining node will do if it is kept for this job.
             let is_up = |node: &NodeInfo| node.state == NodeState::Up;
             let is_short =
                 may_wait && nodes.len() + others.iter().filter(|node| is_up(node)).count() < wanted;
-            others.retain(|node| is_up(node) || (is_short && node.state == NodeState::Draining));
+            for node in std::mem::take(&mut others) {
+                let is_kept = async || queue.while_rack_is_up(queue.manager.claim(vec![node.name])).await;
+                if is_up(&node) || (is_short && node.state == NodeState::Draining && is_kept().await?.is_ok())
+                {
+                    others.push(node);
+                }
+            }
             let found = nodes.len() + others.len();
             if found >= wanted || (self.may_crowd && found > 0) {
                 others.sort_by_key(|node| {
