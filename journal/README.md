@@ -304,6 +304,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [execve-hangs-files](bugs/execve-hangs-files.md): a node's files hung if a thread entered `execve` while we read its `/proc/PID/stat`
 - [mappers-held-up-writers](bugs/mappers-held-up-writers.md): a lost or slow node that had a file mapped held up its writers for over 3 s
 - [new-leader-restarts-the-grace-time](bugs/new-leader-restarts-the-grace-time.md): a dead login machine kept its locks while the names group's leader kept changing
+- [two-logs-deadlock](bugs/two-logs-deadlock.md): two nodes that appended to two logs and renamed one each hung for ever
 - [recalls-without-a-deadline](bugs/recalls-without-a-deadline.md): `ls` waited for as long as a sick compute node kept a folder's lease
 - [no-repair-from-a-sick-node](bugs/no-repair-from-a-sick-node.md): repair asked no suspected node, so jobs stalled and none started.
 - [writer-cut-from-two-disks](bugs/writer-cut-from-two-disks.md): it could save nothing, so it never gave its leases back.

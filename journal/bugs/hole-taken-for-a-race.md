@@ -7,7 +7,7 @@
 **Cause.** A write-back during a punch is taken to have zeros in the hole, but its twin still had the old bytes, so the zeros counted as stores. By their commit the hole had changed those bytes,
 and another node's merged page had made them look like that node's.
 
-**Fix** (`writer.rs`). The twin gets the hole too.
+**Fix** (`writer.rs`). The write-back's twins get the hole too. Zeroing all of the hole's each time made a large punch take 10 s, as a tester found.
 
 **Test.** `holes_and_scattered_stores_in_each_jobs_own_bytes_of_a_page_are_no_race`.
 

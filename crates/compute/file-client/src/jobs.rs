@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_fuse::Owner;
-use sk_protocol::storage::{FileError, InodeId};
+use sk_protocol::storage::{FileError, InodeId, Place};
 
 use crate::identity::thread_file;
 use crate::quota::Quota;
@@ -190,6 +190,8 @@ pub enum Purpose {
 
 /// Who has sent a request. It counts as waiting until this is dropped.
 pub struct Caller {
+    /// The names of the files that the kernel has locked for the request.
+    pub locked: Vec<Place>,
     pub thread: u32,
     job: Option<Arc<JobRecord>>,
     pub purpose: Purpose,
@@ -203,7 +205,7 @@ impl Caller {
             activity.changes_under_way += u32::from(purpose != Purpose::Question);
             activity.waiting_since.get_or_insert_with(Instant::now);
         }
-        Self { thread, job, purpose }
+        Self { locked: Vec::new(), thread, job, purpose }
     }
 
     pub fn owner(&self) -> Option<Owner> {

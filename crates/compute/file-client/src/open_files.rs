@@ -248,9 +248,6 @@ impl OpenFiles {
     }
 
     pub async fn fsync(&self, file: &OpenFile) -> Result<()> {
-        if file.inode.is_shared() {
-            self.commit_stores_of(file.job().as_ref()).await;
-        }
         self.committer.fsync(file).await?;
         if file.inode.state.lock().pending.has_part {
             // Our turn to append ends only when this call does, and a mapper's pages may be waiting for the next turn.
@@ -415,6 +412,24 @@ impl OpenFiles {
         }
         self.commit_writes_of(job).await;
         job.check_losses()
+    }
+
+    /// For a request that has these files locked, and may wait for the job's others. Our turn to append to a locked file
+    /// could not end meanwhile, and the node that waits for it may have the turn that we need.
+    pub async fn end_writes_at(&self, places: &[Place], job: Option<&Arc<JobRecord>>) {
+        if places.is_empty() || self.inodes.written_by(job).is_empty() {
+            return;
+        }
+        for (parent, name) in places {
+            if let Ok(found) = self.session.lookup(*parent, name).await {
+                self.end_writes_to(found.inode);
+            }
+        }
+    }
+
+    /// The same for a file that is known by its number.
+    pub fn end_writes_to(&self, locked: InodeId) {
+        _ = self.inodes.get(locked).map(|inode| self.committer.note_end_of_write(&inode));
     }
 
     /// A mapping may outlive its descriptor, and then no `close` waits for what `munmap` writes back. So the job's next

@@ -203,7 +203,8 @@ impl Writer {
         }
         if let Some(hole) = state.punching.clone() {
             // Or its zeros would pass for stores, which the hole itself would then seem to have raced.
-            state.twins.zero(hole);
+            let within = |at: u64| at.clamp(offset, offset + data.len() as u64);
+            state.twins.zero(within(hole.start)..within(hole.end));
         }
         let before = (kind == BatchKind::Patch).then(|| state.twins.before(offset, data));
         if kind == BatchKind::Patch {

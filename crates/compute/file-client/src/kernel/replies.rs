@@ -64,6 +64,7 @@ impl Volume {
         let (thread, client, work) = (caller.thread, self.client.clone(), work(self.client.clone()));
         let mut serving = Box::pin(async move {
             if matches!(caller.purpose, Purpose::Change | Purpose::Naming) {
+                client.files.end_writes_at(&caller.locked, caller.job()).await;
                 client.files.commit_stores_of(caller.job()).await;
             }
             if let Some(job) =

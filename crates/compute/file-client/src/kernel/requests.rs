@@ -65,6 +65,7 @@ impl Filesystem for Volume {
         let is_allowed = changes.size.is_some() && handle.is_some_and(is_open_for_writing);
         let user = if is_allowed { None } else { self.user(request) };
         let thread = request.pid();
+        self.client.files.end_writes_to(inode);
         self.serve_attr(self.changing(request), reply, async move |client| {
             // A `write` that has announced itself clears set-id bits before it copies.
             let is_mode = changes.size.is_none() && (changes.mode.is_some() || changes.clears_set_id);
@@ -164,6 +165,7 @@ impl Filesystem for Volume {
             let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
             client.revalidator.for_change(linked, false, thread).await
         };
+        self.client.files.end_writes_to(inode);
         self.serve(self.naming(request), reply, work, move |reply, answer| {
             root.answer_entry(reply, &answer.0)
         });
@@ -171,7 +173,9 @@ impl Filesystem for Volume {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
-        self.serve_empty(self.naming(request), reply, async move |client| {
+        let mut caller = self.naming(request);
+        caller.locked = vec![(parent, name.clone())];
+        self.serve_empty(caller, reply, async move |client| {
             client.namespace.unlink(parent, name, user.as_ref()).await
         });
     }
@@ -199,7 +203,9 @@ impl Filesystem for Volume {
         let to = (self.root.inode(new_parent), convert::name(new_name));
         let user = self.user(request);
         let (job, is_shared) = (self.client.jobs.of_thread(request.pid()), !self.root.is_scratch());
-        self.serve_empty(self.naming(request), reply, async move |client| {
+        let mut caller = self.naming(request);
+        caller.locked = vec![from.clone(), to.clone()];
+        self.serve_empty(caller, reply, async move |client| {
             if is_shared {
                 client.files.prepare_rename(job.as_ref(), &from).await?;
             }
@@ -362,6 +368,9 @@ impl Filesystem for Volume {
             let _locked = client.note_locked(file.inode.id);
             let syncing = async {
                 client.databases.claim_joined(thread).await?;
+                if file.inode.is_shared() {
+                    client.files.commit_stores_of(file.job().as_ref()).await;
+                }
                 client.files.fsync(&file).await
             };
             // It may be waiting for the mapping of a node whose truncation waits for this lock.
@@ -427,7 +436,9 @@ impl Filesystem for Volume {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.serve_fallocate(self.changing(request), self.file(handle), offset..offset + length, mode, reply);
+        let file = self.file(handle);
+        self.client.files.end_writes_to(file.inode.id);
+        self.serve_fallocate(self.changing(request), file, offset..offset + length, mode, reply);
     }
 
     fn lseek(

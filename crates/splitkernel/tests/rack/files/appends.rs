@@ -63,6 +63,28 @@ fn an_append_is_never_read_where_another_nodes_came_first() {
 }
 
 #[test]
+fn nodes_that_append_to_two_logs_can_each_rename_or_change_one() {
+    const WORK: &str = "import ctypes as c, time
+libc = c.CDLL(None); libc.mmap.restype = c.c_void_p
+for turn in range(1, 41):
+    time.sleep(-time.time() % 0.1)
+    for head in heads * (turn % 2):
+        page = libc.mmap(None, 4096, 3, 1, head, None)
+        c.memset(page + me, turn, 1); libc.munmap(c.c_void_p(page), 4096)
+    for log in logs: write(log, b'line')
+    chmod(name, 0o644) if turn % 2 else rename(name, name := f'{me}.{turn}')";
+    let (_rack, first, second) = Puppet::pair();
+    let mut puppets = [first, second];
+    puppets[0].run("[Path(name).write_bytes(bytes(4096)) for name in '01']");
+    for (me, puppet) in puppets.iter_mut().enumerate() {
+        puppet.run(&format!("me, name = {me}, '{me}'"));
+        puppet.run("logs, heads = ([open(n, how) for n in '01'] for how in (O_WRONLY | O_APPEND, O_RDWR))");
+    }
+    puppets.iter_mut().for_each(|puppet| puppet.begin(&format!("exec({WORK:?})")));
+    assert_eq!(puppets.each_mut().map(Puppet::outcome), ["None"; 2]);
+}
+
+#[test]
 fn a_flag_that_would_misplace_an_append_is_refused() {
     let rack = Rack::up("");
     let mut job = Puppet::on(&rack, "compute-0");
