@@ -299,6 +299,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [the-waiting-job-was-ended](bugs/the-waiting-job-was-ended.md): a full memory node killed the job that waited, and not the one whose tables filled it
 - [storage-addresses](bugs/storage-addresses.md): storage nodes that had moved or been added could not be found
 - [census-waits-for-retired-nodes](bugs/census-waits-for-retired-nodes.md): after a disk was replaced, the rack's start waited for storage nodes that had been taken out
+- [two-storage-nodes-of-one-name](bugs/two-storage-nodes-of-one-name.md): a storage node that woke after it was replaced kept voiding its replacement's disk
 - [moved-member-never-catches-up](bugs/moved-member-never-catches-up.md): a storage node that moved while the others ran never got the names again
 - [override-votes-for-the-leader](bugs/override-votes-for-the-leader.md): `recover` without a leader that was only cut off left the group with no leader for ever
 - [execve-hangs-files](bugs/execve-hangs-files.md): a node's files hung if a thread entered `execve` while we read its `/proc/PID/stat`

@@ -363,6 +363,30 @@ fn a_copy_of_a_running_rack_starts_at_other_addresses_only_with_credentials_of_i
 }
 
 #[test]
+fn a_storage_node_that_was_replaced_while_frozen_keeps_out_until_its_place_is_free() {
+    let rack = storage_rack(3);
+    save(&rack, 0..9);
+    let (old, old_address) = (rack.pid("storage-1"), rack.node("storage-1").address);
+    rack.freeze("storage-1");
+    let address = old_address.replace("127.0.0.1", "127.0.0.2");
+    let mut command = rack.command("node storage-1 --data-dir");
+    let replacement = sk_testkit::start(command.arg(rack.dir().join("new")).args(["--address", &address]));
+    wait_until("it has joined", || rack.node("storage-1").address == address);
+    rack.wait_for_state("storage-1", "up");
+
+    sk_testkit::procfs::signal(old, sk_testkit::procfs::Signal::CONT);
+    wait_until("the old one is refused", || rack.log("storage-1").contains("has taken its place"));
+    wait_until("it serves no more", || std::net::TcpStream::connect(&old_address).is_err());
+    save(&rack, 9..18);
+    rack.wait_until_replicated();
+
+    drop(replacement);
+    wait_until("the old one is back", || rack.node("storage-1").address == old_address);
+    rack.wait_for_state("storage-1", "up");
+    verify(&rack, 0..18);
+}
+
+#[test]
 fn nodes_with_an_old_rack_file_find_a_names_group_of_added_nodes() {
     let rack = storage_rack(3);
     let old_config = rack.config();

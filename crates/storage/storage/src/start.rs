@@ -26,8 +26,14 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     tokio::spawn(leader::run(replica.clone()));
     tokio::spawn(leader::silences_copy::follow(replica.clone()));
     let kept = local.clone();
-    tokio::select! {
-        failure = tokio::spawn(async move { upkeep::run(&kept).await }) => failure?,
-        failure = status::report_to_manager(&context, &local, &replica) => failure,
-    }
+    let mut upkeep = tokio::spawn(async move { upkeep::run(&kept).await });
+    let membership = tokio::select! {
+        failure = &mut upkeep => return failure?,
+        replaced = status::report_to_manager(&context, &local, &replica) => replaced?,
+    };
+    // Two nodes of one name would void each other's lives, and both answer for one member.
+    upkeep.abort();
+    listener.close();
+    membership.rejoin().await?;
+    Err(sk_sys::restart::replace_this_process().into())
 }

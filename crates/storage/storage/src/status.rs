@@ -1,5 +1,6 @@
 //! Tells the manager how this node and the rack's files are doing.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use sk_membership::Membership;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::NodeStatus;
 use sk_protocol::storage::{CHUNK_BYTES_MAX, Disk, DiskReport, NamesReply, Receipt, Room, Standing};
+use sk_protocol::view::RackView;
 use sk_transport::NodeContext;
 
 use crate::leader::Replica;
@@ -24,19 +26,26 @@ const MEASURE_EVERY: Duration = Duration::from_millis(200);
 const MEASURE_AT_LEAST_EVERY: Duration = Duration::from_secs(30);
 const ROOM_NOISE_BYTES: u64 = 256 << 10;
 
+/// Returns once another node has taken this one's name, at another address.
 pub async fn report_to_manager(
     context: &NodeContext,
     local: &LocalDisk,
     replica: &Replica,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Membership> {
     let membership = Membership::join(context, local.store.room().capacity_bytes, 0).await?;
+    let mut views = membership.watch();
+    let is_replaced = |view: &Arc<RackView>| {
+        view.members.get(&context.name).is_some_and(|member| member.address != context.node().address)
+    };
     tokio::select! {
-        failure = stay_a_member(&membership) => failure,
-        () = follow_view(replica, &membership) => Ok(()),
-        () = own_up_to_sickness(local, replica, &membership) => Ok(()),
-        () = keep_measuring(local, replica) => Ok(()),
-        () = keep_reporting(local, replica, &membership) => Ok(()),
+        _ = views.wait_for(is_replaced) => {}
+        failure = stay_a_member(&membership) => failure?,
+        () = follow_view(replica, &membership) => {}
+        () = own_up_to_sickness(local, replica, &membership) => {}
+        () = keep_measuring(local, replica) => {}
+        () = keep_reporting(local, replica, &membership) => {}
     }
+    Ok(membership)
 }
 
 /// A fence costs a storage node nothing: the names group decides what its disk is worth.

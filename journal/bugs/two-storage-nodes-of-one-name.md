@@ -1,0 +1,15 @@
+# A storage node that woke after it was replaced fought its replacement
+
+**Found by.** A tester of [the fix for other nodes](returning-is-not-restarting.md), on a running rack.
+
+**How it showed.** The managers refused the old node, but it and its replacement each began a new life twice a second. Chunks stayed short of copies, and one more failure could leave the names group without a leader.
+
+**Cause.** Only its membership waited. Its upkeep went on, and each new life ended the other's.
+
+**Fix.** A storage node that sees its name at another address stops its upkeep and closes its port. Once the managers take it back, it restarts itself (`storage/src/start.rs`).
+
+**Test.** `a_storage_node_that_was_replaced_while_frozen_keeps_out_until_its_place_is_free`.
+
+**Cost.** None.
+
+**Not covered.** It learns that from the managers, so one that reaches the storage nodes but no manager goes on until it does. Its replica can still ask for votes, with a log that is behind.
