@@ -8,6 +8,6 @@
 
 **Fix.** A request for which the kernel has locked a file first notes that no `write` to it is under way, as `fsync` does. A `write` with `O_DSYNC`, which cannot say so, waits for no other file.
 
-**Test.** `nodes_that_append_to_two_logs_can_each_rename_or_change_one`.
+**Tests.** `a_rename_that_waits_for_one_logs_turn_keeps_nobody_from_appending_to_its_own`, and `nodes_that_append_to_two_logs_can_each_rename_or_change_one`.
 
 **Cost.** While its job has writes that are not committed, a rename or `unlink` looks its names up once more.

@@ -196,11 +196,11 @@ print('ready', flush=True), input(), go.set(), input(), os.close(held)";
 }
 
 /// Until a heartbeat has told a new node that the rack has room, each of a job's writes is saved before it returns.
-fn wait_until_writes_are_buffered(rack: &Rack) {
+pub fn wait_until_writes_are_buffered(rack: &Rack, options: &str) {
     const WRITE: &str = "import os, sys
 file = os.open('/rack/probe', os.O_CREAT | os.O_WRONLY)
 for _ in sys.stdin: os.write(file, b'x'); print(os.lseek(file, 0, os.SEEK_CUR), flush=True)";
-    let mut writer = rack.spawn("", &["python3", "-c", WRITE]);
+    let mut writer = rack.spawn(options, &["python3", "-c", WRITE]);
     wait_until("a write returns before it is saved", || {
         writer.write_line("");
         let written: u64 = writer.read_line().parse().unwrap();
@@ -218,7 +218,7 @@ logs = [os.open(f'/rack/{n}', os.O_WRONLY | os.O_APPEND) for n in range(32)]
 print('ready', flush=True)";
     let rack = Rack::up("");
     rack.account(MALLORY).shell("cd /rack; touch $(seq 0 31)").succeeded();
-    wait_until_writes_are_buffered(&rack);
+    wait_until_writes_are_buffered(&rack, "");
     // As a node does whose jobs are slow in the middle of their appends.
     let other_node = crate::storage_sessions::visitor(&rack).await;
     let (family, mode) = (LockFamily::Append, LockMode::Exclusive);

@@ -1,5 +1,6 @@
 //! Each `write` that appends lands once and in one piece, and is never seen anywhere else.
 
+use sk_protocol::storage::{APPENDING, Change, InodeId, Lock, LockFamily, LockMode};
 use sk_testkit::Rack;
 
 use super::Puppet;
@@ -82,6 +83,26 @@ for turn in range(1, 41):
     }
     puppets.iter_mut().for_each(|puppet| puppet.begin(&format!("exec({WORK:?})")));
     assert_eq!(puppets.each_mut().map(Puppet::outcome), ["None"; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rename_that_waits_for_one_logs_turn_keeps_nobody_from_appending_to_its_own() {
+    let (rack, mut job, mut appender) = Puppet::pair();
+    appender.run("own, _ = (open(name, O_CREAT | O_WRONLY | O_APPEND) for name in ('own', 'taken'))");
+    let other_node = crate::storage_sessions::visitor(&rack).await;
+    let (family, mode) = (LockFamily::Append, LockMode::Exclusive);
+    let lock = Lock { family, owner: 0, pid: 0, mode, first: APPENDING, last: APPENDING };
+    let inode = other_node.lookup(InodeId::FILES, b"taken").await.unwrap().inode;
+    other_node.change(Change::SetLock { inode, lock }).await.unwrap();
+
+    // With no room known yet, a write would wait until it is saved.
+    crate::neighbours::wait_until_writes_are_buffered(&rack, "-w compute-0");
+    job.run("logs = [open(name, O_WRONLY | O_APPEND) for name in ('own', 'taken')]");
+    job.begin("[write(log, b'x') for log in logs]; rename('own', 'moved')");
+    sk_testkit::wait_until("its append is saved", || appender.ask("fstat(own).st_size") == "1");
+    appender.run("write(own, b'y'); fsync(own)");
+    other_node.close().await;
+    assert_eq!(job.outcome(), "None");
 }
 
 #[test]
