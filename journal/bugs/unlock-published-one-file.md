@@ -10,6 +10,7 @@
 
 **Test.** `giving_up_a_lock_file_publishes_writes_to_other_files_that_stay_open`.
 
-**Cost.** An unlock waits for those commits, which on a login machine may be other users'.
+**Cost.** An unlock waits for those commits, which on a login machine may be other users'. A job that appends a line to an open log after each SQLite `SELECT` made 1,500 in 5 s, and 24,600 before.
+Shared locks are not exempt, since writers may share a lock that a copier takes alone.
 
 **Not taken.** Collecting the stores to other files' mappings. That drops all their pages, which a database would suffer at each query.
