@@ -8,7 +8,12 @@
 Guesses were dropped once the job seemed past its reservation, but no fault waited for that.
 
 **Fix.** What tables and records take beyond 16 MiB and 1/128 of the reservation is taken from the reservation, and the cache gets no more than is left (`Budget::left_by_tables`). So faults wait for that room as for any other.
+Another tester showed that this was half of it: on a busy host a job of only 1,000 such pages was still killed, as its faults guessed faster than guesses were dropped. Past the reservation a fault now guesses no new page.
+That alone left 3 of 10 killed, since a cache may be twice the reservation. So the part beyond is now only for relatives' copies, and faults wait for room.
 
 **Test.** `a_sparse_job_is_not_killed_for_the_zeros_that_were_guessed_for_it`.
 
 **Cost.** A sparse or much forked job whose cache is near its `--mem` pages a little sooner.
+
+**Still open.** A fork counts the guesses that it shares as real, so a sparse job that forks can be killed for outgrowing its reservation
+(`a_sparse_job_that_forks_is_not_killed_for_the_zeros_that_were_guessed_for_it`, expected to fail). No fix has been tried.

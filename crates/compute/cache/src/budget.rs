@@ -397,7 +397,11 @@ impl Budget {
         // A region's digests take the third page.
         let pages = 2 * regions + regions.min(self.sums.stored.get());
         match pages.saturating_sub(FREE_TABLE_PAGES + self.reservation / 128) {
-            0 => u64::MAX,
+            // A cache is larger than the reservation only for relatives' copies, and guesses must not fill that.
+            0 => {
+                let copies = self.sums.duplicates.get() + self.sums.inherited.get();
+                self.reservation.saturating_add(copies + FREE_TABLE_PAGES + self.headroom())
+            }
             excess => self.reservation.saturating_sub(excess),
         }
     }

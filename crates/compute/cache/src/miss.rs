@@ -263,6 +263,10 @@ impl Planner<'_, '_> {
                 part.table.select(&window, |entry| entry.has(Entry::STORED) && !entry.has(Entry::CACHED));
             cache.active.lock(&*cache.host).moved_in(advice.pages.len() as u64);
         }
+        // The cache may be larger than the reservation, and no fault waits while guesses are dropped.
+        if cache.budget.may_be_outgrown() {
+            advice.pages.retain(|&other| other == page || part.table.entry(other).has(Entry::STORED));
+        }
         if space.is_changing(&(advice.pages[0]..advice.pages[advice.pages.len() - 1] + 1)) {
             advice.pages = vec![page];
         }
