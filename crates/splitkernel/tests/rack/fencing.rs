@@ -3,6 +3,7 @@
 use std::os::unix::process::ExitStatusExt;
 use std::time::{Duration, Instant};
 
+use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{CuttableLink, Rack, Running, wait_until};
 
@@ -154,6 +155,20 @@ fn a_cut_between_two_memory_nodes_hangs_no_job() {
     link.heal();
     wait_until("every node is back", || rack.nodes().iter().all(|node| node.state == "up"));
     jobs.iter_mut().for_each(assert_intact);
+}
+
+#[test]
+fn a_job_outlives_a_killed_memory_node_whose_partner_falls_sick_in_the_repair() {
+    let rack = Rack::up("--memory 4");
+    // So that the node is suspected before it has given its last copies away.
+    rack.reconfigure(|config| (config.repair_rate, config.grace_seconds) = (ByteSize(2 * MIB), 100));
+    let link = CuttableLink::new(&rack, "compute-0", "memory-1");
+    rack.wait_until_replicated();
+    let mut job = start_hoarder(&rack, "compute-0");
+    link.cut();
+    rack.kill("memory-0");
+    assert_intact(&mut job);
+    rack.shell("--mem 64M", "true");
 }
 
 #[test]
