@@ -10,4 +10,4 @@
 
 **Test.** `a_job_runs_in_its_submitters_folder_though_another_machine_has_moved_that`.
 
-**Cost.** Two `stat` calls for each submission. No job can be started from a deleted folder, as under Slurm.
+**Cost.** Two `stat` calls for each submission. From a deleted folder, a job needs `-D` with an absolute path.

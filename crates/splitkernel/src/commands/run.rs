@@ -46,7 +46,7 @@ pub struct Arguments {
 pub async fn execute(rack: &Rack, Arguments { options, pty, step, command }: Arguments) -> Result<ExitCode> {
     let queue = Queue::connect(rack)?;
     let spec = options.spec(&queue, &TaskOptions::default(), command[0].as_ref()).await?;
-    let program = options.program(&Paths::new(rack, &queue.config)?, command);
+    let program = options.program(&Paths::new(rack, &queue.config, options.chdir.as_deref())?, command);
     attach(queue, JobSpec { is_step: step, ..spec }, program, pty, options.report.as_deref()).await
 }
 

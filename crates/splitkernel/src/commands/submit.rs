@@ -105,7 +105,7 @@ pub struct Arguments {
 
 pub async fn execute(rack: &Rack, mut arguments: Arguments, dialect: Dialect) -> Result<ExitCode> {
     let queue = Queue::connect(rack)?;
-    let paths = Paths::new(rack, &queue.config)?;
+    let paths = Paths::new(rack, &queue.config, arguments.options.chdir.as_deref())?;
     let script = arguments.script(&paths, dialect)?;
     if let Some(script) = &script {
         arguments = with_directives(script)?;

@@ -60,8 +60,13 @@ fn split_outside_quotes(list: &str) -> Vec<&str> {
     for (at, letter) in list.char_indices() {
         match open {
             Some(quote) => open = open.filter(|_| letter != quote),
-            // An apostrophe that is never closed is a letter like any other.
-            None if QUOTES.contains(&letter) && list[at + 1..].contains(letter) => open = Some(letter),
+            // An apostrophe within a word, or one that is never closed, is a letter like any other.
+            None if QUOTES.contains(&letter)
+                && (at == start || list[..at].ends_with('='))
+                && list[at + 1..].contains(letter) =>
+            {
+                open = Some(letter)
+            }
             None if letter == ',' => items.push(&list[std::mem::replace(&mut start, at + 1)..at]),
             None => {}
         }

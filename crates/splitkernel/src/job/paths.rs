@@ -24,14 +24,17 @@ pub struct Paths {
 }
 
 impl Paths {
-    pub fn new(rack: &Rack, config: &RackConfig) -> Result<Self> {
+    /// A job whose `chosen` directory is absolute does not need the caller's.
+    pub fn new(rack: &Rack, config: &RackConfig, chosen: Option<&Path>) -> Result<Self> {
         let files = match rack.is_seen_from_a_job() {
             true => std::env::var_os(FILES_VARIABLE).map(PathBuf::from),
             // Looking inside could hang, if the mount's process is stopped.
             false => Some(rack.files_dir()).filter(|_| crate::host::Host::was_used(rack)),
         };
         let mount_points = config.mounts.keys().cloned().chain(["/rack".into()]).collect();
-        Ok(Self { here: working_folder()?, rack_dir: rack.dir().into(), files, mount_points })
+        let absolute = chosen.filter(|path| path.is_absolute()).map(PathBuf::from);
+        let here = working_folder().or_else(|error| absolute.ok_or(error))?;
+        Ok(Self { here, rack_dir: rack.dir().into(), files, mount_points })
     }
 
     pub fn as_jobs_see_it(&self, path: &Path) -> PathBuf {

@@ -125,4 +125,7 @@ fn a_job_runs_in_its_submitters_folder_though_another_machine_has_moved_that() {
     assert!(login.path("old/inner/result").exists() && !login.path("run/inner/result").exists());
     let script = "cd run/inner; splitkernel run -D /rack/work -- rm -r run; sbatch --wrap true";
     assert!(login.try_shell(script).refusal().contains("has been removed"));
+    login.shell(
+        "mkdir gone; cd gone; rmdir ../gone; splitkernel run -D /rack true; sbatch -D /rack --wrap true",
+    );
 }

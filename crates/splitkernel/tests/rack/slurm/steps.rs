@@ -93,9 +93,9 @@ fn a_node_is_not_drained_while_a_job_needs_it_for_its_steps() {
 #[test]
 fn tasks_on_every_node_know_their_layout_their_index_and_what_was_exported() {
     let login = Login::up("--compute 2");
-    let script = "echo $SLURM_TASKS_PER_NODE; srun sh -c 'echo $SPLITKERNEL_ARRAY_TASK_ID $A $B'";
-    login.output_of(r#"-N 2 -n 3 -a 7 -o slurm-%A.out --export="ALL,'A=x,y',B=it's""#, script);
-    assert_eq!(login.read("slurm-1.out"), format!("2,1\n{}", "7 x,y it's\n".repeat(3)));
+    let script = "echo $SLURM_TASKS_PER_NODE; srun sh -c 'echo $SPLITKERNEL_ARRAY_TASK_ID $A $B $C'";
+    login.output_of(r#"-N 2 -n 3 -a 7 -o slurm-%A.out --export="ALL,'A=x,y',B=it's,C=he's""#, script);
+    assert_eq!(login.read("slurm-1.out"), format!("2,1\n{}", "7 x,y it's he's\n".repeat(3)));
 }
 
 #[test]

@@ -94,7 +94,7 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
 async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     let Arguments { options, streams, pty, command, .. } = &arguments;
     let queue = Queue::connect(rack)?;
-    let paths = Paths::new(rack, &queue.config)?;
+    let paths = Paths::new(rack, &queue.config, options.chdir.as_deref())?;
     let spec = options.spec(&queue, &arguments.tasks, command[0].as_ref()).await?;
     let mut program = options.program(&paths, command.clone());
     streams.export(&mut program);
