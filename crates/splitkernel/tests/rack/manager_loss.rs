@@ -302,16 +302,17 @@ fn managers_with_old_disks_pass_the_views_that_only_memory_nodes_have_seen() {
 fn a_manager_that_was_paused_while_the_others_got_old_disks_gives_no_id_again() {
     let rack = Rack::up("");
     let submit = || rack.cli("submit --parsable -- true").succeeded();
-    rack.shell("", "true");
     back_up_frozen(&rack, &MANAGERS[..2]);
+    // Its log is then the longest that is left, so it will lead.
+    rack.shell("", "true");
     rack.freeze("manager-2");
     rack.wait_for_state("manager-2", "down");
-    let lost = submit();
+    let lost = [submit(), submit(), submit()];
     STORAGE.iter().chain(&MANAGERS[..2]).chain(&["compute-0"]).for_each(|name| rack.kill(name));
     MANAGERS[..2].iter().for_each(|name| rack.restore(name));
     rack.resume("manager-2");
     MANAGERS[..2].iter().for_each(|name| rack.start(name));
-    assert_ne!(submit(), lost);
+    assert!(!lost.contains(&submit()));
 }
 
 #[test]
