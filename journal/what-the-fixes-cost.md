@@ -40,6 +40,29 @@ Every output was right. This is the geometric mean of their slowdowns, as the me
 | Empty files made in a second | 24,100 (20,900 to 24,200) | 7,600 (6,500 to 8,300) | 3.2x |
 | Files of 4 KiB made in a second | 12,500 (10,400 to 12,800) | 4,600 (4,300 to 5,000) | 2.7x, and under the target of 5,000 |
 
+### After the testers' finds
+
+`fec2033` and the build with nearly all of those fixes ran alternately, three times each, on an otherwise idle machine of 32 cores. A few later fixes were not timed.
+The nine jobs ran as above, and all 162 outputs were right. The archive was a new one, of 1,500 files of 4 KiB, so its rows do not compare with the first table's.
+
+| | `fec2033` | Then | |
+|---|---|---|---|
+| The nine jobs at 125% | 1.05 (1.02 to 1.24) | 1.06 (1.06 to 1.10) | Within the range |
+| At 50% | 2.20 (2.16 to 2.57) | 2.23 (2.20 to 2.28) | Within the range |
+| At 25% | 6.26 (6.22 to 6.92) | 6.26 (6.19 to 6.28) | The same |
+| Cold sequential read, GB/s | 1.75 (1.26 to 1.83) | 1.81 (1.29 to 1.90) | Within the range |
+| Write and `fsync`, GB/s | 0.66 (0.59 to 0.91) | 0.61 (0.57 to 0.77) | Within the range |
+| 4 KiB and `fsync`, p50 in ms | 1.97 (1.80 to 2.14) | 1.93 (1.75 to 2.09) | Within the range |
+| One `write` of 8 KiB on `/rack`, µs | 39 (38 to 42) | 65 (56 to 69) | 1.7x |
+| Empty files made in a second | 22,500 (21,100 to 22,600) | 7,100 (6,600 to 7,200) | 3.2x |
+| Files of 4 KiB made in a second | 12,000 (11,900 to 12,500) | 4,400 (4,000 to 5,400) | 2.8x |
+| `tar x`, seconds | 0.50 (0.40 to 0.51) | 2.16 (2.11 to 2.29) | 4.3x |
+| `ls -lR`, five times | 0.36 (0.34 to 0.37) | 0.88 (0.78 to 1.00) | 2.4x |
+| `rm -r` | 0.34 (0.30 to 0.37) | 0.40 (0.32 to 0.43) | The ranges overlap |
+| 50 times `run -- true` | 1.05 (1.03 to 1.16) | 1.23 (1.13 to 1.24) | Slower in each pair, by 7 to 17% |
+
+The host was noisy in one run of `fec2033`'s nine jobs, which is the top of those three ranges. A program that writes one file and keeps unlocking another [now waits for a commit each time](bugs/unlock-published-one-file.md).
+
 ## Availability
 
 - A compute node that hears neither the managers nor the names group for 7 s kills its jobs, and a requeue can wait 8.5 s for that.
@@ -54,6 +77,9 @@ Every output was right. This is the geometric mean of their slowdowns, as the me
 - Losing two of a group's disks at once ends all running jobs and mounts.
 - A memory node with a very slow disk leaves service for 30 s to 5 minutes at a time.
 - LMDB, too, works on one machine at a time, and a login mount needs `CAP_DAC_READ_SEARCH`.
+- A program that another machine overwrites gets `SIGBUS`. A compute node that holds up a writer loses its jobs after an outage of 2.6 s.
+- A drain waits for every job that has run a step on that node, and for its `run` commands' readers.
+- A group that is found to have gone back ends all running jobs and mounts.
 
 ## Formats
 
