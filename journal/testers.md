@@ -17,8 +17,7 @@ No search so far has come back empty, so more bugs are likely.
 
 ## Leads that nobody followed
 
-- Kernel TLS decrypts into pinned pages and is not refused as `AF_ALG` is, so an eviction might lose them. Our kernel lacks it.
-- Other threads can see lifted limits while a process is being adopted, a memfd's mode follows the umask, and a doomed job once saw `EFAULT` before its kill.
+- Other threads can see lifted limits while a process is being adopted, and a doomed job once saw `EFAULT` before its kill.
 - A FIFO in `/rack` passes nothing between machines, as on NFS.
 - A step's other nodes get another `HOME` and no `TMPDIR`, and `srun` forgets the signals that `nohup` ignores.
 - `logs` waits while no compute node runs.
