@@ -404,6 +404,19 @@ fn nodes_with_an_old_rack_file_find_a_names_group_of_added_nodes() {
 mod known_issues {
     use super::*;
 
+    /// It looks just like a rack that has moved. This shows only that it starts, and not that it reaches the original.
+    #[test]
+    fn a_copy_of_a_rack_that_is_down_is_told_apart_from_it() {
+        let (original, copy) = (storage_rack(3), storage_rack(3));
+        [&original, &copy].iter().for_each(|rack| drop(rack.cli("down").succeeded()));
+        for folder in ["disks", "credentials"] {
+            fs::remove_dir_all(copy.dir().join(folder)).unwrap();
+            finish(Command::new("cp").arg("-a").arg(original.dir().join(folder)).arg(copy.dir())).succeeded();
+        }
+        let started = copy.cli("start --no-wait storage-0");
+        sk_testkit::expected_to_fail(|| assert!(!started.status.success()));
+    }
+
     #[test]
     fn what_two_old_disks_lost_while_the_whole_rack_was_down_is_reported() {
         let rack = storage_rack(3);
