@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Not covered.** It learns that from the managers, so one that reaches the storage nodes but no manager goes on until it does. Its replica can still ask for votes, with a log that is behind.
+
+**Still open.** A tester of this fix froze the replacement, and the old node took its place back. New chunks then stayed short of copies for over a minute, until the replacement woke
+(`copies_are_made_again_when_a_node_takes_its_place_back_from_a_frozen_replacement`, expected to fail). A connection to the frozen address may be to blame. No fix has been tried.

@@ -82,9 +82,9 @@ for _ in range(2000): os.write(1, sys.argv[1].encode() * 10_000 + b'\\n')";
     let script = format!(
         r#"log=$SPLITKERNEL_RACK/log
         for letter in a b; do run --mem 64M -- /usr/bin/python3 -c "{WRITE}" $letter & done >> $log; wait
-        sort -u $log | wc -l; run -- printf %40000s > $log.start; wc -c < $log.start"#
+        wc -l < $log; sort -u $log | wc -l; run -- printf %40000s > $log.start; wc -c < $log.start"#
     );
-    assert_eq!(host_script(&Rack::up(""), &script).succeeded(), "2\n40000\n");
+    assert_eq!(host_script(&Rack::up(""), &script).succeeded(), "4000\n2\n40000\n");
 }
 
 #[test]
