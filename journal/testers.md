@@ -23,3 +23,4 @@ No search so far has come back empty, so more bugs are likely.
 - `logs` waits while no compute node runs.
 - A login mount that waits for a busy lock can be passed over for seconds.
 - Upgrades from an older build, `doctor`'s accuracy, protection keys and reordered packets were not tried.
+- `a_long_loop_fetches_less_than_any_policy_could_that_knows_only_the_past` once fetched 1.6% more than it may, in a run of all tests. It needs idle CPUs. The cause was not found, and the test is unchanged.

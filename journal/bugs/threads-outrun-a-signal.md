@@ -10,12 +10,14 @@ And `waitpid` with `WNOHANG` missed a child whose pidfd was readable.
 **Fix.** Calls that send signals are trapped, but for the four that are ignored by default. If a process with threads would die of the signal, or is the sender and ignores it, its threads are paused first, as for `SIGKILL`.
 Afterwards one is let go to take the signal, and the rest wait for that (`tracer/kills.rs`). The same is done at an `exit_group` with a fatal signal pending, whoever sent that. A wait with `WNOHANG` is trapped, and the tracer first collects those that have exited.
 
-**Tests.** `no_thread_runs_on_once_a_fatal_signal_has_been_sent`, `a_fatal_signal_from_the_kernel_comes_before_a_later_exit`, `a_signal_that_its_sender_ignores_is_gone_when_kill_returns`, `a_child_can_be_collected_as_soon_as_its_pidfd_says_so`.
+**Tests.** `no_thread_runs_on_once_a_fatal_signal_has_been_sent`, `a_signal_that_its_sender_ignores_is_gone_when_kill_returns`, `a_child_can_be_collected_as_soon_as_its_pidfd_says_so`.
 
 **Cost.** A stop for each such call, and a look in `/proc` if the target has threads.
 
 **A flaw in the first fix,** found by another tester: a signal for one thread paused them all if any other could have died of it, which took 3.4 ms where it had taken 85 µs. Now only its receiver is asked
 (`a_harmless_signal_for_one_thread_wakes_no_other`).
 
-**Still open.** We do not see the kernel, or anybody outside the job, send a signal, so other threads run on until it is taken, though the status is right.
+**Still open.** We do not see the kernel, or anybody outside the job, send a signal, so other threads run on until it is taken.
+The status is nearly always right, but one run of all tests had a round in which it was not (`a_fatal_signal_from_the_kernel_comes_before_a_later_exit`, now expected to fail, though it mostly passes).
+The cause was not found. One guess is a thread that sleeps in a page fault, which an `exit_group` does not wait for.
 A thread in `vfork` or another wait that only a kill ends takes no signal until that is over (`a_fatal_signal_ends_a_process_that_waits_in_vfork`, expected to fail). We could end it only with `SIGKILL`, which would give the wrong status.
