@@ -218,6 +218,8 @@ impl Tasks {
 
 /// The rack is one partition, whatever name a job gives.
 pub const DEFAULT_PARTITION: &str = "rack";
+/// The name that Slurm's commands and variables give the rack.
+pub const CLUSTER_NAME: &str = "splitkernel";
 
 /// Words that are kept and shown, and that decide nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

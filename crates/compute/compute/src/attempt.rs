@@ -142,12 +142,13 @@ impl Attempt {
 
     fn batch_output(&self, batch: &Batch) -> BatchOutput {
         let attempt = self.job.node.attempt;
-        let naming = FileNaming::of_job(
+        let mut naming = FileNaming::of_job(
             attempt.job,
             &self.spec.name,
             self.array_task,
             Some(self.job.node.compute.name),
         );
+        naming.restarts = attempt.attempt;
         let expand = |pattern: &PathBuf| naming.expand(pattern);
         BatchOutput {
             log: logs::name_of(attempt),

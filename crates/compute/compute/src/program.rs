@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use rustix::fs::Mode;
 use rustix::process::Resource;
 use sk_protocol::ids::{JobId, NodeName};
-use sk_protocol::job::{ArrayTask, DEFAULT_PARTITION, JobSpec, Limit, Program, Tasks, VirtualNode};
+use sk_protocol::job::{
+    ArrayTask, CLUSTER_NAME, DEFAULT_PARTITION, JobSpec, Limit, Program, Tasks, VirtualNode,
+};
 
 pub const LIMITS: [(Limit, Resource); 5] = [
     (Limit::CoreSize, Resource::Core),
@@ -67,7 +69,7 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
         ("SLURM_JOB_UID", text(&node.user.uid)),
         ("SLURM_JOB_PARTITION", spec.labels.partition.clone().or(text(&DEFAULT_PARTITION))),
         ("SLURM_JOB_ACCOUNT", spec.labels.account.clone()),
-        ("SLURM_CLUSTER_NAME", text(&"splitkernel")),
+        ("SLURM_CLUSTER_NAME", text(&CLUSTER_NAME)),
         ("SLURM_PROCID", text(&0)),
         ("SLURM_LOCALID", text(&0)),
         ("SLURM_NODEID", text(&0)),
@@ -101,6 +103,9 @@ fn is_below_host_tmp(path: &Path) -> bool {
     ["/tmp", "/var/tmp", "/run"].iter().any(|tmp| path.starts_with(tmp)) && path != Path::new("/tmp")
 }
 
+/// The most digits to which a number in a file's name is padded.
+const PADDING_MAX: usize = 10;
+
 /// What the letters in the name of an output file stand for.
 #[derive(Clone, Copy)]
 pub struct FileNaming<'a> {
@@ -108,6 +113,8 @@ pub struct FileNaming<'a> {
     name: &'a str,
     array_task: Option<ArrayTask>,
     node: Option<NodeName>,
+    /// How often the job has been requeued.
+    pub restarts: u32,
     /// The rest is for the tasks of `srun`.
     pub step: Option<u32>,
     pub node_number: u32,
@@ -116,17 +123,25 @@ pub struct FileNaming<'a> {
 
 impl<'a> FileNaming<'a> {
     pub fn of_job(job: JobId, name: &'a str, array_task: Option<ArrayTask>, node: Option<NodeName>) -> Self {
-        Self { job, name, array_task, node, step: None, node_number: 0, rank: 0 }
+        Self { job, name, array_task, node, restarts: 0, step: None, node_number: 0, rank: 0 }
     }
 
-    /// Fills in `%j` and its kin, as in sbatch(1). A width, as in `%3a`, pads with zeros.
+    /// Fills in `%j` and its kin, as in sbatch(1). A width, as in `%3a`, pads with zeros. A pattern with a backslash
+    /// is taken as it is, but for the backslashes.
     pub fn expand(&self, pattern: &Path) -> PathBuf {
         let mut expanded = Vec::new();
         let mut rest = pattern.as_os_str().as_bytes();
+        if rest.contains(&b'\\') {
+            let mut bytes = rest.iter().copied();
+            let unescaped =
+                || bytes.next().and_then(|byte| if byte == b'\\' { bytes.next() } else { Some(byte) });
+            return OsString::from_vec(std::iter::from_fn(unescaped).collect()).into();
+        }
         while let Some(at) = rest.iter().position(|&byte| byte == b'%') {
             expanded.extend(&rest[..at]);
             let digits = rest[at + 1..].iter().take(2).take_while(|byte| byte.is_ascii_digit()).count();
-            let width = String::from_utf8_lossy(&rest[at + 1..][..digits]).parse().unwrap_or(0);
+            let width =
+                String::from_utf8_lossy(&rest[at + 1..][..digits]).parse().unwrap_or(0).min(PADDING_MAX);
             let value = rest.get(at + 1 + digits).and_then(|&letter| self.value_of(letter, width));
             rest = &rest[at + if value.is_some() { digits + 2 } else { 1 }..];
             expanded.extend(value.as_deref().unwrap_or("%").bytes());
@@ -142,6 +157,10 @@ impl<'a> FileNaming<'a> {
             (b'j' | b'J', _) => format!("{job:0width$}"),
             (b'A', _) => format!("{:0width$}", array_task.map_or(job, |task| task.array)),
             (b'a', _) => format!("{:0width$}", array_task.map_or(0, |task| task.index)),
+            (b'b', _) => format!("{:0width$}", array_task.map_or(0, |task| task.index % 10)),
+            (b'r', _) => format!("{:0width$}", self.restarts),
+            // Slurm's SLUID differs from job to job, and from one run of a job to the next.
+            (b'S', _) => format!("s{job}-{}", self.restarts),
             (b's', _) => step.map_or("batch".into(), |step| format!("{step:0width$}")),
             (b'n', _) => format!("{:0width$}", self.node_number),
             (b't', _) => format!("{:0width$}", self.rank),
@@ -164,6 +183,8 @@ mod tests {
             |pattern: &str| FileNaming::of_job(JobId(42), "a/b", task, None).expand(pattern.as_ref());
         assert_eq!(expand("out/%x-%j.txt"), Path::new("out/a_b-42.txt"));
         assert_eq!(expand("%A_%3a"), Path::new("40_007"));
+        assert_eq!(expand("%b.%r.%20j"), Path::new("7.0.0000000042"));
+        assert_eq!(expand(r"\%j-%a"), Path::new("%j-%a"));
         assert_eq!(expand("100%% %q %"), Path::new("100% %q %"));
     }
 }

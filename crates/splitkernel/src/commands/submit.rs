@@ -6,47 +6,20 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::Parser;
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec, OpenMode};
 
 use super::wait;
 use crate::job::environment::{self, StreamOptions};
-use crate::job::ignored::Ignored;
-use crate::job::paths::Paths;
+use crate::job::option_variables;
+use crate::job::paths::{Paths, with_user_name};
 use crate::job::script::Script;
 use crate::job::syntax::{self, JobName};
+use crate::job::unsupported::{Sbatch, Unsupported};
 use crate::job::{JobOptions, Queue, TaskOptions, summary};
 use crate::output;
 use crate::rack::Rack;
-
-/// They override a script's lines, and the command line overrides them.
-const OPTION_VARIABLES: [(&str, &str); 16] = [
-    ("SBATCH_ACCOUNT", "account"),
-    ("SBATCH_ARRAY_INX", "array"),
-    ("SBATCH_CONSTRAINT", "constraint"),
-    ("SBATCH_ERROR", "error"),
-    ("SBATCH_EXPORT", "export"),
-    ("SBATCH_GPUS", "gpus"),
-    ("SBATCH_GRES", "gres"),
-    ("SBATCH_INPUT", "input"),
-    ("SBATCH_JOB_NAME", "job-name"),
-    ("SBATCH_MEM_PER_CPU", "mem-per-cpu"),
-    ("SBATCH_MEM_PER_NODE", "mem"),
-    ("SBATCH_OPEN_MODE", "open-mode"),
-    ("SBATCH_OUTPUT", "output"),
-    ("SBATCH_PARTITION", "partition"),
-    ("SBATCH_SIGNAL", "signal"),
-    ("SBATCH_TIMELIMIT", "time"),
-];
-/// The same, for options that take no value. Any value but `0` and `no` sets them.
-const FLAG_VARIABLES: [(&str, &str); 4] = [
-    ("SBATCH_EXCLUSIVE", "--exclusive"),
-    ("SBATCH_REQUEUE", "--requeue"),
-    ("SBATCH_NO_REQUEUE", "--no-requeue"),
-    ("SBATCH_WAIT", "--wait"),
-];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Dialect {
@@ -72,7 +45,7 @@ pub struct Arguments {
     #[command(flatten)]
     streams: StreamOptions,
     #[command(flatten)]
-    ignored: Ignored,
+    unsupported: Unsupported<Sbatch>,
     /// Queue a task for each index, as in 0-15, 1,3,5 or 0-99%4, where 4 may run at once
     #[arg(short, long, value_name = "INDEXES", value_parser = syntax::array)]
     array: Option<Array>,
@@ -86,6 +59,9 @@ pub struct Arguments {
     /// Do not
     #[arg(long)]
     no_requeue: bool,
+    /// Take #PBS and #BSUB lines for comments
+    #[arg(long, hide = true)]
+    ignore_pbs: bool,
     /// Print only the job's id
     #[arg(long)]
     parsable: bool,
@@ -110,7 +86,7 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments, dialect: Dialect) ->
     if let Some(script) = &script {
         arguments = with_directives(script)?;
     }
-    arguments.ignored.check()?;
+    arguments.unsupported.check(&arguments.tasks)?;
     let spec = arguments.spec(&queue, &paths, script, dialect).await?;
     let id = queue.submit(spec).await?.attempt.job;
     if arguments.parsable {
@@ -204,7 +180,7 @@ impl Arguments {
             script: script.map(|script| script.0),
             output,
             error,
-            input: self.streams.input.as_deref().map(|path| paths.as_jobs_see_it(path)),
+            input: self.streams.input.as_deref().map(|path| paths.as_jobs_see_it(&with_user_name(path))),
             open_mode: match self.streams.appends() {
                 None => OpenMode::TruncateOnce,
                 Some(true) => OpenMode::Append,
@@ -228,40 +204,30 @@ impl Arguments {
     }
 }
 
-/// Reads the command line again, with the script's options before its own.
+/// Reads the command line again, with the script's options and the environment's before its own.
 fn with_directives(script: &Script) -> Result<Arguments> {
-    #[derive(Parser)]
-    struct Alone {
-        #[command(flatten)]
-        arguments: Arguments,
-        #[arg(long)]
-        rack: Option<PathBuf>,
-    }
-    let parse = |words: Vec<OsString>| {
-        let parsed = Alone::try_parse_from(["sbatch".into()].into_iter().chain(words));
-        parsed.map(|alone| alone.arguments).map_err(|error| anyhow!(crate::complaint_of(&error)))
-    };
-    let mut words: Vec<OsString> = script.directives()?.into_iter().map(Into::into).collect();
-    let own = parse(words.clone()).context("in the script's #SBATCH lines")?;
+    let mut words = script.directives()?;
+    let has_directives = !words.is_empty();
+    let own: Arguments = option_variables::parse(words.clone()).context("in the script's #SBATCH lines")?;
     if let Some(word) = own.command.first().or(own.wrap.as_ref()) {
-        anyhow::bail!("in the script's #SBATCH lines, `{}` is no option", word.display());
+        anyhow::bail!("in the script's #SBATCH lines, {word:?} is no option");
     }
     if let Some(line) = script.stray_directive() {
         output::notice(format_args!(
-            "warning: `{line}` is ignored, as it comes after the script's first command"
+            "warning: `{line}` is ignored, as it is indented or comes after the script's first command"
         ));
     }
-    for (variable, option) in OPTION_VARIABLES {
-        words.extend(std::env::var(variable).map(|value| format!("--{option}={value}").into()));
+    words.extend(option_variables::SBATCH.words());
+    let arguments: Arguments = option_variables::parse_command_line_after(words)?;
+    if let Some(line) = script.foreign_directive().filter(|_| !arguments.ignore_pbs) {
+        // A script that is written for several systems says the same in its #SBATCH lines.
+        ensure!(
+            has_directives,
+            "`{line}` cannot be honoured: write it as an #SBATCH line, or add --ignore-pbs"
+        );
+        output::notice(format_args!("warning: `{line}` is ignored: only #SBATCH lines are read"));
     }
-    for (variable, flag) in FLAG_VARIABLES {
-        let is_set = std::env::var_os(variable).is_some_and(|value| value != "0" && value != "no");
-        words.extend(is_set.then(|| flag.into()));
-    }
-    let given = crate::command_line();
-    let is_command = |pair: &[OsString]| pair[0] != "--rack" && (pair[1] == "submit" || pair[1] == "sbatch");
-    words.extend_from_slice(&given[given.windows(2).position(is_command).expect("it is running") + 2..]);
-    parse(words)
+    Ok(arguments)
 }
 
 async fn wait_for(queue: &Queue, id: JobId, report: Option<&Path>, dialect: Dialect) -> Result<ExitCode> {

@@ -37,7 +37,9 @@ impl FromStr for Dependencies {
                 "aftercorr" => {
                     let is_alone = !all.rest.any && !ids.contains(':') && all.rest.corresponding.is_none();
                     ensure!(is_alone, "aftercorr takes one array, and no `?`");
-                    all.rest.corresponding = Some(jobs()?[0].id);
+                    let array = jobs()?[0];
+                    ensure!(array.array_index.is_none(), "aftercorr takes a whole array, and not one task");
+                    all.rest.corresponding = Some(array.id);
                     continue;
                 }
                 "after" => Milestone::Start,
@@ -46,9 +48,7 @@ impl FromStr for Dependencies {
                 "afternotok" => Milestone::Fail,
                 _ => bail!("write after, afterany, afterok, afternotok or aftercorr with :ID, or singleton"),
             };
-            let jobs = jobs()?;
-            ensure!(!all.rest.any || jobs.len() == 1, "with `?`, give each job a condition of its own");
-            all.conditions.extend(jobs.into_iter().map(|job| (must, job)));
+            all.conditions.extend(jobs()?.into_iter().map(|job| (must, job)));
         }
         Ok(all)
     }
@@ -76,8 +76,10 @@ mod tests {
         let conditions: Vec<_> = all.conditions.iter().map(|(must, job)| format!("{job} {must}")).collect();
         assert_eq!(conditions, ["1 succeed", "2 succeed", "5_3 end", "7 end"]);
         assert!(all.rest.singleton && !all.rest.any);
-        assert!("afterok:1?afternotok:2".parse::<Dependencies>().unwrap().rest.any);
-        for text in ["afterok:", "afterok:x", "before:1", "after:1+5", "afterok:1?afterok:2,after:3"] {
+        assert!("afterok:1:3?afternotok:2".parse::<Dependencies>().unwrap().rest.any);
+        for text in
+            ["afterok:", "afterok:x", "before:1", "after:1+5", "aftercorr:1_2", "afterok:1?afterok:2,after:3"]
+        {
             assert!(text.parse::<Dependencies>().is_err(), "{text}");
         }
     }

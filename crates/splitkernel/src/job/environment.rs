@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::job::Program;
 
@@ -16,13 +17,13 @@ const LOGIN_VARIABLES: [&str; 4] = ["HOME", "LOGNAME", "SHELL", "USER"];
 #[derive(clap::Args)]
 pub struct StreamOptions {
     /// Write the output to this file [default: for sbatch slurm-%j.out, for submit the log that `logs` prints]
-    #[arg(short, long, value_name = "FILE")]
+    #[arg(short, long, value_name = "FILE", value_parser = PathBufValueParser::new().map(or_null))]
     pub output: Option<PathBuf>,
     /// Write errors to this file [default: with the output]
-    #[arg(short, long, value_name = "FILE")]
+    #[arg(short, long, value_name = "FILE", value_parser = PathBufValueParser::new().map(or_null))]
     pub error: Option<PathBuf>,
     /// Read the input from this file
-    #[arg(short, long, value_name = "FILE")]
+    #[arg(short, long, value_name = "FILE", value_parser = PathBufValueParser::new().map(or_null))]
     pub input: Option<PathBuf>,
     /// Whether to keep what those files hold
     #[arg(long, value_name = "MODE", value_parser = ["append", "truncate"])]
@@ -40,17 +41,27 @@ impl StreamOptions {
     pub fn export(&self, program: &mut Program) {
         let Some(list) = &self.export else { return };
         let items: Vec<_> = split_outside_quotes(list);
-        if !items.iter().any(|item| item.eq_ignore_ascii_case("ALL")) {
+        let all_at = items.iter().rposition(|item| item.eq_ignore_ascii_case("ALL"));
+        if all_at.is_none() {
             program.environment.retain(|(key, _)| {
                 let key = key.to_string_lossy();
                 let is_ours = key.starts_with("SLURM") || key.starts_with("SPLITKERNEL_");
                 is_ours || items.contains(&&*key) || LOGIN_VARIABLES.contains(&&*key)
             });
         }
-        for (key, value) in items.iter().filter_map(|item| item.split_once('=')) {
-            program.set_variable(key, Some(value));
+        for (at, item) in items.iter().enumerate() {
+            let Some((key, value)) = item.split_once('=') else { continue };
+            // As under Slurm, the later item wins, so `A=1,ALL` keeps the caller's `A`.
+            if all_at < Some(at) || std::env::var_os(key).is_none() {
+                program.set_variable(key, Some(value));
+            }
         }
     }
+}
+
+/// Slurm takes the file name `none` to mean no file.
+fn or_null(name: PathBuf) -> PathBuf {
+    if name.as_os_str().eq_ignore_ascii_case("none") { "/dev/null".into() } else { name }
 }
 
 /// As under Slurm, quotes go only if they enclose a whole item.

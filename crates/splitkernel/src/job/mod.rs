@@ -4,7 +4,7 @@ pub mod attached;
 mod conversation;
 mod dependency;
 pub mod environment;
-pub mod ignored;
+pub mod option_variables;
 mod options;
 pub mod paths;
 pub mod script;
@@ -13,6 +13,7 @@ pub mod stdio;
 pub mod summary;
 pub mod syntax;
 pub mod terminal;
+pub mod unsupported;
 
 use std::time::Duration;
 

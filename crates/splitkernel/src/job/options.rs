@@ -92,6 +92,16 @@ impl TaskOptions {
         let nodes = nodes.unwrap_or(count.div_ceil(self.ntasks_per_node.unwrap_or(fit).max(1)));
         Tasks { count, nodes: nodes.clamp(1, count), cpus_each }
     }
+
+    /// Beside `--ntasks`, `--ntasks-per-node` is the most that a node may get.
+    fn check_per_node(&self, Tasks { count, nodes, .. }: Tasks) -> Result<()> {
+        let most = self.ntasks_per_node.unwrap_or(u32::MAX);
+        ensure!(
+            count.div_ceil(nodes) <= most,
+            "{count} tasks do not fit {nodes} nodes with --ntasks-per-node={most}; ask for more nodes"
+        );
+        Ok(())
+    }
 }
 
 impl JobOptions {
@@ -156,6 +166,7 @@ impl JobOptions {
             );
             let largest = largest.unwrap_or(0);
             tasks = lay_out(largest / cpus_each);
+            options.check_per_node(tasks)?;
             ensure!(
                 tasks.nodes as usize <= nodes.len().max(1),
                 "{} tasks on {} nodes can never fit: the job may use {} compute nodes; ask for fewer",

@@ -142,7 +142,9 @@ fn is_private(path: &Path) -> bool {
 
 /// Fills in `%u`. The other letters are for the compute node.
 pub fn with_user_name(pattern: &Path) -> PathBuf {
-    let Some(text) = pattern.to_str().filter(|text| text.contains("%u")) else { return pattern.into() };
+    let Some(text) = pattern.to_str().filter(|text| text.contains("%u") && !text.contains('\\')) else {
+        return pattern.into();
+    };
     let name = crate::users::name_of(rustix::process::getuid().as_raw());
     text.split("%%").map(|part| part.replace("%u", &name)).collect::<Vec<_>>().join("%%").into()
 }

@@ -1,5 +1,6 @@
 //! Values on the command line, written as `sbatch` takes them.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -12,11 +13,26 @@ use sk_protocol::size::{ByteSize, MIB};
 /// Only so that a slip of the finger fills no memory. The manager has its own, lower bound.
 const ARRAY_TASKS_MAX: usize = 1_000_000;
 
-/// A bare number counts megabytes, as under Slurm, unless it is so large that it must mean bytes.
+/// A size for our own commands. A bare number counts megabytes, unless it is so large that it must mean bytes.
 pub fn size(text: &str) -> Result<ByteSize> {
-    match text.parse::<u64>() {
-        Ok(megabytes) if megabytes < MIB => Ok(ByteSize(megabytes * MIB)),
-        _ => Ok(text.parse()?),
+    match text.trim().parse::<u64>() {
+        Ok(bytes) if bytes >= MIB => Ok(ByteSize(bytes)),
+        _ => slurms_size(text),
+    }
+}
+
+/// A size for Slurm's commands and `#SBATCH` lines, where a bare number always counts megabytes.
+fn slurms_size(text: &str) -> Result<ByteSize> {
+    let text = text.trim();
+    let is_bare = text.ends_with(|letter: char| letter.is_ascii_digit());
+    Ok(format!("{text}{}", if is_bare { "M" } else { "" }).parse()?)
+}
+
+/// Makes `option` read sizes as Slurm does, if it is one of Slurm's that take a size.
+pub fn with_slurms_sizes(option: clap::Arg) -> clap::Arg {
+    match option.get_id().as_str() {
+        "mem" | "mem_per_cpu" => option.value_parser(slurms_size),
+        _ => option,
     }
 }
 
@@ -84,11 +100,11 @@ pub fn warning(text: &str) -> Result<Warning> {
 
 /// Of a range such as `2-4`, a job gets the least.
 pub fn least_nodes(text: &str) -> Result<u32> {
-    let least = text.split_once('-').map_or(text, |(least, _)| least);
-    least.parse().ok().filter(|&nodes| nodes > 0).context("write a number of nodes")
+    let counts = array(text).ok().filter(|counts| counts.running_max.is_none());
+    counts.map(|it| it.indexes[0]).filter(|&nodes| nodes > 0).context("write a number of nodes, or a range")
 }
 
-/// Such as `compute-1,compute-[4-7,9]`.
+/// Such as `compute-1,compute-[4-7,9]`. A node that is named twice counts once.
 #[derive(Clone, Debug, PartialEq)]
 pub struct NodeList(pub Vec<NodeName>);
 
@@ -114,6 +130,8 @@ impl FromStr for NodeList {
             }
             .trim_start_matches(',');
         }
+        let mut seen = BTreeSet::new();
+        nodes.retain(|&node: &NodeName| seen.insert(node));
         Ok(Self(nodes))
     }
 }
@@ -194,11 +212,13 @@ mod tests {
     #[test]
     fn a_bare_size_is_megabytes_unless_that_would_be_a_terabyte() {
         assert_eq!(size("512").unwrap(), size("536870912").unwrap());
+        assert_eq!(size("1.5").unwrap(), size("1536K").unwrap());
+        assert_eq!(slurms_size("2097152").unwrap(), size("2T").unwrap());
     }
 
     #[test]
     fn lists_of_nodes_read_and_print_as_under_slurm() {
-        let list: NodeList = "compute-1,compute-[2-4,9],compute-0".parse().unwrap();
+        let list: NodeList = "compute-1,compute-[2-4,9],compute-0,compute-3".parse().unwrap();
         assert_eq!(list.to_string(), "compute-[1-4,9,0]");
         assert!(["node7", "compute-[1", "compute-[x]"].iter().all(|text| text.parse::<NodeList>().is_err()));
     }

@@ -1,90 +1,132 @@
 //! Slurm's options that the rack cannot honour. One that could change a result is refused, and the rest get a warning.
+//!
+//! Every option in the manuals of `sbatch` and `srun` is either implemented or listed here. An option that was missing
+//! could be taken for an abbreviation of another, as `--wait` would be for `--wait-all-nodes`.
 
-use anyhow::{Result, bail};
+use std::marker::PhantomData;
+
+use anyhow::{Result, bail, ensure};
 use clap::{Arg, ArgAction, ArgMatches};
 
+use super::TaskOptions;
 use crate::output;
 
 #[derive(Clone, Copy)]
-enum Treatment {
+pub enum Treatment {
     Warn(&'static str),
     Refuse(&'static str),
-    /// It asks for what is so anyway.
+    /// The option is refused unless it has one of these values, with which it asks for nothing.
+    RefuseUnless(&'static [&'static str], &'static str),
+    /// The option asks for what is so anyway.
     Accept,
 }
 
-use Treatment::{Accept, Refuse, Warn};
+use Treatment::{Accept, Refuse, RefuseUnless, Warn};
 
-/// An option is written as `long`, `long/s` with a short form, and with `=` if it takes a value or `?` if it may.
-const OPTIONS: [(Treatment, &[&str]); 10] = [
-    (Warn("the rack sends no mail"), &["mail-user=", "mail-type="]),
+/// The options are parted by spaces. Each is written as `long`, or `long/s` if it has a short form, followed by `=` if
+/// it takes a value or by `?` if it may.
+type Table = &'static [(Treatment, &'static str)];
+
+const NO_AMOUNT: &[&str] = &["", "0", "none", "gpu:0"];
+const NOT_SUPPORTED: Treatment = Refuse("the rack has no such feature");
+const MEANINGLESS: Treatment = Warn("it means nothing on a rack");
+/// With `--nodes` and no number of tasks, Slurm starts the product of these on each node.
+const TASK_FACTORS: [&str; 3] = ["sockets-per-node", "cores-per-socket", "threads-per-core"];
+
+const OF_BOTH_COMMANDS: Table = &[
+    (Warn("the rack sends no mail"), "mail-user= mail-type="),
     (
         Warn("jobs start in the order of their submission"),
-        &[
-            "qos/q=",
-            "nice?",
-            "priority=",
-            "reservation=",
-            "time-min=",
-            "oversubscribe/s",
-            "switches=",
-            "wait-all-nodes=",
-        ],
+        "qos/q= nice? priority= reservation= time-min= oversubscribe/s switches= wait-all-nodes=",
     ),
     (
         Warn("the rack chooses where tasks run"),
-        &[
-            "hint=",
-            "threads-per-core=",
-            "ntasks-per-core=",
-            "ntasks-per-socket=",
-            "cores-per-socket=",
-            "sockets-per-node=",
-            "distribution/m=",
-            "mem-bind=",
-            "prefer=",
-            "contiguous",
-            "spread-job",
-            "use-min-nodes",
-        ],
+        "hint= threads-per-core= ntasks-per-core= ntasks-per-socket= cores-per-socket= sockets-per-node= \
+         distribution/m= mem-bind= prefer= contiguous spread-job use-min-nodes segment= spread-segments \
+         consolidate-segments",
     ),
-    (Warn("the rack keeps no such accounts"), &["wckey=", "profile=", "acctg-freq="]),
+    (Warn("the rack keeps no such accounts"), "wckey= profile= acctg-freq= extra= kv="),
     (
-        Warn("it means nothing on a rack"),
-        &["clusters/M=", "tmp=", "get-user-env?", "propagate?", "no-kill/k?", "kill-on-invalid-dep="],
+        MEANINGLESS,
+        "clusters/M= tmp= get-user-env? propagate? no-kill/k? kill-on-invalid-dep= cpu-freq= delay-boot= stepmgr",
     ),
-    (Accept, &["cpu-bind=", "cpu_bind=", "verbose/v"]),
+    (Accept, "verbose/v"),
     (
-        Refuse("the rack has no GPUs or other such resources"),
-        &[
-            "gres=",
-            "gpus/G=",
-            "gpus-per-node=",
-            "gpus-per-task=",
-            "cpus-per-gpu=",
-            "mem-per-gpu=",
-            "ntasks-per-gpu=",
-        ],
+        RefuseUnless(NO_AMOUNT, "the rack has no GPUs or other such resources"),
+        "gres= gres-flags= gpus/G= gpus-per-node= gpus-per-socket= gpus-per-task= cpus-per-gpu= mem-per-gpu= \
+         ntasks-per-gpu= gpu-bind= gpu-freq= tres-bind= tres-per-task= resources= bb= bbf=",
     ),
-    (Refuse("nodes have no features, and the rack counts no licences"), &["constraint/C=", "licenses/L="]),
-    (Refuse("a job can wait only for room and for other jobs"), &["begin/b=", "hold/H", "deadline="]),
-    (Refuse("the rack offers MPI no way to find its peers"), &["mpi="]),
+    (
+        RefuseUnless(&["", "0", "none"], "nodes have no features, and the rack counts no licences"),
+        "constraint/C= cluster-constraint= licenses/L=",
+    ),
+    (RefuseUnless(&["now"], "a job can wait only for room and for other jobs"), "begin/b= hold/H"),
+    (Refuse("a job can wait only for room and for other jobs"), "deadline="),
+    (RefuseUnless(&["none"], "the rack offers MPI no way to find its peers"), "mpi="),
+    (RefuseUnless(&["1"], "ask for CPUs with -c and -n"), "mincpus="),
+    (Refuse("ask for CPUs with -c and -n"), "extra-node-info/B= core-spec/S= thread-spec="),
+    (Refuse("name the nodes with -w"), "nodefile/F="),
+    (
+        NOT_SUPPORTED,
+        "container= container-id= runtime= layout= max-pids= mcs-label= mem-update= network= oom-kill-step? reboot \
+         relay-io= resv-ports? test-only usage",
+    ),
 ];
-/// With one of these, even a refused option asks for nothing.
-const NOTHING: [&str; 5] = ["", "0", "none", "now", "gpu:0"];
 
-/// Those that were given, with their values.
-pub struct Ignored(Vec<(&'static str, Option<String>, Treatment)>);
+/// The options that only one of the two commands has.
+pub trait OwnOptions {
+    const TABLE: Table;
+}
 
-impl Ignored {
-    pub fn check(&self) -> Result<()> {
+pub struct Sbatch;
+pub struct Srun;
+
+impl OwnOptions for Sbatch {
+    const TABLE: Table = &[
+        (Accept, "cpu-bind= cpu_bind="),
+        (Refuse("a job runs as the user who submits it"), "uid= gid= user="),
+        (NOT_SUPPORTED, "batch= export-file= overcommit/O"),
+    ];
+}
+
+impl OwnOptions for Srun {
+    const TABLE: Table = &[
+        (Accept, "quit-on-interrupt disable-status/X"),
+        (MEANINGLESS, "threads/T= treewidth= msg-timeout= slurmd-debug= compress?"),
+        (RefuseUnless(&["0"], "a step waits for all its tasks, unless -K is given"), "wait/W="),
+        (Refuse("name the nodes with -w"), "relative/r="),
+        (
+            NOT_SUPPORTED,
+            "async bcast? bcast-exclude= send-libs? prolog= epilog= task-prolog= task-epilog= external-launcher \
+             het-group= ignore-signals= immediate/I? jobid= multi-prog no-allocate/Z parsable preserve-env/E \
+             step-dependency= wait-for-children x11?",
+        ),
+    ];
+}
+
+/// The unsupported options that were given to the command `C`, with their values.
+pub struct Unsupported<C>(Vec<(&'static str, Option<String>, Treatment)>, PhantomData<C>);
+
+impl<C> Unsupported<C> {
+    /// Fails if an option must be refused, and otherwise prints the warnings.
+    pub fn check(&self, tasks: &TaskOptions) -> Result<()> {
+        let count_is_implied = tasks.nodes.is_some() && tasks.ntasks.or(tasks.ntasks_per_node).is_none();
         for (name, value, treatment) in &self.0 {
+            let value = value.as_deref();
             match treatment {
-                Refuse(why) if !value.as_deref().is_some_and(|value| NOTHING.contains(&value)) => {
-                    bail!("--{name} cannot be honoured: {why}")
-                }
-                _ => {}
+                RefuseUnless(harmless, _) if value.is_some_and(|value| harmless.contains(&value)) => {}
+                Refuse(why) | RefuseUnless(_, why) => bail!("--{name} cannot be honoured: {why}"),
+                Warn(_) | Accept => {}
             }
+            ensure!(
+                !(count_is_implied && TASK_FACTORS.contains(name) && value != Some("1")),
+                "--{name} cannot be honoured: under Slurm it would set the number of tasks; give that with -n"
+            );
+            ensure!(
+                !(*name == "distribution"
+                    && value.is_some_and(|it| it.to_lowercase().starts_with("arbitrary"))),
+                "--distribution=arbitrary cannot be honoured: the rack chooses where tasks run"
+            );
         }
         for (name, _, treatment) in &self.0 {
             if let Warn(why) = treatment {
@@ -95,8 +137,9 @@ impl Ignored {
     }
 }
 
-fn all() -> impl Iterator<Item = (&'static str, Arg, Treatment)> {
-    let describe = |(written, treatment): (&'static str, Treatment)| {
+/// Each option's long name, its description for the parser, and its treatment.
+fn options_of<C: OwnOptions>() -> impl Iterator<Item = (&'static str, Arg, Treatment)> {
+    let describe = |written: &'static str, treatment: Treatment| {
         let names = written.trim_end_matches(['=', '?']);
         let (long, short) = names.split_once('/').unwrap_or((names, ""));
         let option =
@@ -108,15 +151,13 @@ fn all() -> impl Iterator<Item = (&'static str, Arg, Treatment)> {
         };
         (long, option, treatment)
     };
-    OPTIONS
-        .into_iter()
-        .flat_map(|(treatment, options)| options.iter().map(move |&it| (it, treatment)))
-        .map(describe)
+    let rows = OF_BOTH_COMMANDS.iter().chain(C::TABLE);
+    rows.flat_map(move |&(treatment, options)| options.split(' ').map(move |it| describe(it, treatment)))
 }
 
-impl clap::Args for Ignored {
+impl<C: OwnOptions> clap::Args for Unsupported<C> {
     fn augment_args(command: clap::Command) -> clap::Command {
-        command.args(all().map(|(_, option, _)| option))
+        command.args(options_of::<C>().map(|(_, option, _)| option))
     }
 
     fn augment_args_for_update(command: clap::Command) -> clap::Command {
@@ -124,11 +165,11 @@ impl clap::Args for Ignored {
     }
 }
 
-impl clap::FromArgMatches for Ignored {
+impl<C: OwnOptions> clap::FromArgMatches for Unsupported<C> {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let value = |name| matches.get_many::<String>(name).into_iter().flatten().next_back().cloned();
-        let given = all().filter(|(name, ..)| matches.contains_id(name));
-        Ok(Self(given.map(|(name, _, treatment)| (name, value(name), treatment)).collect()))
+        let given = options_of::<C>().filter(|(name, ..)| matches.contains_id(name));
+        Ok(Self(given.map(|(name, _, treatment)| (name, value(name), treatment)).collect(), PhantomData))
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {

@@ -1,6 +1,6 @@
 //! Slurm's three ways to say which columns to print.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::output;
 
@@ -64,6 +64,7 @@ impl<Row> Column<Row> {
 
 /// As in `-o "%.10i %j"`.
 pub fn by_letters<Row>(fields: &'static [Field<Row>], format: &str) -> Result<Vec<Column<Row>>> {
+    ensure!(!format.eq_ignore_ascii_case("%all"), "the format %all is not supported; name the fields");
     let mut parts = format.split('%');
     let mut before = parts.next().unwrap_or_default().to_owned();
     let column = |part: &str| {

@@ -47,7 +47,7 @@ pub const FIELDS: &[Field<Row>] = &[
     field('k', &["Comment"], "COMMENT", |row| row.or_null(row.job.labels.comment.clone())),
     field('q', &["QOS"], "QOS", |_| "normal".into()),
     field('Q', &["Priority"], "PRIORITY", |_| "1".into()),
-    field(' ', &["Cluster"], "CLUSTER", |_| "splitkernel".into()),
+    field(' ', &["Cluster"], "CLUSTER", |_| sk_protocol::job::CLUSTER_NAME.into()),
     field('b', &["Gres", "tres-per-node"], "TRES_PER_NODE", |_| "N/A".into()),
     field('T', &["State"], "STATE", |row| row.job.state.to_string()),
     field('t', &["StateCompact"], "ST", |row| {

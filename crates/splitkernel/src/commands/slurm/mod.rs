@@ -15,30 +15,34 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 use super::submit;
+use crate::job::syntax::with_slurms_sizes;
 use crate::rack::Rack;
+
+/// The release whose commands are imitated. Clients such as Open MPI choose their behaviour by it.
+const SLURM_VERSION: &str = "24.05.0";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// As Slurm's: queue a batch script
-    #[command(version)]
+    #[command(display_name = "slurm", version = SLURM_VERSION, mut_args = with_slurms_sizes)]
     Sbatch(submit::Arguments),
     /// As Slurm's: run tasks, as a job of their own or as a step of this one
-    #[command(version)]
+    #[command(display_name = "slurm", version = SLURM_VERSION, mut_args = with_slurms_sizes)]
     Srun(srun::Arguments),
     /// As Slurm's: list the jobs that wait or run
-    #[command(version)]
+    #[command(display_name = "slurm", version = SLURM_VERSION)]
     Squeue(squeue::Arguments),
     /// As Slurm's: cancel or signal jobs
-    #[command(version)]
+    #[command(display_name = "slurm", version = SLURM_VERSION)]
     Scancel(scancel::Arguments),
     /// As Slurm's: list jobs, and how they ended
-    #[command(version)]
+    #[command(display_name = "slurm", version = SLURM_VERSION)]
     Sacct(sacct::Arguments),
     /// As Slurm's: show the compute nodes
-    #[command(version)]
+    #[command(display_name = "slurm", version = SLURM_VERSION)]
     Sinfo(sinfo::Arguments),
     /// As Slurm's: requeue or show a job, or spell out a list of nodes
-    #[command(subcommand, version)]
+    #[command(subcommand, display_name = "slurm", version = SLURM_VERSION)]
     Scontrol(scontrol::Command),
 }
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use sk_protocol::compute::{ComputeRpc, Request};
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{JobInfo, JobState, Recipients};
+use sk_protocol::job::{CLUSTER_NAME, JobInfo, JobState, Recipients};
 
 use super::selection::Selection;
 use crate::job::syntax::{self, JobName, NodeList};
-use crate::job::{Queue, turn_to_be_cancelled};
+use crate::job::{Queue, option_variables, turn_to_be_cancelled};
 use crate::rack::Rack;
 
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,7 +29,7 @@ pub struct Arguments {
     #[arg(long, group = "which")]
     me: bool,
     /// Only those with this name
-    #[arg(short, long, alias = "jobname", group = "which")]
+    #[arg(short, long, short_alias = 'J', aliases = ["jobname", "job-name"], group = "which")]
     name: Option<String>,
     /// Only those in this state: PENDING or RUNNING
     #[arg(short = 't', long, group = "which")]
@@ -55,12 +55,18 @@ pub struct Arguments {
     /// Do not complain of unknown jobs
     #[arg(short = 'Q', long)]
     quiet: bool,
-    #[arg(short = 'M', long, hide = true)]
+    /// Another cluster's job may have the id of one of ours.
+    #[arg(short = 'M', long, hide = true, value_parser = ["all", CLUSTER_NAME])]
     clusters: Option<String>,
 }
 
 /// One bad id does not save the other jobs.
-pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
+    let defaults = option_variables::SCANCEL.words();
+    if !defaults.is_empty() {
+        arguments =
+            option_variables::parse_command_line_after(defaults).context("with the SCANCEL_ variables")?;
+    }
     let Arguments { user, name, state, partition, account, nodelist: nodes, .. } = arguments;
     let [users, names, states, partitions, accounts] =
         [user, name, state, partition, account].map(Vec::from_iter);

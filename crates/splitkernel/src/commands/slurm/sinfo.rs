@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::ArgAction;
 use sk_protocol::ids::Role;
 use sk_protocol::job::DEFAULT_PARTITION;
@@ -29,8 +29,8 @@ pub struct Arguments {
     #[arg(short, long)]
     nodes: Option<NodeList>,
     /// Only nodes in these states, such as idle,mix
-    #[arg(short = 't', long, value_delimiter = ',')]
-    states: Vec<String>,
+    #[arg(short = 't', long, value_delimiter = ',', value_parser = states_called)]
+    states: Vec<&'static [&'static str]>,
     /// The columns, such as "%P %D %C"
     #[arg(short = 'o', long, env = "SINFO_FORMAT")]
     format: Option<String>,
@@ -104,7 +104,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let (memory_bytes, free_bytes) =
         (status.reservable_bytes, status.reservable_bytes.saturating_sub(status.reserved_bytes));
     let is_wanted = |node: &NodeInfo| {
-        let is_in = |state: &String| states_of(node).contains(&&*state.to_lowercase());
+        let is_in = |states: &&[&str]| states.contains(&states_of(node)[0]);
         node.name.role == Role::Compute
             && arguments.nodes.as_ref().is_none_or(|list| list.0.contains(&node.name))
             && (arguments.states.is_empty() || arguments.states.iter().any(is_in))
@@ -121,6 +121,24 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let mut rows: Vec<_> = lines.into_values().collect();
     rows.sort_by_key(|row| row.nodes[0].name);
     columns::print(&columns, &rows, !arguments.noheader)
+}
+
+/// The short names of the states that a filter selects. As under Slurm, some names stand for several.
+fn states_called(name: &str) -> Result<&'static [&'static str]> {
+    Ok(match &*name.to_lowercase() {
+        "all" => &["idle", "mix", "alloc", "drng", "drain", "down"],
+        "idle" => &["idle"],
+        "mix" | "mixed" => &["mix"],
+        "alloc" | "allocated" => &["alloc", "mix"],
+        "drain" => &["drain", "drng"],
+        "drng" | "draining" => &["drng"],
+        "drained" => &["drain"],
+        "down" | "no_respond" => &["down"],
+        // No node is ever in these.
+        "comp" | "completing" | "fail" | "future" | "futr" | "maint" | "planned" | "power_down"
+        | "powered_down" | "powering_down" | "powering_up" | "reserved" | "resv" | "unk" | "unknown" => &[],
+        _ => bail!("write idle, mix, alloc, drain, draining, drained or down"),
+    })
 }
 
 /// Short and long.

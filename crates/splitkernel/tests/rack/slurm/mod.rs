@@ -7,6 +7,7 @@ mod output_files;
 mod scripts;
 mod signals;
 mod steps;
+mod values;
 
 use std::fs;
 use std::os::unix::fs::symlink;

@@ -37,7 +37,7 @@ fn steps_in_the_background_wait_for_free_cpus() {
 fn tasks_run_on_several_compute_nodes_inside_a_job_and_outside() {
     let login = Login::up("--compute 3");
     let output =
-        login.output_of("-N 2 -n 3 -w compute-1 -x compute-0", &format!("srun -o all {WHO}; sort all"));
+        login.output_of("-N 2 -n 3 -w compute-1 -x compute-0", &format!("srun -o ./all {WHO}; sort all"));
     assert_eq!(output, "1.0 0/3 0 compute-1\n1.0 1/3 0 compute-1\n1.0 2/3 1 compute-2\n");
 
     let outside = login.shell("echo hello | srun -N 3 sh -c 'echo $SLURMD_NODENAME $(cat)'");

@@ -5,6 +5,7 @@
 //! in a [`Step`].
 
 mod cpus;
+mod defaults;
 mod step;
 
 use std::ffi::OsString;
@@ -16,11 +17,11 @@ use anyhow::{Context, Result, ensure};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::job::{Program, Tasks};
 
-use self::step::{Step, ThisJob};
+use self::step::{OWN_ERRORS, Step, ThisJob};
 use crate::commands::run;
 use crate::job::environment::{self, StreamOptions};
-use crate::job::ignored::Ignored;
 use crate::job::paths::{self, Paths};
+use crate::job::unsupported::{Srun, Unsupported};
 use crate::job::{JobOptions, Queue, TaskOptions};
 use crate::rack::Rack;
 
@@ -34,7 +35,7 @@ pub struct Arguments {
     #[command(flatten)]
     streams: StreamOptions,
     #[command(flatten)]
-    ignored: Ignored,
+    unsupported: Unsupported<Srun>,
     /// Give the task a terminal
     #[arg(long)]
     pty: bool,
@@ -50,6 +51,9 @@ pub struct Arguments {
     /// Share CPUs with the job's other steps, instead of waiting for them
     #[arg(long, short_alias = 'O', alias = "overcommit")]
     overlap: bool,
+    /// With `none`, tasks are not bound to CPUs of their own
+    #[arg(long, alias = "cpu_bind", value_name = "HOW")]
+    cpu_bind: Option<String>,
     /// These ask for what is so anyway.
     #[arg(long, short_alias = 'Q', alias = "quiet", hide = true)]
     exact: bool,
@@ -61,7 +65,15 @@ pub struct Arguments {
 }
 
 pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> {
-    arguments.ignored.check()?;
+    if arguments.planned_step.is_none() {
+        arguments = defaults::from_environment(arguments, rack.is_seen_from_a_job())?;
+        arguments.unsupported.check(&arguments.tasks)?;
+        ensure!(
+            !arguments.command.iter().any(|word| word == ":"),
+            "a lone `:` parts the programs of a heterogeneous job, which is not supported; \
+             if it is an argument, run the program with `sh -c`"
+        );
+    }
     if !rack.is_seen_from_a_job() {
         return start_job(rack, arguments).await;
     }
@@ -102,7 +114,7 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     if *pty {
         arguments.check_pty(spec.tasks.expect("it was laid out"))?;
     } else {
-        let mut step = arguments.step(spec.tasks.expect("it was laid out"));
+        let mut step = arguments.step(spec.tasks.expect("it was laid out"))?;
         for pattern in [&mut step.output, &mut step.error].into_iter().flatten() {
             *pattern = paths.output_file(&program.directory, pattern)?;
             program.directory_is_required |= pattern.is_relative();
@@ -151,24 +163,37 @@ impl Arguments {
         let fills_job = as_in_job && ntasks.is_none_or(|count| count == job.tasks.count);
         let nodes = nodes.or(fills_job.then_some(job.tasks.nodes));
         let options = TaskOptions { ntasks, nodes, ntasks_per_node, exclusive: None };
-        let mut step = self.step(options.lay_out(cpus_each, listed, job.cpus / cpus_each));
+        let mut step = self.step(options.lay_out(cpus_each, listed, job.cpus / cpus_each))?;
         step.may_crowd = nodes.or(listed).or(ntasks_per_node).is_none();
         step.binds_tasks |= self.options.cpus.is_some() || self.exact || self.tasks.exclusive.is_some();
+        step.binds_tasks &= self.may_bind();
         step.overlaps |= std::env::var_os("SLURM_STEP_ID").is_some();
         Ok(step)
     }
 
-    fn step(&self, tasks: Tasks) -> Step {
+    fn may_bind(&self) -> bool {
+        !self.cpu_bind.iter().flat_map(|how| how.split(',')).any(|how| how == "none" || how == "no")
+    }
+
+    fn step(&self, tasks: Tasks) -> Result<Step> {
+        // In place of a file's name, `all` or the number of a task says whose streams are those of `srun`.
         let file = |pattern: &Option<PathBuf>| {
-            pattern.as_deref().map(|it| {
-                if it.as_os_str() == "none" { "/dev/null".into() } else { paths::with_user_name(it) }
-            })
+            let Some(pattern) = pattern else { return Ok(None) };
+            let word = pattern.to_string_lossy();
+            let task = word.parse::<u32>().ok().filter(|&task| task < tasks.count);
+            ensure!(
+                task.is_none() || tasks.count == 1,
+                "connecting task {word} alone to a stream is not supported; for a file of that name write ./{word}"
+            );
+            let is_file = task.is_none() && !word.eq_ignore_ascii_case("all");
+            Ok(is_file.then(|| paths::with_user_name(pattern)))
         };
+        let errors_stay_apart = self.streams.error.is_some() && self.streams.output.is_some();
         let appends_by_default = || {
             std::env::var("SLURM_OPEN_MODE")
                 .map_or(std::env::var_os("SLURM_RESTART_COUNT").is_some(), |mode| mode == "a")
         };
-        Step {
+        Ok(Step {
             tasks,
             listed_nodes: self.options.listed_nodes().into(),
             excluded_nodes: self.options.exclude.clone().map(|list| list.0).unwrap_or_default(),
@@ -176,17 +201,17 @@ impl Arguments {
             memory: self
                 .options
                 .memory_for(tasks.count.div_ceil(tasks.nodes).saturating_mul(tasks.cpus_each)),
-            binds_tasks: tasks.count > 1,
+            binds_tasks: tasks.count > 1 && self.may_bind(),
             overlaps: self.overlap,
             seconds: self.options.time_limit_seconds(),
-            input: file(&self.streams.input).filter(|path| path.as_os_str() != "all"),
-            output: file(&self.streams.output),
-            error: file(&self.streams.error),
+            input: file(&self.streams.input)?,
+            output: file(&self.streams.output)?,
+            error: file(&self.streams.error)?.or(errors_stay_apart.then(|| OWN_ERRORS.into())),
             appends: self.streams.appends().unwrap_or_else(appends_by_default),
             labels_lines: self.label,
             is_unbuffered: self.unbuffered,
             ends_on_failure: self.kill_on_bad_exit.is_some_and(|on| on > 0),
             part: None,
-        }
+        })
     }
 }

@@ -29,6 +29,8 @@ use crate::job::syntax::NodeList;
 use crate::output;
 use crate::rack::Rack;
 
+/// As the file for a step's errors, this keeps them with those of its `srun`.
+pub const OWN_ERRORS: &str = "/dev/stderr";
 const NODES_POLL: Duration = Duration::from_millis(500);
 const REACH_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -297,5 +299,6 @@ fn naming_of<'a>(program: &'a Program, job: &ThisJob, step: u32) -> FileNaming<'
     let name = text("JOB_NAME").unwrap_or_default();
     let mut naming = FileNaming::of_job(id("JOB_ID").unwrap_or(job.id), name, array_task, Some(job.node));
     naming.step = Some(step);
+    naming.restarts = text("RESTART_COUNT").and_then(|count| count.parse().ok()).unwrap_or(0);
     naming
 }

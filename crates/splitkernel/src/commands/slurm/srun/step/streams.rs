@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::pipe;
 use tokio::sync::watch;
 
-use super::Step;
+use super::{OWN_ERRORS, Step};
 use crate::job::stdio;
 use crate::output;
 
@@ -43,6 +43,7 @@ impl Streams {
             None => own(&io::stdout())?,
         };
         let error = match shared(&step.error) {
+            Some(pattern) if pattern == Path::new(OWN_ERRORS) => own(&io::stderr())?,
             Some(pattern) => create(&naming.expand(&pattern), step.appends)?,
             None if step.error.is_none() && shared(&step.output).is_some() => output.try_clone()?,
             None => own(&io::stderr())?,
@@ -64,7 +65,7 @@ impl Streams {
     pub fn for_child_job(step: &Step) -> Step {
         let own = |pattern: &Option<PathBuf>| pattern.clone().filter(|pattern| is_for_each(pattern));
         // Or else errors would follow the output into its file.
-        let error = own(&step.error).or(step.error.as_ref().map(|_| "/dev/stderr".into()));
+        let error = own(&step.error).or(step.error.as_ref().map(|_| OWN_ERRORS.into()));
         Step { input: own(&step.input), output: own(&step.output), error, ..step.clone() }
     }
 

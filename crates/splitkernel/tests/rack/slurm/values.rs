@@ -1,0 +1,93 @@
+//! An option, value or variable of Slurm's means what it does there, or is refused.
+
+use super::{Login, sorted};
+
+#[test]
+fn a_bare_size_counts_megabytes_however_large_it_is() {
+    let login = Login::up("");
+    login.script("#SBATCH --mem=2097152\ntrue");
+    for line in
+        ["srun --mem=2097152 true", "sbatch --mem-per-cpu=2097152 --wrap true", "splitkernel submit job.sh"]
+    {
+        assert!(login.try_shell(line).refusal().contains("2T"), "{line}");
+    }
+    login.shell("splitkernel run --mem 67108864 -- true");
+}
+
+#[test]
+fn what_would_be_taken_for_something_else_is_refused_by_name() {
+    let login = Login::up("");
+    let job = login.sbatch("--mem=64M", "sleep 1000");
+    login.script("#PBS -t 1-10\ntrue");
+    let lines = [
+        ("srun --wait=5 true", "--wait cannot"),
+        ("srun -n2 --input=0 true", "task 0"),
+        ("srun -n1 true : -n1 false", "heterogeneous"),
+        ("srun -m arbitrary true", "arbitrary"),
+        ("srun -N1 --cores-per-socket=2 true", "number of tasks"),
+        ("sbatch --deadline=now --wrap true", "--deadline"),
+        ("sbatch -N1 -n2 --ntasks-per-node=1 --wrap true", "--ntasks-per-node"),
+        ("SBATCH_GPUS_PER_NODE=1 sbatch --wrap true", "--gpus-per-node"),
+        ("sbatch job.sh", "#PBS"),
+        ("scancel -M another ID", "another"),
+        ("SCANCEL_QOS=low scancel ID", "--qos"),
+        ("sinfo -t idle+drain", "idle+drain"),
+        ("sinfo -o %all", "%all"),
+    ];
+    for (line, cause) in lines {
+        let refusal = login.try_shell(&line.replace("ID", &job)).refusal().to_owned();
+        assert!(refusal.contains(cause), "{line}: {refusal}");
+    }
+    assert_eq!(login.shell("squeue -h -o %i"), job);
+}
+
+#[test]
+fn srun_takes_options_from_its_environment() {
+    let login = Login::up("");
+    let output =
+        login.shell("SLURM_NTASKS=2 SLURM_LABELIO=1 SLURM_MEM_PER_NODE=100 srun printenv SLURM_MEM_PER_NODE");
+    assert_eq!(sorted(&output), ["0: 100", "1: 100"]);
+    assert_eq!(login.shell("SLURM_NTASKS=2 srun -n1 --mem=64M echo once"), "once");
+    let script = "SLURM_NTASKS=1 srun echo changed; srun -N1 echo each; SRUN_OUTPUT=step srun -n1 echo filed";
+    assert_eq!(login.output_of("--ntasks-per-node=2 --mem=128M", script), "changed\neach\neach\n");
+    assert_eq!(login.read("step"), "filed\n");
+}
+
+#[test]
+fn scancel_keeps_to_the_filters_in_its_environment() {
+    let login = Login::up("");
+    let running = login.sbatch("--mem=64M", "touch begun; sleep 1000");
+    login.sbatch(&format!("--mem=64M -d {running}"), "true");
+    login.wait_for_file("begun");
+    login.shell("SCANCEL_STATE=PENDING scancel --me");
+    assert_eq!(login.shell("squeue -h -o '%i %T'"), format!("{running} RUNNING"));
+    assert_eq!(login.shell("sinfo -h -t alloc -o %N"), "compute-0");
+}
+
+#[test]
+fn the_names_of_streams_mean_what_they_do_under_slurm() {
+    let login = Login::up("");
+    login.shell(
+        "sbatch -W -a 11,12 -o out-%b-%r --wrap 'echo $SLURM_ARRAY_TASK_ID'; sbatch -W -o none --wrap pwd",
+    );
+    assert_eq!(login.shell("echo in | srun -i 0 -o all cat; cat out-1-0 out-2-0"), "in\n11\n12");
+    assert_eq!(login.shell("ls"), "out-1-0\nout-2-0");
+    assert_eq!(login.output_of("", "echo kept; srun -o step -e all sh -c 'echo error >&2'"), "kept\nerror\n");
+}
+
+#[test]
+fn the_later_item_of_an_export_wins() {
+    let login = Login::up("");
+    assert_eq!(
+        login.shell("A=old B=old srun --export=A=new,C=new,ALL,B=new printenv A B C"),
+        "old\nnew\nnew"
+    );
+}
+
+#[test]
+fn slurms_commands_give_slurms_version() {
+    let login = Login::up("");
+    let versions =
+        login.shell("for name in sbatch srun squeue scancel sacct sinfo scontrol; do $name -V; done | uniq");
+    assert_eq!(versions, "slurm 24.05.0");
+}
