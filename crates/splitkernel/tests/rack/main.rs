@@ -32,6 +32,7 @@ mod memory_service;
 mod memory_shares;
 mod memory_slow_disks;
 mod neighbours;
+mod old_racks;
 mod operators;
 mod outside_programs;
 mod pager_limits;

@@ -1,0 +1,55 @@
+//! `scripts/copy-old-rack`, with the real binaries of the releases that wrote disks of formats 3 and 4.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+
+use sk_testkit::{Rack, finish};
+
+const FILL: &str = r#"
+mkdir -p deep/er shared; head -c 5000000 /dev/urandom > deep/er/large; echo small > 'a name'; : > $'empty\xff'
+ln deep/er/large shared/again; ln -s '../a name' shared/link; mkfifo pipe
+truncate -s 200M sparse; echo middle | dd of=sparse bs=1M seek=100 conv=notrunc status=none
+chown -h 1234:5678 'a name' shared shared/link; chmod 4750 'a name'; chmod 3775 shared
+touch -h -d '2001-02-03 04:05:06.789012345' 'a name' shared/link deep/er; sync sparse"#;
+const DESCRIBE: &str = "find . -mindepth 1 ! -type d -printf '%p %y %m %U:%G %T@ %n %s %l\\n' -o -printf '%p %m %U:%G %T@\\n' \
+    | sort | cat -v; find . -type f -exec sha256sum {} + | sort | cat -v";
+
+fn script(name: &str) -> Command {
+    Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts").join(name))
+}
+
+fn shell_in(folder: &Path, line: &str) -> String {
+    finish(Command::new("bash").args(["-ec", line]).current_dir(folder)).succeeded()
+}
+
+fn assert_is_copied_whole(format: &str, commit: &str) {
+    let binary = finish(script("build-commit").arg(commit)).succeeded();
+    let old = Rack::empty();
+    let old_cli = |command| finish(Command::new(binary.trim()).arg("--rack").arg(old.dir()).arg(command));
+    old_cli("up").succeeded();
+    shell_in(&old.files(), FILL);
+    let original = shell_in(&old.files(), DESCRIBE);
+    let new = Rack::up("");
+    let copy = || finish(script("copy-old-rack").arg(format).arg(old.dir()).arg(new.files()));
+    assert!(copy().stderr.contains("the old rack is up"));
+    old_cli("down").succeeded();
+    assert!(old.cli("start --no-wait storage-0").stderr.contains(&format!("format {format}")));
+
+    copy().succeeded();
+    new.reconfigure(|_| {});
+    assert_eq!(shell_in(&new.files(), DESCRIBE), original);
+    assert_eq!(original.lines().count(), 15);
+    assert!(fs::metadata(new.files().join("sparse")).unwrap().blocks() * 512 < 1 << 20);
+}
+
+#[test]
+fn the_files_of_a_rack_of_format_3_are_copied_whole() {
+    assert_is_copied_whole("3", "2a0fa89");
+}
+
+#[test]
+fn the_files_of_a_rack_of_format_4_are_copied_whole() {
+    assert_is_copied_whole("4", "fec2033");
+}
