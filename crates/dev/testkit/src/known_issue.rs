@@ -1,16 +1,50 @@
-//! Tests that are expected to fail, because the bug that they show is still open.
+//! Tests of open bugs and of documented limits. Each asserts what Linux would do, and names the way in which that fails.
+//!
+//! Call these from a module named `known_issues` or `limits`. The test runner prints what such tests say, and
+//! `splitkernel/tests/tidy` holds the documents to them.
 
 use std::panic::{self, AssertUnwindSafe};
 
-/// Runs a test of a bug in the README's known issues, and says whether the bug showed.
-///
-/// It passes either way, since many bugs are races. Call it from a module named `known_issues`: the test runner
-/// prints what such tests say, and `splitkernel/tests/tidy` holds the README to them.
+/// Passes only if `test` panics with a message that contains `reason`.
+#[track_caller]
+pub fn must_fail_with(reason: &str, test: impl FnOnce()) {
+    assert!(fails_with(reason, test), "it passed; if its bug is fixed, make it an ordinary test");
+}
+
+/// The same for a race, or a bug that only some machines have, so it also passes if `test` does.
+#[track_caller]
+pub fn may_fail_with(reason: &str, test: impl FnOnce()) {
+    if !fails_with(reason, test) {
+        println!("DID NOT SHOW: {reason}");
+    }
+}
+
+/// Panics if `test` fails for any other reason, such as a broken set-up.
+#[track_caller]
+fn fails_with(reason: &str, test: impl FnOnce()) -> bool {
+    let Err(panic) = panic::catch_unwind(AssertUnwindSafe(test)) else { return false };
+    let message =
+        panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    assert!(message.is_some_and(|it| it.contains(reason)), "it failed, but not with `{reason}`: {message:?}");
+    println!("EXPECTED FAILURE: {reason}");
+    true
+}
+
+/// Passes whatever `test` does. Use [`must_fail_with`] or [`may_fail_with`] instead.
 pub fn expected_to_fail(test: impl FnOnce()) {
-    let thread = std::thread::current();
-    let name = thread.name().unwrap_or("a test");
-    match panic::catch_unwind(AssertUnwindSafe(test)) {
-        Err(_) => println!("EXPECTED FAILURE: {name}"),
-        Ok(()) => println!("DID NOT SHOW: {name}. If its bug is fixed, make it an ordinary test."),
+    _ = panic::catch_unwind(AssertUnwindSafe(test));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_named_failure_is_expected() {
+        must_fail_with("stale", || panic!("{} bytes", "stale"));
+        may_fail_with("stale", || {});
+        assert!(panic::catch_unwind(|| must_fail_with("stale", || {})).is_err());
+        assert!(panic::catch_unwind(|| must_fail_with("stale", || panic!("no rack"))).is_err());
+        assert!(panic::catch_unwind(|| may_fail_with("stale", || panic!("no rack"))).is_err());
     }
 }

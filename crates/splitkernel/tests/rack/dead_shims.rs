@@ -139,14 +139,14 @@ mod known_issues {
 
     #[test]
     fn a_shim_that_waits_for_itself_ends_though_its_monitor_and_zygote_are_killed_with_it() {
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::may_fail_with("the shim was stuck", || {
             let rack = with_attacks(Rack::up(""));
             let (_job, shim) = kill_a_node_whole(&rack);
             std::thread::sleep(std::time::Duration::from_secs(2));
             let is_stuck = procfs::is_alive(shim);
             rack.start("compute-0");
             wait_until("the shim is gone", || !procfs::is_alive(shim));
-            assert!(!is_stuck);
+            assert!(!is_stuck, "the shim was stuck");
         });
     }
 }

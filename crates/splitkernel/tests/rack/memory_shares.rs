@@ -165,7 +165,7 @@ mod known_issues {
         fork_many_tables(&job, SCATTERED);
         // A node counts its records once a second, so the first writes may get by.
         let deadline = std::time::Instant::now() + sk_testkit::TIMEOUT;
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::must_fail_with("OverShare", || {
             while std::time::Instant::now() < deadline {
                 write(&job, &[mebibyte(100, 1, false)]).unwrap();
             }

@@ -104,7 +104,9 @@ mod known_issues {
             for (long at = 0; at < bytes; at += 2 << 20) wrong += memory[at] != 1;
             return wait(0) < 0 || wrong > 0;";
         let rack = Rack::up("");
-        sk_testkit::expected_to_fail(|| (0..3).for_each(|_| _ = succeeds(&rack, "-c 2 --mem 400M", MAIN)));
+        sk_testkit::may_fail_with("it outgrew its reservation", || {
+            (0..3).for_each(|_| _ = succeeds(&rack, "-c 2 --mem 400M", MAIN))
+        });
     }
 
     /// A node runs a job for each CPU, so this measures two and reckons with 64.
@@ -118,8 +120,8 @@ mod known_issues {
         });
         let [one, two] = [0, 1].map(|index| resident_bytes[index].1);
         let reckoned = one + 63 * two.saturating_sub(one);
-        sk_testkit::expected_to_fail(|| {
-            assert!(reckoned <= (64 << 20) + 64 * (16 << 20) / 200, "{reckoned} bytes")
+        sk_testkit::must_fail_with("the monitor would take", || {
+            assert!(reckoned <= (64 << 20) + 64 * (16 << 20) / 200, "the monitor would take {reckoned} bytes")
         });
     }
 
@@ -133,9 +135,12 @@ mod known_issues {
             for (int child = 0; child < 700; child++) if (fork() == 0) close(go[1]), read(go[0], &byte, 1), _exit(0);
             close(go[1]);
             while (wait(0) > 0) {}";
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::must_fail_with("the cache was exceeded", || {
             let report = succeeds(&Rack::up(""), "-c 2 --cache 16M", MAIN);
-            assert!(report["peak_cache_bytes"].as_u64().unwrap() <= 16 << 20, "{report}");
+            assert!(
+                report["peak_cache_bytes"].as_u64().unwrap() <= 16 << 20,
+                "the cache was exceeded: {report}"
+            );
         });
     }
 }

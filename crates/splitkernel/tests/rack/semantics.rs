@@ -426,7 +426,7 @@ mod known_issues {
 
     #[test]
     fn a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory() {
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::may_fail_with("a process was killed while it changed memory that another shares", || {
             holds("agents", "a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory")
         });
     }

@@ -135,7 +135,7 @@ assert all(mapping[index * MIB:(index + 1) * MIB] == piece(index) for index in r
     python(&Rack::up(""), "-c 2 --cache 32M", script).finish().succeeded();
 }
 
-mod known_issues {
+mod limits {
     use super::*;
 
     #[test]
@@ -145,6 +145,6 @@ file = os.memfd_create('short'); os.ftruncate(file, 4096); mapping = mmap.mmap(f
 mapping[200] = 7; mapping.flush(); print(mapping[200])";
         let rack = Rack::up("");
         let loaded = python(&rack, "", script).finish().succeeded();
-        sk_testkit::expected_to_fail(|| assert_eq!(loaded, "7\n"));
+        sk_testkit::must_fail_with("left: \"0\\n\"", || assert_eq!(loaded, "7\n"));
     }
 }

@@ -120,7 +120,7 @@ mod known_issues {
 
     #[test]
     fn a_job_that_starves_its_own_write_delays_nobody_who_changes_that_folder() {
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::must_fail_with("it waits for the other job's write", || {
             let rack = rack_with_common_folder();
             let mut holder = attack(&rack, "starve_a_write");
             assert_eq!(holder.read_line(), "ready");

@@ -419,7 +419,7 @@ mod known_issues {
         sk_testkit::procfs::signal(old, sk_testkit::procfs::Signal::CONT);
         wait_until("the old one is refused", || rack.log("storage-1").contains("has taken its place"));
         replacement.signal(sk_testkit::procfs::Signal::STOP);
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::may_fail_with("chunks are short of copies", || {
             wait_until("the old one is back", || rack.node("storage-1").address == old_address);
             rack.wait_for_state("storage-1", "up");
             save(&rack, 0..9);

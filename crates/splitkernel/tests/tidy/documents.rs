@@ -114,16 +114,27 @@ fn every_test_that_a_document_names_exists() {
     });
 }
 
-#[test]
-fn the_readme_names_every_test_that_is_expected_to_fail() {
-    let (readme, mut complaints) = (read("README.md"), Vec::new());
+/// The tests in modules called `module` that none of `documents` names.
+fn tests_left_out(module: &str, documents: &[&str]) -> Vec<String> {
+    let (text, mut left_out) = (documents.iter().map(read).collect::<String>(), Vec::new());
     for source in files_ending_in("rs").iter().map(read) {
-        let module = source.split("\nmod known_issues {").nth(1).and_then(|rest| rest.split("\n}").next());
-        let tests = module.into_iter().flat_map(|module| module.split("#[test]\n    fn ").skip(1));
+        let body =
+            source.split(&format!("\nmod {module} {{")).nth(1).and_then(|rest| rest.split("\n}").next());
+        let tests = body.into_iter().flat_map(|body| body.split("#[test]\n    fn ").skip(1));
         let names = tests.filter_map(|test| test.split('(').next());
-        complaints.extend(names.filter(|name| !readme.contains(name)).map(String::from));
+        left_out.extend(names.filter(|name| !text.contains(name)).map(String::from));
     }
-    assert_none(&complaints);
+    left_out
+}
+
+#[test]
+fn the_readme_names_every_test_of_an_open_bug() {
+    assert_none(&tests_left_out("known_issues", &["README.md"]));
+}
+
+#[test]
+fn the_manual_names_every_test_of_a_limit() {
+    assert_none(&tests_left_out("limits", &["docs/differences.md", "docs/files.md", "docs/operating.md"]));
 }
 
 #[test]

@@ -295,7 +295,7 @@ fn a_mount_that_cannot_open_files_by_number_is_refused() {
     assert!(mount.stderr.contains("CAP_DAC_READ_SEARCH"), "{}", mount.stderr);
 }
 
-mod known_issues {
+mod limits {
     use super::*;
 
     #[test]
@@ -307,6 +307,6 @@ mod known_issues {
         );
         keep_doing(&mut second, "exchange(b'a/x', b'b/x')");
         let outcomes = "{exchange(b'a/x', b'c/x') for _ in iter(lambda: time.monotonic() < end, False)}";
-        sk_testkit::expected_to_fail(|| assert_eq!(first.ask(outcomes), "{0}"));
+        sk_testkit::may_fail_with("left: \"{0, 'ESTALE'}\"", || assert_eq!(first.ask(outcomes), "{0}"));
     }
 }

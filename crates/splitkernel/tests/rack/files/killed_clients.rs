@@ -133,13 +133,13 @@ mod known_issues {
     /// It does not show on Linux 7.3, where a signal ends that wait.
     #[test]
     fn a_client_that_drops_pages_dies_completely_though_its_watchdog_is_killed_with_it() {
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::may_fail_with("the client was stuck", || {
             let waiting = Waiting::to_drop_pages("mount");
             kill_with_its_watchdogs(waiting.client);
             std::thread::sleep(std::time::Duration::from_secs(2));
             let is_stuck = procfs::is_alive(waiting.client);
             waiting.start_it_again();
-            assert!(!is_stuck);
+            assert!(!is_stuck, "the client was stuck");
         });
     }
 }

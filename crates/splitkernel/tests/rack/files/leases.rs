@@ -247,7 +247,7 @@ mod known_issues {
     /// A node must outlive an outage of 2.5 s, which leaves a busy host too little for the rest.
     #[test]
     fn a_job_that_needs_a_lost_nodes_lease_ends_within_three_seconds() {
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::may_fail_with("it took", || {
             let (rack, _puppets, lose) = holder_to_lose(|_| {});
             let time = time_job_after_loss(&rack, lose);
             assert!(time.as_secs() < 3, "it took {time:?}");
@@ -259,7 +259,7 @@ mod known_issues {
     fn a_lease_that_is_lost_along_with_the_names_leader_is_free_within_three_seconds() {
         let (rack, _puppets, lose) = holder_to_lose(|_| {});
         let leader = crate::storage::names_leader(&rack);
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::may_fail_with("it took", || {
             rack.freeze(&leader);
             let time = time_job_after_loss(&rack, lose);
             assert!(time.as_secs() < 3, "it took {time:?}");
@@ -271,7 +271,7 @@ mod known_issues {
     fn a_starved_rack_waits_under_three_seconds_for_a_lost_node() {
         let (rack, _puppets, lose) = holder_to_lose(|_| {});
         let storage = ["storage-0", "storage-1", "storage-2"];
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::may_fail_with("it took", || {
             let time = std::thread::scope(|scope| {
                 let job = scope.spawn(|| time_job_after_loss(&rack, lose));
                 while !job.is_finished() {

@@ -300,13 +300,6 @@ mod known_issues {
     }
 
     #[test]
-    fn a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread() {
-        sk_testkit::expected_to_fail(|| {
-            holds_for("/rack/file", "a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread")
-        });
-    }
-
-    #[test]
     fn a_file_that_was_closed_filled_and_unmapped_is_read_elsewhere_at_once() {
         let rack = Rack::up("");
         let (mut user, mut reader) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
@@ -330,7 +323,7 @@ mod known_issues {
         job.run("write(f, b'x'); fsync(f)");
         let time = began.elapsed();
         rack.resume("mount");
-        sk_testkit::expected_to_fail(|| assert!(time.as_secs() < 3, "it took {time:?}"));
+        sk_testkit::must_fail_with("it took", || assert!(time.as_secs() < 3, "it took {time:?}"));
     }
 
     #[test]
@@ -339,12 +332,25 @@ mod known_issues {
         let mut user = Puppet::on_login_machine();
         user.run(&format!("chdir({:?}); Path('file').write_bytes(bytes(1 << 18))", rack.files()));
         let mut puppets = [first, second, user];
-        sk_testkit::expected_to_fail(|| {
+        sk_testkit::may_fail_with("a machine stalled", || {
             for (index, puppet) in puppets.iter_mut().enumerate() {
                 puppet.run(&format!("index, longest = {index}, 0"));
                 puppet.begin(&format!("exec({:?}); longest < 3", include_str!("map_and_truncate.py")));
             }
-            assert_eq!(puppets.each_mut().map(Puppet::outcome), ["True"; 3]);
+            let outcomes = puppets.each_mut().map(Puppet::outcome);
+            assert!(outcomes.iter().all(|it| it == "True" || it == "False"), "{outcomes:?}");
+            assert_eq!(outcomes, ["True"; 3], "a machine stalled");
+        });
+    }
+}
+
+mod limits {
+    use super::*;
+
+    #[test]
+    fn a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread() {
+        sk_testkit::may_fail_with("(seen = words[0][0]) >= last does not hold", || {
+            holds_for("/rack/file", "a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread")
         });
     }
 }
