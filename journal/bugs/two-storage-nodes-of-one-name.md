@@ -14,5 +14,7 @@
 
 **Not covered.** It learns that from the managers, so one that reaches the storage nodes but no manager goes on until it does. Its replica can still ask for votes, with a log that is behind.
 
-**Still open.** A tester of this fix froze the replacement, and the old node took its place back. New chunks then stayed short of copies for over a minute, until the replacement woke
-(`copies_are_made_again_when_a_node_takes_its_place_back_from_a_frozen_replacement`, expected to fail). A connection to the frozen address may be to blame. No fix has been tried.
+**A second bug.** With the replacement frozen, the old node took its place back, and new chunks stayed short of copies until the replacement woke. Clients left an address only
+if it refused connections or answered no ping, and a frozen process's kernel does neither. Leaving an address after a failed probe did not cure it, since nothing is probed before a copy has
+timed out, after 30 or 60 s. Now a client turns to the address in the map whenever a disk has begun a new life
+(`copies_are_made_again_when_a_node_takes_its_place_back_from_a_frozen_replacement`).

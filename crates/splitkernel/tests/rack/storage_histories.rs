@@ -387,6 +387,28 @@ fn a_storage_node_that_was_replaced_while_frozen_keeps_out_until_its_place_is_fr
 }
 
 #[test]
+fn copies_are_made_again_when_a_node_takes_its_place_back_from_a_frozen_replacement() {
+    let rack = storage_rack(3);
+    rack.reconfigure(|config| config.grace_seconds = 5);
+    let (old, old_address) = (rack.pid("storage-1"), rack.node("storage-1").address);
+    rack.freeze("storage-1");
+    let address = old_address.replace("127.0.0.1", "127.0.0.2");
+    let mut command = rack.command("node storage-1 --data-dir");
+    let replacement = sk_testkit::start(command.arg(rack.dir().join("new")).args(["--address", &address]));
+    wait_until("it has joined", || rack.node("storage-1").address == address);
+    rack.wait_for_state("storage-1", "up");
+    sk_testkit::procfs::signal(old, sk_testkit::procfs::Signal::CONT);
+    wait_until("the old one is refused", || rack.log("storage-1").contains("has taken its place"));
+    replacement.signal(sk_testkit::procfs::Signal::STOP);
+    wait_until("the old one is back", || rack.node("storage-1").address == old_address);
+    rack.wait_for_state("storage-1", "up");
+    save(&rack, 0..9);
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    let status = rack.json("status");
+    assert_eq!(status["fully_replicated"], true, "{}", status["problems"]);
+}
+
+#[test]
 fn nodes_with_an_old_rack_file_find_a_names_group_of_added_nodes() {
     let rack = storage_rack(3);
     let old_config = rack.config();
@@ -403,31 +425,6 @@ fn nodes_with_an_old_rack_file_find_a_names_group_of_added_nodes() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    fn copies_are_made_again_when_a_node_takes_its_place_back_from_a_frozen_replacement() {
-        let rack = storage_rack(3);
-        rack.reconfigure(|config| config.grace_seconds = 5);
-        let (old, old_address) = (rack.pid("storage-1"), rack.node("storage-1").address);
-        rack.freeze("storage-1");
-        let address = old_address.replace("127.0.0.1", "127.0.0.2");
-        let mut command = rack.command("node storage-1 --data-dir");
-        let replacement =
-            sk_testkit::start(command.arg(rack.dir().join("new")).args(["--address", &address]));
-        wait_until("it has joined", || rack.node("storage-1").address == address);
-        rack.wait_for_state("storage-1", "up");
-        sk_testkit::procfs::signal(old, sk_testkit::procfs::Signal::CONT);
-        wait_until("the old one is refused", || rack.log("storage-1").contains("has taken its place"));
-        replacement.signal(sk_testkit::procfs::Signal::STOP);
-        sk_testkit::may_fail_with("chunks are short of copies", || {
-            wait_until("the old one is back", || rack.node("storage-1").address == old_address);
-            rack.wait_for_state("storage-1", "up");
-            save(&rack, 0..9);
-            std::thread::sleep(std::time::Duration::from_secs(15));
-            let status = rack.json("status");
-            assert_eq!(status["fully_replicated"], true, "{}", status["problems"]);
-        });
-    }
 
     /// It looks just like a rack that has moved. This shows only that it starts, and not that it reaches the original.
     #[test]

@@ -78,11 +78,16 @@ impl StorageClient {
     }
 
     pub fn learn_map(&self, map: DiskMap) {
-        if map.version <= self.0.map.read().version {
+        let earlier = self.map();
+        if map.version <= earlier.version {
             return;
         }
         for (&disk, info) in &map.disks {
             self.learn_address(disk, &info.address);
+            let has_started_anew = earlier.disks.get(&disk).is_some_and(|old| old.life != info.life);
+            if let Some(node) = self.node(disk).filter(|_| has_started_anew) {
+                node.prefer_address(&info.address);
+            }
         }
         let mut known = self.0.map.write();
         if map.version > known.version {

@@ -68,6 +68,14 @@ impl Node {
         }
     }
 
+    /// Makes later calls go to a known address first, since the node has just started there. The one in use may be that
+    /// of a frozen process, which is never left otherwise, as its kernel still answers pings.
+    pub fn prefer_address(&self, address: &str) {
+        let mut addresses = self.addresses.lock();
+        let position = addresses.iter().position(|known| known.names.address() == address);
+        addresses.rotate_left(position.unwrap_or(0));
+    }
+
     pub async fn ask_names(&self, call: NamesCall, timeout: Duration) -> Result<NamesResponse, CallError> {
         let address = self.addresses.lock()[0].clone();
         self.judge(&address, address.names.call(call, timeout).await).await
