@@ -50,11 +50,9 @@ impl Monitor {
     }
 
     async fn act_on_verdicts(self: Arc<Self>) {
-        // Any command begins the era.
-        while self.read(|state| state.era) < self.group.status().era() {
-            if self.propose(Command::Members(Vec::new())).await.is_err() {
-                sleep(RETRY_PAUSE).await;
-            }
+        // A leader's first entry begins its era, and has whatever it would decide that its predecessor did not.
+        while self.propose(Command::Members(Vec::new())).await.is_err() {
+            sleep(RETRY_PAUSE).await;
         }
         loop {
             self.pass_lost_views().await;

@@ -1,13 +1,15 @@
 //! The global manager: members, epochs, the job queue and virtual nodes, on three replicas.
 //!
-//! [`state`] is what the replicas agree on, and [`detector`] is what one replica has heard. Neither has a clock or a
-//! socket. The other modules feed them, and carry out what they decide.
+//! [`state`] is what the replicas agree on, [`leader`] decides what goes into their log, and [`detector`] is what one
+//! replica has heard. None has a clock or a socket. The other modules feed them, and carry out what they decide.
 
 pub mod detector;
 mod duties;
 mod heartbeats;
+pub mod leader;
 mod metrics;
 mod monitor;
+mod proposer;
 mod replicated;
 mod service;
 mod start;

@@ -9,21 +9,23 @@ use sk_consensus::{Group, GroupError};
 use sk_membership::Heartbeats;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
-use sk_protocol::job::Timestamp;
 use sk_protocol::manager::ManagerRelayRpc;
 use sk_storage_client::StorageClient;
 use sk_transport::Client;
 use tokio::sync::{Notify, watch};
 
 use crate::detector::Detector;
+use crate::leader::Ask;
+use crate::proposer::Proposer;
 use crate::replicated::{News, Replicated};
-use crate::state::{Command, Proposal, RackState, Reply};
+use crate::state::{Command, RackState, Reply};
 
 pub struct Monitor {
     pub name: NodeName,
     pub started: Instant,
     pub config: Arc<RackConfig>,
     pub group: Group<Replicated>,
+    pub proposer: Proposer,
     pub news: Arc<News>,
     /// Replicas hear from each other as from any node. They never join, so they have no real incarnation.
     pub heartbeats: Arc<Heartbeats>,
@@ -42,16 +44,12 @@ pub struct Monitor {
 
 impl Monitor {
     pub async fn propose(&self, command: Command) -> Result<Reply, GroupError> {
-        self.propose_for(None, command).await
+        self.propose_for(None, command.into()).await
     }
 
     /// The command is refused if the attempt that it comes from has ended.
-    pub async fn propose_for(&self, by: Option<AttemptId>, command: Command) -> Result<Reply, GroupError> {
-        let status = self.group.status();
-        if !status.is_leader {
-            return Err(GroupError::NotLeader(status.leader));
-        }
-        self.group.propose(&Proposal { now: Timestamp::now(), era: status.era(), by, command }).await
+    pub async fn propose_for(&self, by: Option<AttemptId>, ask: Ask) -> Result<Reply, GroupError> {
+        self.proposer.propose(by, ask).await
     }
 
     pub fn is_log_vouched_for(&self) -> bool {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use sk_consensus::StateMachine;
+use sk_protocol::codec;
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::view::RackView;
 use tokio::sync::{Notify, watch};
 
-use crate::state::{Proposal, RackState, Reply};
+use crate::state::{Entry, RackState};
 
 /// Waiters share this many signals, so that a commit wakes few of them and none has to be registered.
 const SIGNALS: usize = 1024;
@@ -56,21 +57,27 @@ impl Replicated {
 }
 
 impl StateMachine for Replicated {
-    type Command = Proposal;
-    type Reply = Reply;
+    type Command = Entry;
+    /// Whether the entry was applied. The leader knows the answers to its commands already.
+    type Reply = bool;
 
-    fn apply(&mut self, proposal: Proposal) -> Reply {
-        let reply = self.state.apply_proposal(proposal);
+    fn apply(&mut self, entry: Entry) -> bool {
+        let is_applied = self.state.apply_entry(entry);
         self.announce();
-        reply
+        is_applied
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.state).expect("the state is plain data")
+        self.begin_snapshot()()
+    }
+
+    fn begin_snapshot(&self) -> Box<dyn FnOnce() -> Vec<u8>> {
+        let stored = self.state.to_stored();
+        Box::new(move || codec::encode(&stored))
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
-        self.state = postcard::from_bytes(snapshot)?;
+        self.state = RackState::from_stored(codec::decode(snapshot)?)?;
         self.announce();
         Ok(())
     }

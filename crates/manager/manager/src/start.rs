@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use crate::detector::{Detector, Timing};
 use crate::metrics;
 use crate::monitor::{Monitor, replica_id};
+use crate::proposer::Proposer;
 use crate::replicated::{News, Replicated};
 
 /// Runs one replica, for ever.
@@ -23,11 +24,13 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let news = Arc::new(News::default());
     let folder = context.data_dir().join("raft");
     let replicas = || context.config.nodes_of(Role::Manager);
+    let group = Group::start(&context, &folder, Replicated::new(news.clone())).await?;
     let monitor = Arc::new(Monitor {
         name: context.name,
         started: Instant::now(),
         config: context.config.clone(),
-        group: Group::start(&context, &folder, Replicated::new(news.clone())).await?,
+        proposer: Proposer::start(group.clone()),
+        group,
         news,
         heartbeats: Heartbeats::start(&context, replica_id(context.name), RackView::default())?,
         relays: replicas().map(|(name, node)| (name, context.endpoint.client(name, &node.address))).collect(),

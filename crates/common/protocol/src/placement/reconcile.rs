@@ -1,4 +1,4 @@
-//! How the map follows the rack's members. This runs inside the manager's log, so it is deterministic.
+//! How the map follows the rack's members. The manager's leader runs this, and logs the groups that it changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 

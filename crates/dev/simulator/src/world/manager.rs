@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use sk_manager::detector::{Detector, Sickness, Timing};
+use sk_manager::leader::Leader;
 use sk_manager::state::{Application, Command, MemberChange, Members, RackState, Reply};
 use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
@@ -19,6 +20,8 @@ pub struct Manager {
     /// What the leader's clock says, which anybody may set.
     pub wall_clock: Timestamp,
     state: RackState,
+    /// The policy that runs on the leader, and the term in which it took over.
+    leader: (u64, Leader),
     replicas: [Replica; 3],
     /// Verdicts wait here for consensus, with their term and the tick at which they were made.
     proposed: Option<(u64, u64, Vec<MemberChange>)>,
@@ -42,6 +45,7 @@ impl Manager {
             view: state.members.view.clone(),
         });
         Self {
+            leader: (group.term, Leader::new(state.clone())),
             group,
             wall_clock: Timestamp(1 << 40),
             state,
@@ -95,7 +99,10 @@ impl Manager {
     }
 
     pub fn apply(&mut self, command: Command) -> Reply {
-        self.state.apply(self.wall_clock, command)
+        if self.leader.0 != self.group.term {
+            self.leader = (self.group.term, Leader::new(self.state.clone()));
+        }
+        self.leader.1.commit_to(&mut self.state, (self.wall_clock, 0), None, command.into())
     }
 
     fn replica(&mut self, name: NodeName) -> &mut Replica {

@@ -14,8 +14,9 @@ use tokio::sync::Notify;
 use tokio::time::timeout_at;
 
 use self::authorize::authorize;
+use crate::leader::{Ask, Submit};
 use crate::monitor::Monitor;
-use crate::state::{Application, Command, Past, ROOT, RackState, Reply, check_spec};
+use crate::state::{Application, Command, Past, ROOT, RackState, Reply};
 
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);
@@ -67,7 +68,7 @@ impl Monitor {
     }
 
     async fn carry_out(&self, by: Option<AttemptId>, request: Request) -> Answer {
-        let command = |command, uid| self.command(by, command, uid);
+        let command = |command: Command, uid| self.command(by, command.into(), uid);
         let status = self.group.status();
         match request {
             Request::Status { from_any_replica: true } => Ok(Response::Status(self.status())),
@@ -114,17 +115,13 @@ impl Monitor {
             }
             Request::Overdue { node, attempt } => command(Command::Overdue { node, attempt }, ROOT).await,
             Request::Submit { token, age, spec } => {
-                // Checked here too, to keep what is oversized out of the log.
-                if let Err(refusal) = check_spec(&spec) {
-                    return Ok(Response::Refused(refusal));
-                }
                 let past = self.read(|state| state.past);
                 // An old log would give an id again. But jobs are accepted while the storage nodes are down.
                 if past != Past::Settled || !self.await_vouching().await {
                     self.propose(Command::LeapJobIds).await?;
                 }
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
-                command(Command::Submit { token, age, spec, all_nodes_known }, uid).await
+                self.command(by, Ask::Submit(Submit { token, age, spec, all_nodes_known }), uid).await
             }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
             Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
@@ -169,8 +166,8 @@ impl Monitor {
         tokio::time::timeout(VOUCHING_TIMEOUT, vouched.wait_for(is_current)).await.is_ok()
     }
 
-    async fn command(&self, by: Option<AttemptId>, command: Command, uid: u32) -> Answer {
-        Ok(match self.propose_for(by, command).await? {
+    async fn command(&self, by: Option<AttemptId>, ask: Ask, uid: u32) -> Answer {
+        Ok(match self.propose_for(by, ask).await? {
             Reply::Done => Response::Done,
             Reply::Refused(reason) => Response::Refused(reason),
             Reply::Submitted(job) | Reply::AwaitsChildren(job) => {

@@ -2,13 +2,13 @@
 
 use std::ops::Bound;
 
+use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{ArrayTask, Condition, Exit, JobInfo, JobState, Order, OutputFiles, VirtualNode};
+use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobState, Order, OutputFiles, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use super::RackState;
-use super::admission::encoded_bytes;
-use super::queue::{Job, Priority, Queue, ROOT};
+use super::queue::{Job, Queue, ROOT};
 
 const PAGE_JOBS: usize = 500;
 const PAGE_ORDERS: usize = 32;
@@ -50,8 +50,7 @@ impl Queue {
 
     /// The order that started the node's latest job, which may have ended.
     pub fn last_start_on(&self, node: NodeId) -> Option<OrderNumber> {
-        let starts = self.jobs.values().filter_map(|job| job.start.as_ref());
-        starts.filter(|start| start.node == node).map(|start| start.order).max()
+        self.last_starts.get(&node.name).filter(|(last, _)| *last == node).map(|&(_, order)| order)
     }
 
     pub fn orders(&self, node: NodeId, after: OrderNumber) -> Vec<(OrderNumber, Order)> {
@@ -91,7 +90,7 @@ impl Queue {
     }
 
     pub fn queued_attached_jobs(&self) -> impl Iterator<Item = JobId> {
-        self.runnable.iter().map(|&(_, id)| id).filter(|id| self.spec_of(&self.jobs[id]).batch.is_none())
+        self.runnable_attached.iter().copied()
     }
 }
 
@@ -100,7 +99,7 @@ impl RackState {
         let job = self.queue.find(id, uid)?;
         let submission = &self.queue.submissions[&job.submission];
         let spec = &submission.spec;
-        let end = job.end.as_ref().filter(|_| job.state.has_ended());
+        let end = job.end.as_deref().filter(|_| job.state.has_ended());
         let reason = match job.state {
             JobState::Pending => Some(self.why_waiting(id, job)),
             JobState::Completing => Some(match &job.stop {
@@ -140,7 +139,10 @@ impl RackState {
     pub fn jobs(&self, filter: &JobFilter, uid: u32) -> Result<(Vec<JobInfo>, bool), String> {
         let wanted = match filter.job {
             Some(id) => {
-                self.queue.find(id, uid).map(|_| id..=self.queue.tasks_of(id).last().unwrap_or(id))?
+                self.queue.find(id, uid)?;
+                let mut tasks = self.queue.tasks_of(id);
+                let first = tasks.next().unwrap_or(id);
+                first..=tasks.last().unwrap_or(first)
             }
             None => JobId(0)..=JobId(u64::MAX),
         };
@@ -159,57 +161,5 @@ impl RackState {
         }
         let more = all.peek().is_some();
         Ok((page, more))
-    }
-
-    /// The words change only when the cause does, since every change wakes whoever watches the job.
-    fn why_waiting(&self, id: JobId, job: &Job) -> String {
-        let Self { members, queue, .. } = self;
-        let submission = &queue.submissions[&job.submission];
-        let resources = &submission.spec.resources;
-        if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
-            return format!("it waits for job {job} to {must}");
-        }
-        if submission.held.contains(&id) {
-            return "its array already runs as many tasks as it may".into();
-        }
-        if let Some(hold) = members.admission_hold() {
-            return hold.into();
-        }
-        if let Some(node) = queue.awaited_fence(job, members) {
-            return format!("it waits until what came before it must have stopped on {node}");
-        }
-        let (priority, memory) = (submission.priority(), submission.spec.reservation());
-        let needs_memory = memory.0 > queue.borrowable_bytes(job);
-        let mut rooms = queue.rooms(members);
-        if !queue.has_its_other_nodes(&rooms, job) {
-            return format!(
-                "it waits for {} compute nodes to be up and taking jobs",
-                submission.spec.nodes()
-            );
-        }
-        rooms.retain(|room| queue.suits(room, job));
-        let (reservable, expected) = (members.reservable_bytes(), queue.expectation(job));
-        let fitting = || rooms.iter().filter(|room| room.fits(resources, priority));
-        let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
-        if rooms.is_empty() {
-            let node = resources.node.map_or("a suitable compute node".into(), |node| node.to_string());
-            format!("it waits for {node} to be up and taking jobs")
-        } else if needs_memory && memory.0 > reservable {
-            format!("too few memory nodes are up to protect {memory} of memory")
-        } else if needs_memory && memory.0 > reservable.saturating_sub(queue.reserved_bytes) {
-            format!("it waits for other jobs to free {memory} of memory")
-        } else if priority != Priority::Child && expected.memory_bytes > queue.unexpected_dram(members) {
-            "it waits for other jobs to free DRAM, so that its memory need not be on disk".into()
-        } else if fitting().any(|room| room.has_cache_for(resources, expected, priority)) {
-            "the free resources are kept for an earlier job".into()
-        } else if fitting().next().is_some() {
-            format!(
-                "it waits{place} for as much cache as its earlier runs needed; --cache starts it with less"
-            )
-        } else if priority == Priority::Child || rooms.iter().any(|room| room.free.cpus >= resources.cpus) {
-            format!("it waits for other jobs to free enough cache{place}")
-        } else {
-            format!("it waits for other jobs to free enough CPUs{place}")
-        }
     }
 }

@@ -6,14 +6,11 @@
 use std::sync::Arc;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{JobState, Outcome, Timestamp, shortened};
-use sk_protocol::view::MemberState;
+use sk_protocol::job::{JobState, Outcome, Timestamp};
 
-use super::Members;
-use super::admission::{charged_bytes, summary};
-use super::queue::{Ending, Job, Priority, Queue};
-
-const REQUEUES_MAX: u32 = 3;
+use super::queue::{Job, Queue};
+use super::sizes::{charged_bytes, summary};
+use super::stored::Ending;
 
 impl Queue {
     pub(super) fn fail_jobs_on(&mut self, now: Timestamp, fenced: NodeId) {
@@ -40,34 +37,21 @@ impl Queue {
         }
     }
 
-    pub(super) fn fail_stranded_steps(&mut self, now: Timestamp, members: &Members) {
-        for id in self.queued_children() {
-            self.fail_if_stranded(now, id, members);
-        }
-    }
-
-    pub(super) fn queued_children(&self) -> Vec<JobId> {
-        self.runnable
-            .iter()
-            .take_while(|(priority, _)| *priority == Priority::Child)
-            .map(|&(_, id)| id)
-            .collect()
-    }
-
-    /// A step does not wait for a node that has failed, since the rest of its job is running.
-    pub(super) fn fail_if_stranded(&mut self, now: Timestamp, id: JobId, members: &Members) {
-        let spec = self.spec_of(&self.jobs[&id]);
-        if let Some(node) = spec.resources.node.filter(|_| spec.is_step)
-            && members.view.members.get(&node).is_some_and(|member| member.state == MemberState::Fenced)
-        {
-            self.finish(now, id, node_failure(node));
+    /// Ends those of the jobs that are still queued.
+    pub(super) fn fail_queued(&mut self, now: Timestamp, jobs: Vec<JobId>, outcome: &Outcome) {
+        for id in jobs {
+            if outcome.state.has_ended()
+                && self.jobs.get(&id).is_some_and(|job| job.state == JobState::Pending)
+            {
+                self.finish(now, id, outcome.clone());
+            }
         }
     }
 
     /// Whether the job would be requeued if a node of its present attempt failed.
     pub(super) fn survives_a_failure(&self, job: &Job) -> bool {
         self.spec_of(job).batch.as_ref().is_some_and(|batch| batch.requeue)
-            && job.node_failures < REQUEUES_MAX
+            && job.node_failures < self.submissions[&job.submission].requeues_max
     }
 
     pub(super) fn awaits_children(&self, attempt: AttemptId) -> bool {
@@ -88,16 +72,9 @@ impl Queue {
         }
         let id = attempt.job;
         let survives_a_failure = self.survives_a_failure(&self.jobs[&id]);
-        // One that ran out of time may have thrashed, and should have room next time.
-        if let (JobState::Completed | JobState::Timeout, Some(kind), Some(report)) =
-            (outcome.state, self.submissions[&self.jobs[&id].submission].kind, &outcome.report)
-        {
-            self.experience.learn(kind, report);
-        }
         if !outcome.state.has_ended() {
             outcome.state = JobState::Failed;
         }
-        outcome.reason = outcome.reason.map(shortened);
 
         let is_batch = self.spec_of(&self.jobs[&id]).batch.is_some();
         let job = self.job_mut(id);
@@ -138,27 +115,9 @@ impl Queue {
             return Some((id, outcome));
         }
         let job = self.job_mut(id);
-        (job.attempt, job.end) = (job.attempt + 1, Some((now, outcome)));
+        (job.attempt, job.end) = (job.attempt + 1, Some(Box::new((now, outcome))));
         self.return_to_queue(id);
         None
-    }
-
-    /// Gives back what a job took when it was started.
-    fn vacate(&mut self, id: JobId) {
-        let job = &self.jobs[&id];
-        let (start, spec) = (job.start.as_ref().expect("it was started"), self.spec_of(job).clone());
-        let load = self.loads.get_mut(&start.node.name).expect("it runs there");
-        load.jobs.remove(&id);
-        load.taken = load.taken.minus(start.share);
-        load.expected = load.expected.minus(start.expected);
-        match spec.parent.filter(|_| start.is_borrowed) {
-            Some(parent) => *self.spare_bytes_of(parent) += spec.reservation().0,
-            None => self.reserved_bytes -= spec.reservation().0,
-        }
-    }
-
-    pub(super) fn spare_bytes_of(&mut self, parent: JobId) -> &mut u64 {
-        &mut self.job_mut(parent).start.as_mut().expect("an attempt outlasts its children").spare_bytes
     }
 
     fn return_to_queue(&mut self, id: JobId) {
@@ -167,7 +126,7 @@ impl Queue {
         let array = job.submission;
         let submission = self.submissions.get_mut(&array).expect("it has not ended");
         submission.told[0] = false;
-        self.runnable.insert((submission.priority(), id));
+        self.make_runnable(id);
         self.touched.jobs.push(id);
     }
 
@@ -198,9 +157,11 @@ impl Queue {
 
     /// `None` if the job had ended already.
     fn record_end(&mut self, now: Timestamp, id: JobId, outcome: Outcome) -> Option<()> {
-        let job = self.jobs.get_mut(&id).filter(|job| !job.state.has_ended())?;
-        let first = job.submission;
-        let submission = self.submissions.get_mut(&first).expect("only ended submissions are forgotten");
+        self.jobs.get(&id).filter(|job| !job.state.has_ended())?;
+        self.leave_runnable(id);
+        let job = self.jobs.get_mut(&id)?;
+        let array = job.submission;
+        let submission = self.submissions.get_mut(&array).expect("only ended submissions are forgotten");
         self.unfinished_jobs -= 1;
         submission.unfinished -= 1;
         submission.any_failed |= outcome.state != JobState::Completed;
@@ -209,36 +170,39 @@ impl Queue {
         if let Some(followed) = submission.following.remove(&id) {
             self.followers.remove(&(followed.job, id));
         }
-        self.runnable.remove(&(submission.priority(), id));
-        (job.state, job.stop, job.end) = (outcome.state, None, Some((now, outcome)));
+        (job.state, job.stop, job.end) = (outcome.state, None, Some(Box::new((now, outcome))));
         self.touched.jobs.push(id);
 
         if submission.unfinished == 0 {
             let uid = submission.spec.user.uid;
-            let usage = self.usage.get_mut(&uid).expect("the job was charged");
+            let account = (submission.priority(), uid);
+            let usage = self.usage.get_mut(&account).expect("the job was charged");
             usage.jobs -= submission.tasks;
-            usage.bytes -= charged_bytes(&submission.spec);
+            usage.bytes -= submission.charged_bytes;
             if usage.jobs == 0 {
-                self.usage.remove(&uid);
+                self.usage.remove(&account);
             }
             submission.spec = Arc::new(summary(&submission.spec));
+            submission.charged_bytes = charged_bytes(&submission.spec);
             if submission.lost_on.is_empty() {
-                self.names.remove(&(uid, submission.spec.name.clone(), first));
+                self.names.remove(&(uid, submission.spec.name.clone(), array));
             }
-            self.history.add(first, submission.tasks, charged_bytes(&submission.spec));
-            self.stop_waiting(first);
+            self.history.add(array, submission.tasks, submission.charged_bytes);
+            self.stop_waiting(array);
         }
-        self.release(first);
+        self.release(array);
         Some(())
     }
 
-    pub(super) fn forget_old_jobs(&mut self) {
-        while let Some(id) = self.history.pop_excess() {
+    /// Forgets so many of the submissions that ended longest ago.
+    pub(super) fn forget_oldest(&mut self, count: usize) {
+        for _ in 0..count {
+            let Some(id) = self.history.pop_oldest() else { return };
             let tasks = self.tasks_of(id);
             let submission = self.submissions.remove(&id).expect("forgotten only here");
             let uid = submission.spec.user.uid;
             for task in tasks {
-                if let Some((_, outcome)) = self.jobs.remove(&task).and_then(|job| job.end) {
+                if let Some((_, outcome)) = self.jobs.remove(&task).and_then(|job| job.end).as_deref() {
                     self.history.keep_end(task, uid, (outcome.state, outcome.exit));
                 }
             }
@@ -249,7 +213,7 @@ impl Queue {
     }
 }
 
-fn node_failure(node: NodeName) -> Outcome {
+pub(crate) fn node_failure(node: NodeName) -> Outcome {
     let reason = format!(
         "its compute node, {node}, crashed, froze or was cut off; run it again, or submit it with --requeue"
     );

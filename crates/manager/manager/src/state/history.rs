@@ -1,45 +1,55 @@
-//! How long ended jobs are remembered, and the little that is kept of them after that.
+//! The ended jobs that are remembered, and the little that is kept of them after the leader has had them forgotten.
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
+use anyhow::Context;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Exit, JobState, Timestamp};
 
-const HISTORY_JOBS_MAX: usize = 20_000;
-const HISTORY_BYTES_MAX: usize = 32 << 20;
-const RUNS_MAX: usize = 200_000;
+use super::stored::{self, Run};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct History {
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct History {
     /// The submissions whose jobs have all ended, oldest first, with the jobs and bytes of each.
-    submissions: VecDeque<(JobId, usize, usize)>,
-    jobs: usize,
-    bytes: usize,
+    pub submissions: VecDeque<(JobId, usize, usize)>,
+    pub jobs: usize,
+    pub bytes: usize,
     pub newest_forgotten: Timestamp,
     /// For those who still wait for a forgotten job. In the order in which they were forgotten.
-    runs: VecDeque<Run>,
-}
-
-/// Consecutive jobs of one user's that ended alike.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Run {
-    first: JobId,
-    last: JobId,
-    uid: u32,
-    end: (JobState, Exit),
+    pub runs: VecDeque<Run>,
 }
 
 impl History {
+    pub fn to_stored(&self) -> stored::History {
+        stored::History {
+            ended: self.submissions.iter().map(|&(id, ..)| id).collect(),
+            newest_forgotten: self.newest_forgotten,
+            runs: self.runs.iter().copied().collect(),
+        }
+    }
+
+    /// `size` gives a submission's jobs and bytes.
+    pub fn from_stored(
+        stored: stored::History,
+        size: impl Fn(JobId) -> Option<(usize, usize)>,
+    ) -> anyhow::Result<Self> {
+        let mut history =
+            Self { newest_forgotten: stored.newest_forgotten, runs: stored.runs.into(), ..Self::default() };
+        for id in stored.ended {
+            let (jobs, bytes) =
+                size(id).with_context(|| format!("the history names job {id}, which is not stored"))?;
+            history.add(id, jobs, bytes);
+        }
+        Ok(history)
+    }
+
     pub fn add(&mut self, submission: JobId, jobs: usize, bytes: usize) {
         self.submissions.push_back((submission, jobs, bytes));
         (self.jobs, self.bytes) = (self.jobs + jobs, self.bytes + bytes);
     }
 
-    /// The oldest submission, if there are too many.
-    pub fn pop_excess(&mut self) -> Option<JobId> {
-        let is_full = self.jobs > HISTORY_JOBS_MAX || self.bytes > HISTORY_BYTES_MAX;
-        let (submission, jobs, bytes) = self.submissions.pop_front_if(|_| is_full)?;
+    pub fn pop_oldest(&mut self) -> Option<JobId> {
+        let (submission, jobs, bytes) = self.submissions.pop_front()?;
         (self.jobs, self.bytes) = (self.jobs - jobs, self.bytes - bytes);
         Some(submission)
     }
@@ -49,7 +59,10 @@ impl History {
             Some(run) if (run.last.0 + 1, run.uid, run.end) == (job.0, uid, end) => run.last = job,
             _ => self.runs.push_back(Run { first: job, last: job, uid, end }),
         }
-        self.runs.drain(..self.runs.len().saturating_sub(RUNS_MAX));
+    }
+
+    pub fn forget_oldest_runs(&mut self, count: usize) {
+        self.runs.drain(..count.min(self.runs.len()));
     }
 
     /// A forgotten job's user, and how it ended.

@@ -1,13 +1,8 @@
 //! Where an attempt that has been reported dead may still be running.
 
-use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{Incarnation, NodeId, NodeName};
 
-/// Fenced nodes on which something ran. A node's later incarnation stands for its earlier ones, whose jobs are gone.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct LostOn(BTreeMap<NodeName, Incarnation>);
+use super::stored::LostOn;
 
 impl LostOn {
     pub fn is_empty(&self) -> bool {

@@ -8,20 +8,13 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{Epoch, Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::Token;
-use sk_protocol::placement::{COPIES, Filled, Pressure, Room};
-use sk_protocol::storage;
+use sk_protocol::placement::{Filled, Group, GroupId, Pressure, Room};
 use sk_protocol::view::{Member, MemberState, RackView};
 
-use super::capacity::two_copy_bytes;
 use super::leap;
 
-/// Enough that a delayed copy of an old application cannot fence the incarnation that came after it.
-const TOKENS_PER_NODE: usize = 8;
-/// Sums over all nodes must not overflow: a command that stopped one replica would stop them all, at every start.
-const CAPACITY_BYTES_MAX: u64 = 1 << 54;
-const CPUS_MAX: u32 = 1 << 14;
-const INCARNATION_MAX: Incarnation = Incarnation(1 << 60);
-const ADDRESS_BYTES_MAX: usize = 512;
+/// Sums over all nodes must not overflow.
+pub const CAPACITY_BYTES_MAX: u64 = 1 << 54;
 
 /// See [`sk_protocol::manager::Request::Join`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,7 +48,7 @@ pub enum MemberChange {
     Drained(NodeId, Epoch),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Members {
     pub view: Arc<RackView>,
     /// The last view in which a storage node came, went or began to drain.
@@ -66,12 +59,14 @@ pub struct Members {
     pub lingering: BTreeMap<NodeName, Incarnation>,
     /// For how long that may be, as each node said when it joined.
     pub isolation_limits: BTreeMap<NodeName, Duration>,
-    ready: BTreeSet<NodeName>,
+    pub(crate) ready: BTreeSet<NodeName>,
     /// A fence does not end a drain, since its node may be switched off at any moment.
-    draining: BTreeSet<NodeName>,
+    pub(crate) draining: BTreeSet<NodeName>,
     /// The storage nodes among those that have finished.
-    drained: BTreeSet<NodeName>,
-    tokens: BTreeMap<NodeName, VecDeque<(Token, Incarnation)>>,
+    pub(crate) drained: BTreeSet<NodeName>,
+    pub(crate) tokens: BTreeMap<NodeName, VecDeque<(Token, Incarnation)>>,
+    /// A memory node has changed, and the leader has yet to say what follows for the map. It does so in the same entry.
+    pub(crate) needs_placement: bool,
 }
 
 impl Members {
@@ -123,14 +118,6 @@ impl Members {
         if name.role == Role::Manager {
             return Err("the manager's replicas are fixed by the rack's file, and do not join".into());
         }
-        if capacity_bytes > CAPACITY_BYTES_MAX || cpus > CPUS_MAX {
-            return Err(format!(
-                "{name} claims more capacity than any machine has; correct it in the rack's file"
-            ));
-        }
-        if at_least > INCARNATION_MAX || address.len() > ADDRESS_BYTES_MAX {
-            return Err(format!("{name} asks for an incarnation or an address that makes no sense"));
-        }
         let tokens = self.tokens.entry(name).or_default();
         if let Some(&(_, incarnation)) = tokens.iter().find(|(known, _)| *known == token) {
             return Ok(NodeId { name, incarnation });
@@ -151,7 +138,6 @@ impl Members {
         let next = Incarnation(previous.map_or(0, |previous| previous.0 + 1).max(now.0 / 1000));
         let incarnation = next.max(at_least).max(self.view.first_incarnation);
         tokens.push_back((token, incarnation));
-        tokens.drain(..tokens.len().saturating_sub(TOKENS_PER_NODE));
 
         if let Some(incarnation) = previous {
             self.set_state(NodeId { name, incarnation }, MemberState::Fenced);
@@ -249,12 +235,7 @@ impl Members {
         self.publish(Role::ALL.into());
     }
 
-    pub(super) fn drain(
-        &mut self,
-        name: NodeName,
-        draining: bool,
-        reserved_bytes: u64,
-    ) -> Result<(), String> {
+    pub(super) fn drain(&mut self, name: NodeName, draining: bool) -> Result<(), String> {
         let member = self.view.members.get(&name).filter(|member| member.state != MemberState::Fenced);
         let Some(&Member { incarnation, state, .. }) = member else {
             return Err(match name.role {
@@ -262,9 +243,6 @@ impl Members {
                 _ => format!("{name} is not running; `splitkernel nodes` lists the nodes"),
             });
         };
-        if draining {
-            self.check_can_spare(name, reserved_bytes)?;
-        }
         set_membership(&mut self.draining, name, draining);
         self.drained.retain(|node| self.draining.contains(node));
         if state != MemberState::Suspected
@@ -275,26 +253,25 @@ impl Members {
         Ok(())
     }
 
-    fn check_can_spare(&self, name: NodeName, reserved_bytes: u64) -> Result<(), String> {
-        let role = name.role;
-        let others = self.usable(role).filter(|(node, _)| node.name != name);
-        let capacities: Vec<_> = others.map(|(node, member)| self.room(node, member).space_bytes).collect();
-        let copies = match role {
-            Role::Memory => COPIES,
-            Role::Storage => storage::COPIES,
-            Role::Compute | Role::Manager => 0,
+    /// Completes the view that the commands before it have made. Nobody has seen that view, since they share its entry.
+    pub(super) fn place(&mut self, epoch: Epoch, groups: Vec<(GroupId, Group)>) -> Result<(), String> {
+        let is_valid = |(id, group): &(GroupId, Group)| {
+            id.0 < self.view.placement.group_count() && !group.keepers().any(|node| self.view.is_fenced(node))
         };
-        if capacities.len() < copies {
-            return Err(format!(
-                "{name}'s data needs {copies} other {role} nodes that are up; add one first"
-            ));
+        if !self.needs_placement || epoch != self.view.epoch || !groups.iter().all(is_valid) {
+            return Err("the placement was made for another view".into());
         }
-        if role == Role::Memory && two_copy_bytes(&capacities) < reserved_bytes {
-            return Err(format!(
-                "the running jobs do not fit without {name}; wait for some, or add a memory node"
-            ));
+        self.needs_placement = false;
+        for (id, group) in groups {
+            let placement = &mut Arc::make_mut(&mut self.view).placement;
+            (placement.groups[id.index()], placement.epoch) = (group, epoch);
         }
         Ok(())
+    }
+
+    /// The latest token stays, since the next incarnation is counted from it.
+    pub(super) fn forget_oldest_token(&mut self, name: NodeName) {
+        self.tokens.get_mut(&name).filter(|tokens| tokens.len() > 1).and_then(VecDeque::pop_front);
     }
 
     /// A memory node's.
@@ -341,9 +318,7 @@ impl Members {
         }
         let view = Arc::make_mut(&mut self.view);
         view.epoch.0 += 1;
-        if changed.contains(&Role::Memory) {
-            view.placement.reconcile(view.epoch, &view.members);
-        }
+        self.needs_placement |= changed.contains(&Role::Memory);
         if changed.contains(&Role::Storage) {
             self.storage_changed = view.epoch;
         }

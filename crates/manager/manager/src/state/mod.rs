@@ -1,30 +1,36 @@
 //! What the manager's replicas agree on. Every change is a [`Command`], applied in the order of the log.
+//!
+//! A command holds a fact or a decision, and never asks for one. Replicas of different releases must get the same
+//! from it, so no heuristic and no bound belongs here: those are in [`crate::leader`]. What an existing command does
+//! may not change. Add a command or a field instead.
 
-mod admission;
-mod capacity;
 mod claims;
 mod describe;
-mod ending;
-mod expectation;
-mod history;
+pub(crate) mod ending;
+mod experience;
+pub(crate) mod history;
 mod lost_on;
 mod members;
-mod queue;
-mod schedule;
+pub(crate) mod queue;
+pub(crate) mod sizes;
+mod snapshot;
+mod starting;
 mod stopping;
+pub mod stored;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
-use sk_protocol::job::{JobSpec, Outcome, Timestamp};
-use sk_protocol::manager::Token;
+use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
+use sk_protocol::job::{Outcome, Timestamp};
+use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::storage::HighWater;
 
-pub use admission::check_spec;
-pub use members::{Application, MemberChange, Members};
-pub use queue::{Queue, ROOT};
+pub use members::{Application, CAPACITY_BYTES_MAX, MemberChange, Members};
+pub use queue::{Admitted, Queue, ROOT};
+pub use starting::Grant;
+pub use stored::Past;
+use stored::{Kind, Use};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -39,13 +45,7 @@ pub enum Command {
         node: NodeName,
         draining: bool,
     },
-    /// Until `all_nodes_known`, no request can be judged too large.
-    Submit {
-        token: Token,
-        age: Duration,
-        spec: Box<JobSpec>,
-        all_nodes_known: bool,
-    },
+    Admit(Admitted),
     Begin {
         node: NodeId,
         attempt: AttemptId,
@@ -94,20 +94,51 @@ pub enum Command {
         job: JobId,
         nodes: BTreeSet<NodeName>,
     },
+    /// The leader's era has risen, so an operator's override may have lost the end of the log.
+    BeginEra(u64),
+    Start(Grant),
+    /// Queued jobs that the leader has given up on.
+    Fail {
+        jobs: Vec<JobId>,
+        outcome: Outcome,
+    },
+    /// The groups of pages that change in the view with this epoch.
+    Place {
+        epoch: Epoch,
+        groups: Vec<(GroupId, Group)>,
+    },
+    Learn {
+        kind: Kind,
+        used: Use,
+    },
+    /// The oldest so many of the ended submissions, of the runs of forgotten jobs, and of the kinds of job.
+    Forget {
+        submissions: usize,
+        runs: usize,
+        kinds: usize,
+    },
+    /// The oldest of the tokens with which the node has joined.
+    ForgetToken(NodeName),
 }
 
-/// An entry of the log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal {
+/// An entry of the log: what the leader was asked at one time, and what it decided. Nobody sees it half applied.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Entry {
+    /// The count of entries in the state on which the leader decided. After any other, this entry does nothing.
+    pub follows: u64,
+    /// By the leader's clock.
     pub now: Timestamp,
-    /// The leader's. It rises when an operator's override may have lost the end of the log.
-    pub era: u64,
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
     /// The attempt from inside which the command came.
     pub by: Option<AttemptId>,
     pub command: Command,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
     Done,
     Joined(NodeId),
@@ -116,21 +147,14 @@ pub enum Reply {
     Refused(String),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct RackState {
+    /// Counts the entries that have been applied.
+    pub entries: u64,
     pub members: Members,
     pub queue: Queue,
     pub era: u64,
     pub past: Past,
-}
-
-/// What is known of the numbers that were given out before this log began.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Past {
-    #[default]
-    Unknown,
-    /// There were none, or all have been passed.
-    Settled,
 }
 
 /// A number above all that a lost part of the log can have given out after `last`.
@@ -141,34 +165,30 @@ fn leap(last: u64, began: Timestamp) -> u64 {
 }
 
 impl RackState {
-    pub fn apply_proposal(&mut self, Proposal { now, era, by, command }: Proposal) -> Reply {
-        if era > self.era {
-            // Nodes may hold jobs and views of which we know nothing, so all start afresh.
-            self.era = era;
-            let began = Timestamp(era.saturating_mul(1000));
-            self.members.begin_era(began, now);
-            self.queue.begin_era(began);
+    /// Returns whether the entry was applied. It is not if its leader decided on a state that has changed since.
+    pub fn apply_entry(&mut self, Entry { follows, now, changes }: Entry) -> bool {
+        if follows != self.entries {
+            return false;
         }
-        match by {
-            Some(attempt)
-                if self.queue.node_of(attempt).is_none_or(|node| self.members.view.is_fenced(node)) =>
-            {
-                Reply::Refused(format!("job {}, which asks for this, has ended", attempt.job))
-            }
-            // One that has not begun goes back to the queue with no regard for children.
-            Some(attempt) if !self.queue.has_begun(attempt.job) => {
-                Reply::Refused(format!("job {}, which asks for this, has not begun", attempt.job))
-            }
-            _ => self.apply(now, command),
-        }
+        changes.into_iter().for_each(|change| _ = self.apply(now, change));
+        self.entries += 1;
+        true
     }
 
-    /// `now` is the proposer's time. Every command may be applied twice without harm.
-    pub fn apply(&mut self, now: Timestamp, command: Command) -> Reply {
-        let reply = self.change(now, command).unwrap_or_else(Reply::Refused);
-        self.queue.schedule(now, &self.members);
-        self.queue.forget_old_jobs();
-        reply
+    pub(crate) fn apply(&mut self, now: Timestamp, Change { by, command }: Change) -> Reply {
+        self.check_asker(by).and_then(|()| self.change(now, command)).unwrap_or_else(Reply::Refused)
+    }
+
+    pub(crate) fn check_asker(&self, by: Option<AttemptId>) -> Result<(), String> {
+        let Some(attempt) = by else { return Ok(()) };
+        if self.queue.node_of(attempt).is_none_or(|node| self.members.view.is_fenced(node)) {
+            Err(format!("job {}, which asks for this, has ended", attempt.job))
+        } else if !self.queue.has_begun(attempt.job) {
+            // One that has not begun goes back to the queue with no regard for children.
+            Err(format!("job {}, which asks for this, has not begun", attempt.job))
+        } else {
+            Ok(())
+        }
     }
 
     pub fn high_water(&self) -> HighWater {
@@ -177,7 +197,7 @@ impl RackState {
 
     fn change(&mut self, now: Timestamp, command: Command) -> Result<Reply, String> {
         let known = self.high_water();
-        let Self { members, queue, past, .. } = self;
+        let Self { members, queue, past, era, .. } = self;
         match command {
             Command::Join(application) => return members.join(now, application).map(Reply::Joined),
             Command::Introduced { had_others, high_water } => {
@@ -193,28 +213,10 @@ impl RackState {
             Command::FenceHolds(node) => {
                 members.fence_holds(node);
                 queue.fail_jobs_on(now, node);
-                queue.fail_stranded_steps(now, members);
             }
             Command::JobsGone(node) => members.jobs_gone(node),
-            Command::Drain { node, draining } => {
-                let begins = draining && !members.is_draining(node);
-                members.drain(node, draining, queue.reserved_bytes())?;
-                if begins && node.role == Role::Compute {
-                    queue.claim_where_needed(node, members);
-                }
-            }
-            Command::Submit { token, age, spec, all_nodes_known } => {
-                if let Some(job) = queue.earlier_submission(now, token, age)? {
-                    return Ok(Reply::Submitted(job));
-                }
-                admission::check_spec(&spec)?;
-                if all_nodes_known {
-                    admission::check_could_ever_fit(&spec, members)?;
-                }
-                let job = queue.submit(now, token, *spec)?;
-                queue.fail_if_stranded(now, job, members);
-                return Ok(Reply::Submitted(job));
-            }
+            Command::Drain { node, draining } => members.drain(node, draining)?,
+            Command::Admit(admitted) => return queue.submit(now, admitted).map(Reply::Submitted),
             Command::Begin { node, .. } if members.view.is_fenced(node) => return Err("it is fenced".into()),
             Command::Begin { node, attempt } => queue.begin(node, attempt)?,
             // What a fenced node's job wrote may not have been saved, so its word on how the job ended is void.
@@ -229,10 +231,28 @@ impl RackState {
             Command::Cancel { job, uid } => queue.cancel(now, job, uid)?,
             Command::CancelTask { job, uid } => queue.cancel_task(now, job, uid)?,
             Command::Requeue { attempt, uid } => queue.requeue(attempt, uid)?,
-            Command::Move { attempt, uid } => queue.move_elsewhere(attempt, uid, members)?,
+            Command::Move { attempt, uid } => queue.move_elsewhere(attempt, uid)?,
             Command::Claim { job, nodes } => queue.claim(job, nodes, members)?,
             Command::PartLost { attempt, reason } => queue.part_lost(attempt, &reason),
             Command::Abandoned(jobs) => jobs.into_iter().for_each(|job| queue.abandon(now, job)),
+            Command::BeginEra(next) if next <= *era => {}
+            Command::BeginEra(next) => {
+                // Nodes may hold jobs and views of which we know nothing, so all start afresh.
+                *era = next;
+                let began = Timestamp(next.saturating_mul(1000));
+                members.begin_era(began, now);
+                queue.begin_era(began);
+            }
+            Command::Start(grant) => queue.start(now, grant, members)?,
+            Command::Fail { jobs, outcome } => queue.fail_queued(now, jobs, &outcome),
+            Command::Place { epoch, groups } => members.place(epoch, groups)?,
+            Command::Learn { kind, used } => queue.experience.learn(kind, used),
+            Command::Forget { submissions, runs, kinds } => {
+                queue.forget_oldest(submissions);
+                queue.history.forget_oldest_runs(runs);
+                queue.experience.forget_oldest(kinds);
+            }
+            Command::ForgetToken(node) => members.forget_oldest_token(node),
         }
         Ok(Reply::Done)
     }

@@ -3,8 +3,8 @@
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
 use sk_protocol::job::{JobState, OVER_ITS_TIME, Outcome, Timestamp};
 
-use super::Members;
-use super::queue::{Ending, Queue, Stop};
+use super::queue::Queue;
+use super::stored::{Ending, Stop};
 
 impl Queue {
     pub(super) fn cancel(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
@@ -71,20 +71,12 @@ impl Queue {
         self.node_of(attempt).filter(|_| !start.has_begun)
     }
 
-    /// Does nothing if the job has begun, or no other node could take it.
-    pub(super) fn move_elsewhere(
-        &mut self,
-        attempt: AttemptId,
-        uid: u32,
-        members: &Members,
-    ) -> Result<(), String> {
-        let job = self.find(attempt.job, uid)?;
+    /// Does nothing if the job has begun.
+    pub(super) fn move_elsewhere(&mut self, attempt: AttemptId, uid: u32) -> Result<(), String> {
+        self.find(attempt.job, uid)?;
         let Some(NodeId { name: node, .. }) = self.node_to_begin_on(attempt, uid) else { return Ok(()) };
-        let is_untried = |other| other != node && !job.out_of_reach.contains(&other);
-        let has_another =
-            self.rooms(members).iter().any(|room| is_untried(room.node.name) && self.suits(room, job));
         let reason = format!("its `run` command cannot reach {node}");
-        if has_another && let Some(stop) = self.stop(attempt, JobState::Cancelled, &reason) {
+        if let Some(stop) = self.stop(attempt, JobState::Cancelled, &reason) {
             stop.requeue = true;
             self.job_mut(attempt.job).out_of_reach.insert(node);
         }
@@ -119,20 +111,20 @@ impl Queue {
         let job = self.jobs.get_mut(&attempt.job);
         let job = job.filter(|job| job.attempt == attempt.attempt && job.state == JobState::Running)?;
         job.state = JobState::Completing;
-        job.stop = Some(Stop {
+        job.stop = Some(Box::new(Stop {
             order: self.last_order,
             state,
             reason: reason.into(),
             requeue: false,
             at_once: false,
-        });
+        }));
         self.order_stop(attempt.job)
     }
 
     /// Makes the job's stop the newest order to its node.
     fn order_stop(&mut self, id: JobId) -> Option<&mut Stop> {
         let job = self.jobs.get_mut(&id)?;
-        let (start, stop) = job.start.as_ref().zip(job.stop.as_mut())?;
+        let (start, stop) = job.start.as_ref().zip(job.stop.as_deref_mut())?;
         self.last_order.0 += 1;
         stop.order = self.last_order;
         self.touched.jobs.push(id);

@@ -8,7 +8,6 @@ use sk_protocol::job::{Order, Tasks};
 use sk_protocol::manager::OrderNumber;
 
 use super::*;
-use crate::state::Proposal;
 
 fn on(node: &str, mut spec: JobSpec) -> JobSpec {
     spec.resources.node = Some(name(node));
@@ -30,8 +29,8 @@ fn on_two_nodes() -> JobSpec {
 impl Rack {
     fn submit_from(&mut self, era: u64, by: Option<AttemptId>) -> Reply {
         let (token, spec) = (Token(rand::random()), batch(|_| ()).into());
-        let command = Command::Submit { token, age: Duration::ZERO, spec, all_nodes_known: true };
-        self.state.apply_proposal(Proposal { now: self.now, era, by, command })
+        self.era = era;
+        self.commit(by, Submit { token, age: Duration::ZERO, spec, all_nodes_known: true }.into())
     }
 
     fn node_of(&self, job: JobId) -> String {
@@ -163,7 +162,7 @@ fn a_job_gets_a_draining_node_for_a_step_only_if_its_claim_came_first() {
     let mut rack = Rack::new(3, &[8, 8, 8]);
     let node = name("compute-2");
     let claim = |rack: &mut Rack, job| rack.apply(Command::Claim { job, nodes: [node].into() });
-    let [early, late] = [(); 2].map(|()| rack.submit(on_two_nodes()));
+    let [early, late] = [(); 2].map(|()| rack.submit(batch(|_| ())));
     assert_eq!(claim(&mut rack, early), Reply::Done);
     rack.apply(Command::Drain { node, draining: true });
     assert!(matches!(claim(&mut rack, late), Reply::Refused(_)));
@@ -231,7 +230,7 @@ fn no_number_goes_back_when_the_end_of_the_log_is_lost() {
     for era in [1_800_000_000, 1_800_000_100] {
         let (last_job, last_node) = (rack.submit(array(100, None)), rack.join("compute-1", 1));
         let last_epoch = rack.state.members.view.epoch;
-        rack.state = old.clone();
+        rack = Rack::with_state(old.clone());
         let Reply::Submitted(job) = rack.submit_from(era, None) else { panic!() };
         let members = rack.state.members.clone();
         assert!(job.0 >= last_job.0 + 100 && members.view.epoch > last_epoch);

@@ -43,14 +43,14 @@ fn the_history_is_bounded_in_bytes() {
         let job = rack.submit(spec.clone());
         rack.end(job, Completed);
     }
-    assert!(postcard::to_stdvec(&rack.state).unwrap().len() < 40 << 20);
+    assert!(sk_protocol::codec::encoded_bytes(&rack.state.to_stored()) < 40 << 20);
 }
 
 #[test]
 fn lists_that_are_short_only_when_encoded_fill_the_queue_sooner() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let spec = batch(|batch| batch.program.arguments = vec![Default::default(); 400_000]);
-    assert!((0..8).any(|_| rack.try_submit(spec.clone()).is_err_and(|why| why.contains("queue is full"))));
+    assert!((0..32).any(|_| rack.try_submit(spec.clone()).is_err_and(|why| why.contains("queue is full"))));
 }
 
 #[test]

@@ -8,7 +8,6 @@ use rand::{Rng, SeedableRng};
 use sk_protocol::job::Tasks;
 
 use super::*;
-use crate::state::Proposal;
 
 const COMPUTE_NODES: [&str; 3] = ["compute-0", "compute-1", "compute-2"];
 
@@ -71,7 +70,6 @@ impl History {
         let started = started.choose(random).map(|job| (job.compute.as_ref().unwrap().0, job.attempt));
         let (any, compute) =
             (jobs.choose(random).map(|job| job.attempt.job), *COMPUTE_NODES.choose(random).unwrap());
-        let mut by = None;
         let command = match (random.random_range(0..100), started, any, self.fenced.choose(random).copied()) {
             (0..20, Some((node, attempt)), ..) => Command::Begin { node, attempt },
             (20..35, Some((node, attempt)), ..) => {
@@ -91,21 +89,25 @@ impl History {
             (64..66, .., Some(node)) => Command::JobsGone(node),
             (66..68, ..) => Command::Drain { node: name(compute), draining: random.random() },
             _ => {
-                by = started.map(|(_, attempt)| attempt).filter(|_| random.random());
+                let by = started.map(|(_, attempt)| attempt).filter(|_| random.random());
                 let token = Token(random.random());
                 let spec = self.draw_spec(&jobs[jobs.len().saturating_sub(8)..], by).into();
-                Command::Submit { token, age: Duration::ZERO, spec, all_nodes_known: true }
+                let submit = Submit { token, age: Duration::ZERO, spec, all_nodes_known: true };
+                return self.submit(by, submit);
             }
         };
-        let proposal = Proposal { now: self.rack.now, era: 0, by, command: command.clone() };
-        match (command, self.rack.state.apply_proposal(proposal)) {
-            (Command::Submit { spec, .. }, Reply::Submitted(id)) => {
-                let tasks = (id.0..).map(JobId).take_while(|&id| self.rack.state.job(id, 0).is_ok());
-                self.submissions.insert(id, (*spec, tasks.collect()));
-            }
+        match (command.clone(), self.rack.commit(None, command.into())) {
             (Command::Requeue { attempt, .. }, Reply::Done) => _ = self.requeued.insert(attempt.job),
             (Command::Begin { node, attempt }, Reply::Done) => self.check_beginning(node, attempt),
             _ => {}
+        }
+    }
+
+    fn submit(&mut self, by: Option<AttemptId>, submit: Submit) {
+        let before = self.rack.state.high_water().job;
+        if let Reply::Submitted(id) = self.rack.commit(by, submit.clone().into()) {
+            let tasks = (before.0 + 1..=self.rack.state.high_water().job.0).map(JobId);
+            self.submissions.insert(id, (*submit.spec, tasks.collect()));
         }
     }
 
@@ -116,7 +118,7 @@ impl History {
 
     fn check_beginning(&mut self, node: NodeId, attempt: AttemptId) {
         assert_eq!(*self.begun.entry(attempt).or_insert(node), node, "{attempt:?} began twice");
-        let (_, (spec, _)) = self.submissions.range(..=attempt.job).next_back().unwrap();
+        let (spec, _) = self.submissions.values().find(|(_, tasks)| tasks.contains(&attempt.job)).unwrap();
         let has_asked =
             spec.batch.as_ref().is_some_and(|it| it.requeue) || self.requeued.contains(&attempt.job);
         let beginnings = self.begun.keys().filter(|other| other.job == attempt.job).count();
@@ -175,7 +177,11 @@ fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
     let empty = Rack::new(3, &[12, 12, 12]).state;
     for seed in 0..300 {
         println!("seed {seed}");
-        let rack = Rack { state: empty.clone(), nodes_are_deaf: true, ..Rack::default() };
+        let rack = Rack {
+            nodes_are_deaf: true,
+            doubts_its_leader: seed % 4 == 0,
+            ..Rack::with_state(empty.clone())
+        };
         let (submissions, fenced, begun, requeued, ends) = Default::default();
         let mut history =
             History { random: StdRng::seed_from_u64(seed), rack, submissions, fenced, begun, requeued, ends };

@@ -13,6 +13,7 @@ mod watched;
 
 use std::time::Duration;
 
+use sk_protocol::codec;
 use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::{
     Array, Batch, Condition, Dependency, Exit, JobInfo, JobSpec, JobState, Milestone, Outcome, Program,
@@ -22,16 +23,22 @@ use sk_protocol::manager::Token;
 use sk_protocol::placement::Filled;
 use sk_protocol::size::{ByteSize, GIB};
 
+use crate::leader::{Ask, Leader, Submit};
 use crate::state::{Application, Command, MemberChange, RackState, Reply};
 
 const UID: u32 = 1000;
 
 #[derive(Default)]
 struct Rack {
+    /// A follower's, so that tests see only what the log holds.
     state: RackState,
+    leader: Leader,
+    era: u64,
     now: Timestamp,
     /// Otherwise every job begins as soon as it has a node.
     nodes_are_deaf: bool,
+    /// Each request is also given to a new leader that has only a snapshot, and must have the same effect.
+    doubts_its_leader: bool,
 }
 
 fn name(text: &str) -> NodeName {
@@ -73,8 +80,31 @@ impl Rack {
         rack
     }
 
-    fn apply(&mut self, command: Command) -> Reply {
-        let reply = self.state.apply(self.now, command);
+    fn with_state(state: RackState) -> Self {
+        Self { leader: Leader::new(state.clone()), state, ..Self::default() }
+    }
+
+    fn commit(&mut self, by: Option<AttemptId>, ask: Ask) -> Reply {
+        let time = (self.now, self.era);
+        let twin = self.doubts_its_leader.then(|| {
+            let mut state =
+                RackState::from_stored(codec::decode(&codec::encode(&self.state.to_stored())).unwrap())
+                    .unwrap();
+            state.queue.touched = self.state.queue.touched.clone();
+            assert!(state == self.state, "a snapshot has lost something");
+            let reply = Leader::new(state.clone()).commit_to(&mut state, time, by, ask.clone());
+            (state, reply)
+        });
+        let reply = self.leader.commit_to(&mut self.state, time, by, ask);
+        assert!(
+            twin.is_none_or(|twin| twin.0 == self.state && twin.1 == reply),
+            "a new leader decides otherwise"
+        );
+        reply
+    }
+
+    fn apply(&mut self, ask: impl Into<Ask>) -> Reply {
+        let reply = self.commit(None, ask.into());
         loop {
             let touched = std::mem::take(&mut self.state.queue.touched).jobs;
             if touched.is_empty() || self.nodes_are_deaf {
@@ -84,7 +114,7 @@ impl Rack {
                 if let Ok(JobInfo { state: JobState::Running, attempt, compute: Some((node, _)), .. }) =
                     self.state.job(job, 0)
                 {
-                    self.state.apply(self.now, Command::Begin { node, attempt });
+                    self.commit(None, Command::Begin { node, attempt }.into());
                 }
             }
         }
@@ -145,12 +175,7 @@ impl Rack {
 
     fn try_submit(&mut self, spec: JobSpec) -> Result<JobId, String> {
         let token = Token(rand::random());
-        match self.apply(Command::Submit {
-            token,
-            age: Duration::ZERO,
-            spec: spec.into(),
-            all_nodes_known: true,
-        }) {
+        match self.apply(Submit { token, age: Duration::ZERO, spec: spec.into(), all_nodes_known: true }) {
             Reply::Submitted(job) => Ok(job),
             Reply::Refused(reason) => Err(reason),
             other => panic!("{other:?}"),

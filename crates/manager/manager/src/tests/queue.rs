@@ -6,9 +6,13 @@ use sk_protocol::job::Order;
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use super::*;
+use crate::leader::admission::ACTIVE_JOBS_MAX;
 
-fn submission(token: u128, age_seconds: u64) -> Command {
-    Command::Submit {
+/// So many of the largest arrays fit in one user's share of the queue.
+const ARRAYS_EACH: usize = ACTIVE_JOBS_MAX / 2 / 10_000;
+
+fn submission(token: u128, age_seconds: u64) -> Submit {
+    Submit {
         token: Token(token),
         age: Duration::from_secs(age_seconds),
         spec: attached(1, 1).into(),
@@ -46,7 +50,7 @@ fn the_history_is_bounded_and_a_forgotten_submission_cannot_run_again() {
 #[test]
 fn one_user_cannot_fill_the_queue() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
-    let refusal = (0..3).find_map(|_| rack.try_submit(array(10_000, None)).err()).unwrap();
+    let refusal = (0..=ARRAYS_EACH).find_map(|_| rack.try_submit(array(10_000, None)).err()).unwrap();
     assert!(refusal.contains("queue is full"));
     let mut other = array(10_000, None);
     other.user.uid += 1;
@@ -56,12 +60,12 @@ fn one_user_cannot_fill_the_queue() {
 #[test]
 fn arrays_that_never_quite_end_cannot_grow_the_queue_without_bound() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
-    for _ in 0..2 {
+    for _ in 0..ARRAYS_EACH {
         let first = rack.submit(array(10_000, Some(1)));
         (1..10_000)
             .for_each(|task| _ = rack.apply(Command::CancelTask { job: JobId(first.0 + task), uid: UID }));
     }
-    assert_eq!(rack.state.queue.pending_jobs() + rack.state.queue.running_jobs(), 2);
+    assert_eq!(rack.state.queue.pending_jobs() + rack.state.queue.running_jobs(), ARRAYS_EACH);
     assert!(rack.try_submit(array(10_000, None)).unwrap_err().contains("queue is full"));
 }
 
@@ -165,7 +169,7 @@ fn users_see_and_cancel_only_their_own_jobs() {
 fn random_histories_leak_nothing_and_survive_snapshots() {
     for seed in 0..20 {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut rack = Rack::new(3, &[8, 8, 8]);
+        let mut rack = Rack { doubts_its_leader: true, ..Rack::new(3, &[8, 8, 8]) };
         let active = |rack: &Rack| {
             rack.state.jobs(&JobFilter { active_only: true, ..JobFilter::default() }, 0).unwrap().0
         };
@@ -196,10 +200,6 @@ fn random_histories_leak_nothing_and_survive_snapshots() {
             }
             assert!(rack.state.queue.reserved_bytes() <= rack.state.members.reservable_bytes());
         }
-        assert_eq!(
-            postcard::from_bytes::<RackState>(&postcard::to_stdvec(&rack.state).unwrap()).unwrap(),
-            rack.state
-        );
         while let Some(job) = active(&rack).iter().rfind(|job| job.state != Pending) {
             rack.end(job.attempt.job, Completed);
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use sk_manager::leader::{Ask, Leader, Submit};
 use sk_manager::state::{Application, Command, MemberChange, RackState, Reply};
 use sk_protocol::ids::{AttemptId, NodeId, NodeName, Role};
 use sk_protocol::job::{
@@ -78,6 +79,7 @@ struct Node<'a> {
 #[derive(Default)]
 struct Manager {
     state: RackState,
+    leader: Leader,
     seconds: f64,
     tokens: u128,
 }
@@ -143,12 +145,7 @@ impl Manager {
         let name = job.kind.to_string().bytes().map(|digit| char::from(digit - b'0' + b'a')).collect();
         let spec = JobSpec { batch: Some(Batch::default()), ..JobSpec::new(name, user, resources) };
         let token = self.token();
-        match self.apply(Command::Submit {
-            token,
-            age: Duration::ZERO,
-            spec: spec.into(),
-            all_nodes_known: true,
-        }) {
+        match self.apply(Submit { token, age: Duration::ZERO, spec: spec.into(), all_nodes_known: true }) {
             Reply::Submitted(id) => Ok(id.0),
             other => bail!("a job was not accepted: {other:?}"),
         }
@@ -201,8 +198,9 @@ impl Manager {
         Token(self.tokens)
     }
 
-    fn apply(&mut self, command: Command) -> Reply {
-        self.state.apply(Timestamp((self.seconds * 1e3) as u64), command)
+    fn apply(&mut self, ask: impl Into<Ask>) -> Reply {
+        let now = Timestamp((self.seconds * 1e3) as u64);
+        self.leader.commit_to(&mut self.state, (now, 0), None, ask.into())
     }
 }
 

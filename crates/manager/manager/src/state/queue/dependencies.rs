@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Condition, Dependency, Hold, JobState, Milestone, Outcome};
 
@@ -14,11 +13,11 @@ use super::{Queue, Submission};
 /// Jobs that can never start, for the caller to end.
 type Hopeless = Vec<(JobId, Outcome)>;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Awaited {
-    undecided: BTreeSet<Condition>,
+    pub undecided: BTreeSet<Condition>,
     /// For a singleton, the latest of the earlier submissions with its name that have not ended.
-    namesake: Option<JobId>,
+    pub namesake: Option<JobId>,
 }
 
 impl Awaited {
@@ -124,10 +123,10 @@ impl Queue {
 
     fn has_pending_tasks(&self, id: JobId) -> bool {
         let submission = &self.submissions[&id];
-        let (priority, end) = (submission.priority(), JobId(id.0 + submission.tasks as u64));
+        let (priority, tasks) = (submission.priority(), submission.job_ids());
         !submission.held.is_empty()
             || !submission.following.is_empty()
-            || self.runnable.range((priority, id)..(priority, end)).next().is_some()
+            || self.runnable.range((priority, tasks.start)..(priority, tasks.end)).next().is_some()
     }
 
     /// Drops what has been decided about `job`. Returns whether the submission may still start.

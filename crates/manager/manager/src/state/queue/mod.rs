@@ -3,78 +3,93 @@
 mod dependencies;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{Condition, JobSpec, JobState, Outcome, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
 
-use self::dependencies::Awaited;
-use super::admission::charged_bytes;
-use super::capacity::Share;
-use super::expectation::{Expectation, Experience, Kind};
+pub(super) use self::dependencies::Awaited;
+use super::experience::Experience;
 use super::history::History;
 use super::leap;
-use super::lost_on::LostOn;
+use super::sizes::charged_bytes;
+use super::stored::{Expectation, Kind, LostOn, Share, Start, Stop};
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
-/// No one user may fill more than half of either bound.
-const ACTIVE_JOBS_MAX: usize = 50_000;
-const ACTIVE_BYTES_MAX: usize = 64 << 20;
-/// A token this young cannot have been forgotten in practice, and replicas' clocks may differ by this much.
-const TOKEN_SLACK: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// A submission that the leader has accepted. [`super::stored::Submission`] explains the fields.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admitted {
+    pub token: Token,
+    pub spec: Arc<JobSpec>,
+    pub kind: Option<Kind>,
+    pub requeues_max: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Queue {
-    pub(super) jobs: BTreeMap<JobId, Job>,
-    /// Under the id of their first job.
-    pub(super) submissions: BTreeMap<JobId, Submission>,
+    pub(crate) jobs: BTreeMap<JobId, Job>,
+    /// Under their own ids. An array has the id of one of its tasks.
+    pub(crate) submissions: BTreeMap<JobId, Submission>,
     /// The pending jobs that lack only room, in the order in which they get it.
-    pub(super) runnable: BTreeSet<(Priority, JobId)>,
-    pub(super) loads: BTreeMap<NodeName, Load>,
-    pub(super) reserved_bytes: u64,
-    pub(super) experience: Experience,
-    pub(super) last_order: OrderNumber,
-    pub(super) usage: BTreeMap<u32, Usage>,
-    pub(super) unfinished_jobs: usize,
-    last_job: JobId,
+    pub(crate) runnable: BTreeSet<(Priority, JobId)>,
+    /// Those among them that a `run` command waits for.
+    pub(super) runnable_attached: BTreeSet<JobId>,
+    pub(crate) loads: BTreeMap<NodeName, Load>,
+    pub(crate) reserved_bytes: u64,
+    pub(crate) experience: Experience,
+    pub(crate) last_order: OrderNumber,
+    /// For each compute node, the incarnation that was last given a job, and the order that started it.
+    pub(super) last_starts: BTreeMap<NodeName, (NodeId, OrderNumber)>,
+    /// By priority and user.
+    pub(crate) usage: BTreeMap<(Priority, u32), Usage>,
+    pub(crate) unfinished_jobs: usize,
+    pub(super) last_job: JobId,
     /// The last job from before the present era.
-    last_of_earlier_eras: JobId,
-    pub(super) tokens: BTreeMap<Token, JobId>,
+    pub(super) last_of_earlier_eras: JobId,
+    pub(crate) tokens: BTreeMap<Token, JobId>,
     /// Pairs of a job or array, and a submission that waits for it.
-    pub(super) dependents: BTreeSet<(JobId, JobId)>,
+    pub(crate) dependents: BTreeSet<(JobId, JobId)>,
     /// Pairs of a task or array, and a single task of a later array that waits for it.
-    pub(super) followers: BTreeSet<(JobId, JobId)>,
+    pub(crate) followers: BTreeSet<(JobId, JobId)>,
     /// The submissions that have not ended, or were lost with a node, by their user and name.
-    pub(super) names: BTreeSet<(u32, String, JobId)>,
-    pub(super) history: History,
-    #[serde(skip)]
+    pub(crate) names: BTreeSet<(u32, String, JobId)>,
+    pub(crate) history: History,
     pub touched: Touched,
 }
 
-/// Whom to wake. The queue's owner takes this after each command.
+/// What has changed, for those who wait and for the scheduler. The queue's owner takes this after each entry.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Touched {
     pub jobs: Vec<JobId>,
     pub nodes: Vec<NodeName>,
+    /// The jobs that have become runnable, or have ceased to be.
+    pub runnable: Vec<JobId>,
+    /// The jobs that can now give their children more memory or more nodes.
+    pub parents: Vec<JobId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Priority {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
     /// Its parent holds resources while it waits.
     Child,
     Ordinary,
 }
 
 /// What one `run` or `submit` asked for: a job, or an array of them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Submission {
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Submission {
     pub spec: Arc<JobSpec>,
     pub kind: Option<Kind>,
+    pub requeues_max: u32,
     pub submitted: Timestamp,
+    /// What its spec counts for against the bounds of the queue, and then of the history.
+    pub charged_bytes: usize,
+    pub first_job: JobId,
     pub tasks: usize,
     pub awaited: Awaited,
     /// The tasks that dependencies or the array's limit keep from being runnable.
@@ -91,19 +106,17 @@ pub(super) struct Submission {
     pub any_failed: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Job {
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Job {
     pub submission: JobId,
     pub array_index: Option<u32>,
     pub attempt: u32,
     pub node_failures: u32,
-    /// The later jobs that have started while it waited only to run better.
-    pub overtaken: u32,
     pub state: JobState,
-    pub start: Option<Start>,
-    pub stop: Option<Stop>,
+    pub start: Option<Box<Start>>,
+    pub stop: Option<Box<Stop>>,
     /// Of a requeued job, this is how its last attempt ended.
-    pub end: Option<(Timestamp, Outcome)>,
+    pub end: Option<Box<(Timestamp, Outcome)>>,
     /// The attached jobs that its present attempt has started, and that have not ended.
     pub children: BTreeSet<JobId>,
     /// The fenced nodes that had parts of its last attempt. The next does not start while those may run.
@@ -112,120 +125,71 @@ pub(super) struct Job {
     pub out_of_reach: BTreeSet<NodeName>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Start {
-    pub order: OrderNumber,
-    pub at: Timestamp,
-    pub node: NodeId,
-    pub share: Share,
-    pub expected: Expectation,
-    /// Its memory is out of its parent's `spare_bytes`.
-    pub is_borrowed: bool,
-    /// What it has reserved for its other nodes, and no step uses now.
-    pub spare_bytes: u64,
-    /// The other nodes that its steps have used, or are about to.
-    pub claimed: BTreeSet<NodeName>,
-    /// Its node has had leave to run it.
-    pub has_begun: bool,
-    /// Its own program has ended. The attempt is over once its children have too.
-    pub ending: Option<Ending>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Ending {
-    pub outcome: Outcome,
-    pub requeue: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Stop {
-    pub order: OrderNumber,
-    pub state: JobState,
-    pub reason: String,
-    /// Another attempt is to follow.
-    pub requeue: bool,
-    pub at_once: bool,
-}
-
-/// What runs on one compute node.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Load {
+/// What runs on one compute node. `taken` includes the CPUs that other nodes' jobs hold here.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Load {
     pub jobs: BTreeSet<JobId>,
     pub taken: Share,
     pub expected: Expectation,
 }
 
 /// What one user has in the queue. An array counts in full until its last task ends, since all are kept until then.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Usage {
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Usage {
     pub jobs: usize,
     pub bytes: usize,
 }
 
+impl Usage {
+    pub fn plus(self, other: Self) -> Self {
+        Self { jobs: self.jobs + other.jobs, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl Priority {
+    pub fn of(spec: &JobSpec) -> Self {
+        if spec.parent.is_some() { Self::Child } else { Self::Ordinary }
+    }
+}
+
 impl Submission {
     pub fn priority(&self) -> Priority {
-        if self.spec.parent.is_some() { Priority::Child } else { Priority::Ordinary }
+        Priority::of(&self.spec)
+    }
+
+    pub fn job_ids(&self) -> Range<JobId> {
+        self.first_job..JobId(self.first_job.0 + self.tasks as u64)
     }
 }
 
 impl Queue {
-    /// The job that an earlier try with this token made, if there was one.
-    pub(super) fn earlier_submission(
-        &self,
-        now: Timestamp,
-        token: Token,
-        age: Duration,
-    ) -> Result<Option<JobId>, String> {
-        let known = self.tokens.get(&token).copied();
-        let first_try = now.0.saturating_sub(age.saturating_add(TOKEN_SLACK).as_millis() as u64);
-        if known.is_none() && age > TOKEN_SLACK && first_try < self.history.newest_forgotten.0 {
-            return Err(
-                "this submission was interrupted for so long that the rack cannot tell whether it already \
-                        ran; check for its results before you submit it again"
-                    .into(),
-            );
+    pub(super) fn submit(&mut self, now: Timestamp, admitted: Admitted) -> Result<JobId, String> {
+        let Admitted { token, spec, kind, requeues_max } = admitted;
+        if let Some(&id) = self.tokens.get(&token) {
+            return Ok(id);
         }
-        Ok(known)
-    }
-
-    pub(super) fn submit(
-        &mut self,
-        now: Timestamp,
-        token: Token,
-        mut spec: JobSpec,
-    ) -> Result<JobId, String> {
-        let uid = spec.user.uid;
-        // A user's groups need not fit in the greeting of a relayed link, so they come from the calling job.
-        let caller = spec.parent.and_then(|parent| self.jobs.get(&parent)).map(|job| &self.spec_of(job).user);
-        if let Some(caller) = caller.filter(|caller| caller.uid == uid) {
-            spec.user.groups.clone_from(&caller.groups);
-        }
-        // A job that submitted this one may wait for it, and would never give up the cache that it waited for.
-        let kind = Kind::of(&spec).filter(|_| spec.parent.is_none());
-        // A batch job's parent does not wait for it, and so has nothing to lend.
-        let runs = |&job: &JobId| {
-            self.jobs.get(&job).and_then(|it| self.node_of(AttemptId { job, attempt: it.attempt })).is_some()
-        };
-        spec.parent = spec.parent.filter(|parent| spec.batch.is_none() && runs(parent));
-        spec.is_step &= spec.parent.is_some();
-        self.check_dependency(&spec.dependency, uid)?;
         let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
         let indexes: Vec<_> =
             array.map_or(vec![None], |array| array.indexes.iter().copied().map(Some).collect());
-        self.charge(uid, Usage { jobs: indexes.len(), bytes: charged_bytes(&spec) })?;
+        if indexes.is_empty() || spec.parent.is_some_and(|parent| array.is_some() || !self.is_running(parent))
+        {
+            return Err("the submission has no tasks, or a parent that cannot wait for it".into());
+        }
+        self.check_dependency(&spec.dependency, spec.user.uid)?;
 
-        let (id, tasks) = (JobId(self.last_job.0 + 1), indexes.len());
+        let (first_job, tasks) = (JobId(self.last_job.0 + 1), indexes.len());
+        let id = first_job;
         let held = indexes.into_iter().map(|array_index| self.add_job(id, array_index)).collect();
-        self.tokens.insert(token, id);
-        self.names.insert((uid, spec.name.clone(), id));
         if let Some(parent) = spec.parent {
             self.job_mut(parent).children.insert(id);
         }
-        let spec = Arc::new(spec);
         let submission = Submission {
+            charged_bytes: charged_bytes(&spec),
             kind,
+            requeues_max,
             spec,
             submitted: now,
+            first_job,
             tasks,
             awaited: Awaited::default(),
             held,
@@ -237,21 +201,19 @@ impl Queue {
             unfinished: tasks,
             any_failed: false,
         };
-        self.submissions.insert(id, submission);
+        self.add_submission(id, submission);
         let hopeless = self.begin_waiting(id);
         self.finish_all(now, hopeless);
         Ok(id)
     }
 
     fn add_job(&mut self, submission: JobId, array_index: Option<u32>) -> JobId {
-        let state = JobState::Pending;
         let job = Job {
             submission,
             array_index,
             attempt: 0,
             node_failures: 0,
-            overtaken: 0,
-            state,
+            state: JobState::Pending,
             start: None,
             stop: None,
             end: None,
@@ -261,26 +223,61 @@ impl Queue {
         };
         self.last_job.0 += 1;
         self.jobs.insert(self.last_job, job);
-        self.unfinished_jobs += 1;
         self.last_job
     }
 
-    fn charge(&mut self, uid: u32, more: Usage) -> Result<(), String> {
-        let add = |a: Usage, b: &Usage| Usage { jobs: a.jobs + b.jobs, bytes: a.bytes + b.bytes };
-        let exceeds =
-            |usage: Usage, part| usage.jobs > ACTIVE_JOBS_MAX / part || usage.bytes > ACTIVE_BYTES_MAX / part;
-        let own = self.usage.get(&uid).into_iter().fold(more, add);
-        if exceeds(own, 2) || exceeds(self.usage.values().fold(more, add), 1) {
-            return Err(
-                "the queue is full; wait for some jobs to end, or submit similar jobs as one array".into()
-            );
+    /// Enters a new or restored submission in the indexes, and charges its user.
+    pub(super) fn add_submission(&mut self, id: JobId, submission: Submission) {
+        let uid = submission.spec.user.uid;
+        self.tokens.insert(submission.token, id);
+        self.unfinished_jobs += submission.unfinished;
+        if submission.unfinished > 0 {
+            let usage = self.usage.entry((submission.priority(), uid)).or_default();
+            *usage = usage.plus(Usage { jobs: submission.tasks, bytes: submission.charged_bytes });
         }
-        self.usage.insert(uid, own);
-        Ok(())
+        if submission.unfinished > 0 || !submission.lost_on.is_empty() {
+            self.names.insert((uid, submission.spec.name.clone(), id));
+        }
+        self.submissions.insert(id, submission);
+    }
+
+    pub(crate) fn is_runnable(&self, id: JobId) -> bool {
+        [Priority::Child, Priority::Ordinary]
+            .into_iter()
+            .any(|priority| self.runnable.contains(&(priority, id)))
+    }
+
+    pub(super) fn make_runnable(&mut self, id: JobId) {
+        let spec = self.spec_of(&self.jobs[&id]);
+        let (priority, is_attached) = (Priority::of(spec), spec.batch.is_none());
+        self.runnable.insert((priority, id));
+        self.runnable_attached.extend(is_attached.then_some(id));
+        self.touched.runnable.push(id);
+    }
+
+    pub(super) fn leave_runnable(&mut self, id: JobId) {
+        if self.runnable.remove(&(Priority::of(self.spec_of(&self.jobs[&id])), id)) {
+            self.runnable_attached.remove(&id);
+            self.touched.runnable.push(id);
+        }
+    }
+
+    /// Whether the job has a node, and its program has not ended.
+    pub(crate) fn is_running(&self, job: JobId) -> bool {
+        self.jobs.get(&job).and_then(|it| self.node_of(AttemptId { job, attempt: it.attempt })).is_some()
+    }
+
+    pub(crate) fn parents_start(&self, job: &Job) -> Option<&Start> {
+        self.jobs[&self.spec_of(job).parent?].start.as_deref()
+    }
+
+    /// What the job may take of its parent's reservation.
+    pub(crate) fn borrowable_bytes(&self, job: &Job) -> u64 {
+        self.parents_start(job).filter(|_| self.spec_of(job).is_step).map_or(0, |start| start.spare_bytes)
     }
 
     /// Someone else's job looks the same as none.
-    pub(super) fn find(&self, id: JobId, uid: u32) -> Result<&Job, String> {
+    pub(crate) fn find(&self, id: JobId, uid: u32) -> Result<&Job, String> {
         let job = self.jobs.get(&id).filter(|job| uid == ROOT || self.spec_of(job).user.uid == uid);
         job.ok_or_else(|| {
             format!("you have no job {id}, or it ended long ago; `splitkernel jobs` lists yours")
@@ -292,7 +289,7 @@ impl Queue {
     }
 
     /// `None` unless the attempt has a node, and has not been reported to have ended there.
-    pub(super) fn node_of(&self, attempt: AttemptId) -> Option<NodeId> {
+    pub(crate) fn node_of(&self, attempt: AttemptId) -> Option<NodeId> {
         let job = self
             .jobs
             .get(&attempt.job)
@@ -319,7 +316,9 @@ impl Queue {
     pub(super) fn begin_era(&mut self, began: Timestamp) {
         self.last_of_earlier_eras = self.last_job;
         self.last_job.0 = leap(self.last_job.0, began);
-        self.jobs.values_mut().filter_map(|job| job.start.as_mut()).for_each(|start| start.has_begun = true);
+        for (_, id) in self.running().collect::<Vec<_>>() {
+            self.job_mut(id).start.iter_mut().for_each(|start| start.has_begun = true);
+        }
     }
 
     /// To the clock's microseconds, which no count of jobs keeps up with. So it passes what any lost log gave out.
@@ -332,17 +331,18 @@ impl Queue {
     }
 
     /// If so, a lost part of the log may have started it.
-    pub(super) fn is_from_an_earlier_era(&self, job: &Job) -> bool {
+    pub(crate) fn is_from_an_earlier_era(&self, job: &Job) -> bool {
         job.submission <= self.last_of_earlier_eras
     }
 
-    pub(super) fn spec_of(&self, job: &Job) -> &Arc<JobSpec> {
+    pub(crate) fn spec_of(&self, job: &Job) -> &Arc<JobSpec> {
         &self.submissions[&job.submission].spec
     }
 
     /// The job itself, or all the tasks of the array that it names.
     pub(super) fn tasks_of(&self, id: JobId) -> impl Iterator<Item = JobId> + use<> {
-        (id.0..).take(self.submissions.get(&id).map_or(1, |submission| submission.tasks)).map(JobId)
+        let ids = self.submissions.get(&id).map_or(id..JobId(id.0 + 1), Submission::job_ids);
+        (ids.start.0..ids.end.0).map(JobId)
     }
 
     /// Makes as many of a submission's held tasks runnable as its dependencies and its limit allow.
@@ -350,11 +350,13 @@ impl Queue {
         let submission = self.submissions.get_mut(&id).expect("only ended submissions are forgotten");
         let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
         let most = array.and_then(|array| array.running_max).map_or(usize::MAX, |most| most as usize);
+        let mut released = Vec::new();
         while submission.awaited.is_empty()
             && submission.unfinished - submission.held.len() - submission.following.len() < most
             && let Some(task) = submission.held.pop_first()
         {
-            self.runnable.insert((submission.priority(), task));
+            released.push(task);
         }
+        released.into_iter().for_each(|task| self.make_runnable(task));
     }
 }

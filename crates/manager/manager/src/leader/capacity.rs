@@ -1,10 +1,11 @@
 //! How much memory the rack may promise, and what a job takes of a compute node.
 
-use serde::{Deserialize, Serialize};
 use sk_protocol::ids::NodeName;
 use sk_protocol::job::Resources;
 use sk_protocol::size::MIB;
 use sk_protocol::view::Member;
+
+use crate::state::stored::Share;
 
 /// The least cache that is set aside for a job, as for one that leaves the size to its node. The node shares the rest by need.
 const CACHE_FLOOR_BYTES: u64 = 16 * MIB;
@@ -30,13 +31,6 @@ pub fn reservable_bytes(capacities: impl Iterator<Item = u64>) -> u64 {
     two_copy_bytes(&capacities)
 }
 
-/// An amount of one compute node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Share {
-    pub cpus: u32,
-    pub cache_bytes: u64,
-}
-
 impl Share {
     pub fn whole(node: &Member) -> Self {
         Self { cpus: node.cpus, cache_bytes: node.capacity_bytes }
@@ -51,17 +45,6 @@ impl Share {
 
     pub fn covers(self, other: Self) -> bool {
         self.cpus >= other.cpus && self.cache_bytes >= other.cache_bytes
-    }
-
-    pub fn plus(self, other: Self) -> Self {
-        Self { cpus: self.cpus + other.cpus, cache_bytes: self.cache_bytes + other.cache_bytes }
-    }
-
-    pub fn minus(self, other: Self) -> Self {
-        Self {
-            cpus: self.cpus.saturating_sub(other.cpus),
-            cache_bytes: self.cache_bytes.saturating_sub(other.cache_bytes),
-        }
     }
 }
 

@@ -1,0 +1,247 @@
+//! What the rack refuses outright, and when it holds all new work back.
+
+use std::time::Duration;
+
+use sk_protocol::codec::encoded_bytes;
+use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
+use sk_protocol::job::{JobSpec, Resources, Timestamp};
+use sk_protocol::manager::Token;
+use sk_protocol::placement::{COPIES, Pressure};
+use sk_protocol::size::{ByteSize, MIB};
+use sk_protocol::storage::{self, DURABLE_COPIES};
+use sk_protocol::view::{Member, MemberState};
+
+use super::Submit;
+use super::capacity::{reservable_bytes, suits, two_copy_bytes};
+use crate::state::queue::{Priority, Queue, Usage};
+use crate::state::sizes::{charged_bytes, summary};
+use crate::state::stored::Kind;
+use crate::state::{Admitted, Application, CAPACITY_BYTES_MAX, Members, RackState};
+
+/// For new work, and once more for the children of running jobs. No one user may fill more than half of either bound.
+pub const ACTIVE_JOBS_MAX: usize = 250_000;
+const ACTIVE_BYTES_MAX: usize = 256 << 20;
+/// A token this young cannot have been forgotten in practice, and replicas' clocks may differ by this much.
+const TOKEN_SLACK: Duration = Duration::from_secs(5);
+const REQUEUES_MAX: u32 = 3;
+const CPUS_MAX: u32 = 1 << 14;
+const INCARNATION_MAX: Incarnation = Incarnation(1 << 60);
+const ADDRESS_BYTES_MAX: usize = 512;
+const NAME_BYTES_MAX: usize = 256;
+const SPEC_BYTES_MAX: usize = MIB as usize;
+/// What stays in the history, which is all but the program's arguments and environment.
+const SUMMARY_BYTES_MAX: usize = 16 << 10;
+const ARRAY_TASKS_MAX: usize = 10_000;
+
+/// The job that an earlier try with this token made, if there was one.
+pub fn earlier_submission(
+    queue: &Queue,
+    now: Timestamp,
+    token: Token,
+    age: Duration,
+) -> Result<Option<JobId>, String> {
+    let known = queue.tokens.get(&token).copied();
+    let first_try = now.0.saturating_sub(age.saturating_add(TOKEN_SLACK).as_millis() as u64);
+    if known.is_none() && age > TOKEN_SLACK && first_try < queue.history.newest_forgotten.0 {
+        return Err(
+            "this submission was interrupted for so long that the rack cannot tell whether it already \
+                    ran; check for its results before you submit it again"
+                .into(),
+        );
+    }
+    Ok(known)
+}
+
+pub fn admit(
+    state: &RackState,
+    Submit { token, mut spec, all_nodes_known, .. }: Submit,
+) -> Result<Admitted, String> {
+    let RackState { members, queue, .. } = state;
+    check_spec(&spec)?;
+    if all_nodes_known {
+        check_could_ever_fit(&spec, members)?;
+    }
+    // A user's groups need not fit in the greeting of a relayed link, so they come from the calling job.
+    let caller = spec.parent.and_then(|parent| queue.jobs.get(&parent)).map(|job| &queue.spec_of(job).user);
+    if let Some(caller) = caller.filter(|caller| caller.uid == spec.user.uid) {
+        spec.user.groups.clone_from(&caller.groups);
+    }
+    // A job that submitted this one may wait for it, and would never give up the cache that it waited for.
+    let kind = Kind::of(&spec).filter(|_| spec.parent.is_none());
+    // A batch job's parent does not wait for it, and so has nothing to lend.
+    spec.parent = spec.parent.filter(|&parent| spec.batch.is_none() && queue.is_running(parent));
+    spec.is_step &= spec.parent.is_some();
+    check_queue_has_room(queue, &spec)?;
+    Ok(Admitted { token, spec: spec.into(), kind, requeues_max: REQUEUES_MAX })
+}
+
+/// A running job's children are part of work that was admitted, so no number of waiting jobs keeps them out.
+///
+/// Even when others' children have filled their bound, a job may have one small child for each CPU that it holds.
+fn check_queue_has_room(queue: &Queue, spec: &JobSpec) -> Result<(), String> {
+    let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
+    let more = Usage { jobs: array.map_or(1, |array| array.indexes.len()), bytes: charged_bytes(spec) };
+    let priority = Priority::of(spec);
+    let exceeds = |users: std::ops::RangeInclusive<u32>, part: usize| {
+        let usages = queue.usage.range((priority, *users.start())..=(priority, *users.end()));
+        let usage = usages.fold(more, |sum, (_, &usage)| sum.plus(usage));
+        usage.jobs > ACTIVE_JOBS_MAX / part || usage.bytes > ACTIVE_BYTES_MAX / part
+    };
+    if !exceeds(spec.user.uid..=spec.user.uid, 2) && !exceeds(0..=u32::MAX, 1) {
+        return Ok(());
+    }
+    let Some(parent) = spec.parent.map(|parent| &queue.jobs[&parent]) else {
+        return Err(
+            "the queue is full; wait for some jobs to end, or submit similar jobs as one array".into()
+        );
+    };
+    let held = queue.spec_of(parent);
+    let cpus = u64::from(held.resources.cpus) * u64::from(held.nodes());
+    if (parent.children.len() as u64) < cpus && more.bytes <= SUMMARY_BYTES_MAX {
+        return Ok(());
+    }
+    Err("running jobs have started too many others; wait for some of those to end".into())
+}
+
+pub fn check_application(application: &Application) -> Result<(), String> {
+    let Application { name, address, capacity_bytes, cpus, at_least, .. } = application;
+    if *capacity_bytes > CAPACITY_BYTES_MAX || *cpus > CPUS_MAX {
+        return Err(format!(
+            "{name} claims more capacity than any machine has; correct it in the rack's file"
+        ));
+    }
+    if *at_least > INCARNATION_MAX || address.len() > ADDRESS_BYTES_MAX {
+        return Err(format!("{name} asks for an incarnation or an address that makes no sense"));
+    }
+    Ok(())
+}
+
+pub fn check_can_spare(RackState { members, queue, .. }: &RackState, name: NodeName) -> Result<(), String> {
+    let role = name.role;
+    let others = members.usable(role).filter(|(node, _)| node.name != name);
+    let capacities: Vec<_> = others.map(|(node, member)| members.room(node, member).space_bytes).collect();
+    let copies = match role {
+        Role::Memory => COPIES,
+        Role::Storage => storage::COPIES,
+        Role::Compute | Role::Manager => 0,
+    };
+    if capacities.len() < copies {
+        return Err(format!("{name}'s data needs {copies} other {role} nodes that are up; add one first"));
+    }
+    if role == Role::Memory && two_copy_bytes(&capacities) < queue.reserved_bytes {
+        return Err(format!(
+            "the running jobs do not fit without {name}; wait for some, or add a memory node"
+        ));
+    }
+    Ok(())
+}
+
+pub fn check_spec(spec: &JobSpec) -> Result<(), String> {
+    let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
+    let problem = if spec.resources.cpus == 0 {
+        "a job needs at least one CPU; raise -c".into()
+    } else if spec.resources.memory.0 == 0 {
+        "a job needs some memory; raise --mem".into()
+    } else if spec.name.len() > NAME_BYTES_MAX {
+        format!("a job's name may have {NAME_BYTES_MAX} bytes at most")
+    } else if encoded_bytes(spec) > SPEC_BYTES_MAX {
+        "the job's script, arguments and environment exceed 1M; put the bulk in a file on the rack".into()
+    } else if encoded_bytes(&summary(spec)) > SUMMARY_BYTES_MAX {
+        "the job's directory, output path, comment or list of nodes is too long".into()
+    } else if array.is_some_and(|array| !(1..=ARRAY_TASKS_MAX).contains(&array.indexes.len())) {
+        format!("an array needs from 1 to {ARRAY_TASKS_MAX} tasks")
+    } else if array.is_some_and(|array| array.running_max == Some(0)) {
+        "an array must be allowed to run at least one task at a time".into()
+    } else {
+        return Ok(());
+    };
+    Err(problem)
+}
+
+/// Counts the nodes that are down too, since they may come back.
+fn check_could_ever_fit(spec: &JobSpec, members: &Members) -> Result<(), String> {
+    check_fits_memory_nodes(spec, members)?;
+    check_fits_a_compute_node(&spec.resources, members)
+}
+
+fn check_fits_memory_nodes(spec: &JobSpec, members: &Members) -> Result<(), String> {
+    let capacities: Vec<_> =
+        members.of_role(Role::Memory).map(|(node, member)| members.room(node, member).space_bytes).collect();
+    let most = match capacities[..] {
+        [only] => only,
+        _ => reservable_bytes(capacities.into_iter()),
+    };
+    if spec.reservation().0 > most {
+        let on_each =
+            if spec.nodes() > 1 { format!(" on each of {} nodes", spec.nodes()) } else { String::new() };
+        return Err(format!(
+            "--mem {}{on_each} can never fit: with two copies of every page and room to rebuild a lost memory node, this rack \
+             holds {}; ask for less, or add memory nodes",
+            spec.resources.memory,
+            ByteSize(most / MIB * MIB),
+        ));
+    }
+    Ok(())
+}
+
+fn check_fits_a_compute_node(resources: &Resources, members: &Members) -> Result<(), String> {
+    let nodes = || {
+        members
+            .of_role(Role::Compute)
+            .filter(|(node, _)| resources.node.is_none_or(|wanted| wanted == node.name))
+            .filter(|(node, _)| !resources.excluded.contains(&node.name))
+    };
+    if nodes().any(|(node, member)| suits(resources, node.name, member)) {
+        return Ok(());
+    }
+    let which = resources.node.map_or("the largest compute node".into(), |name| name.to_string());
+    let Some(cpus) = nodes().map(|(_, node)| node.cpus).max() else {
+        let name = resources.node.map(|name| format!(" called {name}")).unwrap_or_default();
+        let unless = if resources.excluded.is_empty() { "" } else { " that is not excluded" };
+        return Err(format!(
+            "the rack has no compute node{name}{unless}; `splitkernel nodes` lists the nodes"
+        ));
+    };
+    let caches = nodes().filter(|(_, node)| node.cpus >= resources.cpus).map(|(_, node)| node.capacity_bytes);
+    Err(match caches.max() {
+        None => format!("-c {} can never fit: {which} has {cpus} CPUs; ask for fewer", resources.cpus),
+        Some(cache) => format!(
+            "--cache {} can never fit: {which} has a cache of {}; ask for less, or leave --cache out",
+            resources.cache.unwrap_or_default(),
+            ByteSize(cache),
+        ),
+    })
+}
+
+impl Members {
+    pub fn reservable_bytes(&self) -> u64 {
+        reservable_bytes(self.usable(Role::Memory).map(|(node, member)| self.room(node, member).space_bytes))
+    }
+
+    /// A node that is still copying a group gets all its new writes, so a job that starts now has two copies throughout.
+    fn protects_writes(&self) -> bool {
+        let answers = |node: &NodeId| {
+            self.view.members.get(&node.name).is_some_and(|member| member.state != MemberState::Suspected)
+                && !self.view.placement.has_failed_disk(node.name)
+        };
+        self.view.placement.groups.iter().all(|group| group.chain().filter(answers).count() >= COPIES)
+    }
+
+    /// Why no job at all may start now.
+    pub fn admission_hold(&self) -> Option<&'static str> {
+        let has_room =
+            |&(node, member): &(NodeId, &Member)| self.room(node, member).pressure < Pressure::Full;
+        let storage_needed = self.of_role(Role::Storage).count().clamp(1, DURABLE_COPIES);
+        if self.usable(Role::Memory).count() < COPIES {
+            Some("fewer than two memory nodes are up, so a new job's memory could not have two copies")
+        } else if !self.protects_writes() {
+            Some("some pages are left with one memory node that answers, so a new job's could be too")
+        } else if self.usable(Role::Memory).filter(has_room).count() < COPIES {
+            Some("the memory nodes are full")
+        } else if self.serving(Role::Storage).count() < storage_needed {
+            Some("too few storage nodes are up to save a new job's files")
+        } else {
+            None
+        }
+    }
+}

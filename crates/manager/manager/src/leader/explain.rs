@@ -1,0 +1,67 @@
+//! Tells a user why the scheduler has not started a job.
+
+use sk_protocol::ids::JobId;
+use sk_protocol::job::Condition;
+
+use super::rooms::has_enough_nodes;
+use crate::state::RackState;
+use crate::state::queue::{Job, Priority};
+
+impl RackState {
+    /// The words change only when the cause does, since every change wakes whoever watches the job.
+    pub(crate) fn why_waiting(&self, id: JobId, job: &Job) -> String {
+        let Self { members, queue, .. } = self;
+        let submission = &queue.submissions[&job.submission];
+        let resources = &submission.spec.resources;
+        if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
+            return format!("it waits for job {job} to {must}");
+        }
+        if submission.held.contains(&id) {
+            return "its array already runs as many tasks as it may".into();
+        }
+        if let Some(hold) = members.admission_hold() {
+            return hold.into();
+        }
+        if let Some(node) = queue.awaited_fence(job, members) {
+            return format!("it waits until what came before it must have stopped on {node}");
+        }
+        let (priority, memory) = (submission.priority(), submission.spec.reservation());
+        let needs_memory = memory.0 > queue.borrowable_bytes(job);
+        let mut rooms = queue.rooms(members);
+        if !has_enough_nodes(&rooms, &submission.spec) {
+            return format!(
+                "it waits for {} compute nodes to be up and taking jobs",
+                submission.spec.nodes()
+            );
+        }
+        let has_its_cpus =
+            rooms.iter().filter(|room| room.has_cpus_for_steps(&submission.spec, priority)).count()
+                >= submission.spec.nodes() as usize;
+        rooms.retain(|room| queue.suits(room, job));
+        let (reservable, expected) = (members.reservable_bytes(), queue.expectation(job));
+        let fitting = || rooms.iter().filter(|room| room.fits(resources, priority));
+        let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
+        if rooms.is_empty() {
+            let node = resources.node.map_or("a suitable compute node".into(), |node| node.to_string());
+            format!("it waits for {node} to be up and taking jobs")
+        } else if needs_memory && memory.0 > reservable {
+            format!("too few memory nodes are up to protect {memory} of memory")
+        } else if needs_memory && memory.0 > reservable.saturating_sub(queue.reserved_bytes) {
+            format!("it waits for other jobs to free {memory} of memory")
+        } else if priority != Priority::Child && expected.memory_bytes > queue.unexpected_dram(members) {
+            "it waits for other jobs to free DRAM, so that its memory need not be on disk".into()
+        } else if submission.spec.nodes() > 1 && !has_its_cpus {
+            format!("it waits for other jobs to free enough CPUs on {} nodes", submission.spec.nodes())
+        } else if fitting().any(|room| room.has_cache_for(resources, expected, priority)) {
+            "the free resources are kept for an earlier job".into()
+        } else if fitting().next().is_some() {
+            format!(
+                "it waits{place} for as much cache as its earlier runs needed; --cache starts it with less"
+            )
+        } else if priority == Priority::Child || rooms.iter().any(|room| room.free.cpus >= resources.cpus) {
+            format!("it waits for other jobs to free enough cache{place}")
+        } else {
+            format!("it waits for other jobs to free enough CPUs{place}")
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Everything that the manager decides: what to admit, where jobs and pages go, and what to forget.
+//!
+//! Only the leader runs this, outside the log, so a release may change any of it while older replicas follow. The leader
+//! has a copy of the state. It applies each request to that, decides what follows, and logs requests and decisions as
+//! one [`Entry`]. So one commit both accepts a job and starts it, or both fences a node and repairs its groups.
+//!
+//! Whatever else it keeps can be rebuilt from the state, so whoever leads next carries on.
+
+pub(crate) mod admission;
+mod capacity;
+mod draft;
+mod expectation;
+mod explain;
+mod forgetting;
+mod rooms;
+mod schedule;
+mod stuck;
+mod waiting;
+
+use std::time::Duration;
+
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
+use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp, shortened};
+use sk_protocol::manager::Token;
+use sk_protocol::view::MemberState;
+
+use self::draft::Draft;
+use self::schedule::Scheduler;
+use crate::state::{Change, Command, Entry, RackState, Reply};
+
+/// Enough that a delayed copy of an old application cannot fence the incarnation that came after it.
+const TOKENS_PER_NODE: usize = 8;
+
+#[derive(Clone, Debug)]
+pub enum Ask {
+    Submit(Submit),
+    Command(Command),
+}
+
+/// See [`sk_protocol::manager::Request::Submit`].
+#[derive(Clone, Debug)]
+pub struct Submit {
+    pub token: Token,
+    pub age: Duration,
+    pub spec: Box<JobSpec>,
+    /// Until then, no request can be judged too large.
+    pub all_nodes_known: bool,
+}
+
+impl From<Command> for Ask {
+    fn from(command: Command) -> Self {
+        Self::Command(command)
+    }
+}
+
+impl From<Submit> for Ask {
+    fn from(submit: Submit) -> Self {
+        Self::Submit(submit)
+    }
+}
+
+/// Call [`begin_entry`](Self::begin_entry), then [`handle`](Self::handle) for each request, then
+/// [`finish_entry`](Self::finish_entry). The replies hold only once the replicas have applied that entry. If they may not
+/// have, make a new `Leader` from their state.
+pub struct Leader {
+    draft: Draft,
+    scheduler: Scheduler,
+}
+
+impl Default for Leader {
+    fn default() -> Self {
+        Self::new(RackState::default())
+    }
+}
+
+impl Leader {
+    pub fn new(state: RackState) -> Self {
+        Self { scheduler: Scheduler::new(&state.queue), draft: Draft::new(state) }
+    }
+
+    /// `era` rises when an operator's override may have lost the end of the log.
+    pub fn begin_entry(&mut self, now: Timestamp, era: u64) {
+        self.draft.begin(now);
+        if era > self.draft.state().era {
+            self.draft.decide(Command::BeginEra(era));
+            self.place_pages();
+        }
+    }
+
+    /// `by` is the attempt from inside which the request comes.
+    pub fn handle(&mut self, by: Option<AttemptId>, ask: Ask) -> Reply {
+        let reply = self.draft.state().check_asker(by).and_then(|()| match ask {
+            Ask::Submit(submit) => self.submit(by, submit),
+            Ask::Command(command) => self.command(by, command),
+        });
+        self.place_pages();
+        reply.unwrap_or_else(Reply::Refused)
+    }
+
+    /// The size of the requests so far.
+    pub fn entry_bytes(&self) -> usize {
+        self.draft.bytes()
+    }
+
+    pub fn finish_entry(&mut self) -> Entry {
+        self.scheduler.schedule(&mut self.draft);
+        forgetting::forget_excess(&mut self.draft);
+        self.draft.finish()
+    }
+
+    /// For tests and models, whose log commits at once: one request becomes an entry, which `replica` applies.
+    pub fn commit_to(
+        &mut self,
+        replica: &mut RackState,
+        (now, era): (Timestamp, u64),
+        by: Option<AttemptId>,
+        ask: Ask,
+    ) -> Reply {
+        self.begin_entry(now, era);
+        let reply = self.handle(by, ask);
+        assert!(replica.apply_entry(self.finish_entry()), "the replica follows another leader");
+        reply
+    }
+
+    fn submit(&mut self, by: Option<AttemptId>, submit: Submit) -> Result<Reply, String> {
+        let (state, now) = (self.draft.state(), self.draft.now());
+        if let Some(job) = admission::earlier_submission(&state.queue, now, submit.token, submit.age)? {
+            return Ok(Reply::Submitted(job));
+        }
+        let command = Command::Admit(admission::admit(state, submit)?);
+        let reply = self.draft.record(Change { by, command });
+        if let Reply::Submitted(job) = reply {
+            stuck::fail_if_stranded(&mut self.draft, job);
+        }
+        Ok(reply)
+    }
+
+    fn command(&mut self, by: Option<AttemptId>, mut command: Command) -> Result<Reply, String> {
+        match &mut command {
+            Command::Join(application) => admission::check_application(application)?,
+            Command::Drain { node, draining: true } => self.prepare_drain(*node)?,
+            Command::Move { attempt, uid } if self.has_nowhere_to_go(*attempt, *uid) => {
+                return Ok(Reply::Done);
+            }
+            Command::Ended { node, attempt, outcome } => {
+                outcome.reason = outcome.reason.take().map(shortened);
+                self.learn(*node, *attempt, outcome);
+            }
+            _ => {}
+        }
+        let confirms_a_fence = matches!(command, Command::FenceHolds(_));
+        let reply = self.draft.record(Change { by, command });
+        if confirms_a_fence {
+            stuck::fail_stranded_steps(&mut self.draft);
+        }
+        if let Reply::Joined(NodeId { name, .. }) = reply {
+            for _ in TOKENS_PER_NODE..self.draft.state().members.tokens[&name].len() {
+                self.draft.decide(Command::ForgetToken(name));
+            }
+        }
+        Ok(reply)
+    }
+
+    /// Refuses to drain a node that the rack cannot spare. Claims a compute node for the jobs that have lost one of
+    /// their own, and would have too few without it.
+    fn prepare_drain(&mut self, draining: NodeName) -> Result<(), String> {
+        let state @ RackState { members, queue, .. } = self.draft.state();
+        // The command itself refuses a node that is not running.
+        if members.view.members.get(&draining).is_none_or(|member| member.state == MemberState::Fenced) {
+            return Ok(());
+        }
+        admission::check_can_spare(state, draining)?;
+        if draining.role != Role::Compute || members.is_draining(draining) {
+            return Ok(());
+        }
+        let needs_it = |&(own, id): &(NodeName, JobId)| {
+            let (job, spec) = (&queue.jobs[&id], queue.spec_of(&queue.jobs[&id]));
+            let may_use = |name| name != own && !spec.resources.excluded.contains(&name);
+            let is_kept = |name| job.start.iter().any(|start| start.claimed.contains(&name));
+            let others = members.serving(Role::Compute).filter(|(other, member)| {
+                other.name != draining
+                    && may_use(other.name)
+                    && (member.state == MemberState::Up || is_kept(other.name))
+            });
+            spec.nodes() > 1 && may_use(draining) && 1 + others.count() < spec.nodes() as usize
+        };
+        for (_, job) in queue.running().filter(needs_it).collect::<Vec<_>>() {
+            self.draft.decide(Command::Claim { job, nodes: [draining].into() });
+        }
+        Ok(())
+    }
+
+    /// Whether the job has yet to begin, and its `run` command has tried every node that could take it.
+    fn has_nowhere_to_go(&self, attempt: AttemptId, uid: u32) -> bool {
+        let RackState { members, queue, .. } = self.draft.state();
+        queue.node_to_begin_on(attempt, uid).is_some_and(|node| {
+            let job = &queue.jobs[&attempt.job];
+            let is_untried = |other| other != node.name && !job.out_of_reach.contains(&other);
+            !queue.rooms(members).iter().any(|room| is_untried(room.node.name) && queue.suits(room, job))
+        })
+    }
+
+    fn learn(&mut self, node: NodeId, attempt: AttemptId, outcome: &Outcome) {
+        let RackState { members, queue, .. } = self.draft.state();
+        // One that ran out of time may have thrashed, and should have room next time.
+        if let (JobState::Completed | JobState::Timeout, Some(report)) = (outcome.state, &outcome.report)
+            && queue.node_of(attempt) == Some(node)
+            && !members.view.is_fenced(node)
+            && let Some(kind) = queue.submissions[&queue.jobs[&attempt.job].submission].kind
+        {
+            let used = queue.experience.of(kind).unwrap_or_default().after(report);
+            self.draft.decide(Command::Learn { kind, used });
+        }
+    }
+
+    fn place_pages(&mut self) {
+        let members = &self.draft.state().members;
+        if members.needs_placement {
+            let (epoch, before) = (members.view.epoch, &members.view.placement);
+            let mut after = before.clone();
+            after.reconcile(epoch, &members.view.members);
+            let changed = after.iter().filter(|&(id, group)| group != before.group(id));
+            let groups = changed.map(|(id, group)| (id, group.clone())).collect();
+            self.draft.decide(Command::Place { epoch, groups });
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! What the compute nodes have to offer, and which of them suit a job.
+
+use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::job::{JobSpec, Resources};
+use sk_protocol::view::{Member, MemberState};
+
+use super::capacity::suits;
+use crate::state::Members;
+use crate::state::queue::{Job, Priority, Queue};
+use crate::state::stored::{Expectation, Share, Start};
+
+/// Of memory nodes' capacity, about this much holds first copies. Compression is left as a margin.
+const FIRST_COPIES_PERCENT: u64 = 75;
+
+/// A serving compute node, during one pass.
+pub(super) struct Room<'a> {
+    pub node: NodeId,
+    pub member: &'a Member,
+    pub free: Share,
+    pub jobs: usize,
+    pub expected: Expectation,
+}
+
+impl Room<'_> {
+    pub fn is_up(&self) -> bool {
+        self.member.state == MemberState::Up
+    }
+
+    /// Whether the job would leave this node's jobs enough cache not to thrash.
+    ///
+    /// One that is small for its CPUs always does, so that no CPU need idle. All such together take at most a quarter of the
+    /// cache, and any job may start beside that much, so they cannot keep a large one waiting for ever.
+    pub fn has_cache_for(&self, resources: &Resources, expected: Expectation, priority: Priority) -> bool {
+        let (cache, need) = (self.member.capacity_bytes, self.share_of(expected));
+        let small = cache / 4 / u64::from(self.member.cpus.max(1)) * u64::from(resources.cpus);
+        priority == Priority::Child
+            || resources.cache.is_some()
+            || need.known_cache_bytes <= small
+            || self.expected.known_cache_bytes <= cache / 4
+            || self.expected.plus(need).likely_cache_bytes() <= cache
+    }
+
+    /// How much of the cache that they are expected to need this node's jobs would lack, with this one.
+    pub fn shortfall(&self, expected: Expectation) -> u64 {
+        self.expected
+            .cache_bytes
+            .saturating_add(expected.cache_bytes)
+            .saturating_sub(self.member.capacity_bytes)
+    }
+
+    pub fn share_of(&self, expected: Expectation) -> Expectation {
+        expected.on_node(self.member.capacity_bytes)
+    }
+
+    /// A child may overfill a node's CPUs, since its parent's are likely to be idle.
+    pub fn fits(&self, resources: &Resources, priority: Priority) -> bool {
+        let need = Share::needed(resources, self.member);
+        self.free.covers(if priority == Priority::Child { Share { cpus: 0, ..need } } else { need })
+    }
+
+    /// Whether it could be one of the nodes of a job that asks for several, were it empty.
+    pub fn suits_steps(&self, spec: &JobSpec) -> bool {
+        let fewest_cpus =
+            spec.tasks.map_or(0, |tasks| (tasks.count / spec.nodes()).saturating_mul(tasks.cpus_each));
+        self.is_up()
+            && !spec.resources.excluded.contains(&self.node.name)
+            && self.member.cpus >= fewest_cpus.min(spec.resources.cpus)
+    }
+
+    /// What a job holds here if this is one of its other nodes.
+    pub fn cpus_for_steps(&self, spec: &JobSpec) -> u32 {
+        spec.resources.cpus.min(self.member.cpus)
+    }
+
+    pub fn has_cpus_for_steps(&self, spec: &JobSpec, priority: Priority) -> bool {
+        self.suits_steps(spec) && (priority == Priority::Child || self.free.cpus >= self.cpus_for_steps(spec))
+    }
+}
+
+/// Whether enough nodes are up for a job that asks for several.
+pub(super) fn has_enough_nodes(rooms: &[Room], spec: &JobSpec) -> bool {
+    spec.nodes() == 1 || rooms.iter().filter(|room| room.suits_steps(spec)).count() >= spec.nodes() as usize
+}
+
+impl Queue {
+    pub(super) fn rooms<'a>(&self, members: &'a Members) -> Vec<Room<'a>> {
+        let room = |(node, member): (NodeId, &'a Member)| {
+            let load = self.loads.get(&node.name).map(|load| (load.taken, load.jobs.len(), load.expected));
+            let (taken, jobs, expected) = load.unwrap_or_default();
+            Room { node, member, free: Share::whole(member).minus(taken), jobs, expected }
+        };
+        members.serving(Role::Compute).map(room).collect()
+    }
+
+    /// A draining node still takes the children of the jobs that it waits for, which might never finish otherwise.
+    pub(super) fn suits(&self, room: &Room, job: &Job) -> bool {
+        let is_awaited =
+            |parent: &Start| parent.node == room.node || parent.claimed.contains(&room.node.name);
+        (room.is_up() || self.parents_start(job).is_some_and(is_awaited))
+            && suits(&self.spec_of(job).resources, room.node.name, room.member)
+    }
+
+    pub(super) fn expectation(&self, job: &Job) -> Expectation {
+        let submission = &self.submissions[&job.submission];
+        Expectation::of(&submission.spec, submission.kind.and_then(|kind| self.experience.of(kind)))
+    }
+
+    /// The DRAM that running jobs are not expected to use.
+    pub(super) fn unexpected_dram(&self, members: &Members) -> u64 {
+        let capacity = |role| members.usable(role).map(|(_, node)| node.capacity_bytes).sum::<u64>();
+        let loads = || self.loads.values();
+        let set_aside: u64 = loads().map(|load| load.taken.cache_bytes + load.expected.memory_bytes).sum();
+        let dram = capacity(Role::Memory) / 100 * FIRST_COPIES_PERCENT + capacity(Role::Compute);
+        dram.saturating_sub(set_aside)
+    }
+
+    /// A fenced node that may still run what must end before this job starts: its last attempt, a job that it depends
+    /// on, or a task that counts against its array's limit. After an override that may be any node of the earlier era.
+    pub(super) fn awaited_fence(&self, job: &Job, members: &Members) -> Option<NodeName> {
+        let submission = &self.submissions[&job.submission];
+        let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
+        let siblings = array.and_then(|array| array.running_max).map(|_| &submission.lost_on);
+        let mut all = [&job.lost_on, &submission.awaited_lost_on].into_iter().chain(siblings);
+        all.find_map(|lost_on| lost_on.lingering(members)).or_else(|| {
+            let mut nodes = members.lingering.iter().take_while(|_| self.is_from_an_earlier_era(job));
+            nodes
+                .find(|(_, incarnation)| **incarnation < members.view.first_incarnation)
+                .map(|(&name, _)| name)
+        })
+    }
+}

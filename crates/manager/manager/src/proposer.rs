@@ -1,0 +1,108 @@
+//! The only way into the log. It hands requests to the [`Leader`], and commits each entry before it makes the next.
+//!
+//! Requests that arrive during one commit share the next entry, and so one scheduling pass.
+
+use std::time::Duration;
+
+use sk_consensus::{Group, GroupError};
+use sk_protocol::ids::AttemptId;
+use sk_protocol::job::Timestamp;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::leader::{Ask, Leader};
+use crate::replicated::Replicated;
+use crate::state::Reply;
+
+const WAITING_MAX: usize = 1024;
+/// An entry ends with the request that takes it over this, so that a narrow link carries it in time.
+const ENTRY_BYTES: usize = 64 << 10;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+struct Request {
+    by: Option<AttemptId>,
+    ask: Ask,
+    answer: oneshot::Sender<Result<Reply, GroupError>>,
+}
+
+pub struct Proposer {
+    requests: mpsc::Sender<Request>,
+}
+
+impl Proposer {
+    pub fn start(group: Group<Replicated>) -> Self {
+        let (requests, waiting) = mpsc::channel(WAITING_MAX);
+        tokio::spawn(serve(group, waiting));
+        Self { requests }
+    }
+
+    /// Returns once the command and all that follows from it are committed, and applied here.
+    pub async fn propose(&self, by: Option<AttemptId>, ask: Ask) -> Result<Reply, GroupError> {
+        let (answer, answered) = oneshot::channel();
+        let exchange = async {
+            self.requests.send(Request { by, ask, answer }).await.ok()?;
+            answered.await.ok()
+        };
+        timeout(ANSWER_TIMEOUT, exchange).await.ok().flatten().unwrap_or(Err(GroupError::Uncertain))
+    }
+}
+
+async fn serve(group: Group<Replicated>, mut waiting: mpsc::Receiver<Request>) {
+    let (mut status, mut leader) = (group.watch(), None);
+    loop {
+        let request = tokio::select! {
+            biased;
+            _ = status.wait_for(|status| !status.is_leader), if leader.is_some() => {
+                leader = None;
+                continue;
+            }
+            request = waiting.recv() => request,
+        };
+        let Some(request) = request else { return };
+        let current = match leader.take() {
+            Some(leader) => Ok(leader),
+            None => take_over(&group).await,
+        };
+        match current {
+            Ok(mut current) => {
+                // After a failure, nobody knows whether the leader's copy of the state is what the replicas have.
+                leader = commit(&group, &mut current, request, &mut waiting).await.then_some(current);
+            }
+            Err(error) => _ = request.answer.send(Err(error)),
+        }
+    }
+}
+
+/// Copying and indexing a long queue takes long enough to hold up other tasks, so it has a thread.
+async fn take_over(group: &Group<Replicated>) -> Result<Leader, GroupError> {
+    group.read(|_| ()).await?;
+    let group = group.clone();
+    let copy = move || Leader::new(group.read_local(|replicated| replicated.state.clone()));
+    tokio::task::spawn_blocking(copy).await.map_err(|_| GroupError::Uncertain)
+}
+
+/// Answers the first request and those behind it. Returns whether their entry was applied.
+async fn commit(
+    group: &Group<Replicated>,
+    leader: &mut Leader,
+    first: Request,
+    waiting: &mut mpsc::Receiver<Request>,
+) -> bool {
+    leader.begin_entry(Timestamp::now(), group.status().era());
+    let (mut replies, mut next) = (Vec::new(), Some(first));
+    while let Some(Request { by, ask, answer }) = next {
+        if !answer.is_closed() {
+            replies.push((answer, leader.handle(by, ask)));
+        }
+        next = if leader.entry_bytes() < ENTRY_BYTES { waiting.try_recv().ok() } else { None };
+    }
+    // Even an entry that changes nothing is committed, since only that shows the replies to be current.
+    let committed = match group.propose(&leader.finish_entry()).await {
+        Ok(false) => Err(GroupError::NotLeader(group.status().leader)),
+        result => result.map(drop),
+    };
+    for (answer, reply) in replies {
+        _ = answer.send(committed.clone().map(|()| reply));
+    }
+    committed.is_ok()
+}

@@ -1,0 +1,196 @@
+//! Turns the live state into its stored form, and rebuilds the indexes and sums from that.
+
+use anyhow::{Result, ensure};
+use sk_protocol::ids::JobId;
+use sk_protocol::job::JobState;
+
+use super::history::History;
+use super::queue::{Awaited, Job, Queue, Submission};
+use super::sizes::charged_bytes;
+use super::{Members, RackState, stored};
+
+impl RackState {
+    pub fn to_stored(&self) -> stored::State {
+        let Self { entries, era, past, members, queue } = self;
+        let submission = |(&id, submission)| queue.store_submission(id, submission);
+        stored::State {
+            entries: *entries,
+            era: *era,
+            past: *past,
+            members: members.clone().into(),
+            last_job: queue.last_job,
+            last_of_earlier_eras: queue.last_of_earlier_eras,
+            last_order: queue.last_order,
+            last_starts: queue.last_starts.values().copied().collect(),
+            submissions: queue.submissions.iter().map(submission).collect(),
+            history: queue.history.to_stored(),
+            experience: queue.experience.oldest_first().collect(),
+        }
+    }
+
+    /// Fails if the records refer to jobs that are not among them.
+    pub fn from_stored(state: stored::State) -> Result<Self> {
+        let mut queue = Queue {
+            last_job: state.last_job,
+            last_of_earlier_eras: state.last_of_earlier_eras,
+            last_order: state.last_order,
+            last_starts: state.last_starts.into_iter().map(|start| (start.0.name, start)).collect(),
+            ..Queue::default()
+        };
+        state.experience.into_iter().for_each(|(kind, used)| queue.experience.learn(kind, used));
+        state.submissions.into_iter().try_for_each(|submission| queue.restore_submission(submission))?;
+        queue.link_jobs()?;
+        let size = |id| queue.submissions.get(&id).map(|it| (it.tasks, it.charged_bytes));
+        queue.history = History::from_stored(state.history, size)?;
+        queue.touched = Default::default();
+        Ok(Self {
+            entries: state.entries,
+            era: state.era,
+            past: state.past,
+            members: state.members.into(),
+            queue,
+        })
+    }
+}
+
+impl Queue {
+    fn store_submission(&self, id: JobId, submission: &Submission) -> stored::Submission {
+        let job = |(task, job): (&JobId, &Job)| stored::Job {
+            array_index: job.array_index,
+            attempt: job.attempt,
+            node_failures: job.node_failures,
+            state: job.state,
+            is_held: submission.held.contains(task),
+            following: submission.following.get(task).copied(),
+            start: job.start.clone(),
+            stop: job.stop.clone(),
+            end: job.end.clone(),
+            lost_on: job.lost_on.clone(),
+            out_of_reach: job.out_of_reach.clone(),
+        };
+        stored::Submission {
+            id,
+            token: submission.token,
+            submitted: submission.submitted,
+            spec: submission.spec.clone(),
+            kind: submission.kind,
+            requeues_max: submission.requeues_max,
+            undecided: submission.awaited.undecided.clone(),
+            namesake: submission.awaited.namesake,
+            told: submission.told,
+            lost_on: submission.lost_on.clone(),
+            awaited_lost_on: submission.awaited_lost_on.clone(),
+            first_job: submission.first_job,
+            jobs: self.jobs.range(submission.job_ids()).map(job).collect(),
+        }
+    }
+
+    fn restore_submission(&mut self, stored: stored::Submission) -> Result<()> {
+        let (id, jobs) = (stored.id, stored.jobs);
+        let has_failed = |job: &stored::Job| job.state.has_ended() && job.state != JobState::Completed;
+        let mut submission = Submission {
+            charged_bytes: charged_bytes(&stored.spec),
+            spec: stored.spec,
+            kind: stored.kind,
+            requeues_max: stored.requeues_max,
+            submitted: stored.submitted,
+            first_job: stored.first_job,
+            tasks: jobs.len(),
+            awaited: Awaited { undecided: stored.undecided, namesake: stored.namesake },
+            held: Default::default(),
+            following: Default::default(),
+            told: stored.told,
+            lost_on: stored.lost_on,
+            awaited_lost_on: stored.awaited_lost_on,
+            token: stored.token,
+            unfinished: jobs.iter().filter(|job| !job.state.has_ended()).count(),
+            any_failed: jobs.iter().any(has_failed),
+        };
+        ensure!(submission.job_ids().contains(&id), "job {id} is not among its own tasks");
+        let mut runnable = Vec::new();
+        for (task, job) in (stored.first_job.0..).map(JobId).zip(jobs) {
+            if let Some(condition) = job.following {
+                submission.following.insert(task, condition);
+                self.followers.insert((condition.job, task));
+            } else if job.is_held {
+                submission.held.insert(task);
+            } else if job.state == JobState::Pending {
+                runnable.push(task);
+            }
+            let job = Job {
+                submission: id,
+                array_index: job.array_index,
+                attempt: job.attempt,
+                node_failures: job.node_failures,
+                state: job.state,
+                start: job.start,
+                stop: job.stop,
+                end: job.end,
+                children: Default::default(),
+                lost_on: job.lost_on,
+                out_of_reach: job.out_of_reach,
+            };
+            ensure!(self.jobs.insert(task, job).is_none(), "job {task} is stored twice");
+        }
+        let Awaited { undecided, namesake } = &submission.awaited;
+        let awaited = undecided.iter().map(|condition| condition.job).chain(*namesake);
+        self.dependents.extend(awaited.map(|job| (job, id)));
+        self.add_submission(id, submission);
+        runnable.into_iter().for_each(|task| self.make_runnable(task));
+        Ok(())
+    }
+
+    /// Gives the jobs that have not ended their children and their resources.
+    fn link_jobs(&mut self) -> Result<()> {
+        for (job, dependent) in self.dependents.iter().chain(&self.followers) {
+            ensure!(self.jobs.contains_key(job), "job {dependent} waits for job {job}, which is not stored");
+        }
+        let active = self.jobs.iter().filter(|(_, job)| !job.state.has_ended());
+        let active: Vec<_> =
+            active.map(|(&id, job)| (id, self.spec_of(job).parent, job.start.is_some())).collect();
+        for (id, parent, has_started) in active {
+            if let Some(parent) = parent {
+                let is_running = self.jobs.get(&parent).is_some_and(|parent| parent.start.is_some());
+                ensure!(is_running, "job {id} is a child of job {parent}, which is not stored as running");
+                self.job_mut(parent).children.insert(id);
+            }
+            if has_started {
+                self.occupy(id);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl From<Members> for stored::Members {
+    fn from(members: Members) -> Self {
+        Self {
+            view: members.view,
+            storage_changed: members.storage_changed,
+            unconfirmed_fences: members.unconfirmed_fences,
+            lingering: members.lingering,
+            isolation_limits: members.isolation_limits,
+            ready: members.ready,
+            draining: members.draining,
+            drained: members.drained,
+            tokens: members.tokens,
+        }
+    }
+}
+
+impl From<stored::Members> for Members {
+    fn from(members: stored::Members) -> Self {
+        Self {
+            view: members.view,
+            storage_changed: members.storage_changed,
+            unconfirmed_fences: members.unconfirmed_fences,
+            lingering: members.lingering,
+            isolation_limits: members.isolation_limits,
+            ready: members.ready,
+            draining: members.draining,
+            drained: members.drained,
+            tokens: members.tokens,
+            needs_placement: false,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Records the leader's decision to start a job, and keeps account of what running jobs hold.
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::ids::{AttemptId, JobId, NodeId};
+use sk_protocol::job::{JobState, Timestamp};
+
+use super::Members;
+use super::queue::{Load, Queue};
+use super::stored::{Expectation, OtherNode, Share, Start};
+
+/// What the leader gives one attempt of a queued job. [`Start`] explains the fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub attempt: AttemptId,
+    pub node: NodeId,
+    pub share: Share,
+    pub other_nodes: Vec<OtherNode>,
+    pub expected: Expectation,
+    pub is_borrowed: bool,
+}
+
+impl Queue {
+    /// Whether the job fits is for the leader to judge. This checks only what later commands rely on.
+    pub(super) fn start(&mut self, at: Timestamp, grant: Grant, members: &Members) -> Result<(), String> {
+        let Grant {
+            attempt: AttemptId { job: id, attempt },
+            node,
+            share,
+            other_nodes,
+            expected,
+            is_borrowed,
+        } = grant;
+        let job = self.jobs.get(&id).filter(|job| job.attempt == attempt && self.is_runnable(id));
+        let job = job.ok_or("the job does not wait for a node")?;
+        let is_member =
+            members.view.members.get(&node.name).is_some_and(|it| it.incarnation == node.incarnation);
+        if !is_member || members.view.is_fenced(node) {
+            return Err(format!("{} is not in the rack", node.name));
+        }
+        let spec = self.spec_of(job).clone();
+        let reservation = spec.reservation().0;
+        if is_borrowed {
+            let lender = spec.parent.filter(|_| reservation <= self.borrowable_bytes(job));
+            *self.spare_bytes_of(lender.ok_or("the job's parent cannot lend it that much memory")?) -=
+                reservation;
+        }
+        self.leave_runnable(id);
+        self.last_order.0 += 1;
+        self.last_starts.insert(node.name, (node, self.last_order));
+        let start = Start {
+            order: self.last_order,
+            at,
+            node,
+            share,
+            claimed: other_nodes.iter().map(|other| other.name).collect(),
+            other_nodes,
+            expected,
+            is_borrowed,
+            spare_bytes: reservation - spec.resources.memory.0,
+            has_begun: false,
+            ending: None,
+        };
+        let job = self.job_mut(id);
+        (job.state, job.start, job.lost_on) = (JobState::Running, Some(start.into()), Default::default());
+        self.occupy(id);
+        self.touched.jobs.push(id);
+        self.touched.nodes.push(node.name);
+        let hopeless = self.tell_dependents(id);
+        self.finish_all(at, hopeless);
+        Ok(())
+    }
+
+    /// Adds what a started job holds to the sums for its nodes and for the rack.
+    pub(super) fn occupy(&mut self, id: JobId) {
+        let job = &self.jobs[&id];
+        let (start, reservation) =
+            (job.start.as_ref().expect("it was started"), self.spec_of(job).reservation());
+        let load = self.loads.entry(start.node.name).or_default();
+        load.jobs.insert(id);
+        (load.taken, load.expected) = (load.taken.plus(start.share), load.expected.plus(start.expected));
+        for &OtherNode { name, share } in &start.other_nodes {
+            let load = self.loads.entry(name).or_default();
+            load.taken = load.taken.plus(share);
+        }
+        if !start.is_borrowed {
+            self.reserved_bytes = self.reserved_bytes.saturating_add(reservation.0);
+        }
+    }
+
+    /// Gives back what a job took when it was started.
+    pub(super) fn vacate(&mut self, id: JobId) {
+        let job = &self.jobs[&id];
+        let (start, spec) = (job.start.as_ref().expect("it was started"), self.spec_of(job).clone());
+        let others = start.other_nodes.iter().map(|other| (other.name, other.share, Expectation::default()));
+        for (name, share, expected) in others.chain([(start.node.name, start.share, start.expected)]) {
+            let load = self.loads.entry(name).or_default();
+            load.jobs.remove(&id);
+            (load.taken, load.expected) = (load.taken.minus(share), load.expected.minus(expected));
+            if *load == Load::default() {
+                self.loads.remove(&name);
+            }
+        }
+        match spec.parent.filter(|_| start.is_borrowed) {
+            Some(parent) => {
+                *self.spare_bytes_of(parent) += spec.reservation().0;
+                self.touched.parents.push(parent);
+            }
+            None => self.reserved_bytes = self.reserved_bytes.saturating_sub(spec.reservation().0),
+        }
+    }
+
+    fn spare_bytes_of(&mut self, parent: JobId) -> &mut u64 {
+        &mut self.job_mut(parent).start.as_mut().expect("an attempt outlasts its children").spare_bytes
+    }
+}
+
+impl Share {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            cpus: self.cpus.saturating_add(other.cpus),
+            cache_bytes: self.cache_bytes.saturating_add(other.cache_bytes),
+        }
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        Self {
+            cpus: self.cpus.saturating_sub(other.cpus),
+            cache_bytes: self.cache_bytes.saturating_sub(other.cache_bytes),
+        }
+    }
+}
+
+impl Expectation {
+    pub fn plus(self, other: Self) -> Self {
+        self.with(other, u64::saturating_add)
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        self.with(other, u64::saturating_sub)
+    }
+
+    pub(crate) fn with(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self {
+            memory_bytes: combine(self.memory_bytes, other.memory_bytes),
+            cache_bytes: combine(self.cache_bytes, other.cache_bytes),
+            known_cache_bytes: combine(self.known_cache_bytes, other.known_cache_bytes),
+            cache_variance: combine(self.cache_variance, other.cache_variance),
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The manager's snapshot, which every later release must be able to read.
+//!
+//! It holds facts only. Indexes and sums are rebuilt from it (`snapshot.rs`), so they can change freely. A new field
+//! needs a default that is right for a snapshot that lacks it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::ids::{Epoch, Incarnation, JobId, NodeId, NodeName};
+use sk_protocol::job::{Condition, Exit, JobSpec, JobState, Outcome, Timestamp};
+use sk_protocol::manager::{OrderNumber, Token};
+use sk_protocol::view::RackView;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    /// Counts the entries that have been applied. It may begin at any number that is the same on all replicas.
+    pub entries: u64,
+    pub era: u64,
+    pub past: Past,
+    pub members: Members,
+    pub last_job: JobId,
+    /// The last job from before the present era.
+    pub last_of_earlier_eras: JobId,
+    pub last_order: OrderNumber,
+    /// For each compute node, the incarnation that was last given a job, and the order that started it.
+    pub last_starts: Vec<(NodeId, OrderNumber)>,
+    /// Those that have ended too, until they are forgotten.
+    pub submissions: Vec<Submission>,
+    pub history: History,
+    /// What each kind of job has used, in the order in which the kinds were first seen.
+    pub experience: Vec<(Kind, Use)>,
+}
+
+/// What is known of the numbers that were given out before this log began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Past {
+    #[default]
+    Unknown,
+    /// There were none, or all have been passed.
+    Settled,
+}
+
+/// [`super::Members`] explains the fields.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Members {
+    pub view: Arc<RackView>,
+    pub storage_changed: Epoch,
+    pub unconfirmed_fences: BTreeMap<NodeName, Incarnation>,
+    pub lingering: BTreeMap<NodeName, Incarnation>,
+    pub isolation_limits: BTreeMap<NodeName, Duration>,
+    pub ready: BTreeSet<NodeName>,
+    pub draining: BTreeSet<NodeName>,
+    pub drained: BTreeSet<NodeName>,
+    pub tokens: BTreeMap<NodeName, VecDeque<(Token, Incarnation)>>,
+}
+
+/// What one `run` or `submit` asked for: a job, or an array of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    /// This is also the id of one of its jobs.
+    pub id: JobId,
+    pub token: Token,
+    pub submitted: Timestamp,
+    pub spec: Arc<JobSpec>,
+    pub kind: Option<Kind>,
+    /// How often each job may be requeued for a node's failure, if its spec asks for that.
+    pub requeues_max: u32,
+    /// The conditions of its dependency that are still open.
+    pub undecided: BTreeSet<Condition>,
+    /// For a singleton, the latest of the earlier submissions with its name that have not ended.
+    pub namesake: Option<JobId>,
+    /// What its dependents last heard: whether all tasks have started, all have ended, and any has failed.
+    pub told: [bool; 3],
+    /// Where its tasks that have ended were lost, and where those that it depends on were.
+    pub lost_on: LostOn,
+    pub awaited_lost_on: LostOn,
+    /// The id of the first of `jobs`. The others follow it without gaps.
+    pub first_job: JobId,
+    pub jobs: Vec<Job>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub array_index: Option<u32>,
+    pub attempt: u32,
+    pub node_failures: u32,
+    pub state: JobState,
+    /// Its submission's dependency, or its array's limit, keeps it from starting.
+    pub is_held: bool,
+    /// It waits for its partner in another array, and is held only after that.
+    pub following: Option<Condition>,
+    pub start: Option<Box<Start>>,
+    pub stop: Option<Box<Stop>>,
+    /// Of a requeued job, this is how its last attempt ended.
+    pub end: Option<Box<(Timestamp, Outcome)>>,
+    /// The fenced nodes that had parts of its last attempt.
+    pub lost_on: LostOn,
+    /// The nodes that its `run` command could not reach.
+    pub out_of_reach: BTreeSet<NodeName>,
+}
+
+/// An attempt's start. It is kept after the job has ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    pub order: OrderNumber,
+    pub at: Timestamp,
+    pub node: NodeId,
+    pub share: Share,
+    /// In the order in which they follow `node` in the job's node list.
+    pub other_nodes: Vec<OtherNode>,
+    pub expected: Expectation,
+    /// Its memory is out of its parent's `spare_bytes`.
+    pub is_borrowed: bool,
+    /// What it has reserved for its other nodes, and no step uses now.
+    pub spare_bytes: u64,
+    /// The nodes that its steps may use though they drain: its other nodes, and any that a step has claimed since.
+    pub claimed: BTreeSet<NodeName>,
+    /// Its node has had leave to run it.
+    pub has_begun: bool,
+    /// Its own program has ended. The attempt is over once its children have too.
+    pub ending: Option<Ending>,
+}
+
+/// What a job on several nodes holds on one that does not run its script.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OtherNode {
+    pub name: NodeName,
+    pub share: Share,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    pub outcome: Outcome,
+    pub requeue: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stop {
+    pub order: OrderNumber,
+    pub state: JobState,
+    pub reason: String,
+    /// Another attempt is to follow.
+    pub requeue: bool,
+    pub at_once: bool,
+}
+
+/// An amount of one compute node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub cpus: u32,
+    pub cache_bytes: u64,
+}
+
+/// What one job is expected to use, or the sum for several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Expectation {
+    /// Of the rack's DRAM, beyond a cache that it is guaranteed: halfway between its mean and its peak.
+    pub memory_bytes: u64,
+    /// Of its compute node's cache.
+    pub cache_bytes: u64,
+    /// The same on average over time, unless that is a guess. No job is made to wait for cache on a guess.
+    pub known_cache_bytes: u64,
+    /// Of that, in square MiB. Jobs grow and shrink each by itself, so these add up where their peaks do not.
+    pub cache_variance: u64,
+}
+
+/// Is the same for one user's runs of one command, though its dates and other numbers change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Kind(pub u64);
+
+/// What the latest runs of a kind of job have used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Use {
+    pub memory_bytes: u64,
+    pub mean_bytes: u64,
+    pub cache_bytes: u64,
+}
+
+/// Fenced nodes on which something ran. A node's later incarnation stands for its earlier ones, whose jobs are gone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LostOn(pub BTreeMap<NodeName, Incarnation>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// The submissions whose jobs have all ended, oldest first.
+    pub ended: Vec<JobId>,
+    /// When the newest of the forgotten submissions was made.
+    pub newest_forgotten: Timestamp,
+    /// For those who still wait for a forgotten job. In the order in which they were forgotten.
+    pub runs: Vec<Run>,
+}
+
+/// Consecutive jobs of one user's that ended alike.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub first: JobId,
+    pub last: JobId,
+    pub uid: u32,
+    pub end: (JobState, Exit),
+}
