@@ -202,7 +202,7 @@ impl fmt::Display for Milestone {
     }
 }
 
-/// What `srun` starts inside a job unless it is told otherwise. The job's own resources are the first node's share.
+/// What `srun` starts inside a job unless it is told otherwise. The job's own resources are one node's share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tasks {
     pub count: u32,
@@ -385,6 +385,9 @@ pub struct JobInfo {
     pub hold: Option<Hold>,
     /// Where it runs or ran, and that node's address.
     pub compute: Option<(NodeId, String)>,
+    /// The rest of its nodes, if it has several.
+    #[serde(default)]
+    pub other_nodes: Vec<NodeName>,
     pub exit: Option<Exit>,
     pub report: Option<JobReport>,
     pub submitted: Timestamp,
@@ -427,6 +430,8 @@ pub enum Order {
 pub struct VirtualNode {
     pub attempt: AttemptId,
     pub compute: NodeId,
+    /// The rest of the job's nodes, on which it holds CPUs for its steps.
+    pub other_nodes: Vec<NodeName>,
     pub user: User,
     pub resources: Resources,
     /// Earlier runs have shown how much cache it needs, so its node need not find out.

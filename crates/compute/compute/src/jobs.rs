@@ -227,6 +227,7 @@ pub mod tests {
 
     pub fn virtual_node() -> VirtualNode {
         VirtualNode {
+            other_nodes: Vec::new(),
             attempt: AttemptId { job: JobId(1), attempt: 0 },
             compute: NodeId { name: "compute-0".parse().unwrap(), incarnation: Incarnation(1) },
             user: User { uid: 1, gid: 1, groups: Vec::new() },

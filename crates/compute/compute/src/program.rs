@@ -40,6 +40,8 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
     let text = |value: &dyn ToString| Some(value.to_string());
     let (id, name, cpus) = (node.attempt.job, node.compute.name, node.resources.cpus);
     let tasks = spec.tasks.unwrap_or(Tasks::one(cpus));
+    let nodes: Vec<_> = [&name].into_iter().chain(&node.other_nodes).map(NodeName::to_string).collect();
+    let (nodes, cpus_per_node) = (nodes.join(","), repeated(cpus.into(), nodes.len() as u32));
     let indexes = spec.batch.as_ref().and_then(|batch| batch.array.as_ref()).map(|array| &array.indexes);
     let step = |indexes: &Vec<u32>| indexes.get(1).map_or(1, |second| second.abs_diff(indexes[0]));
     // An attached job may have been moved, but has never run before.
@@ -47,7 +49,7 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
     let facts = [
         ("JOB_ID", text(&id)),
         ("JOB_NAME", text(&spec.name)),
-        ("JOB_NODELIST", text(&name)),
+        ("JOB_NODELIST", text(&nodes)),
         ("JOB_NUM_NODES", text(&tasks.nodes)),
         ("NTASKS", text(&tasks.count)),
         ("CPUS_PER_TASK", text(&tasks.cpus_each)),
@@ -60,12 +62,12 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
     ];
     let only_slurms = [
         ("SLURM_JOBID", text(&id)),
-        ("SLURM_NODELIST", text(&name)),
+        ("SLURM_NODELIST", text(&nodes)),
         ("SLURMD_NODENAME", text(&name)),
         ("SLURM_NNODES", text(&tasks.nodes)),
         ("SLURM_NPROCS", text(&tasks.count)),
         ("SLURM_TASKS_PER_NODE", Some(tasks_per_node(tasks))),
-        ("SLURM_JOB_CPUS_PER_NODE", text(&cpus)),
+        ("SLURM_JOB_CPUS_PER_NODE", Some(cpus_per_node)),
         ("SLURM_JOB_UID", text(&node.user.uid)),
         ("SLURM_JOB_PARTITION", spec.labels.partition.clone().or(text(&DEFAULT_PARTITION))),
         ("SLURM_JOB_ACCOUNT", spec.labels.account.clone()),
@@ -94,9 +96,11 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
 fn tasks_per_node(Tasks { count, nodes, .. }: Tasks) -> String {
     let (each, left_over) = (u64::from(count / nodes.max(1)), count % nodes.max(1));
     let runs = [(each + 1, left_over), (each, nodes - left_over)].into_iter().filter(|&(_, nodes)| nodes > 0);
-    let describe =
-        |(tasks, nodes)| if nodes == 1 { format!("{tasks}") } else { format!("{tasks}(x{nodes})") };
-    runs.map(describe).collect::<Vec<_>>().join(",")
+    runs.map(|(tasks, nodes)| repeated(tasks, nodes)).collect::<Vec<_>>().join(",")
+}
+
+fn repeated(number: u64, nodes: u32) -> String {
+    if nodes == 1 { format!("{number}") } else { format!("{number}(x{nodes})") }
 }
 
 fn is_below_host_tmp(path: &Path) -> bool {

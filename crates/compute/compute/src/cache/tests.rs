@@ -17,6 +17,7 @@ fn known(id: u64, loss: f64) -> Job {
         compute: NodeId { name: "compute-0".parse().unwrap(), incarnation: Incarnation(1) },
         user: User { uid: 1, gid: 1, groups: Vec::new() },
         resources: Resources { cpus: 1, memory: ByteSize(2 * GIB), ..Resources::default() },
+        other_nodes: Vec::new(),
         is_need_known: true,
     };
     Job { node, loss, status: Status { bytes_to_fit: GIB, ..Status::default() } }

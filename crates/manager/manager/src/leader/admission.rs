@@ -29,8 +29,8 @@ const INCARNATION_MAX: Incarnation = Incarnation(1 << 60);
 const ADDRESS_BYTES_MAX: usize = 512;
 const NAME_BYTES_MAX: usize = 256;
 const SPEC_BYTES_MAX: usize = MIB as usize;
-/// What stays in the history, which is all but the program's arguments and environment.
-const SUMMARY_BYTES_MAX: usize = 16 << 10;
+/// What stays in the history, which is all but the arguments and environment: 16K, and the names of the fields.
+const SUMMARY_BYTES_MAX: usize = 17 << 10;
 const ARRAY_TASKS_MAX: usize = 10_000;
 
 /// The job that an earlier try with this token made, if there was one.

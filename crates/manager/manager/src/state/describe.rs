@@ -25,6 +25,10 @@ fn page_budget() -> impl FnMut(usize) -> bool {
 }
 
 impl Job {
+    fn other_nodes(&self) -> Vec<NodeName> {
+        self.start.iter().flat_map(|start| &start.other_nodes).map(|other| other.name).collect()
+    }
+
     fn array_task(&self) -> Option<ArrayTask> {
         self.array_index.map(|index| ArrayTask { array: self.submission, index })
     }
@@ -63,7 +67,14 @@ impl Queue {
                 let spec = self.spec_of(job).clone();
                 let (user, resources) = (spec.user.clone(), spec.resources.clone());
                 let is_need_known = start.expected.known_cache_bytes > 0;
-                let virtual_node = VirtualNode { attempt, compute: node, user, resources, is_need_known };
+                let virtual_node = VirtualNode {
+                    attempt,
+                    compute: node,
+                    other_nodes: job.other_nodes(),
+                    user,
+                    resources,
+                    is_need_known,
+                };
                 let (array_task, may_have_run) = (job.array_task(), self.is_from_an_earlier_era(job));
                 orders.push((start.order, Order::Start { virtual_node, spec, array_task, may_have_run }));
             }
@@ -127,6 +138,7 @@ impl RackState {
             reason,
             hold: submission.hold_of(id).filter(|_| job.state == JobState::Pending),
             compute: job.start.as_ref().map(|start| (start.node, address(start.node))),
+            other_nodes: job.other_nodes(),
             exit: end.map(|(_, outcome)| outcome.exit),
             report: end.and_then(|(_, outcome)| outcome.report.clone()),
             submitted: submission.submitted,

@@ -1,12 +1,13 @@
 //! What `squeue` and `sacct` can show of a job, in Slurm's words.
 
 use chrono::{DateTime, Local};
+use sk_protocol::ids::NodeName;
 use sk_protocol::job::{DEFAULT_PARTITION, Exit, Hold, JobInfo, JobState, Tasks, Timestamp};
 use sk_protocol::size::ByteSize;
 
 use super::columns::{Field, field};
 use crate::job::summary;
-use crate::job::syntax::JobName;
+use crate::job::syntax::{JobName, NodeList};
 use crate::users;
 
 pub const STATE_CODES: [(JobState, &str); 9] = [
@@ -123,7 +124,8 @@ impl Row {
 
     fn node(&self) -> String {
         let none = if self.is_for_accounting { "None assigned" } else { "" };
-        self.job.compute.as_ref().map_or(none.into(), |(node, _)| node.name.to_string())
+        let all = |first: NodeName| NodeList([&[first], &self.job.other_nodes[..]].concat()).to_string();
+        self.job.compute.as_ref().map_or(none.into(), |(node, _)| all(node.name))
     }
 
     fn tasks(&self) -> Tasks {

@@ -50,6 +50,22 @@ fn tasks_run_on_several_compute_nodes_inside_a_job_and_outside() {
 }
 
 #[test]
+fn a_script_is_told_of_all_its_nodes_and_can_start_a_step_on_each() {
+    let login = Login::up("--compute 4");
+    let script = "echo $SLURM_NODELIST $SLURM_JOB_CPUS_PER_NODE $(squeue -h -j $SLURM_JOB_ID -o %N)
+        for node in $(scontrol show hostnames); do srun -N1 -n1 -w $node printenv SLURMD_NODENAME; done
+        srun sh -c 'echo $SLURM_NODEID $SLURMD_NODENAME $SLURM_JOB_NODELIST' | sort";
+    let list = "compute-2,compute-1,compute-3";
+    assert_eq!(
+        login.output_of("-N 3 -w compute-2 -x compute-0", script),
+        format!(
+            "{list} 1(x3) compute-[2,1,3]\ncompute-2\ncompute-1\ncompute-3\n\
+             0 compute-2 {list}\n1 compute-1 {list}\n2 compute-3 {list}\n"
+        )
+    );
+}
+
+#[test]
 fn a_step_fails_when_one_of_its_nodes_dies_and_leaves_nothing_when_its_job_dies() {
     let login = Login::on(Rack::up("--compute 2"));
     let script = "srun sh -c 'touch $SLURM_JOB_ID-$SLURM_PROCID; sleep 1000'";
@@ -123,19 +139,19 @@ fn a_step_reaches_a_node_that_has_moved_to_another_address() {
 #[test]
 fn a_node_that_a_job_has_chosen_for_a_step_is_not_drained_before_that_job_ends() {
     let login = Login::up("--compute 3");
-    let named = "srun -N 1 -n 1 -w compute-1 printenv SLURMD_NODENAME";
+    let named = "srun -N 1 -n 1 -w compute-2 printenv SLURMD_NODENAME";
     let script = format!(
         "set -e; {named}; touch began; until [ -e go ]; do sleep 0.1; done
         {named}; srun printenv SLURMD_NODENAME | sort"
     );
     let id = login.sbatch("-N 2 -w compute-0", &script);
     login.wait_for_file("began");
-    login.shell("splitkernel drain --no-wait compute-1");
+    login.shell("splitkernel drain --no-wait compute-2");
     wait_until("it says why", || login.shell("splitkernel nodes").contains("job 1 needs it"));
-    login.shell("touch go; splitkernel drain compute-1");
-    login.rack.kill("compute-1");
+    login.shell("touch go; splitkernel drain compute-2");
+    login.rack.kill("compute-2");
     assert_eq!(login.end_of(&id), "COMPLETED");
-    assert_eq!(login.read("slurm-1.out"), "compute-1\ncompute-1\ncompute-0\ncompute-2\n");
+    assert_eq!(login.read("slurm-1.out"), "compute-2\ncompute-2\ncompute-0\ncompute-1\n");
 }
 
 #[test]
@@ -145,7 +161,7 @@ fn a_drained_node_gets_no_step_when_the_next_ones_drain_begins() {
         "set -e; touch began; until [ -e go ]; do sleep 0.1; done; srun printenv SLURMD_NODENAME | sort";
     let id = login.sbatch("-N 2 -w compute-0", script);
     login.wait_for_file("began");
-    login.shell("splitkernel drain compute-1; splitkernel drain --no-wait compute-2; touch go");
+    login.shell("splitkernel drain compute-2; splitkernel drain --no-wait compute-1; touch go");
     assert_eq!(login.end_of(&id), "COMPLETED");
-    assert_eq!(login.read("slurm-1.out"), "compute-0\ncompute-2\n");
+    assert_eq!(login.read("slurm-1.out"), "compute-0\ncompute-1\n");
 }

@@ -72,6 +72,8 @@ pub struct Part {
 pub struct ThisJob {
     id: JobId,
     node: NodeName,
+    /// All the nodes that it holds, beginning with this one.
+    nodes: Vec<NodeName>,
     pub tasks: Tasks,
     pub cpus: u32,
     memory: ByteSize,
@@ -88,9 +90,11 @@ impl ThisJob {
             cpus_each: fact("CPUS_PER_TASK")?,
         };
         let memory = ByteSize(fact::<u64>("MEM_PER_NODE")? * MIB);
+        let NodeList(nodes) = fact("JOB_NODELIST")?;
         Some(Self {
             id: JobId(fact("JOB_ID")?),
-            node: fact("JOB_NODELIST")?,
+            node: *nodes.first()?,
+            nodes,
             tasks,
             cpus: fact("CPUS_ON_NODE")?,
             memory,
@@ -161,19 +165,20 @@ impl Step {
         let counts: Vec<_> =
             (0..self.tasks.nodes).map(|number| ranks_on(self.tasks, number).len().to_string()).collect();
         set(&["TASKS_PER_NODE", "STEP_TASKS_PER_NODE"], &counts.join(","));
-        if nodes.len() > 1 {
+        // Unlike under Slurm, a step may reach beyond its job's nodes.
+        if nodes.len() > 1 && !nodes.iter().all(|node| job.nodes.contains(node)) {
             set(&["JOB_NODELIST", "NODELIST"], &list);
             set(&["JOB_NUM_NODES"], &nodes.len());
         }
         Ok(Part { number, nodes, variables })
     }
 
-    /// Chooses again if a node's drain has begun meanwhile. A step that stays on this node needs no manager.
+    /// Chooses again if a node's drain has begun meanwhile. The job's own nodes need no claim.
     async fn claim_nodes(&self, rack: &Rack, job: &ThisJob) -> Result<Vec<NodeName>> {
         let mut refusals = 0;
         loop {
             let nodes = self.choose_nodes(rack, job).await?;
-            let others: Vec<_> = nodes.iter().copied().filter(|&node| node != job.node).collect();
+            let others: Vec<_> = nodes.iter().copied().filter(|node| !job.nodes.contains(node)).collect();
             if others.is_empty() {
                 return Ok(nodes);
             }
@@ -189,7 +194,8 @@ impl Step {
         }
     }
 
-    /// Those that were named, then this one, then those within reach that have the most CPUs to spare.
+    /// Those that were named, then this one. Then of those within reach the job's own, and then those that have the most
+    /// CPUs to spare.
     async fn choose_nodes(&self, rack: &Rack, job: &ThisJob) -> Result<Vec<NodeName>> {
         let wanted = self.tasks.nodes as usize;
         let mut nodes = Vec::new();
@@ -211,7 +217,10 @@ impl Step {
             // The job was promised its own number of nodes, and must not go on as if a step had merely failed.
             let may_wait = wanted <= (job.tasks.nodes as usize).min(nodes.len() + others.len());
             // A draining node will do if it is kept for this job.
-            let is_up = |node: &NodeInfo| node.state == NodeState::Up;
+            let is_up = |node: &NodeInfo| {
+                node.state == NodeState::Up
+                    || (node.state == NodeState::Draining && job.nodes.contains(&node.name))
+            };
             let is_short =
                 may_wait && nodes.len() + others.iter().filter(|node| is_up(node)).count() < wanted;
             for node in std::mem::take(&mut others) {
@@ -224,7 +233,8 @@ impl Step {
             let found = nodes.len() + others.len();
             if found >= wanted || (self.may_crowd && found > 0) {
                 others.sort_by_key(|node| {
-                    (!is_up(node), i64::from(node.allocated_cpus) - i64::from(node.cpus))
+                    let place = job.nodes.iter().position(|&own| own == node.name).unwrap_or(usize::MAX);
+                    (!is_up(node), place, i64::from(node.allocated_cpus) - i64::from(node.cpus))
                 });
                 nodes.extend(first_in_reach(&queue, &others, wanted - nodes.len()).await);
                 return Ok(nodes);
