@@ -45,6 +45,35 @@ PROMISE(a_fatal_signal_from_the_kernel_comes_before_a_later_exit) {
     for (int round = 0; round < ROUNDS; round++) CHECK(status_of(IN_CHILD(in_thread(exit_after_causing_sigio))) == SIGIO);
 }
 
+static bool is_for_one_thread;
+
+// It blocks the signal, so it would never take that itself.
+static void *exit_after_signalling_the_first_thread(void *unused) {
+    sigset_t all;
+    int ends[2];
+    char byte;
+    struct f_owner_ex owner = {is_for_one_thread ? F_OWNER_TID : F_OWNER_PID, getpid()};
+    CHECK(sigfillset(&all) == 0 && pthread_sigmask(SIG_BLOCK, &all, NULL) == 0 && pipe(ends) == 0);
+    CHECK(fcntl(ends[0], F_SETOWN_EX, &owner) == 0 && fcntl(ends[0], F_SETFL, O_ASYNC) == 0);
+    CHECK(read(ready[0], &byte, 1) == 1 && write(ends[1], "", 1) == 1);
+    _exit(0);
+}
+
+// Keeps the calling thread in a wait that only a kill ends, until `input` is closed.
+static void wait_in_vfork(void) {
+    char byte;
+    if (vfork() == 0) close(input[1]), _exit(write(ready[1], "", 1) + read(input[0], &byte, 1));
+}
+
+PROMISE(a_fatal_signal_for_a_thread_that_cannot_take_it_yet_comes_before_a_later_exit) {
+    for (int round = 0; round < 10; round++) {
+        is_for_one_thread = round % 2;
+        CHECK(pipe(input) == 0 && pipe(ready) == 0);
+        CHECK(status_of(IN_CHILD(start_thread(exit_after_signalling_the_first_thread, NULL), wait_in_vfork())) == SIGIO);
+        close(input[0]), close(input[1]), close(ready[0]), close(ready[1]);
+    }
+}
+
 static void *signal_the_others_in_the_group(void *unused) {
     signal(SIGTERM, SIG_IGN), kill(0, SIGTERM), signal(SIGTERM, SIG_DFL), usleep(1000);
     _exit(0);
@@ -103,7 +132,7 @@ PROMISE(a_child_can_be_collected_as_soon_as_its_pidfd_says_so) {
 PROMISE(a_fatal_signal_ends_a_process_that_waits_in_vfork) {
     char byte;
     CHECK(pipe(input) == 0 && pipe(ready) == 0);
-    pid_t child = IN_CHILD(if (vfork() == 0) close(input[1]), _exit(write(ready[1], "", 1) + read(input[0], &byte, 1)));
+    pid_t child = IN_CHILD(wait_in_vfork());
     CHECK(read(ready[0], &byte, 1) == 1 && kill(child, SIGTERM) == 0);
     CHECK(poll(&(struct pollfd){syscall(SYS_pidfd_open, child, 0), POLLIN}, 1, 3000) == 1);
 }

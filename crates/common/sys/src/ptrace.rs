@@ -128,6 +128,12 @@ impl Tracee {
         self.command(libc::PTRACE_INTERRUPT, 0)
     }
 
+    /// Sends a signal to this thread alone.
+    pub fn send_signal(self, signal: i32) -> io::Result<()> {
+        // SAFETY: the call takes plain numbers.
+        check(unsafe { libc::syscall(libc::SYS_tkill, self.0, signal) }).map(drop)
+    }
+
     pub fn registers(self) -> io::Result<Registers> {
         // SAFETY: this request fills a `user_regs_struct`.
         unsafe { self.get(libc::PTRACE_GETREGS, 0) }

@@ -21,6 +21,11 @@ pub fn answered(registers: &Registers, result: i64) -> Registers {
     Registers { orig_rax: u64::MAX, rax: result as u64, ..*registers }
 }
 
+/// `entry`, changed so that the trapped call is skipped, and made again once the thread has taken its signals.
+pub fn postponed(entry: &Registers) -> Registers {
+    Registers { rip: call_site(entry), ..answered(entry, entry.orig_rax as i64) }
+}
+
 /// The result of a call that fails with `errno`.
 pub const fn failure(errno: i32) -> i64 {
     -(errno as i64)

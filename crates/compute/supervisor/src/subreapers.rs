@@ -10,7 +10,7 @@ use sk_sys::ptrace::{Registers, Tracee};
 
 use crate::opens::InjectedCall;
 use crate::procfs;
-use crate::registers::{answered, call_site};
+use crate::registers::postponed;
 use crate::thread_memory::ThreadMemory;
 
 const SI_PID_OFFSET: u64 = 16;
@@ -75,7 +75,7 @@ impl Subreapers {
         let agents = self.agents.get_or_insert_default();
         let Some(agent) = found.filter(|pid| agents.contains(pid)) else { return Ok(None) };
         saved.iter().for_each(|(address, contents)| _ = thread.write(*address, contents));
-        let again = Registers { rip: call_site(&entry), ..answered(&entry, entry.orig_rax as i64) };
+        let again = postponed(&entry);
         if is_wait4(&entry) || entry.r10 as i32 & libc::WNOWAIT == 0 {
             agents.remove(&agent);
             return thread.tracee.set_registers(&again).map(|()| None);

@@ -148,6 +148,8 @@ promises! {
     ],
     signals: [
         no_thread_runs_on_once_a_fatal_signal_has_been_sent,
+        a_fatal_signal_from_the_kernel_comes_before_a_later_exit,
+        a_fatal_signal_for_a_thread_that_cannot_take_it_yet_comes_before_a_later_exit,
         a_signal_that_its_sender_ignores_is_gone_when_kill_returns,
         a_fatal_signal_still_waits_while_it_is_blocked_or_its_process_is_stopped,
         a_harmless_signal_for_one_thread_wakes_no_other,
@@ -388,13 +390,6 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    fn a_fatal_signal_from_the_kernel_comes_before_a_later_exit() {
-        sk_testkit::expected_to_fail(|| {
-            holds("signals", "a_fatal_signal_from_the_kernel_comes_before_a_later_exit")
-        });
-    }
 
     #[test]
     fn ignored_signals_cut_no_write_short_beside_another_thread() {

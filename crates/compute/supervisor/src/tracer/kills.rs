@@ -16,7 +16,7 @@ use sk_sys::ptrace::{Stop, Tracee};
 
 use super::killed_writes::is_write;
 use super::signals::is_meant;
-use super::tracees::{ExitAction, Tracees};
+use super::tracees::{ExitAction, Reason, Tracees};
 use crate::call::Call;
 use crate::procfs::{self, Signals, signal_set};
 
@@ -29,8 +29,6 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Kills {
     /// By the thread that makes each.
     kills: HashMap<Tracee, Kill>,
-    /// The victims' threads that we keep in their stops.
-    paused: HashMap<Tracee, Stop>,
     /// By the process that has been sent each.
     deliveries: HashMap<Tracee, Delivery>,
 }
@@ -45,8 +43,10 @@ struct Delivery {
 }
 
 struct Kill {
-    /// Where its maker waits, until that is let go.
+    /// Where its maker is parked, until that is let go.
     stop: Option<Stop>,
+    /// Its maker has taken a fatal signal, and has yet to die of it.
+    is_by_signal: bool,
     processes: HashSet<Tracee>,
     /// What it sends, if that is left for a thread to take.
     signals: u64,
@@ -67,7 +67,6 @@ impl Kills {
         {
             kill.processes.iter().for_each(|&process| self.begin_delivery(process, kill.signals));
         }
-        self.paused.remove(&tracee);
         let (process, is_pause) = (tracees.task(tracee).process, matches!(stop, Stop::Paused { .. }));
         if let Some(delivery) = self.deliveries.get_mut(&process) {
             tracees.task_mut(tracee).must_pause = true;
@@ -75,7 +74,7 @@ impl Kills {
             delivery.taker.take_if(|taker| *taker == tracee && is_over);
         }
         if is_pause && self.is_victim(process) {
-            self.paused.insert(tracee, stop);
+            tracees.parking.park(tracee, stop, Reason::Signal(process));
             return Ok(true);
         }
         let (processes, signals) = victims(tracees, tracee, stop)?;
@@ -85,9 +84,11 @@ impl Kills {
             return Ok(false);
         }
         running.iter().for_each(|&thread| tracees.pause(thread));
-        let (stop, now) = (Some(stop), Instant::now());
+        tracees.parking.park(tracee, stop, Reason::OwnCall);
+        let (is_by_signal, stop, now) = (stop != Stop::Trapped, Some(stop), Instant::now());
         let (look_at, deadline) = (now + LOOK_INTERVAL, now + WRITE_TIMEOUT);
-        self.kills.insert(tracee, Kill { stop, processes, signals, running, look_at, deadline });
+        self.kills
+            .insert(tracee, Kill { stop, is_by_signal, processes, signals, running, look_at, deadline });
         Ok(true)
     }
 
@@ -97,96 +98,69 @@ impl Kills {
             signals;
     }
 
-    /// The threads whose kills are safe by now, and those that are to take signals, each with the stop from which it is to go ahead.
-    pub fn take_ready(&mut self, tracees: &mut Tracees) -> Vec<(Tracee, Stop)> {
-        let Self { kills, paused, deliveries } = self;
-        if kills.is_empty() && paused.is_empty() && deliveries.is_empty() {
+    /// The parked threads that are to go ahead: those whose kills are safe by now, and those that are to take signals.
+    pub fn take_ready(&mut self, tracees: &mut Tracees) -> Vec<Tracee> {
+        if self.kills.is_empty() && self.deliveries.is_empty() {
             return Vec::new();
         }
-        kills.retain(|maker, _| tracees.contains(*maker));
-        paused.retain(|thread, _| tracees.contains(*thread));
+        self.kills.retain(|maker, _| tracees.contains(*maker));
+        let dying: Vec<_> =
+            self.kills.iter().filter(|(_, kill)| kill.is_by_signal).map(|(&it, _)| it).collect();
         let (now, mut ready) = (Instant::now(), Vec::new());
-        for (&maker, kill) in kills.iter_mut().filter(|(_, kill)| kill.stop.is_some()) {
-            let must_look = now >= kill.look_at;
-            // A process outlives its `execve`, so a signal for it must not die with a thread, nor be sent again by that.
-            let has_signal = |thread: Tracee| kill.stop == Some(Stop::Trapped) && thread.has_taken_signal();
+        for (&maker, kill) in self.kills.iter_mut().filter(|(_, kill)| kill.stop.is_some()) {
+            let (must_look, is_call) = (now >= kill.look_at, !kill.is_by_signal);
+            // A signal that a thread has taken comes before the call. It must not die with that thread, nor be sent again.
+            let has_signal =
+                |thread: Tracee| is_call && (dying.contains(&thread) || thread.has_taken_signal());
             let is_ready = |thread: &mut Tracee| {
-                paused.contains_key(thread)
-                    || !tracees.contains(*thread)
+                !tracees.contains(*thread)
+                    || paused_stop(tracees, *thread).is_some()
                     || must_look && is_out_of_writes(*thread) && !has_signal(*thread)
             };
             while kill.running.pop_if(is_ready).is_some() {}
             kill.look_at = if must_look { now + LOOK_INTERVAL } else { kill.look_at };
-            ready.extend(
-                kill.stop.take_if(|_| kill.running.is_empty() || now >= kill.deadline).map(|it| (maker, it)),
-            );
-        }
-        ready.retain(|&(maker, stop)| !self.defer_exit(tracees, maker, stop));
-        for &(maker, stop) in &ready {
-            // Its next stop tells us that the kill is over.
-            match stop {
-                Stop::Trapped => tracees.task_mut(maker).exit_action = Some(ExitAction::EndKill),
-                _ => tracees.task_mut(maker).must_pause = true,
+            // The maker's next stop tells us that the kill is over.
+            match kill.stop.take_if(|_| kill.running.is_empty() || now >= kill.deadline) {
+                Some(Stop::Trapped) => tracees.task_mut(maker).exit_action = Some(ExitAction::EndKill),
+                Some(_) => tracees.task_mut(maker).must_pause = true,
+                None => continue,
             }
+            ready.push(maker);
         }
         ready.extend(self.choose_takers(tracees, now));
         ready
     }
 
-    /// A fatal signal that we did not see being sent still comes before a later `exit_group`, and gives the status.
-    fn defer_exit(&mut self, tracees: &Tracees, maker: Tracee, stop: Stop) -> bool {
-        if stop != Stop::Trapped
-            || !maker.registers().is_ok_and(|it| it.orig_rax as i64 == libc::SYS_exit_group)
-        {
-            return false;
-        }
-        let process = tracees.task(maker).process;
-        let fatal = Signals::of(maker.0).map_or(0, |it| it.pending & it.fatal_at_once());
-        let is_taker = |thread: Tracee| procfs::is_still(thread.0) && would_take(thread, fatal);
-        let must_wait = fatal != 0
-            && !is_stopped(tracees, &self.paused, process)
-            && other_threads_of(tracees, process, maker).any(is_taker);
-        if must_wait {
-            self.kills.remove(&maker);
-            self.paused.insert(maker, stop);
-            self.begin_delivery(process, fatal);
-        }
-        must_wait
-    }
-
     /// Also ends the deliveries of which nothing is left to take.
-    fn choose_takers(&mut self, tracees: &Tracees, now: Instant) -> Vec<(Tracee, Stop)> {
-        let (Self { kills, paused, deliveries }, mut takers) = (self, Vec::new());
+    fn choose_takers(&mut self, tracees: &Tracees, now: Instant) -> Vec<Tracee> {
+        let (Self { kills, deliveries }, mut takers) = (self, Vec::new());
         deliveries.retain(|&process, Delivery { signals, taker, deadline }| {
             let is_alive = tracees.contains(process) && now < *deadline;
             if !is_alive || taker.is_some() || kills.values().any(|kill| kill.processes.contains(&process)) {
                 return is_alive;
             }
-            let (held, coming): (Vec<_>, Vec<_>) =
-                threads_of(tracees, process).partition(|it| paused.contains_key(it));
-            if is_stopped(tracees, paused, process) {
+            if is_stopped(tracees, process) {
                 return false;
             }
-            *taker = held.into_iter().find(|&it| paused[&it] != Stop::Trapped && would_take(it, *signals));
-            takers.extend(taker.and_then(|it| paused.remove_entry(&it)));
+            let (held, coming): (Vec<_>, Vec<_>) =
+                tracees.threads_of(process).partition(|&it| paused_stop(tracees, it).is_some());
+            *taker = held.into_iter().find(|&it| would_take(it, *signals));
+            takers.extend(*taker);
             taker.is_some() || coming.into_iter().any(|it| would_take(it, *signals))
         });
         takers
     }
 
-    /// The paused threads that have outlived their kills, each with its stop.
-    pub fn take_survivors(&mut self, tracees: &Tracees) -> Vec<(Tracee, Stop)> {
-        let mut paused = std::mem::take(&mut self.paused);
-        let survivors =
-            paused.extract_if(|thread, _| !self.is_victim(tracees.task(*thread).process)).collect();
-        self.paused = paused;
-        survivors
-    }
-
-    fn is_victim(&self, process: Tracee) -> bool {
+    /// Whether the process's threads must stay parked once they have paused.
+    pub fn is_victim(&self, process: Tracee) -> bool {
         self.deliveries.contains_key(&process)
             || self.kills.values().any(|kill| kill.processes.contains(&process))
     }
+}
+
+/// The stop in which a victim's thread is parked, if it has paused.
+fn paused_stop(tracees: &Tracees, thread: Tracee) -> Option<Stop> {
+    tracees.parking.stop_of(thread, Reason::Signal(tracees.task(thread).process))
 }
 
 /// The processes whose threads must pause before this one goes on, and the signal that they will then have to take, as a set.
@@ -249,35 +223,27 @@ fn must_take_first(
     heeds_ignored: bool,
 ) -> bool {
     let sets = |thread: Tracee| Signals::of(thread.0).ok();
-    let Some(actions) = threads_of(tracees, process).nth(1).and_then(sets) else { return false };
+    let Some(actions) = tracees.threads_of(process).nth(1).and_then(sets) else { return false };
     // A thread unblocks the signals that it waits for.
     let is_open = |thread: Tracee| {
         sets(thread).is_some_and(|it| it.blocked & signals == 0)
             && procfs::blocked_call(thread.0) != Some(libc::SYS_rt_sigtimedwait)
     };
     (actions.fatal_at_once() | if heeds_ignored { actions.ignored } else { 0 }) & signals != 0
-        && receiver.map_or_else(|| threads_of(tracees, process).any(is_open), is_open)
+        && receiver.map_or_else(|| tracees.threads_of(process).any(is_open), is_open)
 }
 
 /// On Linux too, a signal waits for a process that job control has stopped.
-fn is_stopped(tracees: &Tracees, paused: &HashMap<Tracee, Stop>, process: Tracee) -> bool {
-    threads_of(tracees, process).any(|it| paused.get(&it) == Some(&Stop::Paused { job_control: true }))
+pub fn is_stopped(tracees: &Tracees, process: Tracee) -> bool {
+    tracees.threads_of(process).any(|it| paused_stop(tracees, it) == Some(Stop::Paused { job_control: true }))
 }
 
 fn would_take(thread: Tracee, signals: u64) -> bool {
     Signals::of(thread.0).is_ok_and(|it| it.pending & !it.blocked & signals != 0)
 }
 
-/// Those that are not exiting.
-fn threads_of(tracees: &Tracees, process: Tracee) -> impl Iterator<Item = Tracee> {
-    let users = tracees.find(process).into_iter().flat_map(|leader| &tracees.space(leader.space).users);
-    users
-        .copied()
-        .filter(move |&user| tracees.task(user).process == process && !tracees.task(user).is_exiting())
-}
-
 fn other_threads_of(tracees: &Tracees, process: Tracee, maker: Tracee) -> impl Iterator<Item = Tracee> {
-    threads_of(tracees, process).filter(move |&thread| thread != maker)
+    tracees.threads_of(process).filter(move |&thread| thread != maker)
 }
 
 /// For a thread that has been asked to pause, and so begins no other call.

@@ -2,10 +2,10 @@
 //!
 //! | Part | Owns |
 //! |---|---|
-//! | `tracees` | The table of threads and address spaces |
+//! | `tracees` | The table of threads and address spaces, and which threads are parked |
 //! | `unclaimed` | New threads whose parents have yet to report them |
 //! | `charges` | The account for memory that is not paged |
-//! | `remote_writes`, `kills`, `seals`, `file_calls` | The calls that others must wait for, and the threads that wait |
+//! | `remote_writes`, `kills`, `seals`, `file_calls` | The calls that others must wait for |
 //! | `crashes` | Core files that are being written |
 //! | `scan` | When to look next at what no stop announces |
 //!
@@ -19,6 +19,7 @@ mod file_calls;
 mod file_mappings;
 mod killed_writes;
 mod kills;
+mod late_exits;
 mod layout_calls;
 mod lifecycle;
 mod remote_writes;
@@ -47,7 +48,7 @@ use self::remote_writes::RemoteWrites;
 use self::scan::Scan;
 use self::seals::Sealing;
 use self::signals::kill;
-use self::tracees::{ExitAction, Tracees};
+use self::tracees::{ExitAction, Reason, Tracees};
 use self::traps::Trap;
 use self::unclaimed::Unclaimed;
 use crate::inject::{Borrowed, Position};
@@ -130,9 +131,10 @@ impl Tracer {
             }
             self.advance_kills()?;
             for tracee in self.file_calls.take_ended() {
-                self.handle_deferred(tracee, Stop::Trapped)?;
+                self.unpark(tracee)?;
             }
             self.advance_sealing()?;
+            self.release_parked()?;
             let now = Instant::now();
             if now >= self.scan.due() {
                 self.remote_writes.end_piece_of_the_dying();
@@ -157,52 +159,67 @@ impl Tracer {
         Ok(())
     }
 
-    /// Handles a stop, and then the threads that were waiting for it to end a layout call or a remote write.
+    /// Handles a stop, and then the threads that were waiting for it.
     fn handle_with_followers(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
-        let key = self.tracees.find(tracee).map(|task| task.space);
         self.unless_killed(tracee, |tracer| tracer.handle(tracee, stop))?;
-        while let Some((next, stop)) = key.and_then(|key| self.tracees.next_admitted(key)) {
-            self.handle_deferred(next, stop)?;
-        }
-        while let Some((next, stop)) = self.remote_writes.next_admitted() {
-            self.handle_deferred(next, stop)?;
+        self.release_parked()
+    }
+
+    fn release_parked(&mut self) -> io::Result<()> {
+        while let Some(tracee) = self.tracees.parking.first_free(|reason| self.holds(reason)) {
+            self.unpark(tracee)?;
         }
         Ok(())
     }
 
-    /// Lets the kills go ahead that are safe by now, and the threads that have outlived theirs.
+    fn holds(&self, reason: Reason) -> bool {
+        match reason {
+            Reason::LayoutCall(space) => self.tracees.has_layout_call(space),
+            Reason::RemoteWrite => self.remote_writes.is_taken(),
+            Reason::Sealing => self.sealing.is_under_way(),
+            Reason::Signal(process) => self.kills.is_victim(process),
+            Reason::OwnCall => true,
+        }
+    }
+
+    /// Handles afresh the stop that the thread was parked in.
+    fn unpark(&mut self, tracee: Tracee) -> io::Result<()> {
+        match self.tracees.parking.unpark(tracee) {
+            Some(stop) if !self.stops.was_killed(tracee) => {
+                self.unless_killed(tracee, |tracer| tracer.handle(tracee, stop))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Lets the kills go ahead that are safe by now, and the threads that are to take signals.
     fn advance_kills(&mut self) -> io::Result<()> {
-        for (maker, stop) in self.kills.take_ready(&mut self.tracees) {
-            let is_deferred = stop != Stop::Trapped && self.remote_writes.defer(&self.tracees, maker, stop);
-            if !is_deferred && !self.stops.was_killed(maker) {
-                self.unless_killed(maker, |tracer| tracer.dispatch(maker, stop))?;
+        for thread in self.kills.take_ready(&mut self.tracees) {
+            let Some(stop) = self.tracees.parking.unpark(thread) else { continue };
+            let is_deferred =
+                stop != Stop::Trapped && self.remote_writes.defer(&mut self.tracees, thread, stop);
+            if !is_deferred && !self.stops.was_killed(thread) {
+                self.unless_killed(thread, |tracer| {
+                    if stop == Stop::Trapped && late_exits::yield_to_fatal_signal(&tracer.tracees, thread)? {
+                        return tracer.tracees.resume(thread, 0);
+                    }
+                    tracer.dispatch(thread, stop)
+                })?;
             }
         }
-        let survivors = self.kills.take_survivors(&self.tracees);
-        survivors.into_iter().try_for_each(|(thread, stop)| self.handle_deferred(thread, stop))
-    }
-
-    /// Answers the call that adds seals if it has ended, and takes those that were waiting for it.
-    fn advance_sealing(&mut self) -> io::Result<()> {
-        if let Some((caller, result)) = self.sealing.take_ended()
-            && !self.stops.was_killed(caller)
-        {
-            self.unless_killed(caller, |tracer| {
-                caller.set_registers(&answered(&caller.registers()?, result))?;
-                tracer.tracees.resume(caller, 0)
-            })?;
-        }
-        while let Some(next) = self.sealing.next_admitted() {
-            self.handle_deferred(next, Stop::Trapped)?;
-        }
         Ok(())
     }
 
-    fn handle_deferred(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
-        if self.stops.was_killed(tracee) {
+    /// Answers the call that adds seals if it has ended.
+    fn advance_sealing(&mut self) -> io::Result<()> {
+        let Some((caller, result)) = self.sealing.take_ended() else { return Ok(()) };
+        if self.tracees.parking.unpark(caller).is_none() || self.stops.was_killed(caller) {
             return Ok(());
         }
-        self.unless_killed(tracee, |tracer| tracer.handle(tracee, stop))
+        self.unless_killed(caller, |tracer| {
+            caller.set_registers(&answered(&caller.registers()?, result))?;
+            tracer.tracees.resume(caller, 0)
+        })
     }
 
     /// An error is none if the thread's death explains it.
@@ -222,7 +239,8 @@ impl Tracer {
         if !self.tracees.contains(tracee) {
             return self.unclaimed.on_stop(tracee, stop);
         }
-        if self.remote_writes.defer(&self.tracees, tracee, stop)
+        self.tracees.parking.unpark(tracee);
+        if self.remote_writes.defer(&mut self.tracees, tracee, stop)
             || self.kills.defer(&mut self.tracees, tracee, stop)?
         {
             return Ok(());
@@ -282,9 +300,7 @@ impl Tracer {
             layout_calls::on_exit(&self.job, &mut self.tracees, &mut self.remote_writes, tracee)?;
             return self.tracees.resume(tracee, 0);
         }
-        if self.tracees.task(tracee).restart.will_store()
-            && !self.tracees.space_of_mut(tracee).admit(tracee, Stop::Syscall)
-        {
+        if self.tracees.task(tracee).restart.will_store() && !self.tracees.admit(tracee, Stop::Syscall) {
             return Ok(());
         }
         let thread = self.tracees.memory_of(tracee);
@@ -355,7 +371,6 @@ impl Tracer {
     }
 
     fn on_exit(&mut self, tracee: Tracee) -> io::Result<()> {
-        self.tracees.space_of_mut(tracee).waiting.retain(|(other, _)| *other != tracee);
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
         self.file_calls.forget(tracee);

@@ -6,7 +6,6 @@
 //! FUSE also drops all of a file's pages when `ftruncate` changes its size, so those calls take turns with the pieces.
 //! Pages of `/rack` and `/tmp` can be dropped at any time, by others than this job, so their shared mappings are refused.
 
-use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
@@ -17,7 +16,7 @@ use sk_shared_memory::Pinned;
 use sk_sys::ptrace::{Registers, Stop, Tracee};
 
 use super::seals;
-use super::tracees::{ExitAction, SpaceKey, Task, Tracees};
+use super::tracees::{ExitAction, Reason, SpaceKey, Task, Tracees};
 use crate::addresses::overlap;
 use crate::call::Remap;
 use crate::job::Job;
@@ -33,8 +32,6 @@ pub struct RemoteWrites {
     piece: Option<Piece>,
     /// The thread that is resizing a shared file.
     resizer: Option<Tracee>,
-    /// Threads that stay stopped until either ends, and whose stops are then handled afresh.
-    waiting: VecDeque<(Tracee, Stop)>,
 }
 
 struct Piece {
@@ -80,7 +77,7 @@ impl Target {
 
 impl RemoteWrites {
     pub fn new(job: Rc<Job>) -> Self {
-        Self { job, piece: None, resizer: None, waiting: VecDeque::new() }
+        Self { job, piece: None, resizer: None }
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -88,18 +85,16 @@ impl RemoteWrites {
     }
 
     /// For a call that we answer with a store, which pins its page too. Returns false if the thread must wait.
-    pub fn admit_store(&mut self, tracee: Tracee) -> bool {
-        self.waiting.extend(self.resizer.map(|_| (tracee, Stop::Trapped)));
-        self.resizer.is_none()
+    pub fn admit_store(&self, tracees: &mut Tracees, tracee: Tracee) -> bool {
+        tracees.admit_unless(self.resizer.is_some(), tracee, Stop::Trapped, Reason::RemoteWrite)
     }
 
-    fn is_taken(&self) -> bool {
+    pub fn is_taken(&self) -> bool {
         self.is_under_way() || self.resizer.is_some()
     }
 
-    /// The thread no longer has a turn, nor waits for one.
+    /// The thread no longer has a turn.
     pub fn forget(&mut self, tracee: Tracee) {
-        self.waiting.retain(|(other, _)| *other != tracee);
         self.piece.take_if(|piece| piece.writer == tracee);
         self.resizer.take_if(|resizer| *resizer == tracee);
     }
@@ -129,8 +124,7 @@ impl RemoteWrites {
         tracee: Tracee,
         entry: &Registers,
     ) -> io::Result<bool> {
-        if self.is_taken() {
-            self.waiting.push_back((tracee, Stop::Trapped));
+        if !tracees.admit_unless(self.is_taken(), tracee, Stop::Trapped, Reason::RemoteWrite) {
             return Ok(false);
         }
         let mut target = Target::of(tracees, tracee, entry.rdi as i32);
@@ -164,8 +158,7 @@ impl RemoteWrites {
         if descriptor.is_some_and(|descriptor| seals::get(&self.job, tracee, descriptor).is_none()) {
             return true;
         }
-        if self.is_taken() {
-            self.waiting.push_back((tracee, Stop::Trapped));
+        if !tracees.admit_unless(self.is_taken(), tracee, Stop::Trapped, Reason::RemoteWrite) {
             return false;
         }
         self.resizer = Some(tracee);
@@ -174,20 +167,12 @@ impl RemoteWrites {
     }
 
     /// Holds back a stop at which a light target could be adopted: we would not know where its pinned pages are by then.
-    pub fn defer(&mut self, tracees: &Tracees, tracee: Tracee, stop: Stop) -> bool {
+    pub fn defer(&mut self, tracees: &mut Tracees, tracee: Tracee, stop: Stop) -> bool {
         let task = tracees.task(tracee);
         let must_wait = matches!(stop, Stop::Trapped | Stop::Paused { .. })
             && self.target().is_some_and(|target| {
                 if target.key == task.space { target.space.is_none() } else { target.process == task.process }
             });
-        if must_wait {
-            self.waiting.push_back((tracee, stop));
-        }
-        must_wait
-    }
-
-    /// A thread that may now go on, and the stop in which it has waited.
-    pub fn next_admitted(&mut self) -> Option<(Tracee, Stop)> {
-        if self.is_taken() { None } else { self.waiting.pop_front() }
+        !tracees.admit_unless(must_wait, tracee, stop, Reason::RemoteWrite)
     }
 }

@@ -1,6 +1,5 @@
 //! `F_GET_SEALS` and `F_ADD_SEALS`, which the kernel would refuse for our memfds. See fcntl(2).
 
-use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -9,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::OFlags;
 use sk_shared_memory::{AGAINST_WRITES, Seals};
-use sk_sys::ptrace::Tracee;
+use sk_sys::ptrace::{Stop, Tracee};
 
-use super::tracees::Tracees;
+use super::tracees::{Reason, Tracees};
 use crate::job::Job;
 use crate::procfs;
 use crate::registers::failure;
@@ -35,8 +34,6 @@ pub struct Sealing {
     /// Unless it has been killed.
     caller: Option<Tracee>,
     is_new: bool,
-    /// Threads whose calls are handled afresh afterwards. None may hear of a seal before it holds.
-    waiting: VecDeque<Tracee>,
 }
 
 pub enum Begun {
@@ -50,10 +47,13 @@ impl Sealing {
         self.outcome.as_ref().map(|_| Instant::now() + LOOK_INTERVAL)
     }
 
-    /// For a call that gets or adds seals. Returns false if the thread must wait.
-    pub fn admit(&mut self, tracee: Tracee) -> bool {
-        self.waiting.extend(self.outcome.is_some().then_some(tracee));
-        self.outcome.is_none()
+    pub fn is_under_way(&self) -> bool {
+        self.outcome.is_some()
+    }
+
+    /// For a call that gets or adds seals. Returns false if the thread must wait, as none may hear of a seal before it holds.
+    pub fn admit(&self, tracees: &mut Tracees, tracee: Tracee) -> bool {
+        tracees.admit_unless(self.is_under_way(), tracee, Stop::Trapped, Reason::Sealing)
     }
 
     pub fn begin(
@@ -93,13 +93,8 @@ impl Sealing {
         Some((self.caller.take()?, outcome.map_or_else(|error| result_of(&error), |()| 0)))
     }
 
-    pub fn next_admitted(&mut self) -> Option<Tracee> {
-        if self.outcome.is_some() { None } else { self.waiting.pop_front() }
-    }
-
     pub fn forget(&mut self, tracee: Tracee) {
         self.caller.take_if(|caller| *caller == tracee);
-        self.waiting.retain(|other| *other != tracee);
     }
 }
 

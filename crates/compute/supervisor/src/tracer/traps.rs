@@ -12,7 +12,7 @@ use super::crashes::Crashes;
 use super::file_calls::{FileCalls, Verdict};
 use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
-use super::tracees::{ExitAction, Tracees};
+use super::tracees::{ExitAction, Reason, Tracees};
 use super::{adoption, direct_io, file_mappings, layout_calls, seals, signals, virtual_node};
 use crate::call::{Call, LayoutCall};
 use crate::futex_words::FutexWords;
@@ -60,7 +60,10 @@ impl Trap<'_> {
         self.colocate(&call);
         let answer = match self.file_calls.judge(tracee, &call)? {
             Verdict::Allow => None,
-            Verdict::Wait => return Ok(()),
+            Verdict::Wait => {
+                self.tracees.parking.park(tracee, Stop::Trapped, Reason::OwnCall);
+                return Ok(());
+            }
             Verdict::Done => Some(0),
             Verdict::Refuse(errno) => Some(failure(errno)),
         };
@@ -72,22 +75,22 @@ impl Trap<'_> {
         let may_go_on = match call {
             // We use the caller's memory for the others, and a fault where a stack has grown waits for any change.
             Call::Layout(_) | Call::OpenHow(_) | Call::Submit { .. } | Call::ReceiveAll => {
-                self.tracees.space_of_mut(tracee).admit(tracee, Stop::Trapped)
+                self.tracees.admit(tracee, Stop::Trapped)
             }
             Call::SystemInformation(_) => {
-                self.remote_writes.admit_store(tracee)
-                    && self.tracees.space_of_mut(tracee).admit(tracee, Stop::Trapped)
+                self.remote_writes.admit_store(self.tracees, tracee)
+                    && self.tracees.admit(tracee, Stop::Trapped)
             }
             Call::WriteRemotely => self.begin_remote_write()?,
             Call::Resize(descriptor) => self.remote_writes.begin_resize(self.tracees, tracee, descriptor),
-            Call::GetSeals(_) => self.sealing.admit(tracee),
+            Call::GetSeals(_) => self.sealing.admit(self.tracees, tracee),
             Call::AddSeals { descriptor, seals } => {
-                self.sealing.admit(tracee) && self.begin_sealing(descriptor, seals)?
+                self.sealing.admit(self.tracees, tracee) && self.begin_sealing(descriptor, seals)?
             }
             _ => true,
         };
         if !may_go_on {
-            // It stays stopped, and comes here again when the call that it waits for has ended.
+            // It is parked, and comes here again when the call that it waits for has ended.
             return Ok(());
         }
         self.file_calls.forget(tracee);
@@ -279,7 +282,10 @@ impl Trap<'_> {
             Begun::Refused(result) => {
                 self.tracee.set_registers(&answered(&self.entry, result)).map(|()| true)
             }
-            Begun::UnderWay => Ok(false),
+            Begun::UnderWay => {
+                self.tracees.parking.park(self.tracee, Stop::Trapped, Reason::OwnCall);
+                Ok(false)
+            }
         }
     }
 
@@ -287,7 +293,7 @@ impl Trap<'_> {
     fn begin_remote_write(&mut self) -> io::Result<bool> {
         let tracee = self.tracee;
         if self.tracees.task(tracee).remote_write.is_none() {
-            if !self.tracees.space_of_mut(tracee).admit(tracee, Stop::Trapped) {
+            if !self.tracees.admit(tracee, Stop::Trapped) {
                 return Ok(false);
             }
             let Some(write) = RemoteWrite::of(&self.tracees.memory_of(tracee), &self.entry) else {

@@ -1,6 +1,7 @@
 //! The table of a job's threads, and of the address spaces that they use.
 
 mod light;
+mod parking;
 mod space;
 mod task;
 
@@ -10,6 +11,8 @@ use std::io;
 use sk_sys::ptrace::{Resume, Stop, Tracee};
 
 pub use self::light::Light;
+use self::parking::Parking;
+pub use self::parking::Reason;
 pub use self::space::{AddressSpace, CallInProgress, Memory, SpaceKey};
 pub use self::task::{ExitAction, Task};
 use crate::futex_words::FutexWords;
@@ -20,6 +23,7 @@ use crate::thread_memory::ThreadMemory;
 /// Every task is among the users of its space, and a space lasts as long as it has one.
 #[derive(Default)]
 pub struct Tracees {
+    pub parking: Parking,
     tasks: HashMap<Tracee, Task>,
     spaces: HashMap<SpaceKey, AddressSpace>,
     next_key: u64,
@@ -49,9 +53,9 @@ impl Tracees {
     }
 
     pub fn remove(&mut self, tracee: Tracee) {
+        self.parking.unpark(tracee);
         let space = self.space_of_mut(tracee);
         space.users.retain(|other| *other != tracee);
-        space.waiting.retain(|(other, _)| *other != tracee);
         let is_unused = space.users.is_empty();
         let key = self.tasks.remove(&tracee).expect("it was just used").space;
         self.retire_if_ending(key);
@@ -137,9 +141,31 @@ impl Tracees {
         space.users.iter().copied().find(|user| !self.tasks[user].is_exiting())
     }
 
-    /// A thread that was waiting for a layout call that has ended, and its stop. The space may be gone.
-    pub fn next_admitted(&mut self, key: SpaceKey) -> Option<(Tracee, Stop)> {
-        self.spaces.get_mut(&key).filter(|space| space.layout_call.is_none())?.waiting.pop_front()
+    /// The threads of a process that are not exiting.
+    pub fn threads_of(&self, process: Tracee) -> impl Iterator<Item = Tracee> {
+        let users = self.find(process).into_iter().flat_map(|leader| &self.space(leader.space).users);
+        users
+            .copied()
+            .filter(move |user| self.tasks[user].process == process && !self.tasks[user].is_exiting())
+    }
+
+    /// The space may be gone.
+    pub fn has_layout_call(&self, key: SpaceKey) -> bool {
+        self.spaces.get(&key).is_some_and(|space| space.layout_call.is_some())
+    }
+
+    /// Says whether no layout call is in progress in the thread's space. If one is, the thread is parked until its end.
+    pub fn admit(&mut self, tracee: Tracee, stop: Stop) -> bool {
+        let key = self.task(tracee).space;
+        self.admit_unless(self.has_layout_call(key), tracee, stop, Reason::LayoutCall(key))
+    }
+
+    /// Parks the thread if it `must_wait`, and otherwise returns true.
+    pub fn admit_unless(&mut self, must_wait: bool, tracee: Tracee, stop: Stop, reason: Reason) -> bool {
+        if must_wait {
+            self.parking.park(tracee, stop, reason);
+        }
+        !must_wait
     }
 
     pub fn is_in_layout_call(&self, tracee: Tracee) -> bool {

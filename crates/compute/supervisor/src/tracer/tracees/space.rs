@@ -1,23 +1,20 @@
 //! What the tracer knows of one address space.
 
-use std::collections::VecDeque;
-
 use sk_pager::Space;
-use sk_sys::ptrace::{Registers, Stop, Tracee};
+use sk_sys::ptrace::{Registers, Tracee};
 
 use super::light::Light;
 use crate::paged::{Effect, ForkedSpace, Paged};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SpaceKey(pub u64);
 
 pub struct AddressSpace {
     pub memory: Memory,
     /// The threads that run in it.
     pub users: Vec<Tracee>,
-    /// The one layout call in progress, and the threads that are stopped until it ends.
+    /// The one layout call in progress.
     pub layout_call: Option<CallInProgress>,
-    pub waiting: VecDeque<(Tracee, Stop)>,
 }
 
 pub enum Memory {
@@ -39,15 +36,7 @@ pub struct CallInProgress {
 
 impl AddressSpace {
     pub fn new(memory: Memory) -> Self {
-        Self { memory, users: Vec::new(), layout_call: None, waiting: VecDeque::new() }
-    }
-
-    /// Says whether no layout call is in progress. If one is, the thread joins those that wait for its end.
-    pub fn admit(&mut self, tracee: Tracee, stop: Stop) -> bool {
-        if self.layout_call.is_some() {
-            self.waiting.push_back((tracee, stop));
-        }
-        self.layout_call.is_none()
+        Self { memory, users: Vec::new(), layout_call: None }
     }
 
     /// For a layout call that touches no paged memory. Its end matters only if another thread could page some meanwhile.
