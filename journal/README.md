@@ -151,6 +151,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Wrong answers
 
 - [slurms-values-misread](bugs/slurms-values-misread.md): options and variables of Slurm's were accepted, and meant something else
+- [same-pids](bugs/same-pids.md): every job had the same pids, so the tasks of an array delivered each other's results
+- [node-names-were-not-host-names](bugs/node-names-were-not-host-names.md): a job could not reach its own node by the name that Slurm's variables gave
 - [spill-setting-ignored](bugs/spill-setting-ignored.md): `up --node-spill` succeeded on a running rack, whose memory nodes kept their old size
 - [given-up-mount-serves-its-cache](bugs/given-up-mount-serves-its-cache.md): after a login mount was given up, old descriptors read cached bytes and not `ENOTCONN`
 - [small-departures-from-slurm](bugs/small-departures-from-slurm.md): `mpirun` could not start, `--export` split quotes, `srun --pty` dropped tasks, and three more

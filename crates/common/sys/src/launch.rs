@@ -45,6 +45,19 @@ pub fn close_others_on_exec() -> io::Result<()> {
     checked(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) }).map(drop)
 }
 
+/// Closes every descriptor, and exits once the child has. It leaves the child unreaped, for the caller's own reaper.
+pub fn exit_after(child: i32) -> ! {
+    assert_single_threaded();
+    // SAFETY: no code that owns a descriptor runs again, and `waitid` takes null for a result that is not wanted.
+    unsafe {
+        libc::syscall(libc::SYS_close_range, 0, u32::MAX, 0);
+        let wait =
+            || libc::waitid(libc::P_PID, child as u32, std::ptr::null_mut(), libc::WEXITED | libc::WNOWAIT);
+        while wait() < 0 && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted {}
+        libc::_exit(0)
+    }
+}
+
 /// Adds `MOUNT_ATTR_*` restrictions to a mount and all below it, and cuts them off from mount propagation.
 pub fn restrict_mounts(tree: BorrowedFd<'_>, attributes: u32) -> io::Result<()> {
     let change = libc::mount_attr {

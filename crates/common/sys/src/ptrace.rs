@@ -85,6 +85,22 @@ pub fn wait(which: Option<Tracee>, block: bool) -> io::Result<Option<(Tracee, St
     }
 }
 
+/// A pid namespace below ours.
+pub struct PidNamespace(File);
+
+impl PidNamespace {
+    /// Its id for the task that we call `id`.
+    pub fn id_of(&self, id: i32) -> io::Result<i32> {
+        self.translate(libc::NS_GET_PID_IN_PIDNS, id)
+    }
+
+    fn translate(&self, request: libc::Ioctl, id: i32) -> io::Result<i32> {
+        // SAFETY: both requests take a plain number.
+        check(unsafe { libc::ioctl(self.0.as_raw_fd(), request, id as libc::c_ulong) }.into())
+            .map(|id| id as i32)
+    }
+}
+
 impl Tracee {
     /// Traces a process and all that it starts. They are killed if the calling thread ends.
     pub fn seize(pid: i32) -> io::Result<Self> {
@@ -253,19 +269,16 @@ impl Tracee {
 
     /// Our id for the task that its namespace calls `id`.
     pub fn resolve(self, id: i32) -> io::Result<i32> {
-        self.translate(libc::NS_GET_PID_FROM_PIDNS, id)
+        self.pid_namespace()?.translate(libc::NS_GET_PID_FROM_PIDNS, id)
     }
 
     /// Whether the task that we call `id` is in its pid namespace.
     pub fn can_see(self, id: i32) -> bool {
-        self.translate(libc::NS_GET_PID_IN_PIDNS, id).is_ok()
+        self.pid_namespace().and_then(|namespace| namespace.id_of(id)).is_ok()
     }
 
-    fn translate(self, request: libc::Ioctl, id: i32) -> io::Result<i32> {
-        let namespace = File::open(format!("/proc/{}/ns/pid", self.0))?;
-        // SAFETY: both requests take a plain number.
-        check(unsafe { libc::ioctl(namespace.as_raw_fd(), request, id as libc::c_ulong) }.into())
-            .map(|id| id as i32)
+    pub fn pid_namespace(self) -> io::Result<PidNamespace> {
+        File::open(format!("/proc/{}/ns/pid", self.0)).map(PidNamespace)
     }
 
     fn command(self, request: libc::c_uint, value: usize) -> io::Result<()> {

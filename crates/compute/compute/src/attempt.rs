@@ -207,6 +207,9 @@ impl Attempt {
             let (shared_memory, _) =
                 tokio::join!(admitted, monitor.files.create_scratch(node.attempt, &node.user));
             let launch = Launch {
+                attempt: node.attempt,
+                node: node.compute.name,
+                node_addresses: monitor.node_names.addresses(),
                 user: node.user.clone(),
                 program,
                 cpus: cpus.clone(),

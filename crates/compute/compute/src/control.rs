@@ -26,13 +26,19 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sk_protocol::compute::WindowSize;
+use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::{Exit, Program, Recipients, User};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::bounds::Bounds;
+use crate::node_names::NodeAddresses;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Launch {
+    pub attempt: AttemptId,
+    /// It becomes the job's host name.
+    pub node: NodeName,
+    pub node_addresses: NodeAddresses,
     pub user: User,
     pub program: Program,
     pub cpus: Vec<usize>,

@@ -17,6 +17,7 @@ mod log_reads;
 mod logs;
 mod machine_files;
 mod monitor;
+mod node_names;
 mod process;
 mod program;
 mod relay;

@@ -17,6 +17,7 @@ use crate::cpus::CpuPool;
 use crate::jobs::Jobs;
 use crate::log_reads::LogReads;
 use crate::machine_files::MachineFiles;
+use crate::node_names::NodeNames;
 use crate::sandbox::Sandbox;
 use crate::shim::Spares;
 
@@ -35,6 +36,7 @@ pub struct Monitor {
     pub logs: OwnedFd,
     pub log_reads: LogReads,
     pub machine_files: MachineFiles,
+    pub node_names: NodeNames,
     pub cpus: Mutex<CpuPool>,
     pub jobs: Arc<Jobs>,
     pub attachments: Arc<Attachments>,

@@ -24,10 +24,12 @@ use crate::bounds::cgroup::Cgroups;
 use crate::bounds::{Bounds, priority};
 use crate::cache::NodeCache;
 use crate::cpus::CpuPool;
+use crate::init::PidTable;
 use crate::jobs::{Job, Jobs};
 use crate::machine_files::MachineFiles;
 use crate::monitor::Monitor;
-use crate::sandbox::{MACHINE_FILES_DIR, STORAGE_DIR, Sandbox, image, mounts};
+use crate::node_names::NodeNames;
+use crate::sandbox::{MACHINE_FILES_DIR, PID_TABLE, STORAGE_DIR, Sandbox, image, mounts};
 use crate::shim::Spares;
 use crate::stop::Stop;
 use crate::{attach, relay, restart, service, status};
@@ -104,6 +106,7 @@ impl Monitor {
         let build = move || {
             let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
             let machine_files = MachineFiles::mount(Path::new(MACHINE_FILES_DIR), runtime)?;
+            PidTable::create(Path::new(PID_TABLE)).context("cannot make the table of pids")?;
             let relay =
                 image::build(&config, &secrets, binary).context("cannot build the jobs' system image")?;
             relay.set_nonblocking(true)?;
@@ -115,6 +118,7 @@ impl Monitor {
         let monitor = Arc::new(Self {
             jobs_started: context.metrics.counter("jobs_started", "Jobs that this node has started"),
             jobs_ended: context.metrics.counter("jobs_ended", "Jobs that have ended on this node"),
+            node_names: NodeNames::start(context.config.clone()).await,
             cpus: Mutex::new(cpus),
             cache: Mutex::new(NodeCache::new(cache_bytes)),
             bounds: Bounds::of_node(cache_bytes),

@@ -10,12 +10,14 @@ use sk_shared_memory::SharedFiles;
 use sk_sys::seccomp::{Instruction, NotificationFd};
 
 use crate::Machine;
+use crate::pids::Pids;
 use crate::segments::Segments;
 use crate::subreapers::Subreapers;
 
 pub struct Job {
     pub memory: JobMemory,
     pub shared_files: SharedFiles,
+    pub pids: RefCell<Pids>,
     pub segments: RefCell<Segments>,
     pub subreapers: RefCell<Subreapers>,
     /// All the shared anonymous mappings that have been left to the kernel. We cannot tell when one is gone.
@@ -32,6 +34,7 @@ impl Job {
         memory: JobMemory,
         shared_files: SharedFiles,
         machine: Machine,
+        pids: Pids,
         agent_filter: Vec<Instruction>,
     ) -> io::Result<Self> {
         let userfaultfd_device = File::open("/dev/userfaultfd").map_err(|error| {
@@ -43,6 +46,7 @@ impl Job {
         Ok(Self {
             memory,
             shared_files,
+            pids: pids.into(),
             segments,
             subreapers,
             unpaged_shared_bytes,

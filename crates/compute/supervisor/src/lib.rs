@@ -21,6 +21,7 @@ mod inject;
 mod job;
 mod opens;
 mod paged;
+mod pids;
 mod procfs;
 mod punch;
 mod registers;
@@ -34,14 +35,18 @@ mod thread_memory;
 mod tracer;
 
 use std::io;
+use std::os::unix::net::UnixStream;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::Duration;
 
 use sk_pager::JobMemory;
 use sk_shared_memory::SharedFiles;
+use sk_sys::ptrace::Tracee;
 
 use crate::job::Job;
+pub use crate::pids::PidRange;
+use crate::pids::Pids;
 use crate::tracer::Tracer;
 
 /// The virtual node, as its programs see it.
@@ -66,14 +71,16 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    /// Returns once `host_pid` is traced.
+    /// Returns once `host_pid` is traced. The job's pid 1 answers `pid_requests`, each with a [`PidRange`].
     pub fn start(
         host_pid: i32,
         memory: JobMemory,
         shared_files: SharedFiles,
         machine: Machine,
+        pid_requests: UnixStream,
     ) -> io::Result<Self> {
-        let job = Job::new(memory, shared_files, machine, filter::for_agent())?;
+        let pids = Pids::new(Tracee(host_pid), pid_requests)?;
+        let job = Job::new(memory, shared_files, machine, pids, filter::for_agent())?;
         paged::allow_growing_stacks()?;
         let (paging_requests, requests) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);

@@ -83,6 +83,7 @@ fn privileges() -> Outcome {
     let needed = CapabilitySet::SYS_ADMIN
         | CapabilitySet::SYS_PTRACE
         | CapabilitySet::SYS_CHROOT
+        | CapabilitySet::CHECKPOINT_RESTORE
         | CapabilitySet::SETUID
         | CapabilitySet::SETGID;
     let missing: Vec<_> =
@@ -161,7 +162,9 @@ fn fuse() -> Outcome {
 }
 
 fn namespaces() -> Outcome {
-    ["mnt", "pid", "ipc"].into_iter().try_for_each(|kind| {
+    let can_choose_pids = Path::new("/proc/sys/kernel/ns_last_pid").exists();
+    demand(can_choose_pids, "jobs need pids of their own; use a kernel with CONFIG_CHECKPOINT_RESTORE")?;
+    ["mnt", "pid", "ipc", "uts"].into_iter().try_for_each(|kind| {
         let limit = format!("max_{kind}_namespaces");
         let allowed = setting(&format!("/proc/sys/user/{limit}")) != "0";
         demand(

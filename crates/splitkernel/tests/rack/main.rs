@@ -18,6 +18,7 @@ mod forks;
 mod full_disks;
 mod garbage;
 mod home;
+mod identities;
 mod inspect;
 mod isolation;
 mod job_starts;

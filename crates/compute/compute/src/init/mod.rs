@@ -2,11 +2,14 @@
 //!
 //! It builds the job's view of the file system, starts the program, reaps orphans and passes signals on.
 //! When it dies the kernel kills the whole job, and it dies with its shim. It is not paged, so it has no
-//! runtime, no threads and one small buffer.
+//! runtime and one small buffer. Its only other thread keeps the job in `pids` of its own.
 
 mod home;
+mod host;
 mod log;
 mod output;
+mod parent;
+mod pids;
 mod privileges;
 mod program;
 mod root;
@@ -25,19 +28,22 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::process::{DumpableBehavior, Signal, WaitOptions};
 use sk_protocol::job::{Exit, Recipients};
-use sk_sys::launch::{close_others_on_exec, fork_single_threaded, reset_signals, send_signal};
+use sk_sys::launch::{close_others_on_exec, reset_signals, send_signal};
 
 use self::log::PlannedLog;
 use self::output::Outputs;
 pub use self::output::check_outlasts_job;
+use self::parent::Parent;
+pub use self::pids::PidTable;
+use self::pids::{PidAllocator, PidFiles};
 pub use self::signals::is_job_terminating;
 use self::terminal::Terminal;
 use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, ToInit};
 
 /// Must be called before any thread is started.
-pub fn job_init(monitor: &UnixStream, cgroup: Option<&Path>) -> ! {
-    let last_word = match start(monitor, cgroup).and_then(|init| init.serve(monitor)) {
+pub fn job_init(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) -> ! {
+    let last_word = match start(monitor, pid_requests, cgroup).and_then(|init| init.serve(monitor)) {
         Ok(exit) => FromInit::Ended(exit),
         Err(error) => FromInit::Failed(format!("{error:#}")),
     };
@@ -46,6 +52,7 @@ pub fn job_init(monitor: &UnixStream, cgroup: Option<&Path>) -> ! {
 
 struct Init {
     first_process: i32,
+    parent: Parent,
     runs_script: bool,
     /// The first process waits for a byte here.
     go: io::PipeWriter,
@@ -56,7 +63,7 @@ struct Init {
     terminal: Option<Terminal>,
 }
 
-fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
+fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     die_with_shim()?;
     rustix::thread::set_name(c"job-init")?;
     cgroup.map(cgroup::join).transpose().context("cannot join its cgroup")?;
@@ -65,6 +72,8 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     close_others_on_exec()?;
     reset_signals(1 << (libc::SIGPIPE - 1));
     root::prepare()?;
+    host::prepare()?;
+    let pid_files = PidFiles::open()?;
     let attached_streams = control::receive_descriptors(monitor)?;
     let mut launch: Launch = control::receive(monitor)?;
 
@@ -99,11 +108,13 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     child_signal.thread_block()?;
     let deaths = SignalFd::with_flags(&child_signal, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
     let (wait_for_go, go) = io::pipe()?;
-    let Some(first_process) = fork_single_threaded()? else {
+    let pids = PidAllocator::begin(pid_files, pid_requests, launch.attempt).context("cannot give it pids")?;
+    let Some((parent, first_process)) = Parent::fork(&launch.user)? else {
         drop(go);
         program::become_program(&launch, streams, wait_for_go, &warnings)
     };
     keep_job_out()?;
+    pids.serve_in_background()?;
     control::send(monitor, &FromInit::Forked)?;
     // Only now, when no path of the user's can reach it through our descriptors.
     let logs = control::receive_descriptors(monitor)?.map(|[logs]| logs);
@@ -112,7 +123,16 @@ fn start(monitor: &UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
     if log.is_none() {
         privileges::keep_only_kill()?;
     }
-    Ok(Init { first_process, runs_script: launch.script.is_some(), go, deaths, log, outputs, terminal })
+    Ok(Init {
+        first_process,
+        parent,
+        runs_script: launch.script.is_some(),
+        go,
+        deaths,
+        log,
+        outputs,
+        terminal,
+    })
 }
 
 /// Keeps even a job of root's away from our descriptors.
@@ -199,7 +219,9 @@ impl Init {
     /// Returns how the job ended, if it has. A shell dies of `SIGTERM` at once, while its programs may still be saving
     /// their work. So a job that `is_terminating` ends only with its last process.
     fn reap(&self, is_terminating: bool) -> io::Result<Option<Exit>> {
-        while self.deaths.read_signal()?.is_some() {}
+        while self.deaths.read_signal()?.is_some() {
+            self.parent.keep_running();
+        }
         loop {
             match rustix::process::wait(any_child() | WaitOptions::NOHANG) {
                 Ok(Some((pid, status))) if pid.as_raw_pid() == self.first_process && !is_terminating => {

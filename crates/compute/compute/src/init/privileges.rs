@@ -63,7 +63,8 @@ pub fn keep_only_kill() -> Result<()> {
     keep(CapabilitySet::KILL)
 }
 
-fn keep(wanted: CapabilitySet) -> Result<()> {
+/// The calling thread gives up every other capability.
+pub fn keep(wanted: CapabilitySet) -> Result<()> {
     let kept = rustix::thread::capabilities(None)?.permitted & wanted;
     set_capabilities(
         None,

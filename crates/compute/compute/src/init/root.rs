@@ -13,6 +13,7 @@ use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::storage::HOMES_NAME;
 
 use super::home::MOUNTED_HOMES;
+use super::host;
 use crate::bounds::limits;
 use crate::control::Launch;
 use crate::sandbox::mounts::{Access, bind, bind_open, make_read_only};
@@ -48,6 +49,7 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
     launch.script.as_deref().map(add_script).transpose().context("cannot put the script in place")?;
     add_files_alias(launch).context("cannot link to the rack's files")?;
     cover_proc(&launch.machine_files, launch.user.uid == 0)?;
+    host::enter(launch).context("cannot give it its node's name")?;
     for (name, path) in SYS_PATHS.into_iter().filter(|(_, path)| in_image(path).exists()) {
         bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
     }

@@ -9,6 +9,9 @@
 //!   storage/                 the file client's mounts
 //!   shared-memory/           empty here; each shim mounts its job's in its own copy of the namespace
 //!   machine-files/           a folder a job, with meminfo, cpuinfo and their kin
+//!   host-files/              empty here; each pid 1 puts its job's /etc/hosts in its own copy of the namespace
+//!   boot-id                  what jobs see as the machine's, new at each start of the node
+//!   pids                     which job may use which pids
 //! ```
 
 pub mod image;
@@ -35,6 +38,9 @@ pub const IMAGE_DIR: &str = "/tmp/image";
 pub const STORAGE_DIR: &str = "/tmp/storage";
 pub const SHARED_MEMORY_DIR: &str = "/tmp/shared-memory";
 pub const MACHINE_FILES_DIR: &str = "/tmp/machine-files";
+pub const HOST_FILES_DIR: &str = "/tmp/host-files";
+pub const BOOT_ID: &str = "/tmp/boot-id";
+pub const PID_TABLE: &str = "/tmp/pids";
 
 const WAITING_TASKS_MAX: usize = 256;
 
@@ -80,7 +86,10 @@ fn enter_namespace() -> anyhow::Result<()> {
         _ = rustix::mount::unmount(&mount_point, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
     }
     rustix::mount::mount("stage", STAGE_DIR, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=0700")?;
-    Ok([STORAGE_DIR, SHARED_MEMORY_DIR, MACHINE_FILES_DIR].iter().try_for_each(fs::create_dir)?)
+    fs::write(BOOT_ID, fs::read("/proc/sys/kernel/random/uuid")?)?;
+    Ok([STORAGE_DIR, SHARED_MEMORY_DIR, MACHINE_FILES_DIR, HOST_FILES_DIR]
+        .iter()
+        .try_for_each(fs::create_dir)?)
 }
 
 fn rack_mounts(table: &[u8]) -> Vec<PathBuf> {

@@ -40,6 +40,8 @@ type Outbox = mpsc::Sender<FromShim>;
 pub struct Prepared {
     /// The job's pid 1, in our namespace.
     pub init: i32,
+    /// For the supervisor, to ask pid 1 for more pids.
+    pub pid_requests: UnixStream,
     pub endpoint: Endpoint,
     pub config: RackConfig,
     pub shared_memory: SharedMemory,
@@ -118,7 +120,7 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
         };
         let answer = match question {
             Question::Admit(_) => bail!("a shim serves one job"),
-            Question::Trace => tenant.trace(),
+            Question::Trace => tenant.trace(&prepared.pid_requests),
             Question::Status => Ok(Answer::Status(tenant.status().into())),
             Question::Flush => match tenant.start_flush(number, outbox.clone()) {
                 Ok(()) => continue,
@@ -183,11 +185,14 @@ impl Tenant {
         })
     }
 
-    fn trace(&mut self) -> anyhow::Result<Answer> {
-        let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.init))?;
-        let first_process = children.trim().parse().context("its first process died")?;
+    fn trace(&mut self, pid_requests: &UnixStream) -> anyhow::Result<Answer> {
+        let child_of = |pid| {
+            std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).ok()?.trim().parse().ok()
+        };
+        let first_process = child_of(self.init).and_then(child_of).context("its first process died")?;
         let (memory, files) = (self.memory.clone(), self.shared_memory.files());
-        let supervisor = Supervisor::start(first_process, memory, files, self.machine.clone());
+        let supervisor =
+            Supervisor::start(first_process, memory, files, self.machine.clone(), pid_requests.try_clone()?);
         self.supervisor = Some(Arc::new(supervisor.context("cannot trace its first process")?));
         Ok(Answer::Tracing { pid_namespace: pid_namespace_of(self.init)? })
     }

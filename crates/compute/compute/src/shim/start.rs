@@ -32,12 +32,16 @@ pub struct Inherited {
 }
 
 pub fn become_shim(Inherited { monitor, inits_socket, cgroup, config }: Inherited) -> ! {
-    let Some(init) = fork_init().transpose() else {
-        drop(monitor);
-        init::job_init(&inits_socket.into(), cgroup.as_deref())
+    let forked = match fork_init() {
+        Ok((None, pid_requests)) => {
+            drop(monitor);
+            init::job_init(&inits_socket.into(), pid_requests, cgroup.as_deref())
+        }
+        Ok((Some(init), pid_requests)) => Ok((init, pid_requests)),
+        Err(error) => Err(error),
     };
     drop(inits_socket);
-    let prepared = init.and_then(|init| prepare(init, config, &monitor));
+    let prepared = forked.and_then(|(init, pid_requests)| prepare(init, pid_requests, config, &monitor));
     let ready = |it: &Prepared| Ready {
         connection: it.shared_memory.connection(),
         lifeline: it.lifeline.1.as_raw_fd(),
@@ -50,8 +54,8 @@ pub fn become_shim(Inherited { monitor, inits_socket, cgroup, config }: Inherite
     )
 }
 
-/// Gives `None` in the job's pid 1. Nothing secret is in our memory yet.
-fn fork_init() -> anyhow::Result<Option<i32>> {
+/// Gives `None` in the job's pid 1. Each side also gets its end of a socket between them. Nothing secret is in our memory yet.
+fn fork_init() -> anyhow::Result<(Option<i32>, UnixStream)> {
     // A monitor that died before this call is noticed by its closed socket.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     rustix::thread::set_name(c"spare-shim")?;
@@ -60,20 +64,26 @@ fn fork_init() -> anyhow::Result<Option<i32>> {
     priority::return_to_normal().context("cannot give up the monitor's priority")?;
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
     rustix::mount::mount("proc", "/proc", "proc", flags, None).context("cannot mount /proc")?;
+    let (ours, inits) = UnixStream::pair()?;
     let own_namespace = File::open("/proc/self/ns/pid")?;
     nix::sched::unshare(CloneFlags::CLONE_NEWPID).context("cannot make a pid namespace")?;
     let init = sk_sys::launch::fork_single_threaded().context("cannot start the job's pid 1")?;
     if init.is_some() {
         nix::sched::setns(own_namespace, CloneFlags::CLONE_NEWPID)?;
     }
-    Ok(init)
+    Ok((init, if init.is_some() { ours } else { inits }))
 }
 
-fn prepare(init: i32, config: RackConfig, monitor: &UnixStream) -> anyhow::Result<Prepared> {
+fn prepare(
+    init: i32,
+    pid_requests: UnixStream,
+    config: RackConfig,
+    monitor: &UnixStream,
+) -> anyhow::Result<Prepared> {
     sk_sys::agent::Area::keep_ours_empty().context("its own memory is where agents' areas go")?;
     let endpoint = Endpoint::new(&control::receive(monitor)?, config.trusted_network)?;
     sk_sys::heap::map_blocks_from(FUSE_BUFFER_BYTES);
     let lifeline = Lifeline::new()?;
     let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR)).context("cannot mount /dev/shm")?;
-    Ok(Prepared { init, endpoint, config, shared_memory, lifeline })
+    Ok(Prepared { init, pid_requests, endpoint, config, shared_memory, lifeline })
 }

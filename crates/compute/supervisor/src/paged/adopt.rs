@@ -150,6 +150,7 @@ fn start_agent(
 ) -> io::Result<(Agent, AgentResources)> {
     let own_pid = thread.create_agent(area)?;
     job.subreapers.borrow_mut().note_agent(own_pid);
+    job.pids.borrow_mut().note(own_pid)?;
     let agent = Agent::connect(thread.tracee(), own_pid, area)?;
     // That one thread may have tied itself to one CPU.
     let _ = rustix::thread::sched_setaffinity(Pid::from_raw(agent.pid()), &job.cpu_set());

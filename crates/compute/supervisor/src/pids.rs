@@ -1,0 +1,81 @@
+//! Keeps a job's new pids inside a range that no other job on its node has. The job's pid 1 provides the ranges.
+//!
+//! We hear of a pid only after the kernel has given it. But the thread that made it waits for us, so each thread can have
+//! made only one that we have not seen. It is enough that the range always has a pid left for every thread.
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use sk_sys::ptrace::{PidNamespace, Tracee};
+
+/// For agents, and for forks that fail after they have drawn a pid.
+const SLACK_PIDS: u32 = 64;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Pid 1's answer to a request for a number of pids.
+#[derive(Default)]
+pub struct PidRange {
+    pub pids: Range<u32>,
+    /// The kernel gives this one next, or a later one.
+    pub next: u32,
+}
+
+impl PidRange {
+    pub fn has_left(&self, needed: u32) -> bool {
+        self.pids.contains(&self.next) && self.pids.end - self.next >= needed
+    }
+
+    /// Returns how many pids the supervisor needs.
+    pub fn receive_request(socket: &UnixStream) -> io::Result<u32> {
+        receive_number(socket)
+    }
+
+    pub fn send(&self, mut socket: &UnixStream) -> io::Result<()> {
+        socket.write_all([self.pids.start, self.pids.end, self.next].map(u32::to_ne_bytes).as_flattened())
+    }
+
+    fn request(mut socket: &UnixStream, needed: u32) -> io::Result<Self> {
+        socket.write_all(&needed.to_ne_bytes())?;
+        Ok(Self { pids: receive_number(socket)?..receive_number(socket)?, next: receive_number(socket)? })
+    }
+}
+
+fn receive_number(mut socket: &UnixStream) -> io::Result<u32> {
+    let mut bytes = [0; 4];
+    socket.read_exact(&mut bytes).map(|()| u32::from_ne_bytes(bytes))
+}
+
+pub struct Pids {
+    namespace: PidNamespace,
+    init: UnixStream,
+    range: PidRange,
+    threads: u32,
+}
+
+impl Pids {
+    pub fn new(first_process: Tracee, init: UnixStream) -> io::Result<Self> {
+        init.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+        Ok(Self { namespace: first_process.pid_namespace()?, init, range: PidRange::default(), threads: 1 })
+    }
+
+    /// Call it before the child or its parent goes on. The job now has so many `threads`.
+    pub fn note_child(&mut self, child: Tracee, threads: usize) -> io::Result<()> {
+        self.threads = threads as u32;
+        // A child that is gone already has still used a pid. We then ask where the kernel has got to.
+        self.note(self.namespace.id_of(child.0).unwrap_or(0))
+    }
+
+    /// The same for a pid as the job sees it, such as an agent's.
+    pub fn note(&mut self, own_pid: i32) -> io::Result<()> {
+        let (pid, needed) = (own_pid as u32, self.threads + SLACK_PIDS);
+        self.range.next = self.range.next.max(pid + 1);
+        if !self.range.pids.contains(&pid) || !self.range.has_left(needed) {
+            self.range = PidRange::request(&self.init, needed).map_err(|error| {
+                io::Error::other(format!("its compute node could not give it {needed} more pids ({error})"))
+            })?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! What programs take to be unique on a host, or across hosts, is so in jobs.
+
+use std::collections::BTreeSet;
+
+use sk_testkit::Rack;
+
+/// Prints the ids of all the threads that it has made: many at once from many threads, and then many in a row.
+const MAKE_THREADS: &str = r#"
+import sys, threading
+threading.stack_size(1 << 16)
+ids, done = [], threading.Event()
+def start(work):
+    thread = threading.Thread(target=work, daemon=True)
+    thread.start()
+    ids.append(thread.native_id)
+    return thread
+print(flush=True), input()
+for starter in [start(lambda: [start(done.wait) for _ in range(30)]) for _ in range(40)]:
+    starter.join()
+for _ in range(8000):
+    start(int).join()
+print(*ids, flush=True), input()
+"#;
+
+fn assert_all_differ(ids: &str, count: usize) {
+    assert_eq!(ids.split_whitespace().count(), count);
+    assert_eq!(ids.split_whitespace().collect::<BTreeSet<_>>().len(), count, "a pid was given twice");
+}
+
+#[test]
+fn jobs_and_their_steps_have_pids_of_their_own() {
+    let rack = Rack::up("--compute 2");
+    let script = "PATH=/run/splitkernel-bin:$PATH
+        echo $$ $PPID; sh -c 'echo $$'; srun sh -c 'echo $$ $PPID'; splitkernel run -- sh -c 'echo $$'";
+    let ids = ["compute-0", "compute-0", "compute-1"].map(|node| rack.shell(&format!("-w {node}"), script));
+    assert_all_differ(&ids.concat(), 18);
+}
+
+#[test]
+fn jobs_that_outgrow_their_first_pids_do_not_get_each_others() {
+    let rack = Rack::up("--compute 1");
+    let mut jobs = [(); 2].map(|()| rack.spawn("", &["/usr/bin/python3", "-c", MAKE_THREADS]));
+    jobs.iter_mut().for_each(|job| _ = job.read_line());
+    jobs.iter_mut().for_each(|job| job.write_line(""));
+    let ids: Vec<_> = jobs.iter_mut().map(|job| job.read_line()).collect();
+    assert_all_differ(&ids.join(" "), 2 * (40 + 40 * 30 + 8000));
+}
+
+#[test]
+fn a_job_ends_with_its_own_status_whatever_it_does_to_its_parent() {
+    let rack = Rack::up("");
+    for signal in ["TERM", "STOP", "KILL"] {
+        let job = rack.run("", &["sh", "-c", &format!("kill -{signal} $PPID; sleep 0.1; exit 7")]);
+        assert_eq!(job.status.code(), Some(7));
+    }
+}
+
+#[test]
+fn a_jobs_host_is_its_node_and_the_names_of_nodes_resolve() {
+    let rack = Rack::up("--compute 2");
+    let script = "PATH=/run/splitkernel-bin:$PATH
+        echo $(uname -n) $(cat /etc/hostname) $SLURMD_NODENAME $(srun -w $(hostname) hostname)
+        for name in compute-0 compute-1 localhost; do getent ahostsv4 $name | head -c 9; echo; done";
+    let boot_ids = ["compute-0", "compute-1"].map(|node| {
+        let (options, address) = (format!("-w {node}"), "127.0.0.1\n");
+        assert_eq!(
+            rack.shell(&options, script),
+            format!("{node} {node} {node} {node}\n{}", address.repeat(3))
+        );
+        let boot_id = || rack.shell(&options, "cat /proc/sys/kernel/random/boot_id");
+        assert_eq!(boot_id(), boot_id());
+        boot_id()
+    });
+    assert_ne!(boot_ids[0], boot_ids[1]);
+}

@@ -1,0 +1,36 @@
+# Every job had the same pids
+
+**Found by.** Using the rack as a new user would: an array whose script names a work file after `$(uname -n).$$`.
+
+**How it showed.** Each job has a pid namespace, which counts from 1, so `$$` was 2 and `$PPID` was 1 in every job. Two tasks on one node shared one work file, delivered each
+other's results, and were `COMPLETED`. It needed no fault. Lock files, abstract sockets and seeds that are made of a pid met the same.
+
+**Options.**
+
+| Option | Why not |
+|---|---|
+| No pid namespace | Jobs would see and signal each other, and a job that moves could not keep its pids |
+| One fixed range for each job, from the manager | There are 4,194,304 pids, and 64 nodes of 128 CPUs run 8,192 jobs: 512 each. A job may have 8,192 threads or more, and one that went round its range would use a pid again after 512 forks, where Linux takes at least 32,468. More ranges would put the manager on the path of a fork |
+| A random first pid | Among 8,192 tasks, 8 pairs would have the same `$$`, and jobs on one node would run into each other as they fork |
+| The namespace's own `pid_max` as the range's end | The kernel then wraps to 300, in every job |
+| Stop each `clone`, and choose its pid | A second stop for every thread |
+| **A slot from the job's id, then ranges from its node** | Chosen |
+
+**Fix.** A job begins in a slot of 251 pids that follows from its id, so any 8,192 consecutive jobs begin apart on whatever nodes, and the manager stores nothing. Before the slot can run
+out, the job takes the next free range of its node's pool, which goes round 2,097,152 pids from a random start. A requeued job, and one whose slot an older job still holds, begins in the pool.
+
+- The supervisor sees a pid only after the kernel has given it, but the thread that made it waits. So it asks for a range when fewer pids are left than the job has threads, plus 64.
+- Only a member of a namespace can set its `ns_last_pid`. Pid 1's main thread can wait for the job's files, so a second thread does it, with that one capability.
+- The node's table is a file with a byte-range lock for each range. The kernel frees them when a job ends, and no monitor is asked. Of an old range, only the pids that are still in use are kept.
+- A job that moves must take its living pids in the target's table, one by one. If another job holds one, the target declines, as it would for a port.
+
+**Siblings.**
+
+- `$PPID` was 1. The first process now has a parent, `job-parent`, which exits when it does and leaves it for pid 1 to reap. Programs that take a parent of 1 to mean that they are orphans are right again too.
+- The host name and the boot id were the machine's, so the nodes of a rack on one host looked like one. See [node-names-were-not-host-names](node-names-were-not-host-names.md).
+
+**What remains.** Forks that fail after they have drawn a pid are not seen, so more than 64 of those in a row, at a cgroup's `pids.max`, can carry the next child past its range.
+A job still cannot see another's processes, so a program that tests a lock file's owner with `kill(pid, 0)` takes a living owner in another job for dead.
+
+**Tests.** `jobs_and_their_steps_have_pids_of_their_own`, `jobs_that_outgrow_their_first_pids_do_not_get_each_others`, `the_jobs_of_64_full_nodes_begin_with_different_pids`,
+`a_pid_is_given_again_only_when_it_is_free_and_the_pool_has_gone_round`, `a_job_ends_with_its_own_status_whatever_it_does_to_its_parent`.
