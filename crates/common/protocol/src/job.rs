@@ -51,7 +51,9 @@ pub struct Resources {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Program {
+    #[serde(with = "crate::word_bytes")]
     pub arguments: Vec<OsString>,
+    #[serde(with = "crate::word_bytes::pairs")]
     pub environment: Vec<(OsString, OsString)>,
     #[serde(with = "crate::path_bytes")]
     pub directory: PathBuf,

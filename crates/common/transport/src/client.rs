@@ -143,7 +143,7 @@ impl<R: Rpc> Client<R> {
             outcome = tokio::time::timeout(timeout - TROUBLE_AFTER, exchange).await;
         }
         match outcome {
-            Ok(response) => Ok(response?.decode()?),
+            Ok(response) => response?.decode(),
             Err(_) => {
                 let mut calls = connection.calls.lock();
                 calls.given_up |= calls.silent_since.is_some_and(|since| since.elapsed() >= GIVE_UP_AFTER);

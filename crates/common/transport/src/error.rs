@@ -2,6 +2,8 @@
 
 use std::io;
 
+use sk_protocol::codec::DecodeError;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum CallError {
     /// The machine is there and the node is not. The request was never sent.
@@ -16,9 +18,12 @@ pub enum CallError {
     /// There is no route or no such host, or this machine is out of sockets.
     #[error("it cannot be reached: {0}")]
     Unreachable(String),
-    /// One side would not talk to the other: credentials, version or service.
+    /// One side would not talk to the other: credentials or service.
     #[error("{0}")]
     Rejected(String),
+    /// The two builds share no version, or the peer could not decode the request. Nothing was carried out.
+    #[error("{0}")]
+    Incompatible(String),
     #[error("a message was malformed: {0}")]
     Malformed(String),
     /// Asking again will not help. If it was the answer, the request has been carried out.
@@ -47,6 +52,12 @@ impl From<io::Error> for CallError {
     }
 }
 
+impl From<DecodeError> for CallError {
+    fn from(error: DecodeError) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
 impl From<CallError> for io::Error {
     fn from(error: CallError) -> Self {
         let kind = match error {
@@ -54,7 +65,7 @@ impl From<CallError> for io::Error {
             CallError::Reset => io::ErrorKind::ConnectionReset,
             CallError::TimedOut => io::ErrorKind::TimedOut,
             CallError::Unreachable(_) => io::ErrorKind::HostUnreachable,
-            CallError::Rejected(_) => io::ErrorKind::PermissionDenied,
+            CallError::Rejected(_) | CallError::Incompatible(_) => io::ErrorKind::PermissionDenied,
             CallError::Malformed(_) => io::ErrorKind::InvalidData,
             CallError::TooLarge => io::ErrorKind::FileTooLarge,
         };

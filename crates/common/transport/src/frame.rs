@@ -1,10 +1,11 @@
-//! Messages on a link: a header, the postcard encoding, then the message's payloads.
+//! Messages on a link: a header, the message in the rack's [`codec`], then the message's payloads.
 
 use std::io::{self, ErrorKind, IoSlice};
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sk_protocol::codec;
 use sk_protocol::rpc::Payload;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::OwnedSemaphorePermit;
@@ -28,6 +29,8 @@ const READ_AHEAD_BYTES: usize = 4096;
 const NUDGE: u64 = u64::MAX;
 /// Set in the number of an empty response that stands for [`CallError::TooLarge`].
 const TOO_LARGE: u64 = 1 << 63;
+/// Set in the number of a response that says why the request could not be decoded.
+const NOT_UNDERSTOOD: u64 = 1 << 62;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -77,8 +80,10 @@ fn invalid(cause: impl ToString) -> io::Error {
 
 impl Frame {
     pub fn encode<T: Serialize>(call: u64, message: &T) -> io::Result<Self> {
-        let (message, payloads) = Payload::detach(|| postcard::to_stdvec(message));
-        let message = Bytes::from(message.map_err(invalid)?);
+        let mut bytes = Vec::with_capacity(512);
+        let (outcome, payloads) = Payload::detach(|| codec::encode_to(message, &mut bytes));
+        outcome.map_err(invalid)?;
+        let message = Bytes::from(bytes);
         let payload_bytes: usize = payloads.iter().map(Bytes::len).sum();
         check_size(message.len() + payload_bytes).or(Err(CallError::TooLarge))?;
         let header = Header {
@@ -103,19 +108,30 @@ impl Frame {
         Self::encode(call | TOO_LARGE, &()).expect("it is empty")
     }
 
-    pub fn decode<T: DeserializeOwned>(&self) -> io::Result<T> {
+    /// In place of the response to a request that is damaged, or that only a newer build knows.
+    pub fn not_understood(call: u64, cause: &str) -> Self {
+        Self::encode(call | NOT_UNDERSTOOD, &cause).expect("it is short")
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self) -> Result<T, CallError> {
         let is_users = self.drawn.is_some();
         if self.header.call.get() & TOO_LARGE != 0
             || (is_users && self.message.len() > USER_MESSAGE_BYTES_MAX)
         {
-            return Err(CallError::TooLarge.into());
+            return Err(CallError::TooLarge);
+        }
+        if self.header.call.get() & NOT_UNDERSTOOD != 0 {
+            let cause: &str = codec::decode(&self.message)?;
+            return Err(CallError::Incompatible(format!(
+                "the node does not understand the request, and may run an older release ({cause})"
+            )));
         }
         let payloads = self.payloads.last().cloned().unwrap_or_default();
-        Payload::attach(payloads, || postcard::from_bytes(&self.message)).map_err(invalid)
+        Ok(Payload::attach(payloads, || codec::decode(&self.message))?)
     }
 
     pub fn call(&self) -> u64 {
-        self.header.call.get() & !TOO_LARGE
+        self.header.call.get() & !(TOO_LARGE | NOT_UNDERSTOOD)
     }
 
     /// The memory that handling it is reckoned to take.

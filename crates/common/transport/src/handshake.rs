@@ -3,13 +3,14 @@
 //! ```text
 //! client                                 server
 //!   <-------------- mutual TLS 1.3 -------------->
-//!   version, Hello { service, in_clear } -------->
-//!   <-------- version, Answer
+//!   versions, Hello { service, in_clear } ------->
+//!   <-------- versions, Answer
 //!   one byte outside TLS ------------------------>   only on a bulk link, which goes on in the clear or in [`records`]
 //! ```
 //!
 //! The last byte keeps the server from sending data that the client's TLS layer would swallow.
-//! The version comes first and raw, so that builds which agree on nothing else can still say so.
+//! Each side's newest and oldest versions come first and raw, so that builds which agree on nothing else can still say
+//! so. The link has the newest version that both speak.
 //!
 //! [`records`]: crate::records
 
@@ -21,8 +22,10 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::sockopt;
 use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
+use sk_protocol::codec::{self, decode_padded};
 use sk_protocol::ids::{AttemptId, NodeName, Role};
 use sk_protocol::job::User;
+use sk_protocol::version::{Version, Versions};
 
 use crate::link::Protection;
 use crate::link::readiness;
@@ -31,13 +34,14 @@ use crate::tls::Tls;
 use crate::{CallError, Link, Peer};
 
 const GREETING_BYTES: usize = 1024;
+const VERSIONS_BYTES: usize = 8;
 /// Far more than a handshake takes. A stranger who sends without pause would otherwise keep its thread.
 const HANDSHAKE_BYTES_MAX: usize = 32 << 10;
 /// Frees the connections of a machine that vanished, after about three times this long.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Hello {
+pub struct Hello {
     pub service: String,
     pub in_clear: bool,
     /// Set by a compute node that relays for one of its jobs.
@@ -45,14 +49,14 @@ pub(crate) struct Hello {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Answer {
+pub enum Answer {
     Welcome(Mode),
     Rejected(String),
 }
 
 /// How a link goes on after its handshake.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Mode {
+pub enum Mode {
     Tls,
     Clear,
     Records,
@@ -62,26 +66,27 @@ pub(crate) enum Mode {
 struct Greeter {
     socket: TcpStream,
     tls: Connection,
-    version: u32,
+    versions: Versions,
     received: Vec<u8>,
     bytes_read: usize,
 }
 
 impl Greeter {
-    fn new(socket: TcpStream, tls: Connection, version: u32) -> io::Result<Self> {
+    fn new(socket: TcpStream, tls: Connection, versions: Versions) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
         sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
         sockopt::set_tcp_keepcnt(&socket, 2)?;
-        Ok(Self { socket, tls, version, received: Vec::new(), bytes_read: 0 })
+        Ok(Self { socket, tls, versions, received: Vec::new(), bytes_read: 0 })
     }
 
     fn queue(&mut self, message: &impl Serialize) -> io::Result<()> {
         let mut greeting = [0; GREETING_BYTES];
-        greeting[..4].copy_from_slice(&self.version.to_le_bytes());
-        postcard::to_slice(message, &mut greeting[4..]).map_err(io::Error::other)?;
+        greeting[..4].copy_from_slice(&self.versions.newest.0.to_le_bytes());
+        greeting[4..VERSIONS_BYTES].copy_from_slice(&self.versions.oldest.0.to_le_bytes());
+        codec::encode_to(message, &mut greeting[VERSIONS_BYTES..])?;
         self.tls.writer().write_all(&greeting)
     }
 
@@ -93,17 +98,15 @@ impl Greeter {
         Ok(())
     }
 
-    /// Gives the peer's version and the rest of its greeting, or `None` until more has arrived.
-    fn poll(&mut self) -> Result<Option<(u32, Vec<u8>)>, CallError> {
+    /// Gives the peer's versions and the rest of its greeting, or `None` until more has arrived.
+    fn poll(&mut self) -> Result<Option<(Versions, Vec<u8>)>, CallError> {
         loop {
             self.flush()?;
             let missing = GREETING_BYTES - self.received.len();
             // An error only means that the rest is yet to come; the socket reports a real one below.
             let _ = self.tls.reader().take(missing as u64).read_to_end(&mut self.received);
-            if let (GREETING_BYTES, Some((version, rest))) =
-                (self.received.len(), self.received.split_first_chunk())
-            {
-                return Ok(Some((u32::from_le_bytes(*version), rest.to_vec())));
+            if self.received.len() == GREETING_BYTES {
+                return Ok(Some((versions_in(&self.received), self.received[VERSIONS_BYTES..].to_vec())));
             }
             if self.bytes_read > HANDSHAKE_BYTES_MAX {
                 return Err(CallError::Rejected("the handshake is too long".into()));
@@ -123,7 +126,7 @@ impl Greeter {
         }
     }
 
-    async fn receive(&mut self) -> Result<(u32, Vec<u8>), CallError> {
+    async fn receive(&mut self) -> Result<(Versions, Vec<u8>), CallError> {
         loop {
             match self.poll()? {
                 Some(greeting) => return Ok(greeting),
@@ -132,13 +135,13 @@ impl Greeter {
         }
     }
 
-    fn into_link(self, mode: Mode) -> io::Result<Link> {
+    fn into_link(self, mode: Mode, version: Version) -> io::Result<Link> {
         let protection = match mode {
             Mode::Tls => Protection::Tls(Box::new(self.tls)),
             Mode::Clear => Protection::None,
             Mode::Records => Protection::Records(Secrets::export(&self.tls)?),
         };
-        Ok(Link::new(self.socket, protection))
+        Ok(Link::new(self.socket, protection, version))
     }
 
     async fn readable(&self) -> io::Result<()> {
@@ -146,14 +149,10 @@ impl Greeter {
     }
 }
 
-pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, CallError> {
-    postcard::from_bytes(bytes).map_err(|error| CallError::Malformed(error.to_string()))
-}
-
-fn incompatible(peer: impl std::fmt::Display, theirs: u32, ours: u32) -> CallError {
-    CallError::Rejected(format!(
-        "{peer} speaks protocol version {theirs} and this build speaks {ours}; install the same release on both"
-    ))
+fn versions_in(greeting: &[u8]) -> Versions {
+    let [newest, oldest] = [0, 1].map(|index| Version(u32::from_le_bytes(greeting.as_chunks().0[index])));
+    // A build from before the first range sends one version, and then its message.
+    Versions { oldest: if newest < Version::FIRST { newest } else { oldest.min(newest) }, newest }
 }
 
 /// The client's side.
@@ -166,14 +165,14 @@ pub(crate) struct Dial {
 impl Dial {
     pub fn new(
         tls: &Tls,
-        our_version: u32,
+        ours: Versions,
         server: NodeName,
         hello: Hello,
         socket: TcpStream,
     ) -> io::Result<Self> {
         let dns_name = Peer::Node(server).dns_names().remove(0).try_into().map_err(io::Error::other)?;
         let tls = ClientConnection::new(tls.client.clone(), dns_name).map_err(io::Error::other)?;
-        let mut greeter = Greeter::new(socket, tls.into(), our_version)?;
+        let mut greeter = Greeter::new(socket, tls.into(), ours)?;
         greeter.queue(&hello)?;
         Ok(Self { greeter, server, offered_clear: hello.in_clear })
     }
@@ -195,11 +194,10 @@ impl Dial {
         }
     }
 
-    fn conclude(mut self, (version, answer): (u32, Vec<u8>)) -> Result<Link, CallError> {
-        if version != self.greeter.version {
-            return Err(incompatible(self.server, version, self.greeter.version));
-        }
-        match decode(&answer)? {
+    fn conclude(mut self, (theirs, answer): (Versions, Vec<u8>)) -> Result<Link, CallError> {
+        let shared =
+            self.greeter.versions.shared_with(theirs, self.server).map_err(CallError::Incompatible)?;
+        match decode_padded(&answer)? {
             Answer::Rejected(reason) => Err(CallError::Rejected(format!("{} {reason}", self.server))),
             Answer::Welcome(Mode::Clear) if !self.offered_clear => {
                 Err(CallError::Malformed("the server dropped encryption".into()))
@@ -208,7 +206,7 @@ impl Dial {
                 if mode != Mode::Tls {
                     self.greeter.socket.write_all(&[0])?;
                 }
-                Ok(self.greeter.into_link(mode)?)
+                Ok(self.greeter.into_link(mode, shared.newest)?)
             }
         }
     }
@@ -217,30 +215,35 @@ impl Dial {
 /// The server's side: an authenticated client that waits for an answer.
 pub(crate) struct Caller {
     greeter: Greeter,
+    version: Version,
     pub peer: Peer,
     pub hello: Hello,
 }
 
 impl Caller {
-    pub async fn authenticate(tls: &Tls, our_version: u32, socket: TcpStream) -> Result<Self, CallError> {
+    pub async fn authenticate(tls: &Tls, ours: Versions, socket: TcpStream) -> Result<Self, CallError> {
         let tls = ServerConnection::new(tls.server.clone()).map_err(io::Error::other)?;
-        let mut greeter = Greeter::new(socket, tls.into(), our_version)?;
-        let (version, hello) = greeter.receive().await?;
+        let mut greeter = Greeter::new(socket, tls.into(), ours)?;
+        let (theirs, hello) = greeter.receive().await?;
         let peer = (greeter.tls.peer_certificates())
             .and_then(|chain| Peer::of_certificate(chain.first()?))
             .ok_or_else(|| CallError::Rejected("the certificate names nobody".into()))?;
-        if version != our_version {
-            greeter.queue(&())?;
-            greeter.flush()?;
-            return Err(incompatible(peer, version, our_version));
-        }
-        let hello: Hello = decode(&hello)?;
+        let version = match ours.shared_with(theirs, &peer) {
+            Ok(shared) => shared.newest,
+            Err(reason) => {
+                // The client works out the reason from our versions.
+                greeter.queue(&())?;
+                greeter.flush()?;
+                return Err(CallError::Incompatible(reason));
+            }
+        };
+        let hello: Hello = decode_padded(&hello)?;
         let peer = match hello.on_behalf_of.clone() {
             None => peer,
             Some((user, _)) if peer.node().is_some_and(|node| node.role == Role::Compute) => Peer::User(user),
             Some(_) => return Err(CallError::Rejected(format!("{peer} may not speak for a user"))),
         };
-        Ok(Self { greeter, peer, hello })
+        Ok(Self { greeter, version, peer, hello })
     }
 
     pub fn reject(mut self, reason: &str) -> io::Result<()> {
@@ -259,7 +262,7 @@ impl Caller {
             }
             self.greeter.readable().await?;
         }
-        let mut link = self.greeter.into_link(mode)?;
+        let mut link = self.greeter.into_link(mode, self.version)?;
         link.job = self.hello.on_behalf_of.map(|(_, attempt)| attempt);
         Ok((self.peer, link))
     }

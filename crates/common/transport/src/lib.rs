@@ -1,7 +1,7 @@
 //! Authenticated links between the machines of a rack.
 //!
-//! Every connection starts with mutual TLS against the rack's own authority, then names a protocol
-//! version and a service. It goes on as a raw [`Link`], or as multiplexed calls through a [`Client`].
+//! Every connection starts with mutual TLS against the rack's own authority, then agrees on a protocol
+//! version and names a service. It goes on as a raw [`Link`], or as multiplexed calls through a [`Client`].
 
 mod allowance;
 mod client;
@@ -15,12 +15,19 @@ mod handshake;
 mod link;
 mod listener;
 mod metrics;
+mod older_clients;
 mod outage;
 mod records;
 mod resumable;
 mod server;
 mod socket;
 mod tls;
+
+/// What opens a link, for the tests that hold its format.
+pub mod openings {
+    pub use crate::endpoint::relay::{Answer as RelayAnswer, Request as RelayRequest};
+    pub use crate::handshake::{Answer, Hello};
+}
 
 pub use client::Client;
 pub use context::NodeContext;

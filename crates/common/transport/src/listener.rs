@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::rpc::{Rpc, Service};
+use sk_protocol::version::Version;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
@@ -16,6 +17,7 @@ use tokio::task::AbortHandle;
 use crate::allowance::Allowances;
 use crate::endpoint::CONNECT_TIMEOUT;
 use crate::handshake::{Caller, Mode};
+use crate::older_clients::OlderClients;
 use crate::{CallError, Endpoint, Link, Peer, server};
 
 const BACKLOG: u32 = 4096;
@@ -37,6 +39,8 @@ pub struct Listener {
     address: SocketAddr,
     services: watch::Sender<Services>,
     acceptor: AbortHandle,
+    endpoint: Endpoint,
+    older_clients: OlderClients,
 }
 
 impl Listener {
@@ -53,11 +57,22 @@ impl Listener {
         let handshaker =
             Handshaker { endpoint: endpoint.clone(), services: offered, allowances, last_logged };
         let acceptor = tokio::spawn(accept_forever(port, Arc::new(handshaker))).abort_handle();
-        Ok(Self { address, services, acceptor })
+        Ok(Self {
+            address,
+            services,
+            acceptor,
+            endpoint: endpoint.clone(),
+            older_clients: OlderClients::default(),
+        })
     }
 
     pub fn local_address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Of the commands and mounts that are connected with an older build than this one, the oldest: its version, and who runs it where.
+    pub fn oldest_client(&self) -> Option<(Version, String)> {
+        self.older_clients.oldest()
     }
 
     /// Offers a service of raw links, replacing any earlier one of that name.
@@ -85,14 +100,18 @@ impl Listener {
     {
         let mut links = self.accept(Service::of::<R>());
         let handler = Arc::new(handler);
+        let (endpoint, older_clients) = (self.endpoint.clone(), self.older_clients.clone());
         tokio::spawn(async move {
             let mut connections = tokio::task::JoinSet::new();
             while let Some((peer, link)) = links.recv().await {
                 while connections.try_join_next().is_some() {}
                 let (handler, job) = (handler.clone(), link.job);
                 let handler = Arc::new(move |peer, request| handler(peer, job, request));
-                let calls = server::answer_calls::<R, _, _>(peer.clone(), link, handler);
+                let counted = older_clients.count(&peer, &link, endpoint.versions());
+                let endpoint = endpoint.clone();
                 connections.spawn(async move {
+                    let _counted = counted;
+                    let calls = server::answer_calls::<R, _, _>(&endpoint, peer.clone(), link, handler);
                     if let Err(CallError::Malformed(cause)) = calls.await.map_err(CallError::from) {
                         tracing::warn!(%peer, service = R::SERVICE, cause, "closed a connection");
                     }
@@ -137,7 +156,7 @@ struct Handshaker {
 impl Handshaker {
     async fn greet(self: Arc<Self>, socket: TcpStream, from: SocketAddr) {
         let outcome = tokio::time::timeout(CONNECT_TIMEOUT, self.admit(socket)).await;
-        let Ok(Err(CallError::Rejected(cause))) = outcome else { return };
+        let Ok(Err(CallError::Rejected(cause) | CallError::Incompatible(cause))) = outcome else { return };
         let mut last_logged = self.last_logged.lock();
         if last_logged.is_none_or(|last| last.elapsed() >= REFUSAL_LOG_INTERVAL) {
             *last_logged = Some(Instant::now());
@@ -147,7 +166,7 @@ impl Handshaker {
 
     async fn admit(&self, socket: TcpStream) -> Result<(), CallError> {
         let caller =
-            Caller::authenticate(self.endpoint.tls()?, self.endpoint.version, socket.into_std()?).await?;
+            Caller::authenticate(self.endpoint.tls()?, self.endpoint.versions(), socket.into_std()?).await?;
         let name = caller.hello.service.clone();
         let Some((service, links)) = self.find(&name).await else {
             return Ok(caller.reject("does not offer that service now")?);

@@ -8,17 +8,23 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::client::STUCK_AFTER;
 use crate::frame::{Frame, MAX_FRAME_BYTES};
-use crate::{Link, Peer};
+use crate::{CallError, Endpoint, Link, Peer};
 
 const QUEUED_RESPONSES: usize = 32;
 
-pub(crate) async fn answer_calls<R, H, F>(peer: Peer, link: Link, handler: Arc<H>) -> io::Result<()>
+pub(crate) async fn answer_calls<R, H, F>(
+    endpoint: &Endpoint,
+    peer: Peer,
+    link: Link,
+    handler: Arc<H>,
+) -> io::Result<()>
 where
     R: Rpc,
     H: Fn(Peer, R::Request) -> F + Send + Sync + 'static,
     F: Future<Output = R::Response> + Send + 'static,
 {
     link.break_if_stuck_for(STUCK_AFTER);
+    let version = link.version();
     let (mut reader, mut writer) = link.into_async()?.split();
     let (responses, mut queue) = mpsc::channel(QUEUED_RESPONSES);
     // Room for the largest request, or for the 4,096 small ones that long polls need.
@@ -28,18 +34,26 @@ where
             if frame.is_nudge() {
                 continue;
             }
+            if version < endpoint.versions().oldest {
+                // The rack's version has risen since the handshake. The caller's next one tells it so.
+                break;
+            }
             // A client that does not read its responses gets no more work done.
             drop(responses.reserve().await);
             let charge = budget.clone().acquire_many_owned(frame.charge()).await;
-            let response = unless_too_large(frame.decode())?.map(|request| handler(peer.clone(), request));
+            let response = frame.decode().map(|request| handler(peer.clone(), request));
             let (call, drawn, responses) = (frame.call(), frame.drawn, responses.clone());
             tokio::spawn(async move {
                 let encoded = match response {
-                    Some(response) => unless_too_large(Frame::encode(call, &response.await)),
-                    None => Ok(None),
+                    Ok(response) => Frame::encode(call, &response.await),
+                    Err(CallError::Malformed(cause)) => Ok(Frame::not_understood(call, &cause)),
+                    Err(error) => Err(error.into()),
                 };
-                let frame =
-                    encoded.and_then(|it| it.unwrap_or_else(|| Frame::too_large(call)).in_place_of(drawn));
+                let frame = match encoded {
+                    Err(error) if error.kind() == io::ErrorKind::FileTooLarge => Ok(Frame::too_large(call)),
+                    encoded => encoded,
+                };
+                let frame = frame.and_then(|frame| frame.in_place_of(drawn));
                 let _ = responses.send(frame).await;
                 drop(charge);
             });
@@ -57,12 +71,5 @@ where
     tokio::select! {
         result = receive => result,
         result = send => result,
-    }
-}
-
-fn unless_too_large<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(error) if error.kind() == io::ErrorKind::FileTooLarge => Ok(None),
-        outcome => outcome.map(Some),
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::job::User;
+use sk_protocol::version::{Version, Versions};
 use sk_transport::{Authority, CallError, Endpoint, Listener, Payload, Peer, Rpc, Service};
 use tokio::io::AsyncWriteExt;
 
@@ -123,11 +124,96 @@ async fn a_client_refuses_another_node_and_another_rack() {
     assert!(matches!(rack.ask(&other.endpoint(&Peer::Admin, true)).await, Err(CallError::Rejected(_))));
 }
 
+fn versions(oldest: u32, newest: u32) -> Versions {
+    Versions { oldest: Version(oldest), newest: Version(newest) }
+}
+
+impl Fixture {
+    /// Also gives the server's endpoint.
+    fn speaking(spoken: Versions) -> (Self, Endpoint) {
+        let rack = Self::new(true);
+        let server = rack.endpoint(&Peer::Node(SERVER), true).speaking(spoken);
+        let listener = Listener::bind(&server, "127.0.0.1:0").unwrap();
+        listener.serve::<WhoAmI, _>(|_, ()| async { String::new() });
+        (Self { address: listener.local_address().to_string(), listener, ..rack }, server)
+    }
+
+    fn client_speaking(&self, oldest: u32, newest: u32) -> Endpoint {
+        self.endpoint(&Peer::Admin, true).speaking(versions(oldest, newest))
+    }
+}
+
 #[tokio::test]
-async fn another_protocol_version_is_refused_in_plain_words() {
+async fn both_ends_of_a_link_have_the_newest_version_that_they_share() {
+    let (rack, _) = Fixture::speaking(versions(20, 22));
+    for service in [Service::new("plain"), Service::new("bulk").bulk()] {
+        let mut links = rack.listener.accept(service);
+        for (oldest, newest, agreed) in [(19, 20, 20), (21, 21, 21), (22, 23, 22), (11, 30, 22)] {
+            let link = rack.client_speaking(oldest, newest).connect(SERVER, &rack.address, service).await;
+            let (_, accepted) = links.recv().await.unwrap();
+            assert_eq!([link.unwrap().version(), accepted.version()], [Version(agreed); 2]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_build_outside_the_range_is_told_which_end_to_upgrade() {
+    let (rack, _) = Fixture::speaking(versions(20, 22));
+    for (oldest, newest, advice) in [
+        (18, 19, "install the rack's release here"),
+        (23, 24, "upgrade it first"),
+        (10, 10, "version 20 or later"),
+    ] {
+        let outcome = rack.ask(&rack.client_speaking(oldest, newest)).await;
+        assert!(matches!(&outcome, Err(CallError::Incompatible(why)) if why.contains(advice)), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_older_client_is_known_while_it_is_connected_and_refused_once_the_rack_has_risen() {
+    let (rack, server) = Fixture::speaking(versions(20, 21));
+    let client =
+        |oldest, newest| rack.client_speaking(oldest, newest).client::<WhoAmI>(SERVER, &rack.address);
+    let (older, newer) = (client(19, 20), client(20, 21));
+    newer.call((), TIMEOUT).await.unwrap();
+    assert_eq!(rack.listener.oldest_client(), None);
+    older.call((), TIMEOUT).await.unwrap();
+    assert!(
+        matches!(rack.listener.oldest_client(), Some((Version(20), who)) if who.ends_with("at 127.0.0.1"))
+    );
+
+    server.follow_rack_version(Version(21));
+    assert_eq!(older.call((), TIMEOUT).await, Err(CallError::Reset));
+    assert!(matches!(older.call((), TIMEOUT).await, Err(CallError::Incompatible(_))));
+    assert_eq!(rack.listener.oldest_client(), None);
+    newer.call((), TIMEOUT).await.unwrap();
+}
+
+/// [`Slow`], as a later build might have it.
+struct NewerSlow;
+
+impl Rpc for NewerSlow {
+    const SERVICE: &'static str = Slow::SERVICE;
+    type Request = u64;
+    type Response = ();
+}
+
+#[tokio::test]
+async fn a_request_that_cannot_be_decoded_is_refused_alone() {
     let rack = Fixture::new(true);
-    let error = rack.ask(&rack.endpoint(&Peer::Admin, true).speaking_version(999)).await.unwrap_err();
-    assert!(error.to_string().contains("this build speaks 999"), "{error}");
+    let (handle, mut handled) = tokio::sync::mpsc::unbounded_channel();
+    rack.listener.serve::<Slow, _>(move |_, request| {
+        handle.send(request).unwrap();
+        tokio::time::sleep(Duration::from_millis(200))
+    });
+    let client = rack.endpoint(&Peer::Admin, true).client::<NewerSlow>(SERVER, &rack.address);
+    let (known, unknown) = tokio::join!(client.call(1, TIMEOUT), client.call(1000, TIMEOUT));
+    assert!(
+        matches!(&unknown, Err(CallError::Incompatible(why)) if why.contains("expected u8")),
+        "{unknown:?}"
+    );
+    assert_eq!(known, Ok(()));
+    assert_eq!((handled.try_recv().ok(), handled.try_recv().ok()), (Some(1), None));
 }
 
 #[tokio::test]

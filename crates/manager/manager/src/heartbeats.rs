@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_membership::spawn_urgent_thread;
+use sk_protocol::codec;
 use sk_protocol::ids::{Epoch, NodeId, NodeName, Role};
 use sk_protocol::manager::{Echo, HEARTBEATS, Heartbeat, Unheard, Unreachable};
 use sk_transport::{Link, NodeContext, Payload};
@@ -146,7 +147,7 @@ impl Hearing {
         let view = self.monitor.news.view.borrow().clone();
         let mut encoded = self.encoded_view.lock();
         if encoded.0 != view.epoch {
-            *encoded = (view.epoch, postcard::to_stdvec(&*view).expect("a view is plain data").into());
+            *encoded = (view.epoch, codec::encode(&*view).into());
         }
         encoded.clone()
     }

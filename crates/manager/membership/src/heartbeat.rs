@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use parking_lot::Mutex;
+use sk_protocol::codec;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::manager::{
     Echo, HEARTBEAT_INTERVAL, HEARTBEATS, Heartbeat, NodeStatus, Unheard, Unreachable,
@@ -169,7 +170,7 @@ impl Heartbeats {
             self.last_echoes.lock().insert(replica, Instant::now());
             echoes.notify_one();
             if let Some(view) = echo.view {
-                self.learn(postcard::from_bytes(&view).map_err(io::Error::other)?);
+                self.learn(codec::decode(&view)?);
             }
         }
         Err(io::ErrorKind::UnexpectedEof.into())

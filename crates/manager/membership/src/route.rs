@@ -1,5 +1,6 @@
 //! Gets a request to the manager's leader, whichever replica that is.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -64,6 +65,7 @@ impl Route {
             })
             .collect();
         let mut calls = FuturesUnordered::new();
+        let mut incompatible = BTreeSet::new();
         let (mut why, mut explained) = (WaitReason::default(), false);
         loop {
             let now = Instant::now();
@@ -97,6 +99,14 @@ impl Route {
                     self.try_elsewhere(&mut plans, index, leader);
                 }
                 Err(error @ CallError::TooLarge) => return Err(ManagerError::Refused(error.to_string())),
+                Err(CallError::Incompatible(reason)) => {
+                    incompatible.insert(index);
+                    if incompatible.len() > self.replicas.len() / 2 && !must_outwait_an_upgrade(request) {
+                        return Err(ManagerError::Refused(reason));
+                    }
+                    why.stated = Some(reason);
+                    self.try_elsewhere(&mut plans, index, None);
+                }
                 Err(error) => {
                     why.last_error = Some(error);
                     self.try_elsewhere(&mut plans, index, None);
@@ -153,6 +163,14 @@ impl WaitReason {
             format!("the rack's manager does not answer{cause}; check that the rack is up")
         })
     }
+}
+
+/// Running jobs outlive the managers' quorum, also if that was lost to a release that their node cannot talk to.
+fn must_outwait_an_upgrade(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Orders { .. } | Request::Begin { .. } | Request::Ended { .. } | Request::Overdue { .. }
+    )
 }
 
 fn aged(request: &Request, elapsed: Duration) -> Request {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sk_protocol::codec;
 use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, FromJob, ToJob};
 use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Program, Resources};
@@ -163,7 +164,7 @@ fn a_user_who_asks_much_and_reads_nothing_ties_up_bounded_memory() {
         let first = user.cli("submit --parsable -- sleep 1000").succeeded();
         user.cli(&format!("submit -d afterok:{first} --array 1-500 -o {path} -e {path} -- true")).succeeded();
         let request = manager::Request::Jobs { filter: Default::default(), uid: 0 };
-        let request = postcard::to_stdvec(&request).unwrap();
+        let request = codec::encode(&request);
         let frame = [&[0; 8], &(request.len() as u64).to_le_bytes()[..], &request].concat();
 
         let leader = rack.leader();
@@ -238,10 +239,9 @@ fn submission(fuzzer: &mut Fuzzer) -> manager::Request {
 
 fn fuzz_decoder<T: Serialize + DeserializeOwned>(fuzzer: &mut Fuzzer) {
     for _ in 0..5000 {
-        let (encoded, payloads) = Payload::detach(|| postcard::to_stdvec(&fuzzer.value::<T>()));
-        let (mut bytes, payloads) = (encoded.unwrap(), bytes::Bytes::from(payloads.concat()));
-        let decodes =
-            |bytes: &[u8]| Payload::attach(payloads.clone(), || postcard::from_bytes::<T>(bytes)).is_ok();
+        let (encoded, payloads) = Payload::detach(|| codec::encode(&fuzzer.value::<T>()));
+        let (mut bytes, payloads) = (encoded, bytes::Bytes::from(payloads.concat()));
+        let decodes = |bytes: &[u8]| Payload::attach(payloads.clone(), || codec::decode::<T>(bytes)).is_ok();
         assert!(decodes(&bytes), "{} cannot read itself", std::any::type_name::<T>());
         for _ in 0..4 {
             fuzzer.damage(&mut bytes);
@@ -265,5 +265,13 @@ fn no_damaged_message_makes_its_decoder_panic() {
     fuzz_service::<ChunksRpc>(fuzzer);
     fuzz_decoder::<(manager::Heartbeat, sk_protocol::view::RackView)>(fuzzer);
     fuzz_decoder::<(Attach, Packet<ToJob>, Packet<FromJob>)>(fuzzer);
-    fuzz_decoder::<(memory::Hello, memory::Downstream, memory::Upstream)>(fuzzer);
+    for _ in 0..5000 {
+        type PageHeaders = (memory::Hello, memory::Downstream, memory::Upstream);
+        let mut bytes = postcard::to_stdvec(&fuzzer.value::<PageHeaders>()).unwrap();
+        postcard::from_bytes::<PageHeaders>(&bytes).unwrap();
+        for _ in 0..4 {
+            fuzzer.damage(&mut bytes);
+            _ = postcard::from_bytes::<PageHeaders>(&bytes);
+        }
+    }
 }

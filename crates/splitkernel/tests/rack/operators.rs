@@ -170,9 +170,12 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 async fn another_protocol_or_disk_format_is_refused_clearly() {
     let rack = Rack::up("");
     let node = NodeName::new(Role::Storage, 0);
-    let future = rack.endpoint(&Peer::Admin).speaking_version(999);
+    let version = sk_protocol::version::Version(999);
+    let future = rack
+        .endpoint(&Peer::Admin)
+        .speaking(sk_protocol::version::Versions { oldest: version, newest: version });
     let refusal = future.client::<MetricsRpc>(node, rack.node("storage-0").address).call((), TIMEOUT).await;
-    assert!(refusal.unwrap_err().to_string().contains("install the same release"));
+    assert!(refusal.unwrap_err().to_string().contains("upgrade it first"));
     wait_until("the node logs it too", || rack.log("storage-0").contains("protocol version 999"));
     assert!(
         rack.log("storage-0").lines().all(|line| serde_json::from_str::<serde_json::Value>(line).is_ok())

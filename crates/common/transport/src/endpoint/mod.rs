@@ -1,16 +1,18 @@
 //! This process's identity on the rack's network, and its outgoing connections.
 
-mod relay;
+pub(crate) mod relay;
 
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::User;
 use sk_protocol::rpc::Service;
+use sk_protocol::version::{Version, Versions};
 
 use crate::credentials::damaged;
 use crate::handshake::{Dial, Hello};
@@ -27,7 +29,9 @@ pub struct Endpoint {
     identity: Arc<Peer>,
     route: Route,
     pub(crate) trusted_network: bool,
-    pub(crate) version: u32,
+    spoken: Versions,
+    /// The rack's version, as far as this process has heard.
+    rack_version: Arc<AtomicU32>,
     trouble_observer: Arc<OnceLock<Observer>>,
 }
 
@@ -47,7 +51,8 @@ impl Endpoint {
             identity: Arc::new(identity),
             route: Route::Direct(tls),
             trusted_network,
-            version: sk_protocol::VERSION,
+            spoken: Versions::of_this_build(),
+            rack_version: Arc::default(),
             trouble_observer: Arc::default(),
         })
     }
@@ -63,7 +68,8 @@ impl Endpoint {
             identity: Arc::new(Peer::User(user)),
             route: Route::Relayed(socket.into()),
             trusted_network: false,
-            version: sk_protocol::VERSION,
+            spoken: Versions::of_this_build(),
+            rack_version: Arc::default(),
             trouble_observer: Arc::default(),
         }
     }
@@ -83,9 +89,29 @@ impl Endpoint {
         &self.identity
     }
 
-    /// Claims another protocol version, to check how a rack treats an older or newer build.
-    pub fn speaking_version(self, version: u32) -> Self {
-        Self { version, ..self }
+    /// Claims other protocol versions, to check how a rack treats an older or newer build.
+    pub fn speaking(self, spoken: Versions) -> Self {
+        Self { spoken, ..self }
+    }
+
+    /// Those that this build speaks, without those that the rack has left behind.
+    pub fn versions(&self) -> Versions {
+        let rack = Version(self.rack_version.load(Ordering::Relaxed));
+        Versions { oldest: self.spoken.oldest.max(rack), ..self.spoken }
+    }
+
+    /// From now on this endpoint and its clones refuse builds that are older than the rack's version.
+    ///
+    /// If this build is one of those, the process stops, since it could misread whatever it hears or finds on its disk.
+    pub fn follow_rack_version(&self, rack: Version) {
+        let newest = self.spoken.newest;
+        if rack > newest {
+            tracing::error!(
+                "the rack has risen to protocol version {rack}, and this build's newest is {newest}; install the rack's release here"
+            );
+            std::process::exit(1);
+        }
+        self.rack_version.fetch_max(rack.0, Ordering::Relaxed);
     }
 
     /// `observer` is told of each peer to which a call fails or is slow, by this endpoint and all its clones.
@@ -103,18 +129,20 @@ impl Endpoint {
             let connect = move || endpoint.connect_blocking(name, &address, service, CONNECT_TIMEOUT);
             return tokio::task::spawn_blocking(connect).await.map_err(io::Error::other)?;
         }
-        self.dial(name, address, self.hello(service)).await
+        self.dial(name, address, self.versions(), self.hello(service)).await
     }
 
     /// The other end sees a connection of the user's. It believes that only of a compute node.
     pub(crate) async fn connect_for(
         &self,
         caller: (User, AttemptId),
+        versions: Versions,
         name: NodeName,
         address: &str,
         service: String,
     ) -> Result<Link, CallError> {
-        self.dial(name, address, Hello { service, in_clear: false, on_behalf_of: Some(caller) }).await
+        self.dial(name, address, versions, Hello { service, in_clear: false, on_behalf_of: Some(caller) })
+            .await
     }
 
     fn hello(&self, service: Service) -> Hello {
@@ -125,10 +153,16 @@ impl Endpoint {
         }
     }
 
-    async fn dial(&self, name: NodeName, address: &str, hello: Hello) -> Result<Link, CallError> {
+    async fn dial(
+        &self,
+        name: NodeName,
+        address: &str,
+        versions: Versions,
+        hello: Hello,
+    ) -> Result<Link, CallError> {
         let connect = async {
             let socket = socket::open(address).await?.into_std()?;
-            Dial::new(self.tls()?, self.version, name, hello, socket)?.finish().await
+            Dial::new(self.tls()?, versions, name, hello, socket)?.finish().await
         };
         tokio::time::timeout(CONNECT_TIMEOUT, connect).await.unwrap_or(Err(CallError::TimedOut))
     }
@@ -142,14 +176,16 @@ impl Endpoint {
         timeout: Duration,
     ) -> Result<Link, CallError> {
         if let Route::Relayed(socket) = &self.route {
-            return relay::connect(socket, &(name, address.into(), service.name.into()), timeout);
+            let request =
+                relay::Request { versions: self.versions(), node: name, service: service.name.into() };
+            return relay::connect(socket, &request, timeout);
         }
         let deadline = Instant::now() + timeout;
         let mut failure = CallError::Unreachable(format!("{address} resolves to no address"));
         for address in address.to_socket_addrs()? {
             match TcpStream::connect_timeout(&address, timeout) {
                 Ok(socket) => {
-                    return Dial::new(self.tls()?, self.version, name, self.hello(service), socket)?
+                    return Dial::new(self.tls()?, self.versions(), name, self.hello(service), socket)?
                         .finish_by(deadline);
                 }
                 Err(error) => failure = error.into(),

@@ -87,7 +87,7 @@ impl AsyncLink {
 impl AsyncReader {
     /// Gives `None` when the peer has closed between messages. Safe to cancel, as in `select!`.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
-        self.receive_frame().await?.map(|frame| frame.decode()).transpose()
+        Ok(self.receive_frame().await?.map(|frame| frame.decode()).transpose()?)
     }
 
     pub(crate) async fn receive_frame(&mut self) -> io::Result<Option<Frame>> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::Connection;
+use sk_protocol::version::Version;
 
 pub(crate) use self::async_link::readiness;
 pub use self::async_link::{AsyncLink, AsyncReader, AsyncWriter};
@@ -38,6 +39,7 @@ enum WriteCipher {
 pub struct Link {
     socket: Arc<TcpStream>,
     ciphers: Option<(ReadCipher, WriteCipher)>,
+    version: Version,
     /// Set on links that a user has made to this node.
     pub(crate) allowance: Option<Allowance>,
     /// The attempt for which a compute node made this link.
@@ -45,7 +47,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(socket: TcpStream, protection: Protection) -> Self {
+    pub(crate) fn new(socket: TcpStream, protection: Protection, version: Version) -> Self {
         let ciphers = match protection {
             Protection::None => None,
             Protection::Tls(tls) => {
@@ -57,7 +59,13 @@ impl Link {
                 Some((ReadCipher::Records(reader.into()), WriteCipher::Records(writer.into())))
             }
         };
-        Self { socket: Arc::new(socket), ciphers, allowance: None, job: None }
+        Self { socket: Arc::new(socket), ciphers, version, allowance: None, job: None }
+    }
+
+    /// The newest version that both ends speak. It decides the layout of whatever is positional on this link, and of the
+    /// datagrams of a session that this link grants.
+    pub fn version(&self) -> Version {
+        self.version
     }
 
     /// Tells how many segments the link has sent again so far, also once it has taken another form.

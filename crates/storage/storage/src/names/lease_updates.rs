@@ -16,7 +16,7 @@ const EXTENTS_MAX: usize = 64;
 /// How many inodes one want may bring along: from its own directory, and with those from deeper down.
 const SIBLINGS_MAX: usize = 4096;
 const DESCENDANTS_MAX: usize = 768;
-/// The same in bytes, roughly. With the largest directory's names, a want is answered in 7 MiB.
+/// The same in bytes, roughly. With the largest directory's names, a want is answered in 9 MiB.
 const COMPANY_BYTES_MAX: usize = 2 << 20;
 
 /// An inode that a want covers.
@@ -169,7 +169,7 @@ impl Names {
 }
 
 impl<'a> Candidate<'a> {
-    /// No less than its grant takes in a message.
+    /// About what its grant takes in memory. With the names of its fields, it may take twice that in a message.
     fn grant_bytes(&self) -> usize {
         const ITEM_BYTES: usize = 128;
         let contents = match &self.inode.body {

@@ -24,5 +24,5 @@ fn the_grants_for_a_folder_of_long_links_fit_in_a_small_message() {
         rack.names.leases().count(),
         "a lease was granted that its holder is not told of"
     );
-    assert!(postcard::to_stdvec(&grants).unwrap().len() < 4 << 20);
+    assert!(sk_protocol::codec::encoded_bytes(&grants) < 4 << 20);
 }
