@@ -158,6 +158,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [small-departures-from-slurm](bugs/small-departures-from-slurm.md): `mpirun` could not start, `--export` split quotes, `srun --pty` dropped tasks, and three more
 - [isolation-limits-differed](bugs/isolation-limits-differed.md): two attempts of a job ran at once while a new `silence_ms` was rolled out
 - [torn-output](bugs/torn-output.md): jobs that shared a pipe or an output file tore each other's lines
+- [output-through-a-pipe](bugs/output-through-a-pipe.md): a job that also wrote to its `-o` file got its output twice, and long writes mingled
 - [store-beyond-the-size](bugs/store-beyond-the-size.md): open: in a memfd or `/dev/shm`, stores past the file's size in its last page turn to zeros
 - [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
 - [replaced-node-vouched-for-its-jobs](bugs/replaced-node-vouched-for-its-jobs.md): a job could run again at once if its node, though only cut off, was started on another machine

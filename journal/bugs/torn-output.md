@@ -16,7 +16,7 @@
 **Tests.** `jobs_that_share_a_pipe_tear_none_of_each_others_lines`, `jobs_that_share_an_output_file_tear_none_of_each_others_long_lines`,
 `jobs_that_append_to_one_file_by_run_tear_none_of_each_others_long_lines`, `only_text_from_a_pipe_that_may_have_been_full_waits_for_its_lines_end`.
 
-**Still open.** In 3 the parts are mingled within the pipe, where nobody can tell them apart (`long_writes_of_a_batch_jobs_processes_to_its_output_are_not_mingled`). Slurm gives a job the file itself,
+**Left open, and [fixed later](output-through-a-pipe.md).** In 3 the parts are mingled within the pipe, where nobody can tell them apart (`long_writes_of_a_batch_jobs_processes_to_its_output_are_not_mingled`). Slurm gives a job the file itself,
 but then `echo > /dev/stderr` empties it, which loses more. A socket cannot be opened by that name, and a terminal changes what programs print.
 
 **Cost.** Pid 1 keeps up to 128 KiB more for each file.

@@ -32,6 +32,8 @@ pub struct RackConfig {
     pub compress: bool,
     /// The most file data that a compute node caches, the kernel's copy included.
     pub file_cache: ByteSize,
+    /// A batch job whose log grows beyond this is ended. Without it, a tenth of the rack's room for files, and 10G at most.
+    pub log_limit: Option<ByteSize>,
     /// Rack folders that jobs also see at other paths: `"/data" = "datasets"`.
     pub mounts: BTreeMap<PathBuf, PathBuf>,
     pub nodes: BTreeMap<NodeName, NodeConfig>,
@@ -48,6 +50,7 @@ impl Default for RackConfig {
             spill: None,
             compress: true,
             file_cache: ByteSize(256 * MIB),
+            log_limit: None,
             mounts: BTreeMap::new(),
             nodes: BTreeMap::new(),
         }

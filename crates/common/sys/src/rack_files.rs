@@ -11,6 +11,10 @@ pub const NOTE_MAPPING: u32 = 0x4008_5371;
 /// For a mapping that is not writable yet, but could be made so.
 pub const NOTE_READ_MAPPING: u32 = 0x4008_5372;
 
+/// A job's output files are opened with these. `O_ASYNC` does nothing to a regular file, and `fcntl` cannot take it away
+/// from one, so it marks the descriptor for the supervisor, wherever that is passed.
+pub const OUTPUT_FILE_FLAGS: i32 = libc::O_APPEND | libc::O_ASYNC;
+
 const FLOCK: u32 = 0x5380;
 
 /// The `ioctl` that a program makes in place of a `flock` of a directory, if the operation is valid.

@@ -152,6 +152,7 @@ impl Attempt {
         let expand = |pattern: &PathBuf| naming.expand(pattern);
         BatchOutput {
             log: logs::name_of(attempt),
+            log_limit: self.monitor.context.config.log_limit,
             output: batch.output.as_ref().map(expand),
             error: batch.error.as_ref().map(expand),
             input: batch.input.as_ref().map(expand),

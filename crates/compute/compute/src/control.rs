@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::compute::WindowSize;
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::{Exit, Program, Recipients, User};
+use sk_protocol::size::ByteSize;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::bounds::Bounds;
@@ -64,6 +65,7 @@ pub struct Launch {
 pub struct BatchOutput {
     /// Below the folder of logs.
     pub log: PathBuf,
+    pub log_limit: Option<ByteSize>,
     /// As the job sees them.
     #[serde(with = "sk_protocol::path_bytes::optional")]
     pub output: Option<PathBuf>,

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::job::JobState;
 
+use crate::bounds::{descriptors, procfs};
 use crate::stop::Stop;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -18,6 +19,21 @@ const SHIMS_DELAY: Duration = Duration::from_millis(500);
 /// A process that has not run for this long has had no chance to hear anything, and gets some time for that.
 const PAUSE: Duration = Duration::from_secs(1);
 const TIME_TO_HEAR: Duration = Duration::from_secs(3);
+/// The kill waits no longer than this for the search for the job's sockets.
+const SOCKET_SEARCH_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// For a shim. A killed process closes its descriptors in order, and closing a rack's file, such as its output, waits
+/// for a monitor that may be frozen. So its sockets are shut down for it, or a server would keep its locks.
+pub async fn kill_own_job() {
+    assert!(rustix::process::getpid().is_init(), "our namespace holds only the job");
+    let (found, sockets) = tokio::sync::oneshot::channel();
+    _ = std::thread::Builder::new().spawn(|| found.send(descriptors::copy_sockets(&procfs::job_threads())));
+    let sockets = tokio::time::timeout(SOCKET_SEARCH_TIMEOUT, sockets).await;
+    _ = sk_sys::launch::send_signal(-1, libc::SIGKILL);
+    for socket in sockets.into_iter().flatten().flatten() {
+        _ = rustix::net::shutdown(socket, rustix::net::Shutdown::Both);
+    }
+}
 
 pub fn stop() -> Stop {
     let reason = "its compute node lost touch with the managers and the storage nodes; run it again, or submit it with --requeue";

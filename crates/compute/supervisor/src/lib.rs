@@ -20,6 +20,7 @@ mod futex_words;
 mod inject;
 mod job;
 mod opens;
+mod output_files;
 mod paged;
 mod pids;
 mod procfs;

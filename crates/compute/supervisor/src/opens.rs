@@ -26,8 +26,8 @@ pub fn end(
     result: u64,
     flags: i32,
 ) -> io::Result<Option<Box<InjectedCall>>> {
-    if flags & libc::O_DIRECT != 0 {
-        // It was taken away.
+    if flags & (libc::O_DIRECT | libc::O_ASYNC) != 0 {
+        // The first was taken away, or the second was added for an output file.
         tracee.set_registers(&Registers { rax: result, ..*entry })?;
     }
     let descriptor = result as i32;

@@ -5,7 +5,7 @@
 //! `sampler`, `limits` and the monitor's `watch` keep most of them everywhere.
 
 pub mod cgroup;
-mod descriptors;
+pub mod descriptors;
 mod folder_locks;
 pub mod limits;
 pub mod priority;

@@ -118,8 +118,12 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     control::send(monitor, &FromInit::Forked)?;
     // Only now, when no path of the user's can reach it through our descriptors.
     let logs = control::receive_descriptors(monitor)?.map(|[logs]| logs);
-    let log =
-        logs.zip(launch.batch).map(|(logs, batch)| PlannedLog { logs, path: batch.log, user: launch.user });
+    let log = logs.zip(launch.batch).map(|(logs, batch)| PlannedLog {
+        logs,
+        path: batch.log,
+        limit: batch.log_limit,
+        user: launch.user,
+    });
     if log.is_none() {
         privileges::keep_only_kill()?;
     }

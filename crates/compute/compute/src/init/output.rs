@@ -1,7 +1,8 @@
-//! Copies a batch job's output to its log or its output files.
+//! A batch job's output, which goes to its output files or to its log.
 //!
-//! The job gets pipes and not the files themselves, so that `echo > /dev/stderr` truncates nothing, and so
-//! that there is someone to publish what it wrote while it runs.
+//! The job gets an output file itself, as under Slurm, so what it has written is in the file when the write returns. Pid 1
+//! keeps a descriptor of the file, by which it hears of any write that failed. For the log, which has a bound, and for a
+//! device or a FIFO, which tells only the writer of a failure, the job gets a pipe that pid 1 copies.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind, PipeReader, Read, Write};
@@ -13,12 +14,16 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use sk_protocol::compute::PRIVATE_FOLDERS;
 use sk_protocol::job::User;
+use sk_sys::rack_files::OUTPUT_FILE_FLAGS;
 
+use super::log::Log;
 use crate::control::BatchOutput;
 use crate::lines::ready_bytes;
 
 /// How far `logs --follow` may lag.
 const PUBLISH_DELAY: Duration = Duration::from_millis(250);
+/// A job whose own output file has lost a write is ended within this time. Each check saves the job's mapped files too.
+const CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const COPY_BYTES: usize = 64 << 10;
 /// How long the start of a line waits for its rest.
 const LINE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,12 +34,20 @@ const WRITE_FAILED: &str = "its output could not be saved";
 pub struct Outputs {
     sinks: Vec<Sink>,
     publish_at: Option<Instant>,
+    /// Set if the job writes to any of the files itself.
+    check_at: Option<Instant>,
+}
+
+enum Target {
+    File(File),
+    Log(Log),
 }
 
 struct Sink {
+    /// `None` if the job has the file itself, or has closed the pipe.
     pipe: Option<PipeReader>,
     /// The log comes only just before the program starts.
-    file: Option<File>,
+    target: Option<Target>,
     /// The start of a line. Written at once, it could be followed by what another job appends.
     held: Vec<u8>,
     held_until: Option<Instant>,
@@ -50,7 +63,8 @@ fn open(options: &OpenOptions, path: &Path) -> io::Result<File> {
 /// Always in append mode, as under Slurm, since other tasks and the job itself may write to the same file.
 fn create(path: &Path, keeps_contents: bool) -> io::Result<File> {
     let truncate = if keeps_contents { 0 } else { libc::O_TRUNC };
-    let file = open(OpenOptions::new().append(true).create(true).custom_flags(truncate), path)?;
+    let flags = OUTPUT_FILE_FLAGS | truncate;
+    let file = open(OpenOptions::new().append(true).create(true).custom_flags(flags), path)?;
     check_outlasts_job(&file).map(|()| file)
 }
 
@@ -84,26 +98,35 @@ impl Outputs {
         Ok(([input.into(), output, error], outputs))
     }
 
-    pub fn give_log(&mut self, log: File) {
-        self.sinks[0].file.get_or_insert(log);
+    pub fn give_log(&mut self, log: Log) {
+        self.sinks[0].target.get_or_insert(Target::Log(log));
     }
 
     fn add(&mut self, file: Option<File>, user: &User) -> io::Result<OwnedFd> {
-        let (reader, writer) = crate::pipe_for(user)?;
-        rustix::io::ioctl_fionbio(&reader, true)?;
-        self.sinks.push(Sink { pipe: Some(reader), file, held: Vec::new(), held_until: None });
-        Ok(writer.into())
+        let (pipe, stream) = match &file {
+            Some(file) if file.metadata()?.is_file() => {
+                self.check_at = Some(Instant::now() + CHECK_INTERVAL);
+                (None, file.try_clone()?.into())
+            }
+            _ => {
+                let (reader, writer) = crate::pipe_for(user)?;
+                rustix::io::ioctl_fionbio(&reader, true)?;
+                (Some(reader), writer.into())
+            }
+        };
+        self.sinks.push(Sink { pipe, target: file.map(Target::File), held: Vec::new(), held_until: None });
+        Ok(stream)
     }
 
     pub fn pipes(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         self.sinks
             .iter()
-            .filter(|sink| sink.file.is_some())
+            .filter(|sink| sink.target.is_some())
             .filter_map(|sink| Some(sink.pipe.as_ref()?.as_fd()))
     }
 
     pub fn time_to_publish(&self) -> Option<Duration> {
-        let deadlines = self.sinks.iter().map(|sink| sink.held_until).chain([self.publish_at]);
+        let deadlines = self.sinks.iter().map(|sink| sink.held_until).chain([self.publish_at, self.check_at]);
         deadlines.flatten().min().map(|at| at.saturating_duration_since(Instant::now()))
     }
 
@@ -114,7 +137,9 @@ impl Outputs {
                 self.publish_at.get_or_insert_with(|| Instant::now() + PUBLISH_DELAY);
             }
         }
-        if self.publish_at.take_if(|at| *at <= Instant::now()).is_some() {
+        let now = Instant::now();
+        if [self.publish_at, self.check_at].into_iter().flatten().any(|at| at <= now) {
+            (self.publish_at, self.check_at) = (None, self.check_at.map(|_| now + CHECK_INTERVAL));
             self.sinks.iter().try_for_each(Sink::publish).context(WRITE_FAILED)?;
         }
         Ok(())
@@ -126,19 +151,35 @@ impl Outputs {
             while sink.copy_piece().context(WRITE_FAILED)? {}
             sink.write_held(sink.held.len()).context(WRITE_FAILED)?;
         }
-        if let Some((file, reason)) =
-            self.sinks.last_mut().and_then(|sink| sink.file.as_mut()).zip(kill_reason)
+        if let Some((target, reason)) =
+            self.sinks.last().and_then(|sink| sink.target.as_ref()).zip(kill_reason)
         {
-            file.write_all(format!("splitkernel: {reason}\n").as_bytes()).context(WRITE_FAILED)?;
+            target.file().write_all(format!("splitkernel: {reason}\n").as_bytes()).context(WRITE_FAILED)?;
         }
         self.sinks.iter().try_for_each(Sink::publish).context(WRITE_FAILED)
+    }
+}
+
+impl Target {
+    fn file(&self) -> &File {
+        match self {
+            Self::File(file) => file,
+            Self::Log(log) => log.file(),
+        }
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match self {
+            Self::File(file) => file.write_all(bytes),
+            Self::Log(log) => log.append(bytes),
+        }
     }
 }
 
 impl Sink {
     /// Returns whether there was anything to copy.
     fn copy_piece(&mut self) -> io::Result<bool> {
-        let (Some(pipe), Some(_)) = (&mut self.pipe, &self.file) else { return Ok(false) };
+        let (Some(pipe), Some(_)) = (&mut self.pipe, &self.target) else { return Ok(false) };
         let mut piece = [0; COPY_BYTES];
         let length = match pipe.read(&mut piece) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -155,14 +196,14 @@ impl Sink {
 
     /// Returns whether that was anything.
     fn write_held(&mut self, length: usize) -> io::Result<bool> {
-        self.file.iter_mut().try_for_each(|file| file.write_all(&self.held[..length]))?;
+        self.target.iter_mut().try_for_each(|target| target.append(&self.held[..length]))?;
         self.held.drain(..length);
         self.held_until = (!self.held.is_empty()).then(|| Instant::now() + LINE_TIMEOUT);
         Ok(length > 0)
     }
 
-    /// Closing any descriptor of a rack file publishes it, and tells if that failed.
+    /// Closing any descriptor of a rack file publishes it, and tells if any write to it has failed since it was opened.
     fn publish(&self) -> io::Result<()> {
-        self.file.iter().try_for_each(|file| Ok(nix::unistd::close(file.try_clone()?)?))
+        self.target.iter().try_for_each(|target| Ok(nix::unistd::close(target.file().try_clone()?)?))
     }
 }

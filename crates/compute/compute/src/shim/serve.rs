@@ -242,8 +242,7 @@ fn stopper(outbox: &Outbox) -> anyhow::Result<impl Fn(Stop) + Send + Sync + use<
 async fn kill_job_at(deadline: Arc<Mutex<Instant>>, stop: Arc<impl Fn(Stop)>) {
     self_fence::expiry(|| *deadline.lock()).await;
     stop(self_fence::stop());
-    assert!(rustix::process::getpid().is_init(), "our namespace holds only the job");
-    _ = sk_sys::launch::send_signal(-1, libc::SIGKILL);
+    self_fence::kill_own_job().await;
 }
 
 fn stop_for(reason: &KillReason) -> Stop {

@@ -18,6 +18,7 @@ use crate::call::{Call, LayoutCall};
 use crate::futex_words::FutexWords;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
+use crate::output_files;
 use crate::procfs;
 use crate::punch::Punch;
 use crate::registers::{answered, failure, replaced};
@@ -181,8 +182,12 @@ impl Trap<'_> {
                 let thread = self.tracees.memory_of(tracee);
                 (!self.tracees.task_mut(tracee).restart.on_receive(&thread, &self.entry)).then_some(0)
             }
-            Call::Open { flags } => {
-                if flags & libc::O_DIRECT != 0 {
+            Call::Open { mut flags } => {
+                let thread = self.tracees.memory_of(tracee);
+                if let Some(appending) = output_files::appending_instead(&thread, &self.entry) {
+                    tracee.set_registers(&appending)?;
+                    flags |= libc::O_ASYNC;
+                } else if flags & libc::O_DIRECT != 0 {
                     tracee.set_registers(&direct_io::without_flag(&self.entry))?;
                 }
                 self.run_then(ExitAction::Open { entry: Box::new(self.entry), flags })

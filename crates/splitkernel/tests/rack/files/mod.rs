@@ -7,7 +7,7 @@ mod databases;
 mod delegations;
 mod durability;
 mod faults;
-mod full_rack;
+pub mod full_rack;
 mod kernel_cache;
 mod killed_clients;
 mod leases;

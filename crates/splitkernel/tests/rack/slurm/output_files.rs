@@ -91,16 +91,54 @@ fn folders_and_files_may_have_names_that_are_not_utf8() {
     assert_eq!(login.shell(script), ["words"; 4].join("\n"));
 }
 
-mod known_issues {
-    use super::Login;
-
-    #[test]
-    fn long_writes_of_a_batch_jobs_processes_to_its_output_are_not_mingled() {
-        const WRITE: &str = "import os
+#[test]
+fn long_writes_of_a_batch_jobs_processes_to_its_output_are_not_mingled() {
+    const WRITE: &str = "import os
 letter = b'a' if (child := os.fork()) else b'b'
 for _ in range(100): os.write(1, letter * 250_000 + b'\\n')
 child and os.wait()";
-        let output = Login::up("").output_of("-c 2", &format!("/usr/bin/python3 - <<EOF\n{WRITE}\nEOF"));
-        sk_testkit::expected_to_fail(|| assert!(output.lines().all(|line| line.len() == 250_000)));
+    let output = Login::up("").output_of("-c 2", &format!("/usr/bin/python3 - <<EOF\n{WRITE}\nEOF"));
+    let whole = ["a", "b"].map(|letter| letter.repeat(250_000));
+    assert_eq!(output.lines().filter(|&line| whole.iter().any(|it| it == line)).count(), 200);
+}
+
+#[test]
+fn what_a_job_or_a_task_has_written_to_its_output_file_is_there_when_the_write_returns() {
+    let login = Login::up("");
+    for _ in 0..5 {
+        login.shell("sbatch -W --mem=64M -o out --wrap 'echo 42 | tee out'");
+        assert_eq!(login.read("out"), "42\n");
+    }
+    login.output_of("-n 2", "srun -o out.%t sh -c 'echo 42 | tee out.$SLURM_PROCID'");
+    assert_eq!([login.read("out.0"), login.read("out.1")], ["42\n"; 2]);
+}
+
+#[test]
+fn opening_a_standard_stream_by_name_overwrites_none_of_a_jobs_output() {
+    let login = Login::up("");
+    let script = "echo one; echo two > /dev/stderr; echo three | dd of=/dev/stdout status=none conv=notrunc
+        exec 5>&1; echo four > /dev/fd/5; echo five > /proc/self/fd/1";
+    let expected = "one\ntwo\nthree\nfour\nfive\n";
+    assert_eq!(login.output_of("", script), expected);
+    login.output_of("-n 2", &format!("srun -o out.%t bash -c '{script}'"));
+    assert_eq!(login.read("out.1"), expected);
+    // A file that the script opens itself behaves as on Linux.
+    login.output_of("", "{ echo one; echo two > /dev/stdout; } >> own");
+    assert_eq!(login.read("own"), "two\n");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_job_that_ignores_a_failed_write_of_its_output_does_not_succeed() {
+    let login = Login::up("--node-disk 32M");
+    let _ballast = crate::files::full_rack::fill(&login.rack).await;
+    let write = "head -c 600000 /dev/zero";
+    for (options, script) in [
+        ("-o out", format!("{write}; true")),
+        ("-o out", format!("{write}; sleep 1000")),
+        ("-o /dev/full", "echo lost; true".into()),
+        ("-o /dev/null -n 2", format!("srun -o out.%t sh -c '{write}; true'")),
+    ] {
+        let id = login.shell(&format!("sbatch --parsable {options} <<'EOF'\n#!/bin/sh\n{script}\nEOF"));
+        assert_eq!(login.end_of(&id), "FAILED", "{options}: {script}");
     }
 }

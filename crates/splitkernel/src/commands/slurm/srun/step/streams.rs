@@ -6,11 +6,13 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use sk_compute::{FileNaming, check_outlasts_job};
+use sk_sys::rack_files::OUTPUT_FILE_FLAGS;
 use sk_sys::tripwire::Tripwire;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::pipe;
@@ -108,7 +110,11 @@ impl Streams {
     pub fn prefix_for(&self, task: Option<&FileNaming>) -> Option<String> {
         let width = (self.step.tasks.count - 1).to_string().len();
         let label = task.filter(|_| self.step.labels_lines).map(|naming| format!("{:width$}: ", naming.rank));
-        label.or((self.step.tasks.count > 1 && !self.step.is_unbuffered).then(String::new))
+        // As under Slurm, a task gets the files that are named for it or for its node themselves.
+        let has_own_files = task.is_some()
+            && self.step.output.as_deref().is_some_and(is_for_each)
+            && self.step.error.as_deref().is_none_or(is_for_each);
+        label.or((self.step.tasks.count > 1 && !self.step.is_unbuffered && !has_own_files).then(String::new))
     }
 
     /// Gives every task all the input, and then its end. After an error, their tripwires keep the pipes open.
@@ -172,7 +178,7 @@ fn is_for_each(pattern: &Path) -> bool {
 
 /// Always in append mode, since a node's tasks, or the two streams, may have one file.
 fn create(path: &Path, keeps_contents: bool) -> Result<File> {
-    let file = File::options().create(true).append(true).open(path);
+    let file = File::options().create(true).append(true).custom_flags(OUTPUT_FILE_FLAGS).open(path);
     let file = file.with_context(|| format!("cannot create the output file {}", path.display()))?;
     if !keeps_contents && file.metadata()?.is_file() {
         file.set_len(0)?;

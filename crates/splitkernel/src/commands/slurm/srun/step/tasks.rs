@@ -1,5 +1,6 @@
 //! The processes that one `srun` starts and waits for.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
@@ -37,6 +38,8 @@ pub struct Children {
     inputs: Vec<(pipe::Sender, Arc<Tripwire>)>,
     ends: JoinSet<End>,
     copies: JoinSet<io::Result<()>>,
+    /// What tasks write to without our help. Closing a rack's file tells of any write to it that has failed.
+    handed_over: Vec<File>,
     cut_off: watch::Sender<bool>,
 }
 
@@ -82,6 +85,7 @@ impl Children {
             inputs,
             ends,
             copies,
+            handed_over: Vec::new(),
             cut_off,
         })
     }
@@ -110,6 +114,8 @@ impl Children {
         if let Some(((prefix, stdout), stderr)) = prefix.zip(child.stdout.take()).zip(child.stderr.take()) {
             self.copies.spawn(copy_lines(stdout, output, prefix.clone(), self.cut_off.subscribe()));
             self.copies.spawn(copy_lines(stderr, error, prefix, self.cut_off.subscribe()));
+        } else {
+            self.handed_over.extend([output, error]);
         }
         let (pid, rank) = (child.id().expect("it was not waited for") as i32, task.map(|naming| naming.rank));
         self.groups.0.push(pid);
@@ -168,6 +174,9 @@ impl Children {
             }
         }
         leftovers.join_all().await;
+        for file in self.handed_over {
+            self.copies.spawn(async { output::flush(file) });
+        }
         tokio::spawn(async move {
             tokio::time::sleep(LAST_OUTPUT_TIMEOUT).await;
             self.cut_off.send_replace(true)
