@@ -16,4 +16,4 @@ Only those nodes have addresses on their disks.
 **Rejected.** Preferring the addresses in `rack.toml`. While the copy's nodes are starting those lead nowhere, which is just what a client sees whose file is outdated.
 
 **Not covered.** An original that is down or out of reach at the copy's first start looks like a rack that has moved, which must be allowed. The copy forgets its addresses as its own nodes join.
-(`a_copy_of_a_rack_that_is_down_is_told_apart_from_it`, expected to fail.)
+[The operator is now asked](a-copy-passed-for-a-move.md).

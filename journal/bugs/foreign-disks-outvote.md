@@ -23,4 +23,4 @@ managers and storage nodes each keep the other's group id in a file (`consensus/
 and one from an earlier rack until the other role's nodes answer.
 
 **Not covered.** If most disks of *both* groups are from a later rack with the same credentials, they win. Every replica's disk is then just as in that later rack after one of its machines was given a disk
-of an earlier installation, which must not stop it. `both_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one` is expected to fail.
+of an earlier installation, which must not stop it. [An id in the rack's file](racks-had-no-id.md) has since replaced the ranking and the witnesses.

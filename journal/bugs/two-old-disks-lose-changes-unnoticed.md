@@ -26,4 +26,4 @@ Such a loss ends all running jobs, and for the names group all mounts.
 
 **What cannot be fixed.** The changes themselves are gone: both their copies were replaced. And if no process that saw them still runs, nothing shows the loss. An answer needs only two members' disks,
 so all others can be just as they would be had the change never been asked for. Only a further sync on another disk before every answer would tell, and that disk could be old too.
-The rack then starts from a consistent earlier state. `what_two_old_disks_lost_while_the_whole_rack_was_down_is_reported` is expected to fail.
+The rack then starts from a consistent earlier state. [The managers have since become witnesses](files-went-back-in-silence.md), which leaves only the last seconds before a crash.

@@ -1,6 +1,7 @@
 //! A rack's folder, and how a command reaches the rack that it describes.
 
-use std::io::{self, ErrorKind};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,9 +9,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use sk_membership::ManagerClient;
 use sk_protocol::compute::{JOB_RACK_DIR, RELAY_SOCKET};
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::Role;
+use sk_protocol::ids::{RackId, Role};
 use sk_protocol::job::User;
 use sk_transport::{Credential, Endpoint, Peer};
+use toml_edit::{DocumentMut, Item, value};
 
 use crate::trust;
 
@@ -86,7 +88,7 @@ impl Rack {
     pub fn config_as_written(&self) -> Result<RackConfig> {
         let path = self.config_path();
         let checked = if is_root() && !self.is_seen_from_a_job() { self.check_trust() } else { Ok(()) };
-        let text = match checked.and_then(|()| std::fs::read_to_string(&path)) {
+        let text = match checked.and_then(|()| fs::read_to_string(&path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => bail!(
                 "there is no rack in {}; start one with `splitkernel up`, or name its folder with --rack",
                 self.dir.display()
@@ -94,6 +96,25 @@ impl Rack {
             text => text.with_context(|| format!("cannot read {}", path.display()))?,
         };
         parse_config(&text).with_context(|| format!("fix {}", path.display()))
+    }
+
+    /// Gives the rack a new random id. All else in its file stays as the operator wrote it.
+    pub fn draw_id(&self, copy_of: Option<&RackId>) -> Result<()> {
+        let rewrite = || -> Result<()> {
+            let path = self.config_path().canonicalize()?;
+            let mut settings: DocumentMut = fs::read_to_string(&path)?.parse()?;
+            settings["id"] = value(format!("{:032x}", rand::random::<u128>()));
+            settings["copy_of"] = copy_of.map_or(Item::None, |original| value(&original.0));
+            let (draft, old) = (path.with_extension("toml.new"), path.metadata()?);
+            let mut file = File::create(&draft)?;
+            file.write_all(settings.to_string().as_bytes())?;
+            file.set_permissions(old.permissions())?;
+            file.sync_all()?;
+            fs::rename(draft, &path)?;
+            // Disks get the id next, and would be refused if a power cut brought an earlier one back.
+            Ok(File::open(path.parent().unwrap_or(&self.dir))?.sync_all()?)
+        };
+        rewrite().with_context(|| format!("cannot write the rack's id to {}", self.config_path().display()))
     }
 
     /// What every command that is not itself a node needs to talk to the rack.

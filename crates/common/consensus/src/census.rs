@@ -6,6 +6,7 @@
 //! and the newest log among the answers bound all that it may have forgotten. It then acts as if they were its own.
 //!
 //! That needs to know who the members are. A log may be another rack's, or name members that were replaced long ago.
+//! And if most disks are old, only a witness can tell that the newest log is not the newest there was.
 
 #[cfg(test)]
 mod tests;
@@ -13,7 +14,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::GroupId;
+use sk_protocol::ids::{GroupId, LogMark};
 
 use crate::{Addresses, LogId, MemberId, Vote, era};
 
@@ -22,7 +23,7 @@ use crate::{Addresses, LogId, MemberId, Vote, era};
 pub struct Answer {
     /// Only an empty disk has none.
     pub group: Option<GroupId>,
-    /// It has been in use under the rack's present credentials.
+    /// Its disk has the rack's id, or has been in use under the rack's present credentials.
     pub is_native: bool,
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
@@ -43,18 +44,20 @@ pub enum Verdict {
 }
 
 /// Why there is no verdict yet.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Obstacle {
     Unheard(BTreeSet<MemberId>),
     /// There may be nodes that this one's rack file does not list.
     NoRoster,
     /// The nodes whose disks are from each of several racks.
     Rivals(Vec<BTreeSet<MemberId>>),
-    /// The same, until most nodes of the other role have said which group they know.
-    NoWitnesses(Vec<BTreeSet<MemberId>>),
+    /// Most witnesses have yet to say how far the log had come.
+    NoWitnesses,
+    /// A witness has seen a committed entry that no log has.
+    Behind,
     /// These nodes know of a group, and nobody has its log.
     LogLost(BTreeSet<MemberId>),
-    /// Most members seem empty, but in a new rack they may have joined since they said so. Ask all of them anew.
+    /// Most members seem empty or old, but they may have moved on since they said so. Ask all of them anew.
     Doubt,
 }
 
@@ -66,9 +69,18 @@ pub struct Census {
     roster: Option<Addresses>,
     answers: BTreeMap<MemberId, Answer>,
     is_repeated: bool,
-    /// How many nodes the rack's other role has, and the group that each of those that answered takes to be ours.
+    /// How many nodes keep the position of this group's log, and what each of those that answered has.
     witnesses: usize,
-    testimonies: BTreeMap<usize, Option<GroupId>>,
+    testimonies: BTreeMap<usize, Option<LogMark>>,
+}
+
+/// What the operator has said to the census under way.
+#[derive(Default)]
+pub struct Overrides {
+    /// Members not to wait for. What only they knew is given up.
+    pub excused: BTreeSet<MemberId>,
+    /// Whatever the witnesses have seen, and no log has, is given up.
+    pub accepts_loss: bool,
 }
 
 impl Census {
@@ -81,8 +93,9 @@ impl Census {
         self.witnesses = count;
     }
 
-    pub fn record_testimony(&mut self, witness: usize, group: Option<GroupId>) {
-        self.testimonies.insert(witness, group);
+    pub fn record_testimony(&mut self, witness: usize, position: Option<LogMark>) {
+        // Only an answer to a later question can show a log to be behind it.
+        self.is_repeated &= self.testimonies.insert(witness, position) == Some(position);
     }
 
     /// After [`Obstacle::Doubt`]. No answer to an earlier question may be recorded from now on.
@@ -104,9 +117,9 @@ impl Census {
         self.listed().chain(self.answers.values().flat_map(|answer| &answer.voters))
     }
 
-    /// An operator may have `excused` members, and so accepted the loss of what only they knew.
-    pub fn verdict(&self, excused: &BTreeSet<MemberId>, unix_seconds: u64) -> Result<Verdict, Obstacle> {
-        let Some(group) = self.true_group(excused)? else { return self.found(excused) };
+    pub fn verdict(&self, overrides: &Overrides, unix_seconds: u64) -> Result<Verdict, Obstacle> {
+        let excused = &overrides.excused;
+        let Some(group) = self.true_group(excused)? else { return self.found(overrides) };
         if self.answers[&self.me].group.is_some_and(|mine| mine != group) {
             return Ok(Verdict::Foreign);
         }
@@ -123,6 +136,16 @@ impl Census {
         wait_for(&skipped - excused)?;
         // Not as a committed vote: a replica that led must not simply carry on, with a log that may be short.
         let leader = answers().filter_map(|answer| Some(answer.vote?.leader_id)).max();
+        let term = leader.map_or(0, |leader| leader.term);
+        let is_overridden = !has_leader && (overrides.accepts_loss || !skipped.is_empty());
+        if !has_leader && !is_overridden {
+            // A vote of a later era shows that another member has passed this check, or has been told to skip it.
+            let reaches = |seen: LogMark| {
+                seen.rank() <= (newest_log.leader_id.term, newest_log.index)
+                    || era::of(seen.term) < era::of(term)
+            };
+            self.check_with_witnesses(Some(group), reaches)?;
+        }
         let is_voter = voters.contains_key(&self.me);
         // A quorum may have committed what no other log has. Before the first election, it has committed nothing.
         let empty = voters.keys().filter(|voter| !self.shown_by(group).contains(voter)).count();
@@ -131,14 +154,40 @@ impl Census {
             return Err(Obstacle::Doubt);
         }
         // A spare that began an era of its own would end every session when it was promoted, long afterwards.
-        let vote = match (!skipped.is_empty() || has_lost_a_quorum) && is_voter {
-            true => Some(era::first_vote_after(leader.map_or(0, |leader| leader.term), unix_seconds)),
+        let vote = match (is_overridden || has_lost_a_quorum) && is_voter {
+            true => {
+                let seen = self.positions().map(|seen| seen.term).max().unwrap_or(0);
+                Some(era::first_vote_after_both(term, seen, unix_seconds))
+            }
             false => leader.map(|leader| Vote::new(leader.term, leader.node_id)),
         };
         Ok(Verdict::Join { group, vote, newest_log, is_voter })
     }
 
-    /// The group of a confirmed leader, or the only one, or that of most disks if nothing speaks for another.
+    fn positions(&self) -> impl Iterator<Item = LogMark> {
+        self.testimonies.values().flatten().copied()
+    }
+
+    /// Fails unless most witnesses have answered, and the group `reaches` every position that they have seen in its log.
+    fn check_with_witnesses(
+        &self,
+        group: Option<GroupId>,
+        reaches: impl Fn(LogMark) -> bool,
+    ) -> Result<(), Obstacle> {
+        if self.witnesses > 0 && 2 * self.testimonies.len() <= self.witnesses {
+            return Err(Obstacle::NoWitnesses);
+        }
+        let (ours, others): (Vec<_>, Vec<_>) = self.positions().partition(|seen| Some(seen.group) == group);
+        // If they know only another group, all of its log is lost.
+        let is_current = if ours.is_empty() { others.is_empty() } else { ours.into_iter().all(reaches) };
+        match (is_current, self.is_repeated) {
+            (true, _) => Ok(()),
+            (false, false) => Err(Obstacle::Doubt),
+            (false, true) => Err(Obstacle::Behind),
+        }
+    }
+
+    /// The group of a confirmed leader, or else the only one that can be the rack's. Disks do not outvote each other.
     fn true_group(&self, excused: &BTreeSet<MemberId>) -> Result<Option<GroupId>, Obstacle> {
         let groups = |counts: fn(&Answer) -> bool| -> BTreeSet<GroupId> {
             self.answers.values().filter(|answer| counts(answer)).filter_map(|answer| answer.group).collect()
@@ -148,36 +197,28 @@ impl Census {
         if all.is_empty() || led.len() == 1 {
             return Ok(led.first().copied());
         }
-        // Another rack has other credentials, and an earlier installation an older group.
-        let likeliest = *native.last().or(all.last()).expect("there is one");
+        let candidates = if native.is_empty() { &all } else { &native };
+        let group = *candidates.first().expect("there is one");
         let unheard = self.unheard(self.listed());
         let disks = self.answers.values().filter(|answer| answer.group.is_some()).count() + unheard.len();
-        let racks = || all.iter().map(|&group| self.shown_by(group)).collect();
-        if all.len() > 1 && 2 * self.shown_by(likeliest).len() <= disks {
-            return Err(Obstacle::Rivals(racks()));
-        }
-        // Or the earlier group is the rack's, and the later another's. The other role knows which it has worked with.
-        if native.len() > 1 && self.witnesses > 0 {
-            let is_rival = |group: &&GroupId| **group != likeliest && native.contains(group);
-            let against = self.testimonies.values().flatten().filter(is_rival).count();
-            if 2 * against >= self.witnesses {
-                return Err(Obstacle::Rivals(racks()));
-            }
-            if 2 * (self.testimonies.len() - against) <= self.witnesses {
-                return Err(Obstacle::NoWitnesses(racks()));
-            }
+        // The operator had better look, too, before half of the disks are called foreign.
+        if candidates.len() > 1 || (all.len() > 1 && 2 * self.shown_by(group).len() <= disks) {
+            return Err(Obstacle::Rivals(all.iter().map(|&group| self.shown_by(group)).collect()));
         }
         // Either the credentials are new, or the rack's own disks have yet to answer.
         if native.is_empty() {
             wait_for(&unheard - excused)?;
         }
-        Ok(Some(likeliest))
+        Ok(Some(group))
     }
 
     /// One node founds the group, so that it has one id. The others join once they see its log.
-    fn found(&self, excused: &BTreeSet<MemberId>) -> Result<Verdict, Obstacle> {
+    fn found(&self, Overrides { excused, accepts_loss }: &Overrides) -> Result<Verdict, Obstacle> {
         wait_for(self.unheard(self.configured.iter()))?;
         wait_for(&self.unheard(self.roster.as_ref().ok_or(Obstacle::NoRoster)?.iter()) - excused)?;
+        if !accepts_loss {
+            self.check_with_witnesses(None, |_| false)?;
+        }
         wait_for(self.configured.keys().take(1).copied().filter(|&first| first != self.me).collect())?;
         Ok(Verdict::Found)
     }

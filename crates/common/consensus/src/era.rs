@@ -13,12 +13,10 @@ pub fn of(term: u64) -> u64 {
     term / TERMS_PER_ERA
 }
 
-/// By the clock, so that the era is also later than one that only the missing members know of.
-pub fn first_vote_after(term: u64, unix_seconds: u64) -> Vote {
-    Vote::new((of(term) + 1).max(unix_seconds.min(CLOCK_SECONDS_MAX)) * TERMS_PER_ERA, NOBODY)
-}
-
-/// The same, and also later than the era of a term that somebody else claims to have seen.
+/// The first vote of an era that is later than those of `term` and of a term that somebody else claims to have seen.
+///
+/// It goes by the clock, so that the era is also later than one that only the missing members know of.
 pub fn first_vote_after_both(term: u64, claimed: u64, unix_seconds: u64) -> Vote {
-    first_vote_after(term, unix_seconds.max(of(claimed) + 1))
+    let earliest = unix_seconds.max(of(claimed) + 1).min(CLOCK_SECONDS_MAX);
+    Vote::new((of(term) + 1).max(earliest) * TERMS_PER_ERA, NOBODY)
 }

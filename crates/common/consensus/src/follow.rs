@@ -10,7 +10,7 @@ use crate::census::Obstacle;
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
 use crate::status::GroupStatus;
-use crate::{LogId, MemberId, Types, witnesses};
+use crate::{LogId, MemberId, Types};
 
 const TICK: Duration = Duration::from_millis(40);
 /// A member or a quorum that has been silent this long is reported as missing.
@@ -48,10 +48,12 @@ impl<S: StateMachine> Replica<S> {
                 "the disks of {} are from different racks; start the other nodes, or take out the wrong disks",
                 sides(racks)
             ),
-            Obstacle::NoWitnesses(racks) => format!(
-                "the disks of {} are not from one rack; start the {} nodes, which may know, or take out the wrong disks",
-                sides(racks),
-                witnesses::partner_of(self.role)
+            Obstacle::NoWitnesses => until("most managers answer"),
+            Obstacle::Behind => format!(
+                "the {} nodes have lost changes that they had confirmed, so most of their disks are old, empty or \
+                 another rack's; put the newest disks back, or run `splitkernel recover --accept-loss` to go on \
+                 without those changes",
+                self.role
             ),
             Obstacle::LogLost(witnesses) => format!(
                 "no {} node has the rack's log; put a member's disk back, or to start with nothing, empty the disk of {}",
@@ -59,9 +61,13 @@ impl<S: StateMachine> Replica<S> {
                 list(witnesses, " and ")
             ),
         };
-        *self.obstacle.lock() = Some(waiting.clone());
+        let is_behind = *obstacle == Obstacle::Behind;
+        let before = self.obstacle.lock().replace((obstacle.clone(), waiting.clone()));
+        if is_behind && before.is_none_or(|(before, _)| before != *obstacle) {
+            tracing::error!("{waiting}");
+        }
         if self.raft.get().is_none() {
-            self.publish(GroupStatus { waiting: Some(waiting), ..GroupStatus::default() });
+            self.publish(GroupStatus { waiting: Some(waiting), is_behind, ..GroupStatus::default() });
         }
     }
 
@@ -145,6 +151,7 @@ impl<S: StateMachine> Replica<S> {
                 names.join(", ")
             )
         });
+        let obstacle = self.obstacle.lock().clone();
         GroupStatus {
             leader: leader.map(|leader| self.name_of(leader)),
             term: metrics.current_term,
@@ -154,7 +161,8 @@ impl<S: StateMachine> Replica<S> {
             voters: voters.iter().map(|voter| self.name_of(*voter)).collect(),
             lagging: lagging.map(|voter| self.name_of(*voter)).collect(),
             slow: self.succession.lock().slow_peers(self.started.elapsed()).collect(),
-            waiting: self.obstacle.lock().clone().or(waiting),
+            is_behind: matches!(obstacle, Some((Obstacle::Behind, _))),
+            waiting: obstacle.map(|(_, words)| words).or(waiting),
             shortage: None,
         }
     }

@@ -109,6 +109,11 @@ impl<S: StateMachine> Group<S> {
         Err(GroupError::NotLeader(None))
     }
 
+    /// Has a manager save how far the storage log has come, if that has moved.
+    pub async fn keep_storage_position(&self, position: LogMark) -> std::io::Result<()> {
+        self.0.storage_position.clone().advance(position).await
+    }
+
     pub fn status(&self) -> GroupStatus {
         self.0.status.borrow().clone()
     }

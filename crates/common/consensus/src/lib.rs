@@ -10,12 +10,14 @@ mod follow;
 mod group;
 mod handover;
 mod history;
+mod identity;
 mod lineage;
 mod log;
 mod log_file;
 mod machine;
 mod messages;
 mod network;
+mod operator;
 mod own_links;
 mod replica;
 mod sockets;
@@ -27,7 +29,7 @@ mod witnesses;
 
 pub use group::{Group, GroupError};
 pub use machine::StateMachine;
-pub use sockets::proceed_without;
+pub use operator::{accept_loss, keep_storage_position, proceed_without};
 pub use status::GroupStatus;
 pub use succession::{Fitness, Succession};
 

@@ -6,14 +6,14 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::GroupId;
+use sk_protocol::ids::{GroupId, LogMark};
 
 use crate::census::Answer;
 use crate::{Fitness, LogId, MemberId, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
 pub struct Call {
-    /// The caller's. Only the census, the other role and the operator do without.
+    /// The caller's. Only the census, its witnesses and the operator do without.
     pub group: Option<GroupId>,
     pub request: Request,
 }
@@ -34,8 +34,12 @@ pub enum Request {
     },
     Fitness,
     TakeOver(TransferLeaderRequest<Types>),
-    /// From a node of the other role.
+    /// A storage node asks a manager how far the storage log has come.
     Testify,
+    /// The operator tells a manager that, as the rack goes down.
+    KeepPosition(LogMark),
+    /// The operator's override: go on from the logs that are left, whatever the managers have seen.
+    AcceptLoss,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,13 +66,10 @@ pub enum Response {
     Abstained,
 }
 
-/// What a node of the other role says.
+/// What a manager knows of the storage nodes' log.
 #[derive(Serialize, Deserialize)]
 pub struct Testimony {
-    /// Its own group, once its census has confirmed that.
-    pub group: Option<GroupId>,
-    /// The asker's role had this group when the node last learnt of it.
-    pub partner: Option<GroupId>,
+    pub position: Option<LogMark>,
 }
 
 /// An [`AppendResult`] on the wire.

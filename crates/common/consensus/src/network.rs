@@ -31,7 +31,7 @@ const SNAPSHOT_PART_BYTES: usize = if cfg!(test) { 1 << 10 } else { 1 << 20 };
 pub trait Network: Send + Sync + 'static {
     fn connect(&self, member: MemberId, address: &str) -> Box<dyn Connection>;
 
-    /// The nodes of the rack's other replicated role.
+    /// The nodes that keep the position of this group's log.
     fn witnesses(&self) -> Vec<Box<dyn Connection>> {
         Vec::new()
     }

@@ -5,8 +5,8 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogStorage;
@@ -16,14 +16,15 @@ use sk_protocol::ids::{GroupId, NodeName, Role};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::census::{Answer, Census, Obstacle, Verdict};
+use crate::census::{Answer, Census, Obstacle, Overrides, Verdict};
 use crate::disk::{Disk, Unfailing};
+use crate::identity::Identity;
 use crate::log::Log;
 use crate::machine::{Driver, Machine, StateMachine};
-use crate::messages::{Call, Request, Response, SnapshotPart, Testimony};
+use crate::messages::{Call, Request, Response, SnapshotPart};
 use crate::network::{Connection, Connector, Network};
 use crate::status::GroupStatus;
-use crate::witnesses::{self, Partner};
+use crate::witnesses::{self, Position};
 use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Succession, Types, Vote, era};
 
 pub const FOUNDERS: usize = 3;
@@ -83,19 +84,31 @@ pub struct Replica<S: StateMachine> {
     pub vetted: Mutex<Option<Vote>>,
     pub is_obsolete: Notify,
     pub censuses: watch::Sender<u64>,
-    /// What the census under way is waiting for, in plain words.
-    pub obstacle: Mutex<Option<String>>,
-    partner: Partner,
+    /// What the census under way is waiting for, and the same in plain words.
+    pub obstacle: Mutex<Option<(Obstacle, String)>>,
+    pub storage_position: Arc<Position>,
     disk: Arc<dyn Disk>,
+    /// What the disk is given once the census has accepted it.
+    identity: Identity,
+    /// The disk had the rack's id when it was opened.
+    has_racks_id: bool,
     /// The key that signed this node's credential.
     authority: Vec<u8>,
-    excused: Mutex<BTreeSet<MemberId>>,
+    overrides: Mutex<Overrides>,
     incoming_snapshot: Mutex<Option<(Vote, SnapshotMeta, Vec<u8>)>>,
 }
 
 impl<S: StateMachine> Replica<S> {
-    pub fn open(name: NodeName, authority: Vec<u8>, disk: Arc<dyn Disk>, state: S) -> io::Result<Self> {
+    pub fn open(
+        name: NodeName,
+        identity: Identity,
+        authority: Vec<u8>,
+        disk: Arc<dyn Disk>,
+        state: S,
+    ) -> io::Result<Self> {
         let status = watch::Sender::default();
+        // A write that finds no room is tried again with the next position, and must not stop the replica.
+        let storage_position = Arc::new(Position::open(disk.clone())?);
         let disk: Arc<dyn Disk> = Arc::new(Unfailing::new(disk, status.clone()));
         if disk.read(OBSOLETE_FILE)?.is_some_and(|mark| !mark.is_empty()) {
             Log::drop_entries(&*disk)?;
@@ -127,10 +140,12 @@ impl<S: StateMachine> Replica<S> {
             is_obsolete: Notify::new(),
             censuses: watch::Sender::new(0),
             obstacle: Mutex::default(),
-            partner: Partner::open(disk.clone())?,
+            storage_position,
+            has_racks_id: identity.rack.is_some() && Identity::read(&*disk)?.rack == identity.rack,
+            identity,
             disk,
             authority,
-            excused: Mutex::default(),
+            overrides: Mutex::default(),
             incoming_snapshot: Mutex::default(),
         })
     }
@@ -161,7 +176,7 @@ impl<S: StateMachine> Replica<S> {
                 (group, Some(newest_log))
             }
             Verdict::Found => {
-                let group = new_group_id();
+                let group = GroupId(rand::random());
                 log.begin(group, Some(founding_entry(founders)?)).await?;
                 (group, None)
             }
@@ -170,6 +185,8 @@ impl<S: StateMachine> Replica<S> {
                 anyhow::bail!("its disk is from another rack; give it its own disk back, or an empty folder");
             }
         };
+        let (identity, disk) = (self.identity.clone(), self.disk.clone());
+        tokio::task::spawn_blocking(move || identity.write(&*disk)).await??;
         log.serve_under(&self.authority).await?;
         self.machine.group.get_or_init(|| group);
         *self.owed_log.lock() = newest_log;
@@ -181,7 +198,6 @@ impl<S: StateMachine> Replica<S> {
         tokio::select! {
             failure = self.follow(raft, newest_log) => failure,
             failure = self.review_owed_log(raft, &*network, configured), if is_voter => failure,
-            failure = self.partner.learn(&*network) => failure,
             failure = self.keep_scrubbing() => failure,
             failure = self.finish_changes_of_members(raft) => failure,
             failure = self.yield_to_fitter(raft, connector) => failure,
@@ -246,7 +262,7 @@ impl<S: StateMachine> Replica<S> {
     /// An override holds for one census.
     fn end_census(&self) {
         self.obstacle.lock().take();
-        self.excused.lock().clear();
+        *self.overrides.lock() = Overrides::default();
     }
 
     async fn take_census(&self, network: &dyn Network, configured: Addresses) -> Verdict {
@@ -261,27 +277,26 @@ impl<S: StateMachine> Replica<S> {
         };
         let witnesses = network.witnesses();
         census.expect_witnesses(witnesses.len());
-        let mut testimonies = FuturesUnordered::new();
-        let question = |index: usize| {
+        let question = |index: usize, pause| {
             let witness = &*witnesses[index];
-            sleep(witnesses::PAUSE).then(move |()| witnesses::ask(witness)).map(move |said| (index, said))
+            async move {
+                sleep(pause).await;
+                (index, witnesses::ask(witness).await)
+            }
         };
+        let mut testimonies: FuturesUnordered<_> =
+            (0..witnesses.len()).map(|index| question(index, Duration::ZERO)).collect();
         loop {
             census.set_roster(self.roster.lock().clone());
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            match census.verdict(&self.excused.lock(), now.as_secs()) {
+            match census.verdict(&self.overrides.lock(), now.as_secs()) {
                 Ok(verdict) => return verdict,
                 Err(Obstacle::Doubt) => {
                     census.repeat();
                     asked.clear();
                     calls.clear();
                 }
-                Err(obstacle) => {
-                    if matches!(obstacle, Obstacle::NoWitnesses(_)) && testimonies.is_empty() {
-                        testimonies.extend((0..witnesses.len()).map(question));
-                    }
-                    self.report(&obstacle);
-                }
+                Err(obstacle) => self.report(&obstacle),
             }
             for (&member, address) in census.candidates() {
                 if member != self.me && asked.insert((member, address.clone())) {
@@ -296,8 +311,8 @@ impl<S: StateMachine> Replica<S> {
                     calls.push(ask(member, connection, CENSUS_PAUSE));
                 }
                 Some((index, testimony)) = testimonies.next() => {
-                    testimony.inspect(|testimony| census.record_testimony(index, testimony.partner));
-                    testimonies.push(question(index));
+                    testimony.inspect(|testimony| census.record_testimony(index, testimony.position));
+                    testimonies.push(question(index, CENSUS_PAUSE));
                 }
                 () = sleep(CENSUS_PAUSE) => {}
             }
@@ -320,22 +335,28 @@ impl<S: StateMachine> Replica<S> {
         let voters = members.voter_ids().filter_map(address).collect();
         // The log is read before the vote, so that the vote is at least as new.
         let last_log = self.log.last().max(applied);
-        let is_native = self.log.has_served_under(&self.authority);
+        let is_native = self.has_racks_id || self.log.has_served_under(&self.authority);
         Answer { group: Some(group), is_native, vote: self.log.vote(), last_log, voters, confirmed_leader }
     }
 
     pub async fn receive(&self, Call { group, request }: Call) -> Response {
-        let is_open_to_all =
-            matches!(request, Request::Census | Request::ProceedWithout(_) | Request::Testify);
+        let is_open_to_all = matches!(
+            request,
+            Request::Census
+                | Request::ProceedWithout(_)
+                | Request::AcceptLoss
+                | Request::Testify
+                | Request::KeepPosition(_)
+        );
         let is_ours = group.is_some() && group.as_ref() == self.machine.group.get();
         if is_open_to_all || is_ours { self.handle(request).await } else { Response::Abstained }
     }
 
     pub async fn handle(&self, request: Request) -> Response {
         let response = match (request, self.raft.get()) {
-            (Request::Testify, raft) => {
-                let group = raft.and(self.machine.group.get().copied());
-                Some(Response::Testimony(Testimony { group, partner: self.partner.group() }))
+            (Request::Testify, _) => Some(Response::Testimony(self.storage_position.testimony())),
+            (Request::KeepPosition(position), _) => {
+                self.storage_position.clone().advance(position).await.ok().map(|()| Response::Done)
             }
             (Request::Census, None) => Some(Response::Census(self.answer(false))),
             (Request::Census, _) if self.waits_for_its_disk() => Some(Response::Census(self.answer(false))),
@@ -348,7 +369,12 @@ impl<S: StateMachine> Replica<S> {
             }
             (Request::ProceedWithout(member), raft) if raft.is_none() || self.obstacle.lock().is_some() => {
                 tracing::warn!("the operator says to proceed without {}", self.name_of(member));
-                self.excused.lock().insert(member);
+                self.overrides.lock().excused.insert(member);
+                Some(Response::Done)
+            }
+            (Request::AcceptLoss, _) if self.waits_for_witnesses() => {
+                tracing::warn!("the operator accepts the loss of the changes that no disk has");
+                self.overrides.lock().accepts_loss = true;
                 Some(Response::Done)
             }
             (Request::PreVote(request), Some(raft)) if self.may_vote_for(&request) => {
@@ -384,6 +410,10 @@ impl<S: StateMachine> Replica<S> {
         response.unwrap_or(Response::Abstained)
     }
 
+    fn waits_for_witnesses(&self) -> bool {
+        matches!(*self.obstacle.lock(), Some((Obstacle::Behind | Obstacle::NoWitnesses, _)))
+    }
+
     fn may_vote_for(&self, request: &VoteRequest<Types>) -> bool {
         request.last_log_id >= *self.owed_log.lock()
     }
@@ -407,12 +437,6 @@ impl<S: StateMachine> Replica<S> {
         let snapshot = Snapshot { meta, snapshot: bytes.into() };
         raft.install_full_snapshot(vote, snapshot).await.ok().map(Response::Snapshot)
     }
-}
-
-fn new_group_id() -> GroupId {
-    const RANDOM_BITS: u32 = 20;
-    let milliseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    GroupId(milliseconds << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS))
 }
 
 fn founding_entry(founders: Addresses) -> anyhow::Result<Entry> {

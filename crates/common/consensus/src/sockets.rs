@@ -8,28 +8,26 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
 use sk_sys::shortage;
 use sk_transport::{Client, Endpoint, NodeContext, Peer, Rpc};
 
-use crate::disk::{Disk, Folder};
+use crate::disk::Folder;
 use crate::group::Group;
+use crate::identity::Identity;
 use crate::machine::StateMachine;
 use crate::messages::{Call, Request, Response};
 use crate::network::{Connection, Network};
 use crate::replica::Replica;
-use crate::witnesses::partner_of;
 use crate::{Addresses, MemberId};
 
-/// Where the node was when it last ran.
-const ADDRESS_FILE: &str = "address";
 const TWIN_TIMEOUT: Duration = Duration::from_secs(3);
 const TRY_AN_ADDRESS_FOR: Duration = Duration::from_secs(3);
 
-struct ConsensusRpc;
+pub struct ConsensusRpc;
 
 impl Rpc for ConsensusRpc {
     const SERVICE: &'static str = "consensus";
@@ -115,7 +113,7 @@ impl Network for Sockets {
     }
 
     fn witnesses(&self) -> Vec<Box<dyn Connection>> {
-        let nodes = self.config.nodes_of(partner_of(self.role));
+        let nodes = self.config.nodes_of(Role::Manager).filter(|_| self.role == Role::Storage);
         nodes
             .map(|(name, node)| Box::new(self.endpoint.client::<ConsensusRpc>(name, &node.address)) as _)
             .collect()
@@ -135,20 +133,21 @@ impl<S: StateMachine> Group<S> {
     /// Every node of the role must do this. When all of them prove empty, the first three form the group, and the
     /// others are spares for [`Group::set_voters`].
     pub async fn start(context: &NodeContext, folder: &Path, state: S) -> anyhow::Result<Self> {
-        let (name, authority) = (context.name, context.credential.authority_key()?);
+        let name = context.name;
         let refusal = || format!("cannot use {}", folder.display());
         let disk = shortage::outlast(|| Folder::open(folder), |advice| tracing::error!("{advice}"));
         let disk = Arc::new(disk.with_context(refusal)?);
-        check_for_a_twin(context, &*disk).await.with_context(refusal)?;
-        let replica = Arc::new(Replica::open(name, authority, disk, state).with_context(refusal)?);
+        let replica = Arc::new(open(context, folder, disk, state).await.with_context(refusal)?);
 
         let served = replica.clone();
         context.listener.serve::<ConsensusRpc, _>(move |peer, call| {
             let replica = served.clone();
             async move {
                 let allowed = match call.request {
-                    Request::ProceedWithout(_) => peer == Peer::Admin,
-                    Request::Testify => peer.node().is_some_and(|peer| peer.role == partner_of(name.role)),
+                    Request::ProceedWithout(_) | Request::AcceptLoss | Request::KeepPosition(_) => {
+                        peer == Peer::Admin
+                    }
+                    Request::Testify => peer.node().is_some_and(|peer| peer.role == Role::Storage),
                     _ => peer.node().is_some_and(|peer| peer.role == name.role),
                 };
                 if allowed { replica.receive(call).await } else { Response::Abstained }
@@ -184,38 +183,43 @@ impl<S: StateMachine> Group<S> {
     }
 }
 
-/// A disk has the other nodes' addresses, so a copy of a rack that is started elsewhere would mingle with the original.
-async fn check_for_a_twin(context: &NodeContext, disk: &dyn Disk) -> anyhow::Result<()> {
-    let (name, address) = (context.name, &context.node().address);
-    let last =
-        String::from_utf8(disk.read(ADDRESS_FILE).ok().flatten().unwrap_or_default()).unwrap_or_default();
-    if last == *address {
-        return Ok(());
+/// Refuses another rack's disk, and one that may be a copy which could reach its original.
+async fn open<S: StateMachine>(
+    context: &NodeContext,
+    folder: &Path,
+    disk: Arc<Folder>,
+    state: S,
+) -> anyhow::Result<Replica<S>> {
+    let (name, node, authority) = (context.name, context.node(), context.credential.authority_key()?);
+    let identity = Identity {
+        rack: context.config.id.clone(),
+        address: node.address.clone(),
+        folder: Identity::describe_folder(folder)?,
+    };
+    let stored = Identity::read(&*disk)?;
+    identity.check_rack(&stored, context.config.copy_of.as_ref())?;
+    let replica = Replica::open(name, identity.clone(), authority.clone(), disk, state)?;
+    // With other credentials, a copy can reach nothing of its original's.
+    if !stored.address.is_empty()
+        && stored.address != node.address
+        && replica.log.has_served_under(&authority)
+    {
+        check_for_a_twin(context, &stored.address).await?;
+        identity.check_move(&stored, name, node.moved_from.as_deref())?;
     }
-    if !last.is_empty() && last != context.listener.local_address().to_string() {
-        let twin = context.endpoint.client::<ConsensusRpc>(name, &last);
-        ensure!(
-            Client::call(&twin, Call { group: None, request: Request::Census }, TWIN_TIMEOUT).await.is_err(),
-            "it is a copy of the disk of {name} at {last}, which still runs; stop that, or give this copy of the rack \
-             credentials of its own"
-        );
-    }
-    disk.keep_if_possible(ADDRESS_FILE, address.as_bytes());
-    Ok(())
+    Ok(replica)
 }
 
-/// The operator's override: tells restarted replicas not to wait for `missing`. Returns those that were waiting.
-pub async fn proceed_without(endpoint: &Endpoint, config: &RackConfig, missing: NodeName) -> Vec<NodeName> {
-    let others = config.nodes_of(missing.role).filter(|(name, _)| *name != missing);
-    let calls = others.map(|(name, node)| async move {
-        let client = endpoint.client::<ConsensusRpc>(name, &node.address);
-        let response = client
-            .call(
-                Call { group: None, request: Request::ProceedWithout(missing.index.into()) },
-                Duration::from_secs(3),
-            )
-            .await;
-        matches!(response, Ok(Response::Done)).then_some(name)
-    });
-    join_all(calls).await.into_iter().flatten().collect()
+/// Fails if a node of this name answers at the disk's last address, whatever the operator has said.
+async fn check_for_a_twin(context: &NodeContext, last: &str) -> anyhow::Result<()> {
+    let name = context.name;
+    if last != context.listener.local_address().to_string() {
+        let twin = context.endpoint.client::<ConsensusRpc>(name, last);
+        ensure!(
+            Client::call(&twin, Call { group: None, request: Request::Census }, TWIN_TIMEOUT).await.is_err(),
+            "it is a copy of the disk of {name} at {last}, which still runs; stop that, or if this is a copy of the \
+             rack, run `splitkernel credentials --copy`"
+        );
+    }
+    Ok(())
 }

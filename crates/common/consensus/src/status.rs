@@ -20,6 +20,8 @@ pub struct GroupStatus {
     pub slow: BTreeSet<NodeName>,
     /// Why a member cannot serve, in plain words.
     pub waiting: Option<String>,
+    /// The group has lost changes that the managers have seen, and serves nothing until the operator accepts that.
+    pub is_behind: bool,
     /// Why a write to its disk is waiting. To its peers, the replica is as good as down meanwhile.
     pub shortage: Option<String>,
 }

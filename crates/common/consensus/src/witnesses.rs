@@ -1,26 +1,22 @@
-//! The managers and the storage nodes each remember the other's group, and so can say which of two groups is the rack's.
+//! Each manager keeps the position of the storage nodes' log, as a witness for their census.
 //!
-//! The disks of one role cannot: two from a later rack beside one of ours look just like two of ours beside an earlier one.
+//! A group cannot tell by itself that most of its disks are old. The position is in a file of its own and not in the
+//! managers' log, so a manager can testify while its own group has no leader.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sk_protocol::ids::{GroupId, Role};
-use tokio::time::sleep;
+use sk_protocol::ids::LogMark;
 
 use crate::disk::Disk;
 use crate::log_file;
 use crate::messages::{Call, Request, Response, Testimony};
-use crate::network::{Connection, Network};
+use crate::network::Connection;
 
-const PARTNER_FILE: &str = "partner";
+const POSITION_FILE: &str = "position";
 const TIMEOUT: Duration = Duration::from_secs(1);
-pub const PAUSE: Duration = Duration::from_millis(100);
-
-pub fn partner_of(role: Role) -> Role {
-    if role == Role::Manager { Role::Storage } else { Role::Manager }
-}
 
 pub async fn ask(witness: &dyn Connection) -> Option<Testimony> {
     match witness.call(Call { group: None, request: Request::Testify }, TIMEOUT).await? {
@@ -29,35 +25,45 @@ pub async fn ask(witness: &dyn Connection) -> Option<Testimony> {
     }
 }
 
-/// The group of the rack's other role.
-pub struct Partner {
+/// The last command that this node knows the storage nodes to have committed.
+pub struct Position {
     disk: Arc<dyn Disk>,
-    group: Mutex<Option<GroupId>>,
+    known: Mutex<Option<LogMark>>,
+    /// What the file has. It is locked while the file is written.
+    saved: Mutex<Option<LogMark>>,
 }
 
-impl Partner {
-    pub fn open(disk: Arc<dyn Disk>) -> std::io::Result<Self> {
-        Ok(Self { group: Mutex::new(log_file::read_records(&*disk, PARTNER_FILE)?.pop()), disk })
+impl Position {
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let saved = log_file::read_records(&*disk, POSITION_FILE)?.pop();
+        Ok(Self { disk, known: Mutex::new(saved), saved: Mutex::new(saved) })
     }
 
-    pub fn group(&self) -> Option<GroupId> {
-        *self.group.lock()
+    pub fn testimony(&self) -> Testimony {
+        Testimony { position: *self.known.lock() }
     }
 
-    /// Once after each start. Never returns.
-    pub async fn learn(&self, network: &dyn Network) -> anyhow::Result<()> {
-        for witness in network.witnesses().iter().cycle() {
-            let Some(group) = ask(&**witness).await.and_then(|testimony| testimony.group) else {
-                sleep(PAUSE).await;
-                continue;
-            };
-            if self.group.lock().replace(group) != Some(group) {
-                let (disk, mut file) = (self.disk.clone(), log_file::header());
-                log_file::push_record(&mut file, &group);
-                tokio::task::spawn_blocking(move || disk.keep_if_possible(PARTNER_FILE, &file));
-            }
-            break;
+    /// Takes a mark from a storage leader's answer, and writes the file if the position has moved.
+    ///
+    /// Another group can have a leader only if the operator has accepted the loss of the last, so its mark counts as later.
+    pub async fn advance(self: Arc<Self>, mark: LogMark) -> io::Result<()> {
+        let is_later = |known: LogMark| known.group != mark.group || known.rank() < mark.rank();
+        {
+            let mut known = self.known.lock();
+            *known = if known.is_none_or(is_later) { Some(mark) } else { *known };
         }
-        std::future::pending().await
+        tokio::task::spawn_blocking(move || self.save()).await?
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let mut saved = self.saved.lock();
+        let known = *self.known.lock();
+        if let Some(mark) = known.filter(|_| known != *saved) {
+            let mut file = log_file::header();
+            log_file::push_record(&mut file, &mark);
+            self.disk.replace(POSITION_FILE, &file)?;
+            *saved = known;
+        }
+        Ok(())
     }
 }

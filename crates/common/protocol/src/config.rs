@@ -6,12 +6,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{NodeName, Role};
+use crate::ids::{NodeName, RackId, Role};
 use crate::size::{ByteSize, MIB};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RackConfig {
+    /// A manager or storage node refuses a disk that has another. `up` and `credentials` write it.
+    pub id: Option<RackId>,
+    /// The rack from whose disks this one's were copied. Such a disk is accepted, and is given this rack's id.
+    pub copy_of: Option<RackId>,
     // Gains speed: encryption took the nine jobs from 6.64 to 7.00 times native at 25%, and from 2.26 to 2.33 at 50%
     // (docs/performance.md). Off because whoever can read or alter the traffic could then read or alter pages and
     // files. Turn it on only where nobody can. See journal/transport.md.
@@ -42,6 +46,8 @@ pub struct RackConfig {
 impl Default for RackConfig {
     fn default() -> Self {
         Self {
+            id: None,
+            copy_of: None,
             trusted_network: false,
             silence_ms: 1000,
             grace_seconds: 30,
@@ -73,6 +79,8 @@ impl RackConfig {
 pub struct NodeConfig {
     /// `host:port`. A node has one port for all its traffic.
     pub address: String,
+    /// The operator's word that the node's disk, which was last used at this address, is not a copy.
+    pub moved_from: Option<String>,
     pub data_dir: PathBuf,
     /// A memory node's RAM, a compute node's page cache or a storage node's disk.
     pub capacity: Option<ByteSize>,

@@ -133,10 +133,21 @@ typed_number! {
 }
 
 typed_number! {
-    /// Chosen when a rack's managers, or its storage nodes, first form their group. A later group has a higher one.
+    /// Drawn at random when a rack's managers, or its storage nodes, first form their group.
     ///
     /// Disks and messages carry it, so that another rack's disk is known even if all else is the same.
     GroupId(u64)
+}
+
+/// Drawn at random when a rack is founded, and kept in its configuration and on each replica's disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct RackId(pub String);
+
+impl fmt::Display for RackId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
 }
 
 /// A place in a group's history. Whoever has seen it can later prove that the group has gone back.
@@ -153,6 +164,11 @@ pub struct LogMark {
 impl LogMark {
     pub fn has_same_leader(self, other: Self) -> bool {
         (self.term, self.nonce) == (other.term, other.nonce)
+    }
+
+    /// Orders the marks of one group as Raft orders logs.
+    pub fn rank(self) -> (u64, u64) {
+        (self.term, self.index)
     }
 }
 

@@ -15,6 +15,7 @@ mod service;
 mod start;
 pub mod state;
 mod status;
+mod storage_position;
 #[cfg(test)]
 mod tests;
 

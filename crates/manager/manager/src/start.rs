@@ -51,5 +51,6 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     context
         .listener
         .serve_with_job::<ManagerRelayRpc, _>(move |peer, by, call| served.clone().relay(peer, by, call));
+    tokio::spawn(crate::storage_position::keep(monitor.clone()));
     monitor.do_duties().await
 }

@@ -1,6 +1,7 @@
 //! `splitkernel credentials`
 
 use std::fs::{self, Permissions};
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -21,12 +22,29 @@ pub struct Arguments {
     /// Also let this user in, with the groups that they have on this machine
     #[arg(long, value_name = "NAME|UID[:GID]")]
     user: Vec<String>,
+    /// Make this copy of a rack's folder and disks a rack of its own, with a new id and all new credentials
+    ///
+    /// Neither rack can then reach the other, and the original refuses the copy's disks once they have been used.
+    /// Users' credentials must be made again.
+    #[arg(long)]
+    copy: bool,
 }
 
 pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let config = rack.config()?;
     rack.check_trust()?;
+    if arguments.copy {
+        remove_all(rack)?;
+    }
     let mut written = issue_missing(rack, &config)?;
+    // A machine without the authority has only a copy of the rack's file.
+    if arguments.copy || (config.id.is_none() && Authority::path(rack.dir()).exists()) {
+        rack.draw_id(config.id.as_ref())?;
+        output::notice(format_args!(
+            "wrote the rack's id to {}; give every node this file",
+            rack.config_path().display()
+        ));
+    }
     for user in &arguments.user {
         written.push(issue_to_user(rack, look_up(user)?)?);
     }
@@ -34,6 +52,14 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         output::notice("every node has its credential already");
     }
     written.iter().try_for_each(|path| output::print(path.display()))
+}
+
+fn remove_all(rack: &Rack) -> Result<()> {
+    let folder = rack.dir().join("credentials");
+    match fs::remove_dir_all(&folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome.with_context(|| format!("cannot remove {}", folder.display())),
+    }
 }
 
 /// Makes the authority on first use, and credentials for the administrator and each node that has none.

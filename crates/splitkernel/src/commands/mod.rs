@@ -81,7 +81,7 @@ pub enum Command {
     Doctor(doctor::Arguments),
     /// Move a node's data away, or let its jobs finish, so that it can be switched off
     Drain(drain::Arguments),
-    /// Let restarted replicas go on without a member that is gone for good
+    /// Let restarted replicas go on without a member, or without changes, that are gone for good
     Recover(recover::Arguments),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
@@ -96,7 +96,7 @@ impl Command {
             Self::Demo(arguments) => return block_on(demo::execute(arguments)),
             Self::Up(arguments) => block_on(up::execute(rack, arguments))?,
             Self::Start(arguments) => block_on(start::execute(rack, arguments))?,
-            Self::Down => down::execute(rack)?,
+            Self::Down => block_on(down::execute(rack))?,
 
             // Jobs.
             Self::Run(arguments) => return block_on(run::execute(rack, arguments)),

@@ -27,6 +27,9 @@ pub struct Arguments {
     /// The address at which peers reach this node
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
+    /// Say that the node's disk, which was last used at this other address, has moved and is not a copy
+    #[arg(long, value_name = "HOST:PORT")]
+    moved_from: Option<String>,
     /// The address to bind [default: the node's own, or every interface if that is a host name]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
@@ -156,6 +159,7 @@ fn describe_node(config: &RackConfig, name: NodeName, arguments: &Arguments) -> 
         arguments.data_dir.as_ref().or(listed.map(|node| &node.data_dir)).with_context(unlisted)?;
     Ok(NodeConfig {
         address: address.clone(),
+        moved_from: arguments.moved_from.clone().or(listed.and_then(|node| node.moved_from.clone())),
         data_dir: std::path::absolute(data_dir)?,
         capacity: arguments.capacity.or(listed.and_then(|node| node.capacity)),
         cpus: listed.and_then(|node| node.cpus.clone()),

@@ -8,8 +8,8 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::manager::{NodeState, RackStatus};
 
-use super::credentials;
-use crate::host::{self, Host, Shape, Started};
+use super::{credentials, recover};
+use crate::host::{self, Disk, Host, Shape, Started};
 use crate::interruptions::Interruptions;
 use crate::output;
 use crate::rack::{Rack, observer};
@@ -50,7 +50,7 @@ pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
         how = interruptions.next() => Err(anyhow::anyhow!(how)),
     };
     // In a running rack they may hold the only copies of something by now.
-    if outcome.is_err() && !was_running {
+    if outcome.as_ref().is_err_and(|error| !error.is::<LostChanges>()) && !was_running {
         host.stop(started)?;
     }
     outcome.map(|()| config)
@@ -77,8 +77,22 @@ fn configure(rack: &Rack, host: &Host, shape: &Shape) -> Result<RackConfig> {
         fs::write(&draft, toml::to_string(&after)?)?;
         fs::rename(draft, rack.config_path())?;
     }
+    if after.id.is_none() || is_to_be_founded(host, &rack.config()?) {
+        rack.draw_id(None)?;
+    }
     rack.config()
 }
+
+/// Whether no manager or storage node has a disk yet, as in a new rack or one that is installed again.
+fn is_to_be_founded(host: &Host, config: &RackConfig) -> bool {
+    let mut replicas = config.nodes_of(Role::Manager).chain(config.nodes_of(Role::Storage));
+    replicas.all(|(name, node)| !host.is_running(&name.to_string()) && Disk::is_unused(&node.data_dir))
+}
+
+/// The storage nodes wait for the operator, whose commands need the rack to go on running.
+#[derive(Debug, thiserror::Error)]
+#[error("the rack's nodes run, but serve nothing: {0}")]
+struct LostChanges(String);
 
 async fn start_and_wait(
     rack: &Rack,
@@ -99,7 +113,10 @@ async fn start_and_wait(
         tokio::time::sleep(POLL).await;
         started.iter().try_for_each(Started::check)?;
         let obstacle = match manager.status().await {
-            Ok(status) => obstacle(config, &status, is_new),
+            Ok(status) => match recover::lost_changes(&status) {
+                Some(loss) => return Err(LostChanges(loss.into()).into()),
+                None => obstacle(config, &status, is_new),
+            },
             Err(error) => Some(error.to_string()),
         };
         let unmounted = !host.is_mounted()?;

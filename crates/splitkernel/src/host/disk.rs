@@ -23,6 +23,15 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// Whether no node has ever claimed the folder. One that cannot be read counts as used.
+    pub fn is_unused(dir: &Path) -> bool {
+        let is_label = |entry: fs::DirEntry| entry.file_name().to_string_lossy().contains(LABEL_SEPARATOR);
+        match fs::read_dir(dir) {
+            Ok(mut entries) => entries.all(|entry| entry.is_ok_and(|entry| !is_label(entry))),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
+
     pub fn claim(dir: &Path, node: NodeName) -> Result<Self> {
         let claim = || {
             once_there_is_room(|| trust::make_private_folder(dir))?;

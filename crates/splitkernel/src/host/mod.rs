@@ -93,6 +93,10 @@ impl<'a> Host<'a> {
             .is_some_and(|process| !(process.is_dying() && process.dies_by(Instant::now() + DYING_WAIT)))
     }
 
+    pub fn runs_any(&self, config: &RackConfig, role: Role) -> bool {
+        config.nodes_of(role).any(|(node, _)| self.is_running(&node.to_string()))
+    }
+
     pub fn start_node(&self, config: &RackConfig, node: NodeName) -> Result<Started> {
         let address = &config.nodes[&node].address;
         TcpListener::bind(address).map_err(|error| cannot_listen(node, address, &error))?;
@@ -151,6 +155,15 @@ impl<'a> Host<'a> {
             self.stop_mount()?;
         }
         kill_all(started.into_iter().map(|started| started.process).collect())
+    }
+
+    /// Ends the mount and freezes the compute nodes, so that no more changes to files are confirmed.
+    pub fn stop_writers(&self, config: &RackConfig) -> Result<()> {
+        self.stop_mount()?;
+        let mut monitors = config
+            .nodes_of(Role::Compute)
+            .filter_map(|(node, _)| Self::process_of(self.rack, &node.to_string()));
+        monitors.try_for_each(|monitor| monitor.signal(Signal::STOP))
     }
 
     /// Needs no configuration, so it also works after that was damaged. Nodes are built to crash,

@@ -131,7 +131,9 @@ fn add_nodes(
     let first_free = config.nodes_of(role).last().map_or(0, |(name, _)| name.index + 1);
     for name in (first_free..).take(count).map(|index| NodeName::new(role, index)) {
         let (address, data_dir) = (ports::claim_address(rack_dir)?, format!("disks/{name}").into());
-        config.nodes.insert(name, NodeConfig { address, data_dir, capacity, cpus: cpus.clone() });
+        config
+            .nodes
+            .insert(name, NodeConfig { address, moved_from: None, data_dir, capacity, cpus: cpus.clone() });
     }
 
     Ok(())

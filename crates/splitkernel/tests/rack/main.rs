@@ -36,6 +36,7 @@ mod neighbours;
 mod old_racks;
 mod operators;
 mod outside_programs;
+mod own_disks;
 mod pager_limits;
 mod runahead;
 mod security;

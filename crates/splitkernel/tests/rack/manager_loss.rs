@@ -9,7 +9,7 @@ use sk_testkit::{Rack, Running, wait_until};
 use crate::storage_histories::back_up_frozen;
 
 const STORAGE: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
-const MANAGERS: [&str; 3] = ["manager-0", "manager-1", "manager-2"];
+pub const MANAGERS: [&str; 3] = ["manager-0", "manager-1", "manager-2"];
 
 /// Answers each line through a new process and a file, so that it needs the other monitors for every answer.
 fn start_echo(rack: &Rack) -> Running {

@@ -2,24 +2,24 @@
 
 use std::fs;
 use std::io::Write;
-use std::process::Command;
 
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
-use sk_testkit::{Rack, finish, wait_until};
+use sk_testkit::{Rack, wait_until};
 
+use crate::manager_loss::MANAGERS;
 use crate::storage::{
     bring_back, lose, save, storage_rack, verify, wait_until_stored, with_cold_mount, with_detail,
 };
 
-const FOUNDERS: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
+pub const FOUNDERS: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 
-fn write_config(rack: &Rack, config: &RackConfig) {
+pub fn write_config(rack: &Rack, config: &RackConfig) {
     fs::write(rack.dir().join("rack.toml"), toml::to_string(config).unwrap()).unwrap();
 }
 
 /// As `up` does, but without waiting, and with the storage nodes left out.
-fn start_the_other_roles(rack: &Rack) {
+pub fn start_the_other_roles(rack: &Rack) {
     let config = rack.config();
     config
         .nodes
@@ -28,7 +28,7 @@ fn start_the_other_roles(rack: &Rack) {
         .for_each(|name| rack.start(&name.to_string()));
 }
 
-fn wait_until_a_problem_says(rack: &Rack, words: &str) {
+pub fn wait_until_a_problem_says(rack: &Rack, words: &str) {
     wait_until(&format!("the status says `{words}`"), || rack.cli("status --json").stdout.contains(words));
 }
 
@@ -105,12 +105,22 @@ fn a_disk_from_a_rack_with_the_same_file_and_credentials_is_refused() {
     verify(&rack, 0..9);
 }
 
+pub fn start_all(rack: &Rack) {
+    rack.config().nodes.keys().for_each(|node| rack.start(&node.to_string()));
+}
+
+/// As on real machines whose disks were emptied, and whose `rack.toml` was kept. `up` alone would draw a new id.
+fn install_again_under_the_same_id(rack: &Rack) {
+    start_all(rack);
+    rack.cli("up").succeeded();
+}
+
 /// Gives each pair of nodes in turn the disks of their backups, which are from another rack.
 fn check_that_two_foreign_disks_are_waited_out(rack: &Rack, foreign: &[&str]) {
     for pair in foreign.chunks(2) {
         rack.cli("down").succeeded();
         pair.iter().for_each(|node| rack.restore(node));
-        rack.config().nodes.keys().for_each(|node| rack.start(&node.to_string()));
+        start_all(rack);
         wait_until_a_problem_says(rack, "are from different racks");
         rack.cli("down").succeeded();
         pair.iter().for_each(|node| rack.wipe(node));
@@ -126,7 +136,7 @@ fn disks_from_an_earlier_installation_do_not_outvote_the_racks_last_own_one() {
     let foreign = ["storage-0", "storage-1", "manager-0", "manager-1"];
     foreign.iter().for_each(|node| rack.back_up(node));
     rack.config().nodes.keys().for_each(|node| rack.wipe(&node.to_string()));
-    rack.cli("up").succeeded();
+    install_again_under_the_same_id(&rack);
     wait_until_stored(&rack, 3 * save(&rack, 0..9));
     check_that_two_foreign_disks_are_waited_out(&rack, &foreign);
     verify(&rack, 0..9);
@@ -137,16 +147,10 @@ fn one_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_
     let rack = storage_rack(3);
     wait_until_stored(&rack, 3 * save(&rack, 0..9));
     let replicas = ["storage-0", "storage-1", "storage-2", "manager-0", "manager-1", "manager-2"];
-    let wait_until_acquainted = || {
-        let has_partner =
-            |node| ["names", "raft"].iter().any(|at| rack.disk(node).join(at).join("partner").exists());
-        wait_until("the groups know of each other", || replicas.into_iter().all(has_partner));
-    };
-    wait_until_acquainted();
     rack.cli("down").succeeded();
     let shelf = |node: &str| rack.disk(node).with_extension("own");
     replicas.iter().for_each(|node| fs::rename(rack.disk(node), shelf(node)).unwrap());
-    rack.cli("up").succeeded();
+    install_again_under_the_same_id(&rack);
     rack.cli("down").succeeded();
     for node in replicas {
         rack.back_up(node);
@@ -155,7 +159,6 @@ fn one_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_
     }
     for pair in [&replicas[..2], &replicas[3..5]] {
         check_that_two_foreign_disks_are_waited_out(&rack, pair);
-        wait_until_acquainted();
     }
     verify(&rack, 0..9);
 }
@@ -179,6 +182,10 @@ fn chunks_are_kept_if_the_names_group_has_forgotten_their_disks_history() {
             fs::copy(names(node).join(from), names(node).join(to)).unwrap();
         }
     };
+    let start_without_witnesses = || {
+        MANAGERS.iter().for_each(|node| fs::remove_file(rack.disk(node).join("raft/position")).unwrap());
+        rack.cli("up").succeeded();
+    };
     rack.cli("down").succeeded();
     copy_names("log", "old");
     rack.cli("up").succeeded();
@@ -187,7 +194,7 @@ fn chunks_are_kept_if_the_names_group_has_forgotten_their_disks_history() {
     rack.cli("down").succeeded();
     copy_names("log", "newest");
     copy_names("old", "log");
-    rack.cli("up").succeeded();
+    start_without_witnesses();
     wait_until_a_problem_says(&rack, "forgotten part of this disk's history");
     // A later file is deleted as ever.
     save(&rack, 16..17);
@@ -202,7 +209,7 @@ fn chunks_are_kept_if_the_names_group_has_forgotten_their_disks_history() {
     }
     rack.cli("down").succeeded();
     copy_names("newest", "log");
-    rack.cli("up").succeeded();
+    start_without_witnesses();
     verify(&rack, 0..9);
 }
 
@@ -271,6 +278,11 @@ fn a_file_that_was_lost_with_two_disks_takes_no_more_writes_since_another_gets_i
     FOUNDERS[..2].iter().for_each(|node| rack.kill(node));
     FOUNDERS[..2].iter().for_each(|node| rack.wipe(node));
     FOUNDERS.iter().for_each(|node| rack.start(node));
+    // The managers may have seen the lost changes.
+    wait_until("the group serves again", || {
+        rack.cli("recover --accept-loss");
+        with_detail(&rack, "names_leader").iter().any(|leader| rack.node(leader).state == "up")
+    });
     with_cold_mount(&rack, |files| {
         fs::write(files.join("new"), "its own bytes").unwrap();
         lost.write_all(b"astray").and_then(|()| lost.sync_all()).unwrap_err();
@@ -288,11 +300,10 @@ pub fn back_up_frozen(rack: &Rack, nodes: &[&str]) {
     }
 }
 
-/// Saves bytes that only storage-0 and storage-1 know of, and their backups do not.
-fn write_after_two_backups(rack: &Rack) -> fs::File {
+/// While storage-2 is down, saves bytes that the backups of storage-0 and storage-1 do not have.
+pub fn write_after_two_backups(rack: &Rack) -> fs::File {
     let mut file = fs::File::create(rack.files().join("log")).unwrap();
     file.sync_all().unwrap();
-    lose(rack, "storage-2");
     back_up_frozen(rack, &FOUNDERS[..2]);
     file.write_all(b"lost").and_then(|()| file.sync_all()).unwrap();
     file
@@ -302,8 +313,12 @@ fn write_after_two_backups(rack: &Rack) -> fs::File {
 fn a_mount_that_has_seen_what_two_old_disks_lost_takes_no_more_writes() {
     let rack = storage_rack(3);
     save(&rack, 0..1);
+    lose(&rack, "storage-2");
+    // The mount is to be the only witness.
+    MANAGERS.iter().for_each(|node| rack.kill(node));
     let mut file = write_after_two_backups(&rack);
     FOUNDERS[..2].iter().for_each(|node| rack.kill(node));
+    MANAGERS.iter().for_each(|node| rack.start(node));
     FOUNDERS[..2].iter().for_each(|node| rack.restore(node));
     FOUNDERS.iter().for_each(|node| rack.start(node));
     file.write_all(b"after a hole").and_then(|()| file.sync_all()).unwrap_err();
@@ -342,24 +357,6 @@ fn a_member_that_moves_to_another_address_while_the_others_run_catches_up() {
     bring_back(&rack, "storage-2");
     lose(&rack, "storage-0");
     verify(&rack, 0..9);
-}
-
-#[test]
-fn a_copy_of_a_running_rack_starts_at_other_addresses_only_with_credentials_of_its_own() {
-    let (original, copy) = (storage_rack(3), storage_rack(3));
-    save(&original, 0..9);
-    [&original, &copy].iter().for_each(|rack| drop(rack.cli("down").succeeded()));
-    for folder in ["disks", "credentials"] {
-        fs::remove_dir_all(copy.dir().join(folder)).unwrap();
-        finish(Command::new("cp").arg("-a").arg(original.dir().join(folder)).arg(copy.dir())).succeeded();
-    }
-    original.cli("up").succeeded();
-    let refusal = copy.cli("start storage-0");
-    assert!(refusal.stderr.contains("which still runs"), "{refusal:?}");
-
-    fs::remove_dir_all(copy.dir().join("credentials")).unwrap();
-    copy.cli("up").succeeded();
-    verify(&copy, 0..9);
 }
 
 #[test]
@@ -421,51 +418,4 @@ fn nodes_with_an_old_rack_file_find_a_names_group_of_added_nodes() {
     FOUNDERS.iter().for_each(|node| rack.start(node));
     start_the_other_roles(&rack);
     assert_eq!(rack.shell("", "cat /rack/kept"), "kept\n");
-}
-
-mod known_issues {
-    use super::*;
-
-    /// It looks just like a rack that has moved. This shows only that it starts, and not that it reaches the original.
-    #[test]
-    fn a_copy_of_a_rack_that_is_down_is_told_apart_from_it() {
-        let (original, copy) = (storage_rack(3), storage_rack(3));
-        [&original, &copy].iter().for_each(|rack| drop(rack.cli("down").succeeded()));
-        for folder in ["disks", "credentials"] {
-            fs::remove_dir_all(copy.dir().join(folder)).unwrap();
-            finish(Command::new("cp").arg("-a").arg(original.dir().join(folder)).arg(copy.dir())).succeeded();
-        }
-        let started = copy.cli("start --no-wait storage-0");
-        sk_testkit::expected_to_fail(|| assert!(!started.status.success()));
-    }
-
-    #[test]
-    fn what_two_old_disks_lost_while_the_whole_rack_was_down_is_reported() {
-        let rack = storage_rack(3);
-        drop(write_after_two_backups(&rack));
-        rack.cli("down").succeeded();
-        FOUNDERS[..2].iter().for_each(|node| rack.restore(node));
-        rack.cli("up").succeeded();
-        sk_testkit::expected_to_fail(|| {
-            assert!(rack.shell("", "cat /rack/log") == "lost" || has_noticed_a_loss(&rack))
-        });
-    }
-
-    #[test]
-    fn both_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one() {
-        let rack = storage_rack(3);
-        sk_testkit::expected_to_fail(|| {
-            rack.cli("down").succeeded();
-            rack.back_up("storage-2");
-            rack.config().nodes.keys().for_each(|node| rack.wipe(&node.to_string()));
-            rack.cli("up").succeeded();
-            rack.cli("down").succeeded();
-            rack.restore("storage-2");
-            rack.config().nodes.keys().for_each(|node| rack.start(&node.to_string()));
-            let has_stopped = || !sk_testkit::procfs::is_alive(rack.pid("storage-2"));
-            let is_waiting = || rack.cli("status --json").stdout.contains("are from different racks");
-            wait_until("the group has decided", || has_stopped() || is_waiting());
-            assert!(!has_stopped());
-        });
-    }
 }

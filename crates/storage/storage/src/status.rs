@@ -8,7 +8,9 @@ use sk_consensus::Succession;
 use sk_membership::Membership;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::NodeStatus;
-use sk_protocol::storage::{CHUNK_BYTES_MAX, Disk, DiskReport, NamesReply, Receipt, Room, Standing};
+use sk_protocol::storage::{
+    CHUNK_BYTES_MAX, Disk, DiskReport, NAMES_LOG_IS_BEHIND, NamesReply, Receipt, Room, Standing,
+};
 use sk_protocol::view::RackView;
 use sk_transport::NodeContext;
 
@@ -182,7 +184,11 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
         figures.into_iter().filter(|_| group.is_leader).map(|(name, value)| (name.into(), value as u64))
     });
     let is_member = !is_spare && group.voters.contains(&replica.disk.name());
-    let roles = [("names_member", is_member), ("names_leader", group.is_leader)];
+    let roles = [
+        ("names_member", is_member),
+        ("names_leader", group.is_leader),
+        (NAMES_LOG_IS_BEHIND, group.is_behind),
+    ];
     NodeStatus {
         epoch: standing.map(|standing| standing.epoch).unwrap_or_default(),
         used_bytes: local.store.used_bytes(),

@@ -36,11 +36,11 @@ fn census_at(me: MemberId, size: MemberId, answers: &[Answer]) -> Census {
 }
 
 fn verdict(census: &Census) -> Result<Verdict, Obstacle> {
-    census.verdict(&BTreeSet::new(), 0)
+    census.verdict(&Overrides::default(), 0)
 }
 
 fn joined(census: &Census, excused: &[MemberId]) -> (GroupId, u64) {
-    match census.verdict(&excused.iter().copied().collect(), 0) {
+    match census.verdict(&Overrides { excused: excused.iter().copied().collect(), accepts_loss: false }, 0) {
         Ok(Verdict::Join { group, vote: Some(vote), .. }) => (group, vote.leader_id.term),
         other => panic!("{other:?}"),
     }
@@ -102,7 +102,7 @@ fn no_group_is_founded_while_a_spare_remembers_another() {
 }
 
 #[test]
-fn most_disks_do_not_outvote_one_with_the_racks_credentials_or_from_a_later_installation() {
+fn most_disks_do_not_outvote_one_with_the_racks_credentials() {
     let earlier = Answer { is_native: true, ..disk(GroupId(0), 99, 0..3) };
     for foreign in [disk(THEIRS, 99, 0..3), earlier] {
         let answers = [disk(OURS, 5, 0..3), foreign.clone(), foreign];
@@ -133,15 +133,56 @@ fn the_loss_of_most_disks_begins_an_era_but_an_outdated_answer_in_a_new_rack_doe
 }
 
 #[test]
-fn most_disks_outvote_one_of_an_earlier_group_only_if_most_of_the_other_role_has_not_worked_with_that() {
-    let later = Answer { is_native: true, ..disk(THEIRS, 5, 0..3) };
-    let mut census = census_at(0, 3, &[disk(OURS, 5, 0..3), later.clone(), later]);
-    census.expect_witnesses(3);
-    for (witness, group) in [(0, THEIRS), (1, OURS), (2, OURS)] {
-        assert!(matches!(verdict(&census), Err(Obstacle::NoWitnesses(_))));
-        census.record_testimony(witness, Some(group));
+fn no_majority_decides_between_two_groups_that_both_seem_to_be_the_racks() {
+    for (few, many) in [(OURS, THEIRS), (THEIRS, OURS)] {
+        let answers = [few, many, many].map(|group| Answer { is_native: true, ..disk(group, 5, 0..3) });
+        for me in 0..3 {
+            assert!(matches!(verdict(&census_at(me, 3, &answers)), Err(Obstacle::Rivals(_))));
+        }
     }
-    assert!(matches!(verdict(&census), Err(Obstacle::Rivals(_))));
-    census.record_testimony(2, None);
-    assert_eq!(verdict(&census), Ok(Verdict::Foreign));
+}
+
+fn position(group: GroupId, term: u64, index: u64) -> Option<LogMark> {
+    Some(LogMark { group, term, index, nonce: 0 })
+}
+
+/// Three members have answered after some of three witnesses had.
+fn witnessed(answers: &[Answer], positions: &[Option<LogMark>]) -> Census {
+    let mut census = census_at(0, 3, answers);
+    census.expect_witnesses(3);
+    (0..).zip(positions).for_each(|(witness, &position)| census.record_testimony(witness, position));
+    census.repeat();
+    (0..).zip(answers).for_each(|(member, answer)| census.record(member, answer.clone()));
+    census
+}
+
+#[test]
+fn a_group_without_a_leader_waits_for_most_witnesses_and_one_with_a_leader_for_none() {
+    let mut answers = [0, 1, 2].map(|_| disk(OURS, 5, 0..3));
+    assert_eq!(verdict(&witnessed(&answers, &[position(OURS, 5, 9)])), Err(Obstacle::NoWitnesses));
+    assert_eq!(joined(&witnessed(&answers, &[position(OURS, 5, 9), None]), &[]), (OURS, 5));
+    answers[1].confirmed_leader = true;
+    assert_eq!(joined(&witnessed(&answers, &[]), &[]), (OURS, 5));
+}
+
+#[test]
+fn a_group_that_is_behind_one_witness_waits_for_the_operator_and_then_begins_a_later_era() {
+    let answers = [0, 1, 2].map(|_| disk(OURS, 5, 0..3));
+    let accepted = Overrides { accepts_loss: true, ..Overrides::default() };
+    for lost in [position(OURS, 5, 10), position(OURS, 7 * era::TERMS_PER_ERA, 3), position(THEIRS, 1, 1)] {
+        let census = witnessed(&answers, &[None, lost]);
+        assert_eq!(verdict(&census), Err(Obstacle::Behind));
+        let Ok(Verdict::Join { vote: Some(vote), .. }) = census.verdict(&accepted, 0) else { panic!() };
+        assert!(era::of(vote.leader_id.term) > era::of(lost.unwrap().term));
+    }
+    let emptied = witnessed(&[empty(), empty(), empty()], &[None, position(OURS, 5, 9)]);
+    assert_eq!(verdict(&emptied), Err(Obstacle::Behind));
+    assert_eq!(emptied.verdict(&accepted, 0), Ok(Verdict::Found));
+}
+
+#[test]
+fn an_answer_from_before_a_testimony_does_not_show_a_group_to_be_behind() {
+    let mut census = witnessed(&[0, 1, 2].map(|_| disk(OURS, 5, 0..3)), &[None, None]);
+    census.record_testimony(2, position(OURS, 5, 10));
+    assert_eq!(verdict(&census), Err(Obstacle::Doubt));
 }

@@ -164,6 +164,8 @@ pub struct Cluster {
     powered: BTreeMap<MemberId, (Runtime, Arc<FragileDisk>)>,
     runs: BTreeMap<MemberId, JoinHandle<anyhow::Result<()>>>,
     size: u64,
+    /// Each cluster has credentials of its own.
+    authority: [u8; 8],
 }
 
 pub fn name(member: MemberId) -> NodeName {
@@ -202,6 +204,7 @@ impl Cluster {
             powered: BTreeMap::new(),
             runs: BTreeMap::new(),
             size,
+            authority: rand::random(),
         };
         (0..size).for_each(|member| cluster.start(member));
         (0..3).for_each(|member| cluster.wait_until_caught_up(member));
@@ -210,8 +213,16 @@ impl Cluster {
 
     pub fn start(&mut self, member: MemberId) {
         let disk = FragileDisk::with(self.shelf.remove(&member).unwrap_or_default());
-        let replica =
-            Arc::new(Replica::open(name(member), Vec::new(), disk.clone(), Ledger::default()).unwrap());
+        let replica = Arc::new(
+            Replica::open(
+                name(member),
+                Default::default(),
+                self.authority.into(),
+                disk.clone(),
+                Ledger::default(),
+            )
+            .unwrap(),
+        );
         let runtime = runtime();
         self.wires.lock().running.insert(member, (Group(replica.clone()), runtime.handle().clone()));
         let network = Arc::new(Wire { wires: self.wires.clone(), from: member, to: member });

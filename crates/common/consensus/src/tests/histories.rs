@@ -111,7 +111,9 @@ fn a_log_is_not_opened_beside_another_groups_snapshot() {
     let snapshot = wait_for("a snapshot", || other.back_up(0).remove("snapshot"));
     let mut files = Cluster::new(3).back_up(0);
     files.insert("snapshot".into(), snapshot);
-    let refusal = Replica::open(name(0), Vec::new(), FragileDisk::with(files), Ledger::default()).err();
+    let refusal =
+        Replica::open(name(0), Default::default(), Vec::new(), FragileDisk::with(files), Ledger::default())
+            .err();
     assert!(refusal.is_some_and(|error| error.to_string().contains("different racks")));
 }
 

@@ -63,3 +63,6 @@ pub struct Standing {
     pub names_bytes: u64,
     pub map: DiskMap,
 }
+
+/// This detail of a storage node's status is 1 while it waits for the operator to accept the loss of confirmed changes.
+pub const NAMES_LOG_IS_BEHIND: &str = "names_log_is_behind";

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
+use sk_protocol::ids::{Incarnation, LogMark, NodeId, NodeName, Role};
 use sk_protocol::storage::{
     ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, FileError, NamesReply, NamesRequest,
 };
@@ -71,6 +71,12 @@ impl StorageClient {
     pub async fn first_allowed(&self, node: NodeName) -> Result<Incarnation, FileError> {
         let reply = self.ask(NamesRequest::FirstAllowed(node)).await?;
         if let NamesReply::Incarnation(first) = reply { Ok(first) } else { Err(FileError::Invalid) }
+    }
+
+    /// The last command that the names group had committed at some time during the call, if it has any.
+    pub async fn log_position(&self) -> Option<LogMark> {
+        self.ask(NamesRequest::ConfirmLeader).await.ok()?;
+        self.0.seen.marks().into_iter().filter(|mark| mark.index > 0).max_by_key(|mark| mark.rank())
     }
 
     pub fn map(&self) -> Arc<DiskMap> {

@@ -1,0 +1,217 @@
+//! A rack knows its own disks from another rack's, from copies of them, and from older ones.
+
+use std::fs;
+use std::process::Command;
+
+use sk_protocol::config::RackConfig;
+use sk_testkit::{Rack, finish, wait_until};
+
+use crate::manager_loss::MANAGERS;
+use crate::storage::{lose, save, storage_rack, verify};
+use crate::storage_histories::{
+    FOUNDERS, start_all, wait_until_a_problem_says, write_after_two_backups, write_config,
+};
+
+#[track_caller]
+fn assert_is_refused(rack: &Rack, node: &str, reason: &str) {
+    let refusal = rack.cli(&format!("start {node}"));
+    assert!(!refusal.status.success() && refusal.stderr.contains(reason), "{refusal:?}");
+}
+
+#[test]
+fn both_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one() {
+    let rack = storage_rack(3);
+    save(&rack, 0..9);
+    rack.cli("down").succeeded();
+    let (config, replicas) = (rack.config(), [FOUNDERS, MANAGERS].concat());
+    replicas.iter().for_each(|node| rack.back_up(node));
+    replicas.iter().for_each(|node| rack.wipe(node));
+    rack.cli("up").succeeded();
+    rack.cli("down").succeeded();
+
+    write_config(&rack, &config);
+    for own in ["storage-2", "manager-2"] {
+        rack.restore(own);
+        rack.start(own);
+    }
+    for foreign in ["storage-0", "storage-1", "manager-0", "manager-1"] {
+        assert_is_refused(&rack, foreign, "it is from another rack");
+        rack.restore(foreign);
+    }
+    rack.cli("up").succeeded();
+    verify(&rack, 0..9);
+}
+
+#[test]
+fn a_rack_without_an_id_runs_and_is_given_one_that_its_disks_then_have() {
+    let rack = storage_rack(3);
+    rack.cli("down").succeeded();
+    [FOUNDERS, MANAGERS].concat().iter().for_each(|node| rack.wipe(node));
+    let path = rack.dir().join("rack.toml");
+    let settings = toml::to_string(&RackConfig { id: None, ..rack.config() }).unwrap();
+    fs::write(&path, format!("# Ask Ann first.\n{settings}")).unwrap();
+    start_all(&rack);
+    rack.shell("", "echo kept > /rack/kept");
+    rack.cli("down").succeeded();
+
+    rack.cli("credentials").succeeded();
+    let config = rack.config();
+    assert!(config.id.is_some() && fs::read_to_string(&path).unwrap().starts_with("# Ask Ann first.\n"));
+    rack.cli("credentials").succeeded();
+    rack.cli("up").succeeded();
+    assert_eq!(rack.config(), config);
+    assert_eq!(rack.shell("", "cat /rack/kept"), "kept\n");
+
+    rack.cli("down").succeeded();
+    write_config(&rack, &RackConfig { id: None, ..config.clone() });
+    rack.cli("credentials").succeeded();
+    assert_is_refused(&rack, "storage-0", &format!("whose id is {}", config.id.unwrap()));
+}
+
+/// Two stopped racks with the same id, credentials and files, in other folders and at other addresses.
+fn original_and_copy() -> (Rack, Rack) {
+    let (original, copy) = (storage_rack(3), storage_rack(3));
+    save(&original, 0..9);
+    [&original, &copy].iter().for_each(|rack| drop(rack.cli("down").succeeded()));
+    for folder in ["disks", "credentials"] {
+        fs::remove_dir_all(copy.dir().join(folder)).unwrap();
+        finish(Command::new("cp").arg("-a").arg(original.dir().join(folder)).arg(copy.dir())).succeeded();
+    }
+    write_config(&copy, &RackConfig { id: original.config().id, ..copy.config() });
+    (original, copy)
+}
+
+fn say_that_it_has_moved(rack: &Rack, from: &Rack) {
+    let (mut config, old) = (rack.config(), from.config());
+    config.nodes.iter_mut().for_each(|(name, node)| node.moved_from = Some(old.nodes[name].address.clone()));
+    write_config(rack, &config);
+}
+
+#[test]
+fn a_copy_of_a_running_rack_starts_at_other_addresses_only_with_credentials_of_its_own() {
+    let (original, copy) = original_and_copy();
+    original.cli("up").succeeded();
+    assert_is_refused(&copy, "storage-0", "which still runs");
+    say_that_it_has_moved(&copy, &original);
+    assert_is_refused(&copy, "storage-0", "which still runs");
+
+    fs::remove_dir_all(copy.dir().join("credentials")).unwrap();
+    copy.cli("up").succeeded();
+    verify(&copy, 0..9);
+}
+
+#[test]
+fn a_copy_of_a_rack_that_is_down_is_told_apart_from_it() {
+    let (original, copy) = original_and_copy();
+    for node in ["storage-0", "manager-0"] {
+        assert_is_refused(&copy, node, "credentials --copy");
+    }
+    copy.cli("credentials --copy").succeeded();
+    copy.cli("up").succeeded();
+    original.cli("up").succeeded();
+    verify(&copy, 0..9);
+    copy.shell("", "rm /rack/0");
+    verify(&original, 0..9);
+
+    // The copy's disks have the same group's log, with later entries.
+    [&original, &copy].iter().for_each(|rack| drop(rack.cli("down").succeeded()));
+    original.wipe("storage-0");
+    fs::rename(copy.disk("storage-0"), original.disk("storage-0")).unwrap();
+    assert_is_refused(&original, "storage-0", "it is from another rack");
+}
+
+#[test]
+fn a_rack_starts_at_other_addresses_once_the_operator_has_said_that_it_moved() {
+    let (old, new) = original_and_copy();
+    let refusal = new.cli("up");
+    assert!(!refusal.status.success() && refusal.stderr.contains("moved_from"), "{refusal:?}");
+    let config = new.config();
+    say_that_it_has_moved(&new, &old);
+    new.cli("up").succeeded();
+    new.reconfigure(|said| *said = config);
+    verify(&new, 0..9);
+}
+
+fn start_and_accept_the_loss(rack: &Rack) {
+    let refusal = rack.cli("up");
+    assert!(!refusal.status.success() && refusal.stderr.contains("recover --accept-loss"), "{refusal:?}");
+    rack.cli("recover --accept-loss").succeeded();
+    rack.cli("up").succeeded();
+}
+
+/// Leaves two old disks in a stopped rack whose third was behind, and shelves the newest.
+fn put_in_two_old_disks(rack: &Rack) {
+    for node in &FOUNDERS[..2] {
+        fs::rename(rack.disk(node), rack.disk(node).with_extension("newest")).unwrap();
+        fs::rename(rack.disk(node).with_extension("backup"), rack.disk(node)).unwrap();
+    }
+}
+
+#[test]
+fn what_two_old_disks_lost_while_the_whole_rack_was_down_is_reported() {
+    let rack = storage_rack(3);
+    lose(&rack, "storage-2");
+    drop(write_after_two_backups(&rack));
+    rack.cli("down").succeeded();
+    put_in_two_old_disks(&rack);
+    start_and_accept_the_loss(&rack);
+    assert_eq!(rack.shell("", "cat /rack/log; echo later > /rack/log"), "");
+    rack.reconfigure(|_| {});
+    assert_eq!(rack.shell("", "cat /rack/log"), "later\n");
+}
+
+#[test]
+fn old_disks_that_follow_a_crash_serve_nothing_and_spoil_nothing_for_the_newest() {
+    let rack = storage_rack(3);
+    lose(&rack, "storage-2");
+    drop(write_after_two_backups(&rack));
+    // The managers look every two seconds.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    [FOUNDERS, MANAGERS]
+        .concat()
+        .iter()
+        .filter(|node| **node != "storage-2")
+        .for_each(|node| rack.kill(node));
+    rack.cli("down").succeeded();
+    put_in_two_old_disks(&rack);
+    start_all(&rack);
+    wait_until_a_problem_says(&rack, "have lost changes that they had confirmed");
+
+    rack.cli("down").succeeded();
+    for node in &FOUNDERS[..2] {
+        rack.wipe(node);
+        fs::rename(rack.disk(node).with_extension("newest"), rack.disk(node)).unwrap();
+    }
+    rack.cli("up").succeeded();
+    assert_eq!(rack.shell("", "cat /rack/log"), "lost");
+}
+
+#[test]
+fn storage_nodes_that_all_have_empty_disks_begin_no_empty_file_system_unasked() {
+    let rack = storage_rack(3);
+    save(&rack, 0..1);
+    rack.cli("down").succeeded();
+    FOUNDERS.iter().for_each(|node| rack.wipe(node));
+    start_and_accept_the_loss(&rack);
+    wait_until("a job runs", || rack.cli("run -- touch /rack/new").status.success());
+    rack.reconfigure(|_| {});
+    assert_eq!(rack.shell("", "ls /rack"), "new\n");
+}
+
+mod limits {
+    use super::*;
+
+    #[test]
+    fn a_loss_that_no_manager_or_client_saw_leaves_an_earlier_state() {
+        let rack = storage_rack(3);
+        save(&rack, 0..9);
+        lose(&rack, "storage-2");
+        MANAGERS.iter().for_each(|node| rack.kill(node));
+        drop(write_after_two_backups(&rack));
+        rack.cli("down").succeeded();
+        put_in_two_old_disks(&rack);
+        rack.cli("up").succeeded();
+        assert_eq!(rack.shell("", "cat /rack/log"), "");
+        verify(&rack, 0..9);
+    }
+}
