@@ -5,6 +5,7 @@ mod attached;
 mod attempts;
 mod batch;
 mod cache_sizing;
+mod compaction;
 mod compute_faults;
 mod containment;
 mod core_files;

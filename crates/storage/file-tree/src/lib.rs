@@ -129,6 +129,10 @@ impl Tree {
         self.inodes.iter().map(|(_, inode)| inode.as_ref())
     }
 
+    pub fn inodes_from(&self, first: InodeId) -> impl Iterator<Item = &Inode> {
+        self.inodes.range(first..).map(|(_, inode)| inode.as_ref())
+    }
+
     /// Roughly what a whole tree takes in memory, besides its files' extents. Its encoding takes less.
     pub fn bytes(&self) -> u64 {
         self.inodes.len() as u64 * INODE_BYTES + self.text_bytes

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sk_protocol::storage::{ChangeId, ChunkId, Held, InodeId, SessionHeartbeat, SessionId};
+use sk_protocol::storage::{ChangeId, ChunkId, ChunkKind, Held, InodeId, SessionHeartbeat, SessionId};
 
 /// They make one log entry. The rest go with the next heartbeats.
 const ABANDONED_AT_ONCE_MAX: usize = 1 << 16;
@@ -19,8 +19,8 @@ pub(crate) struct Ledger {
 struct State {
     next_change: u64,
     changes_under_way: BTreeSet<u64>,
-    /// Of ordinary chunks, and of scratch chunks.
-    chunk_counts: [u64; 2],
+    /// For each [`ChunkKind`].
+    chunk_counts: [u64; 3],
     abandoned: Vec<u64>,
     held: HashMap<InodeId, u32>,
     orphans_heard: u64,
@@ -49,10 +49,10 @@ impl Ledger {
         UnderWay { ledger: self, id }
     }
 
-    pub fn new_chunk(&self, is_scratch: bool) -> Uncommitted {
+    pub fn new_chunk(&self, kind: ChunkKind) -> Uncommitted {
         let mut state = self.state.lock();
-        let count = &mut state.chunk_counts[usize::from(is_scratch)];
-        let id = ChunkId::new(self.session, std::mem::replace(count, *count + 1), is_scratch);
+        let count = &mut state.chunk_counts[kind as usize];
+        let id = ChunkId::new(self.session, std::mem::replace(count, *count + 1), kind);
         Uncommitted { id, ledger: Mutex::new(Some(self.clone())) }
     }
 
@@ -145,7 +145,7 @@ mod tests {
         let ledger = Ledger::new(SessionId(1));
         let count = Held::LISTED_MAX as u64 + 1000;
         let _holds: Vec<_> = (0..count).map(|number| ledger.hold(InodeId(2 * number))).collect();
-        (0..=ABANDONED_AT_ONCE_MAX).for_each(|_| drop(ledger.new_chunk(false)));
+        (0..=ABANDONED_AT_ONCE_MAX).for_each(|_| drop(ledger.new_chunk(ChunkKind::Ordinary)));
         let SessionHeartbeat { held: Held { mut listed, all_from }, abandoned, .. } = ledger.heartbeat(0);
         listed.sort();
         assert!(listed.iter().map(|inode| inode.0).eq((0..Held::LISTED_MAX as u64).map(|number| 2 * number)));

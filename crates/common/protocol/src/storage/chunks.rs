@@ -22,11 +22,30 @@ pub struct ChunkId {
     pub sequence: u64,
 }
 
+/// A chunk's id says which it is. A session numbers each kind from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChunkKind {
+    Ordinary,
+    Scratch,
+    Compacted,
+}
+
 impl ChunkId {
     const SCRATCH_BIT: u64 = 1 << 63;
+    const COMPACTED_BIT: u64 = 1 << 62;
 
-    pub fn new(session: SessionId, number: u64, is_scratch: bool) -> Self {
-        Self { session, sequence: number | if is_scratch { Self::SCRATCH_BIT } else { 0 } }
+    pub fn new(session: SessionId, number: u64, kind: ChunkKind) -> Self {
+        let bit = match kind {
+            ChunkKind::Ordinary => 0,
+            ChunkKind::Scratch => Self::SCRATCH_BIT,
+            ChunkKind::Compacted => Self::COMPACTED_BIT,
+        };
+        Self { session, sequence: number | bit }
+    }
+
+    /// Compaction wrote it in order to free a larger room, so it may use the room that disks keep from writers.
+    pub fn is_compacted(self) -> bool {
+        self.sequence & Self::COMPACTED_BIT != 0
     }
 
     /// A chunk of a job's `/tmp` must outlive one storage node, but not the job's own. So two nodes hold it, and

@@ -67,6 +67,8 @@ pub enum NamesRequest {
     AnswerInquiry(Inquiry),
     /// From another member. Any member answers it, with `Silences`, or with `Done` if it knows of none.
     Silences,
+    /// From a writer that has met full disks. Answered with `Done` if compaction is freeing room, and else with `NoSpace`.
+    WantRoom,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +137,7 @@ impl NamesRequest {
             | Self::AwaitInquiries(..)
             | Self::AnswerInquiry(_)
             | Self::Silences
+            | Self::WantRoom
             | Self::ConfirmLeader => None,
         }
     }

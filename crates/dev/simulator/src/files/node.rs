@@ -149,7 +149,10 @@ impl Node {
             Some(program) => program,
             None if !shared.has_faults => return Ok(()),
             None => (
-                self.known.choose(&mut shared.random, ChunkId::new(self.session, self.counter, false)),
+                self.known.choose(
+                    &mut shared.random,
+                    ChunkId::new(self.session, self.counter, ChunkKind::Ordinary),
+                ),
                 Wait::Nothing,
             ),
         };

@@ -18,6 +18,10 @@ const RELAYED_BYTES_MIN: usize = 256 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(40);
 /// Deleted files give their space back within this time, so a full rack is not believed sooner.
 const RECLAIMING_TAKES: Duration = Duration::from_secs(4);
+/// The longest that a chunk waits while compaction frees room which others take first.
+const COMPACTION_WAIT_MAX: Duration = Duration::from_secs(120);
+/// Compaction frees room in bursts this far apart, and each offer sends the whole chunk again.
+const COMPACTION_PAUSE: Duration = Duration::from_millis(200);
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 
 /// A chunk that is ready to be committed: it is durable, or it is inline and its commit will make it so. If it is
@@ -126,7 +130,7 @@ impl StorageClient {
     }
 
     async fn keep_offering(&self, copies: &Copies, request: &ChunkRequest) -> Result<(), FileError> {
-        let mut met_full_disks_at = None;
+        let (began, mut met_full_disks_at) = (Instant::now(), None);
         loop {
             let disks = self.map().disks.len();
             let refusals = self.offer(copies, request, None).await;
@@ -134,10 +138,19 @@ impl StorageClient {
                 self.expect_room();
                 return Ok(());
             }
-            // Nodes that are away may have room, but waiting for them could take for ever.
-            if refusals.contains(&ChunkError::Full)
-                && self.has_waited_for_room(*met_full_disks_at.get_or_insert_with(Instant::now))
+            let is_full = refusals.contains(&ChunkError::Full);
+            // The disks are full of dead bytes, so the writer is slowed to the pace of compaction, and not refused.
+            if is_full
+                && !copies.chunk.is_compacted()
+                && began.elapsed() < COMPACTION_WAIT_MAX
+                && self.ask(NamesRequest::WantRoom).await.is_ok()
             {
+                self.expect_room();
+                met_full_disks_at = None;
+                tokio::time::sleep(COMPACTION_PAUSE).await;
+            }
+            // Nodes that are away may have room, but waiting for them could take for ever.
+            if is_full && self.has_waited_for_room(*met_full_disks_at.get_or_insert_with(Instant::now)) {
                 *self.0.refused_at.lock() = Some(Instant::now());
                 return Err(FileError::NoSpace);
             }

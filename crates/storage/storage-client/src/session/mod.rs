@@ -13,9 +13,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
-    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, Commit, CommitMode, Extent, FileError,
-    FileTime, INLINE_BYTES_MAX, Identity, InodeId, Inquiry, LEASE_TERM, Layout, Listing, Lock, Name,
-    NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space, Step,
+    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, ChunkKind, Commit, CommitMode, Extent,
+    FileError, FileTime, INLINE_BYTES_MAX, Identity, InodeId, Inquiry, LEASE_TERM, Layout, Listing, Lock,
+    Name, NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space, Step,
 };
 use tokio::sync::{Semaphore, watch};
 
@@ -346,24 +346,29 @@ impl Session {
 
     /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
     pub async fn store(&self, data: Bytes) -> Result<StoredChunk, FileError> {
-        self.store_as(self.new_chunk(false), data).await
+        self.store_as(self.new_chunk(ChunkKind::Ordinary), data).await
     }
 
     /// Like [`Session::store`], but leaves a small chunk to its commit, so that the two cost one sync.
     pub async fn store_or_inline(&self, data: Bytes) -> Result<StoredChunk, FileError> {
         match data.len() {
-            1..=INLINE_BYTES_MAX => Ok(StoredChunk::inline(self.new_chunk(false), data)),
+            1..=INLINE_BYTES_MAX => Ok(StoredChunk::inline(self.new_chunk(ChunkKind::Ordinary), data)),
             _ => self.store(data).await,
         }
     }
 
     /// Like [`Session::store`], for [a scratch file](sk_protocol::storage::ChunkId::is_scratch).
     pub async fn store_scratch(&self, data: Bytes) -> Result<StoredChunk, FileError> {
-        self.store_as(self.new_chunk(true), data).await
+        self.store_as(self.new_chunk(ChunkKind::Scratch), data).await
     }
 
-    fn new_chunk(&self, is_scratch: bool) -> Uncommitted {
-        self.0.ledger.new_chunk(is_scratch)
+    /// Like [`Session::store`], for [compaction](sk_protocol::storage::ChunkId::is_compacted).
+    pub async fn store_compacted(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_as(self.new_chunk(ChunkKind::Compacted), data).await
+    }
+
+    fn new_chunk(&self, kind: ChunkKind) -> Uncommitted {
+        self.0.ledger.new_chunk(kind)
     }
 
     async fn store_as(&self, uncommitted: Uncommitted, data: Bytes) -> Result<StoredChunk, FileError> {

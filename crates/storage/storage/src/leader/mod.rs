@@ -3,16 +3,18 @@
 
 mod backlog;
 mod checkpoint;
+mod compaction;
 pub mod deadlocks;
+mod defragmentation;
 mod holdups;
 mod inquiries;
 mod leases;
 mod members;
 mod repair;
+mod rewrite;
 mod sessions;
 mod silence;
 pub mod silences_copy;
-mod tidy;
 mod trash;
 
 use std::collections::HashMap;
@@ -89,6 +91,7 @@ pub struct Leadership {
     backlog: Mutex<Backlog>,
     pub lock_waits: Mutex<deadlocks::Waits>,
     pub client_waits: Mutex<holdups::ClientWaits>,
+    pub room_demand: compaction::RoomDemand,
     pub inquiries: inquiries::Inquiries,
     /// Wakes the holders of leases, who are too many to wake for every command.
     pub recalls: watch::Sender<()>,
@@ -128,7 +131,8 @@ pub async fn run(replica: Arc<Replica>) {
                 backlog::run(replica),
                 checkpoint::run(replica),
                 trash::run(replica),
-                tidy::run(replica)
+                compaction::run(replica),
+                defragmentation::run(replica)
             )
         };
         tokio::select! {

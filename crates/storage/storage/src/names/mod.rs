@@ -12,6 +12,7 @@ mod room;
 mod sessions;
 #[cfg(test)]
 mod tests;
+mod untidy;
 
 use std::collections::{BTreeMap, BTreeSet};
 

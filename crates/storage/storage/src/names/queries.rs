@@ -3,16 +3,11 @@
 use std::collections::BTreeSet;
 
 use sk_protocol::storage::{
-    Attributes, CHUNK_BYTES_MAX, ChunkId, ChunkLocation, Disk, Extent, FileError, InodeId, Layout,
-    NamesReply, PAGE_ITEMS_MAX, Query, SessionHolder, SessionId, Space, Verdicts, WORD_BYTES,
+    ChunkId, ChunkLocation, Disk, Extent, FileError, InodeId, Layout, NamesReply, PAGE_ITEMS_MAX, Query,
+    SessionHolder, SessionId, Space, Verdicts, WORD_BYTES,
 };
 
-use super::contents::is_wasteful;
 use super::{Names, Outcome};
-
-/// An extent this long, in a chunk that is used this fully, is not worth rewriting.
-const TIDY_EXTENT_BYTES: u32 = 1 << 20;
-const TIDY_SHARE: f64 = 0.75;
 
 impl Names {
     pub fn query(&self, session: SessionId, query: Query) -> Outcome<NamesReply> {
@@ -105,40 +100,5 @@ impl Names {
 
     pub fn inode_count(&self) -> usize {
         self.tree.inodes().len()
-    }
-
-    /// Each with whether it wastes space, rather than only being fragmented.
-    pub fn untidy_files(&self) -> impl Iterator<Item = (Attributes, bool)> {
-        self.untidy.iter().filter_map(|id| {
-            let inode = self.tree.inode(*id).ok()?;
-            Some((
-                inode.attributes,
-                is_wasteful(inode.file().ok()?.chunk_bytes, inode.attributes.stored_bytes),
-            ))
-        })
-    }
-
-    /// The next extents after `offset` that would be better off together in one new chunk.
-    pub fn next_to_rewrite(&self, id: InodeId, offset: u64) -> Option<Vec<(Extent, ChunkLocation)>> {
-        let is_well_used = |extent: &Extent| self.catalog.used_share(extent.chunk) >= TIDY_SHARE;
-        let mut rest = (self.tree.inode(id).ok()?.file().ok()?.extents.ending_after(offset))
-            .filter(|extent| extent.length < TIDY_EXTENT_BYTES || !is_well_used(extent))
-            .peekable();
-        while let Some(&first) = rest.peek() {
-            let (mut group, mut bytes) = (Vec::new(), 0);
-            while group.len() < PAGE_ITEMS_MAX as usize
-                && let Some(extent) = rest.next_if(|extent| bytes + extent.length as usize <= CHUNK_BYTES_MAX)
-            {
-                bytes += extent.length as usize;
-                group.push(extent);
-            }
-            if !is_well_used(&first) || group.iter().any(|extent| extent.chunk != first.chunk) {
-                return group
-                    .into_iter()
-                    .map(|extent| Some((extent, self.catalog.locate(extent.chunk)?)))
-                    .collect();
-            }
-        }
-        None
     }
 }

@@ -104,6 +104,10 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
             return replica.group.read(|_| Ok(NamesReply::Leader(replica.disk))).await;
         }
         NamesRequest::Silences => unreachable!("any member answers it"),
+        NamesRequest::WantRoom => {
+            let is_coming = replica.leadership.room_demand.note_full_disks();
+            return Ok(if is_coming { Ok(NamesReply::Done) } else { Err(FileError::NoSpace) });
+        }
         NamesRequest::AwaitCopies => return await_copies(replica).await,
         NamesRequest::Map => {
             return Ok(Ok(NamesReply::Map(replica.group.read_local(|names| names.catalog().map().clone()))));

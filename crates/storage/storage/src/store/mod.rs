@@ -88,9 +88,10 @@ impl ChunkStore {
         })
     }
 
-    /// It changes as other programs fill and free the file system.
+    /// What writers may fill. It changes as other programs fill and free the file system.
     pub fn room(&self) -> Room {
-        self.space.measure(self.used_bytes()).unwrap_or_default()
+        let room = self.space.measure(self.used_bytes()).unwrap_or_default();
+        Room { capacity_bytes: room.capacity_bytes - space::kept_for_compaction(room.capacity_bytes), ..room }
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -124,7 +125,7 @@ impl ChunkStore {
         if self.vouch_locked(id, length as u32).await {
             return Ok(());
         }
-        let _room = self.reserve(length as u64).ok_or(ChunkError::Full)?;
+        let _room = self.reserve(id, length as u64).ok_or(ChunkError::Full)?;
         let written = if length <= PACKED_BYTES_MAX {
             self.packs.append(id, blocks, None).await
         } else {
@@ -141,14 +142,21 @@ impl ChunkStore {
     }
 
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        let used = self.used_bytes();
-        self.space.measure(used).is_ok_and(|room| used + bytes <= room.capacity_bytes)
+        self.fits(bytes, false)
     }
 
-    fn reserve(&self, bytes: u64) -> Option<Reservation<'_>> {
+    fn fits(&self, bytes: u64, is_compacted: bool) -> bool {
+        let used = self.used_bytes();
+        self.space.measure(used).is_ok_and(|Room { capacity_bytes, .. }| {
+            let kept = if is_compacted { 0 } else { space::kept_for_compaction(capacity_bytes) };
+            used + bytes + kept <= capacity_bytes
+        })
+    }
+
+    fn reserve(&self, id: ChunkId, bytes: u64) -> Option<Reservation<'_>> {
         let others = self.arriving_bytes.fetch_add(bytes, Ordering::SeqCst);
         Some(Reservation { arriving_bytes: &self.arriving_bytes, bytes })
-            .filter(|_| self.has_room_for(others + bytes))
+            .filter(|_| self.fits(others + bytes, id.is_compacted()))
     }
 
     /// Whether the chunk is intact and on disk. If so, no sweep that is under way will delete it.

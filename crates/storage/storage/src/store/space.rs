@@ -7,16 +7,25 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use sk_protocol::storage::{COPIES, Room};
+use sk_protocol::storage::{CHUNK_BYTES_MAX, COPIES, Room};
 
 /// Chunks leave this much free, or a quarter of a small disk. Names may grow into one half. The other is for the log's
 /// latest entries, and for what was accepted before the group heard that room was short.
 const RESERVED_BYTES: u64 = 256 << 20;
+/// Compaction needs room to free room. It has one part in this many to itself, in whole chunks, up to the limit.
+const COMPACTION_PARTS: u64 = 32;
+const COMPACTION_CHUNKS_MAX: u64 = 64;
 /// A snapshot, a log that is as long, and the next snapshot.
 const DISK_BYTES_PER_NAMES_BYTE: u64 = 3;
 /// Besides the state itself, a member has all those in memory, and the next snapshot twice.
 const MEMORY_BYTES_PER_NAMES_BYTE: u64 = 8;
 const NAMES_BYTES_MAX: u64 = 8 << 30;
+
+/// How much of a disk's room for chunks is kept from writers.
+pub(super) fn kept_for_compaction(capacity_bytes: u64) -> u64 {
+    let chunk_bytes = CHUNK_BYTES_MAX as u64;
+    (capacity_bytes / COMPACTION_PARTS / chunk_bytes).min(COMPACTION_CHUNKS_MAX) * chunk_bytes
+}
 
 pub struct Space {
     folder: File,

@@ -1,0 +1,91 @@
+//! What compaction and defragmentation ask. Long searches go by pages, since no command is applied during a question.
+
+use sk_file_tree::{Extents, lines_up};
+use sk_protocol::storage::{Attributes, CHUNK_BYTES_MAX, Extent, InodeId, PAGE_ITEMS_MAX};
+
+use super::Names;
+use super::contents::{WASTED_BYTES_ALLOWED, is_wasteful};
+
+/// An extent this long, in a chunk that is used this fully, is not worth rewriting.
+const TIDY_EXTENT_BYTES: u32 = 1 << 20;
+const TIDY_SHARE: f64 = 0.75;
+/// Defragmentation leaves one part in this many of the disks free.
+const SPARE_PARTS: u64 = 8;
+
+impl Names {
+    /// Each with whether it wastes space, rather than only being fragmented.
+    pub fn untidy_files(&self) -> impl Iterator<Item = (Attributes, bool)> {
+        self.untidy.iter().filter_map(|id| {
+            let inode = self.tree.inode(*id).ok()?;
+            Some((
+                inode.attributes,
+                is_wasteful(inode.file().ok()?.chunk_bytes, inode.attributes.stored_bytes),
+            ))
+        })
+    }
+
+    pub fn has_spare_room(&self) -> bool {
+        self.storable_bytes() > self.space().total_bytes / SPARE_PARTS
+    }
+
+    /// Adds the dead bytes and number of each file in one page that uses less than this share of its chunks. Returns
+    /// where the next page begins.
+    pub fn find_dead_bytes(
+        &self,
+        first: InodeId,
+        used_share_max: f64,
+        found: &mut Vec<(u64, InodeId)>,
+    ) -> Option<InodeId> {
+        let mut rest = self.tree.inodes_from(first);
+        for inode in rest.by_ref().take(PAGE_ITEMS_MAX as usize) {
+            let (live, all) =
+                (inode.attributes.stored_bytes, inode.file().map_or(0, |file| file.chunk_bytes));
+            if all > live + WASTED_BYTES_ALLOWED && (live as f64) < all as f64 * used_share_max {
+                found.push((all - live, inode.attributes.inode));
+            }
+        }
+        rest.next().map(|inode| inode.attributes.inode)
+    }
+
+    /// Visits one page of a file's extents, each with the share of its chunk that is in use. Returns where the next begins.
+    pub fn visit_extents(&self, id: InodeId, offset: u64, mut visit: impl FnMut(Extent, f64)) -> Option<u64> {
+        let mut rest = self.extents_of(id)?.within(offset..u64::MAX);
+        for extent in rest.by_ref().take(PAGE_ITEMS_MAX as usize) {
+            visit(extent, self.catalog.used_share(extent.chunk));
+        }
+        rest.next().map(|extent| extent.offset)
+    }
+
+    /// The parts of these extents that the file still has.
+    pub fn still_in_use(&self, id: InodeId, old: &[Extent]) -> Vec<Extent> {
+        let Some(extents) = self.extents_of(id) else { return Vec::new() };
+        old.iter()
+            .flat_map(|old| extents.within(old.offset..old.end()).filter(|part| lines_up(part, old)))
+            .collect()
+    }
+
+    /// The next extents after `offset` that would be better off together in one new chunk.
+    pub fn next_to_defragment(&self, id: InodeId, offset: u64) -> Option<Vec<Extent>> {
+        let is_well_used = |extent: &Extent| self.catalog.used_share(extent.chunk) >= TIDY_SHARE;
+        let mut rest = (self.extents_of(id)?.ending_after(offset))
+            .filter(|extent| extent.length < TIDY_EXTENT_BYTES || !is_well_used(extent))
+            .peekable();
+        while let Some(&first) = rest.peek() {
+            let (mut group, mut bytes) = (Vec::new(), 0);
+            while group.len() < PAGE_ITEMS_MAX as usize
+                && let Some(extent) = rest.next_if(|extent| bytes + extent.length as usize <= CHUNK_BYTES_MAX)
+            {
+                bytes += extent.length as usize;
+                group.push(extent);
+            }
+            if !is_well_used(&first) || group.iter().any(|extent| extent.chunk != first.chunk) {
+                return Some(group);
+            }
+        }
+        None
+    }
+
+    fn extents_of(&self, id: InodeId) -> Option<&Extents> {
+        Some(&self.tree.inode(id).ok()?.file().ok()?.extents)
+    }
+}
