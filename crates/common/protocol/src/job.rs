@@ -265,7 +265,7 @@ impl OpenMode {
     }
 }
 
-/// Many jobs from one submission. They get consecutive ids, and the first is also the array's.
+/// Many jobs from one submission. They get consecutive ids, and the last is also the array's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Array {
     pub indexes: Vec<u32>,

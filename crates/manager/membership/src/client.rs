@@ -60,7 +60,7 @@ impl ManagerClient {
         Self { explain: Arc::new(explain), ..self }
     }
 
-    /// For an array, gives its first task.
+    /// For an array, gives the task that has the array's id.
     pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo, ManagerError> {
         let request =
             Request::Submit { token: Token(rand::random()), age: Duration::ZERO, spec: spec.into() };

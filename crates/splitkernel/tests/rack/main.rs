@@ -26,6 +26,7 @@ mod job_starts;
 mod large_messages;
 mod lifecycle;
 mod load_control;
+mod long_queues;
 mod manager_loss;
 mod memory_disks;
 mod memory_faults;

@@ -85,11 +85,11 @@ fn the_next_attempt_waits_for_the_steps_of_the_last_and_for_its_fenced_node() {
 #[test]
 fn what_must_follow_a_job_waits_for_its_fenced_node() {
     let mut rack = Rack::new(2, &[8, 8, 8]);
-    let first = rack.submit(array(2, Some(1)));
-    let early = rack.submit(JobSpec { dependency: after(Milestone::End, [first]), ..batch(|_| ()) });
+    let [_, last] = rack.submit_array(array(2, Some(1)));
+    let early = rack.submit(JobSpec { dependency: after(Milestone::End, [last]), ..batch(|_| ()) });
     let node = rack.lose("compute-0");
-    rack.assert_waits(JobId(first.0 + 1), "stopped on compute-0");
-    rack.apply(Command::Cancel { job: first, uid: UID });
+    rack.assert_waits(last, "stopped on compute-0");
+    rack.apply(Command::Cancel { job: last, uid: UID });
     rack.assert_waits(early, "stopped on compute-0");
     rack.apply(Command::Cancel { job: early, uid: UID });
 
@@ -155,6 +155,39 @@ fn a_job_on_two_nodes_starts_only_with_room_for_its_steps() {
     rack.apply(Command::Drain { node: name("compute-1"), draining: true });
     rack.end(jobs[0], Completed);
     rack.assert_waits(jobs[2], "2 compute nodes");
+}
+
+#[test]
+fn a_job_holds_cpus_on_all_its_nodes_and_its_steps_use_those() {
+    let mut rack = Rack { doubts_its_leader: true, ..Rack::new(2, &[32, 32, 32]) };
+    let cpus = |rack: &Rack| ["compute-0", "compute-1"].map(|node| rack.state.queue.load_of(name(node)).1);
+    let other = rack.submit(on("compute-1", attached(2, 1)));
+    let mut wide = JobSpec { tasks: Some(Tasks { count: 6, nodes: 2, cpus_each: 1 }), ..batch(|_| ()) };
+    wide.resources.cpus = 3;
+    let (wide, later) = (rack.submit(wide), rack.submit(on("compute-1", attached(2, 1))));
+    rack.assert_waits(wide, "CPUs on 2 nodes");
+    rack.assert_waits(later, "kept for an earlier job");
+
+    rack.end(other, Completed);
+    assert_eq!(
+        (rack.node_of(wide), rack.job(wide).other_nodes),
+        ("compute-0".into(), vec![name("compute-1")])
+    );
+    assert_eq!((cpus(&rack), rack.state_of(later)), ([3, 3], Pending));
+    let step = rack.submit(step_of(wide, "compute-1"));
+    assert_eq!((cpus(&rack), rack.state_of(step)), ([3, 3], Running));
+    rack.end(step, Completed);
+    rack.end(wide, Completed);
+    assert_eq!((cpus(&rack), rack.state_of(later)), ([0, 2], Running));
+}
+
+#[test]
+fn a_job_that_has_lost_one_of_its_nodes_keeps_the_last_other_from_draining() {
+    let mut rack = Rack::new(3, &[8, 8, 8]);
+    let job = rack.submit(on_two_nodes());
+    rack.lose("compute-1");
+    rack.apply(Command::Drain { node: name("compute-2"), draining: true });
+    assert_eq!(rack.state.queue.job_that_needs(name("compute-2")), Some(job));
 }
 
 #[test]
@@ -233,7 +266,7 @@ fn no_number_goes_back_when_the_end_of_the_log_is_lost() {
         rack = Rack::with_state(old.clone());
         let Reply::Submitted(job) = rack.submit_from(era, None) else { panic!() };
         let members = rack.state.members.clone();
-        assert!(job.0 >= last_job.0 + 100 && members.view.epoch > last_epoch);
+        assert!(job > last_job && members.view.epoch > last_epoch);
         assert!(members.view.is_fenced(last_node) && members.serving(Role::Memory).next().is_none());
         assert!(rack.join("compute-1", 1) > last_node);
         for (name, incarnation) in members.unconfirmed_fences {
@@ -247,22 +280,19 @@ fn no_number_goes_back_when_the_end_of_the_log_is_lost() {
 fn a_task_with_no_partner_waits_for_the_whole_of_the_other_job() {
     for (end, then) in [(Completed, Running), (Failed, Cancelled)] {
         let mut rack = Rack::new(4, &[32, 32, 32]);
-        let (plain, pair) = (rack.submit(batch(|_| ())), rack.submit(array(2, None)));
+        let (plain, [first, pair]) = (rack.submit(batch(|_| ())), rack.submit_array(array(2, None)));
         let mut follow = |job, spec| {
             rack.submit(JobSpec {
                 dependency: Dependency { corresponding: Some(job), ..Dependency::default() },
                 ..spec
             })
         };
-        let later = [
-            follow(plain, array(2, None)),
-            follow(pair, batch(|_| ())),
-            JobId(follow(pair, array(3, None)).0 + 2),
-        ];
-        rack.end(pair, Completed);
+        let later =
+            [follow(plain, array(2, None)), follow(pair, batch(|_| ())), follow(pair, array(3, None))];
+        rack.end(first, Completed);
         assert_eq!(later.map(|job| rack.state_of(job)), [Pending; 3]);
         rack.end(plain, end);
-        rack.end(JobId(pair.0 + 1), end);
+        rack.end(pair, end);
         assert_eq!(later.map(|job| rack.state_of(job)), [then; 3]);
     }
 }

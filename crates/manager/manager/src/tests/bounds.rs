@@ -75,7 +75,7 @@ fn only_its_owner_learns_how_a_forgotten_job_ended() {
     for _ in 0..3 {
         let job = rack.submit(array(10_000, Some(1)));
         rack.apply(Command::Cancel { job, uid: UID });
-        rack.end(job, Cancelled);
+        rack.end(JobId(job.0 - 9_999), Cancelled);
     }
     assert!(rack.state.job(job, UID).is_err());
     let ends = [UID, UID + 1].map(|uid| rack.state.queue.end_of_forgotten(job, uid));

@@ -57,12 +57,12 @@ fn singletons_run_one_at_a_time_even_if_one_between_them_is_cancelled() {
 #[test]
 fn a_task_can_follow_the_task_with_its_index_in_another_array() {
     let mut rack = Rack::new(1, &[8, 8, 8]);
-    let first = rack.submit(array(3, None));
-    let dependency = Dependency { corresponding: Some(first), ..Dependency::default() };
-    let second = rack.submit(JobSpec { dependency, ..array(3, None) });
-    rack.end(JobId(first.0 + 1), Completed);
-    rack.end(first, Failed);
-    assert_eq!([0, 1, 2].map(|index| rack.state_of(JobId(second.0 + index))), [Cancelled, Running, Pending]);
+    let first: [_; 3] = rack.submit_array(array(3, None));
+    let dependency = Dependency { corresponding: Some(first[2]), ..Dependency::default() };
+    let second = rack.submit_array(JobSpec { dependency, ..array(3, None) });
+    rack.end(first[1], Completed);
+    rack.end(first[0], Failed);
+    assert_eq!(second.map(|task| rack.state_of(task)), [Cancelled, Running, Pending]);
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn whatever_jobs_depend_on_none_is_left_waiting_for_ever() {
                         corresponding: random.random_ratio(1, 4).then_some(job),
                         refuse_if_hopeless: false,
                     };
-                    last = rack.submit(JobSpec { dependency, ..array(3, Some(2)) }).0 + 2;
+                    last = rack.submit(JobSpec { dependency, ..array(3, Some(2)) }).0;
                 }
             }
         }
@@ -120,12 +120,12 @@ fn whatever_jobs_depend_on_none_is_left_waiting_for_ever() {
 #[test]
 fn a_job_that_needs_an_arrays_success_is_given_up_only_once_all_of_it_has_ended() {
     let mut rack = Rack::new(1, &[8, 8, 8]);
-    let tasks = rack.submit(array(2, None));
+    let [first, tasks] = rack.submit_array(array(2, None));
     let merge = rack.submit(waiting(after(Milestone::Succeed, [tasks])));
     let clean_up = rack.submit(waiting(after(Milestone::End, [merge])));
-    rack.end(tasks, Failed);
+    rack.end(first, Failed);
     assert_eq!([merge, clean_up].map(|job| rack.state_of(job)), [Pending, Pending]);
-    rack.end(JobId(tasks.0 + 1), Completed);
+    rack.end(tasks, Completed);
     assert_eq!([merge, clean_up].map(|job| rack.state_of(job)), [Cancelled, Running]);
 }
 

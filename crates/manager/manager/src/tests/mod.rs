@@ -3,10 +3,12 @@
 mod admission;
 mod attempts;
 mod bounds;
+mod decisions;
 mod dependencies;
 mod expectations;
 mod failures;
 mod histories;
+mod long_queues;
 mod queue;
 mod sickness;
 mod watched;
@@ -185,6 +187,12 @@ impl Rack {
     #[track_caller]
     fn submit(&mut self, spec: JobSpec) -> JobId {
         self.try_submit(spec).unwrap()
+    }
+
+    /// Submits an array, and gives its tasks. The last one's id is also the array's.
+    fn submit_array<const TASKS: usize>(&mut self, spec: JobSpec) -> [JobId; TASKS] {
+        let id = self.submit(spec);
+        self.state.queue.tasks_of(id).collect::<Vec<_>>().try_into().unwrap()
     }
 
     fn job(&self, id: JobId) -> JobInfo {

@@ -38,7 +38,7 @@ fn the_history_is_bounded_and_a_forgotten_submission_cannot_run_again() {
     for _ in 0..3 {
         let job = rack.submit(array(10_000, Some(1)));
         rack.apply(Command::Cancel { job, uid: UID });
-        rack.end(job, Cancelled);
+        rack.end(JobId(job.0 - 9_999), Cancelled);
     }
     assert!(rack.state.job(JobId(10_001), 0).is_err());
     assert_eq!(rack.state_of(JobId(10_002)), Cancelled);
@@ -58,12 +58,42 @@ fn one_user_cannot_fill_the_queue() {
 }
 
 #[test]
+fn a_full_queue_refuses_no_child_of_a_running_job() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let parent = rack.submit(attached(1, 1));
+    for tasks in [10_000, 100, 1] {
+        while rack.try_submit(array(tasks, Some(1))).is_ok() {}
+    }
+    let child = JobSpec { parent: Some(parent), ..attached(1, 1) };
+    let children: Vec<_> = (0..100).map(|_| rack.submit(child.clone())).collect();
+    assert!(children.iter().all(|&child| !rack.state_of(child).has_ended()));
+    // A batch job is new work, whoever submits it.
+    assert!(rack.try_submit(JobSpec { parent: Some(parent), ..batch(|_| ()) }).unwrap_err().contains("full"));
+}
+
+#[test]
+fn children_are_bounded_but_one_jobs_cannot_keep_out_anothers_steps() {
+    let mut rack = Rack::new(2, &[8, 8, 8]);
+    let [greedy, modest] = [1, 2].map(|cpus| rack.submit(attached(cpus, 1)));
+    let child_of = |parent| JobSpec { parent: Some(parent), ..attached(1, 1) };
+    // These wait, and are large enough to reach the bound soon.
+    let mut waiting = JobSpec { dependency: after(Milestone::End, [modest]), ..child_of(greedy) };
+    for comment_bytes in [16_000, 0] {
+        waiting.labels.comment = Some("x".repeat(comment_bytes));
+        let refusal = (0..10_000).find_map(|_| rack.try_submit(waiting.clone()).err()).unwrap();
+        assert!(refusal.contains("too many others"), "{refusal}");
+    }
+    let child = JobSpec { name: "x".repeat(200), ..child_of(modest) };
+    assert_eq!([(); 3].map(|()| rack.try_submit(child.clone()).is_ok()), [true, true, false]);
+}
+
+#[test]
 fn arrays_that_never_quite_end_cannot_grow_the_queue_without_bound() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     for _ in 0..ARRAYS_EACH {
-        let first = rack.submit(array(10_000, Some(1)));
-        (1..10_000)
-            .for_each(|task| _ = rack.apply(Command::CancelTask { job: JobId(first.0 + task), uid: UID }));
+        let last = rack.submit(array(10_000, Some(1)));
+        (0..9_999)
+            .for_each(|task| _ = rack.apply(Command::CancelTask { job: JobId(last.0 - task), uid: UID }));
     }
     assert_eq!(rack.state.queue.pending_jobs() + rack.state.queue.running_jobs(), ARRAYS_EACH);
     assert!(rack.try_submit(array(10_000, None)).unwrap_err().contains("queue is full"));
@@ -103,9 +133,9 @@ fn a_job_is_requeued_three_times_and_old_attempts_are_ignored() {
 #[test]
 fn an_array_keeps_to_its_limit_and_dependents_wait_for_all_of_it() {
     let mut rack = Rack::new(1, &[8, 8, 8]);
-    let first = rack.submit(array(3, Some(2)));
-    let tasks = [0, 1, 2].map(|index| JobId(first.0 + index));
-    let after_all = rack.submit(JobSpec { dependency: after(Milestone::Succeed, [first]), ..batch(|_| ()) });
+    let tasks: [_; 3] = rack.submit_array(array(3, Some(2)));
+    let after_all =
+        rack.submit(JobSpec { dependency: after(Milestone::Succeed, [tasks[2]]), ..batch(|_| ()) });
     let after_one =
         rack.submit(JobSpec { dependency: after(Milestone::Succeed, [tasks[1]]), ..batch(|_| ()) });
     rack.assert_waits(tasks[2], "its array");

@@ -49,15 +49,18 @@ fn the_raw_id_of_a_line_of_waiting_tasks_stands_for_them_all() {
     assert_eq!(login.shell("scancel $(squeue -h -t PD -o %A); squeue -h -t PD"), "");
 }
 
-mod known_issues {
-    use super::Login;
+#[test]
+fn an_arrays_first_task_that_cancels_itself_leaves_the_others() {
+    let login = Login::up("");
+    let array =
+        login.sbatch("-a 0-2%1", "[ $SLURM_ARRAY_TASK_ID != 0 ] || { scancel $SLURM_JOB_ID; sleep 1000; }");
+    assert_eq!(login.end_of(&array), "CANCELLED\nCOMPLETED\nCOMPLETED");
+}
 
-    #[test]
-    fn an_arrays_first_task_that_cancels_itself_leaves_the_others() {
-        let login = Login::up("");
-        let array = login
-            .sbatch("-a 0-2%1", "[ $SLURM_ARRAY_TASK_ID != 0 ] || { scancel $SLURM_JOB_ID; sleep 1000; }");
-        let states = login.end_of(&array);
-        sk_testkit::expected_to_fail(|| assert_eq!(states, "CANCELLED\nCOMPLETED\nCOMPLETED"));
-    }
+#[test]
+fn only_an_arrays_last_task_has_the_arrays_id() {
+    let login = Login::up("");
+    let script = "[ $SLURM_JOB_ID != $SLURM_ARRAY_JOB_ID ] || echo $SLURM_ARRAY_TASK_ID >> last";
+    login.end_of(&login.sbatch("-a 3-9:3", script));
+    assert_eq!(login.read("last"), "9\n");
 }

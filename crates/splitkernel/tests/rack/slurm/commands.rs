@@ -4,7 +4,7 @@ use super::Login;
 fn the_queue_the_accounts_and_the_nodes_print_in_slurms_formats() {
     let login = Login::up("--compute 2");
     login.sbatch("-J fit -a 0-4%1 -t 90 -A lab -w compute-1", "touch started; sleep 1000");
-    let later = login.sbatch("-J later -d afterany:1", "exit 3");
+    let later = login.sbatch("-J later -d afterany:5", "exit 3");
     login.wait_for_file("started");
     let words = |line: &str| -> Vec<String> {
         login.shell(line).lines().map(|line| line.split_whitespace().collect::<Vec<_>>().join(" ")).collect()
@@ -14,11 +14,11 @@ fn the_queue_the_accounts_and_the_nodes_print_in_slurms_formats() {
         queue[..3],
         [
             "JOBID PARTITION NAME USER ST TIME NODES NODELIST(REASON)",
-            "1_[1-4] rack fit root PD 0:00 1 (JobArrayTaskLimit)",
+            "5_[1-4] rack fit root PD 0:00 1 (JobArrayTaskLimit)",
             "6 rack later root PD 0:00 1 (Dependency)"
         ]
     );
-    assert_eq!(login.shell("squeue -h -t R -o '%i|%.5j|%2T|%l|%a|%N'"), "1_0|  fit|RU|1:30:00|lab|compute-1");
+    assert_eq!(login.shell("squeue -h -t R -o '%i|%.5j|%2T|%l|%a|%N'"), "5_0|  fit|RU|1:30:00|lab|compute-1");
     assert_eq!(words("squeue -hr -n fit -S -K -O ArrayTaskID"), ["4", "3", "2", "1", "0"]);
     assert_eq!(
         words("sinfo -h"),
@@ -28,8 +28,8 @@ fn the_queue_the_accounts_and_the_nodes_print_in_slurms_formats() {
     assert_eq!(login.shell("scontrol show hostnames 'compute-[0-1]'"), "compute-0\ncompute-1");
     assert!(login.shell("scontrol show job 6").contains("JobState=PENDING Reason=Dependency"));
 
-    login.shell("scancel '1_[3-4]'; scancel -t PD -n fit");
-    assert_eq!(words("squeue -h -o %i"), ["6", "1_0"]);
+    login.shell("scancel '5_[3-4]'; scancel -t PD -n fit");
+    assert_eq!(words("squeue -h -o %i"), ["6", "5_0"]);
     login.shell("scancel -A lab");
     login.end_of(&later);
     assert_eq!(login.shell("squeue -h -j 6"), "");
@@ -40,7 +40,7 @@ fn the_queue_the_accounts_and_the_nodes_print_in_slurms_formats() {
          6                 later       rack                     1     FAILED      3:0 \n"
     );
     assert_eq!(
-        login.shell("sacct -XP -j 1_1,6 -s CA -S now-1hour -o jobid,JobIDRaw,Start"),
+        login.shell("sacct -XP -j 5_1,6 -s CA -S now-1hour -o jobid,JobIDRaw,Start"),
         "JobID|JobIDRaw|Start\n1_1|2|Unknown"
     );
     assert_eq!(login.shell("sacct -n -j 999; sacct -n -E 2020-01-01 -S 2019-01-01"), "");

@@ -178,7 +178,8 @@ impl Queue {
         self.check_dependency(&spec.dependency, spec.user.uid)?;
 
         let (first_job, tasks) = (JobId(self.last_job.0 + 1), indexes.len());
-        let id = first_job;
+        // As under Slurm, an array has its last task's id. A task that names itself by that id names them all.
+        let id = JobId(self.last_job.0 + tasks as u64);
         let held = indexes.into_iter().map(|array_index| self.add_job(id, array_index)).collect();
         if let Some(parent) = spec.parent {
             self.job_mut(parent).children.insert(id);
@@ -340,7 +341,7 @@ impl Queue {
     }
 
     /// The job itself, or all the tasks of the array that it names.
-    pub(super) fn tasks_of(&self, id: JobId) -> impl Iterator<Item = JobId> + use<> {
+    pub(crate) fn tasks_of(&self, id: JobId) -> impl Iterator<Item = JobId> + use<> {
         let ids = self.submissions.get(&id).map_or(id..JobId(id.0 + 1), Submission::job_ids);
         (ids.start.0..ids.end.0).map(JobId)
     }
