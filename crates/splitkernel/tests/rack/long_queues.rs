@@ -38,39 +38,6 @@ fn time(work: impl FnOnce()) -> Duration {
 }
 
 #[test]
-fn a_hundred_thousand_jobs_that_cannot_start_delay_no_job_no_report_of_a_death_and_no_restart() {
-    let rack = Rack::up("--compute 4");
-    rack.cli("drain compute-3").succeeded();
-    let run_jobs = || {
-        let array = || _ = rack.cli("submit --wait --mem 32M --array 1-100 -- true").succeeded();
-        (0..3).map(|_| time(array)).min().unwrap()
-    };
-    let alone = run_jobs();
-    queue_for(&rack, "compute-3");
-    let beside = run_jobs();
-    assert!(beside < 2 * alone, "{beside:?} beside the queue, and {alone:?} alone");
-
-    let mut victim = rack.spawn("-w compute-1 --mem 32M", &["sh", "-c", "echo; sleep 1000"]);
-    victim.read_line();
-    let death = time(|| {
-        rack.kill("compute-1");
-        assert!(victim.finish().stderr.contains("compute-1"));
-    });
-    assert!(death < Duration::from_secs(5), "{death:?}");
-
-    rack.cli("down").succeeded();
-    // A restart ends a drain, so the jobs' node must go for them to stay.
-    rack.reconfigure(|config| config.nodes.retain(|name, _| name.to_string() != "compute-3"));
-    let restart = time(|| {
-        rack.cli("up").succeeded();
-        rack.shell("--mem 32M", "true");
-    });
-    assert!(restart < Duration::from_secs(10), "{restart:?}");
-    assert_eq!(rack.json("status")["pending_jobs"], WAITING_JOBS);
-    println!("100 jobs: {alone:?} alone, {beside:?} beside the queue; death {death:?}; restart {restart:?}");
-}
-
-#[test]
 fn a_running_job_starts_its_steps_and_children_though_the_queue_is_full() {
     let rack = Rack::up("--compute 2");
     fs::write(
@@ -91,4 +58,43 @@ fn a_running_job_starts_its_steps_and_children_though_the_queue_is_full() {
     fs::write(rack.files().join("go"), "").unwrap();
     rack.cli(&format!("wait {job}")).succeeded();
     assert_eq!(rack.cli(&format!("logs {job}")).succeeded(), "step\nstep\nchild\n");
+}
+
+mod alone {
+    use super::*;
+
+    #[test]
+    fn a_hundred_thousand_jobs_that_cannot_start_delay_no_job_no_report_of_a_death_and_no_restart() {
+        let rack = Rack::up("--compute 4");
+        rack.cli("drain compute-3").succeeded();
+        let run_jobs = || {
+            let array = || _ = rack.cli("submit --wait --mem 32M --array 1-100 -- true").succeeded();
+            (0..3).map(|_| time(array)).min().unwrap()
+        };
+        let alone = run_jobs();
+        queue_for(&rack, "compute-3");
+        let beside = run_jobs();
+        assert!(beside < 2 * alone, "{beside:?} beside the queue, and {alone:?} alone");
+
+        let mut victim = rack.spawn("-w compute-1 --mem 32M", &["sh", "-c", "echo; sleep 1000"]);
+        victim.read_line();
+        let death = time(|| {
+            rack.kill("compute-1");
+            assert!(victim.finish().stderr.contains("compute-1"));
+        });
+        assert!(death < Duration::from_secs(5), "{death:?}");
+
+        rack.cli("down").succeeded();
+        // A restart ends a drain, so the jobs' node must go for them to stay.
+        rack.reconfigure(|config| config.nodes.retain(|name, _| name.to_string() != "compute-3"));
+        let restart = time(|| {
+            rack.cli("up").succeeded();
+            rack.shell("--mem 32M", "true");
+        });
+        assert!(restart < Duration::from_secs(10), "{restart:?}");
+        assert_eq!(rack.json("status")["pending_jobs"], WAITING_JOBS);
+        println!(
+            "100 jobs: {alone:?} alone, {beside:?} beside the queue; death {death:?}; restart {restart:?}"
+        );
+    }
 }

@@ -14,7 +14,7 @@ use sk_protocol::view::{Member, MemberState};
 use super::Submit;
 use super::capacity::{reservable_bytes, suits, two_copy_bytes};
 use crate::state::queue::{Priority, Queue, Usage};
-use crate::state::sizes::{charged_bytes, summary};
+use crate::state::sizes::{charged_bytes, environment_bytes, summary};
 use crate::state::stored::Kind;
 use crate::state::{Admitted, Application, CAPACITY_BYTES_MAX, Members, RackState};
 
@@ -80,7 +80,13 @@ pub fn admit(
 /// Even when others' children have filled their bound, a job may have one small child for each CPU that it holds.
 fn check_queue_has_room(queue: &Queue, spec: &JobSpec) -> Result<(), String> {
     let array = spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
-    let more = Usage { jobs: array.map_or(1, |array| array.indexes.len()), bytes: charged_bytes(spec) };
+    let environment = spec.batch.as_ref().map(|batch| &batch.program.environment);
+    let shared =
+        environment.filter(|it| queue.environments.has(spec.user.uid, it)).map_or(0, environment_bytes);
+    let more = Usage {
+        jobs: array.map_or(1, |array| array.indexes.len()),
+        bytes: charged_bytes(spec).saturating_sub(shared),
+    };
     let priority = Priority::of(spec);
     let exceeds = |users: std::ops::RangeInclusive<u32>, part: usize| {
         let usages = queue.usage.range((priority, *users.start())..=(priority, *users.end()));

@@ -3,14 +3,34 @@
 use sk_protocol::ids::JobId;
 use sk_protocol::job::Condition;
 
-use super::rooms::has_enough_nodes;
+use super::rooms::{Room, has_enough_nodes};
 use crate::state::RackState;
 use crate::state::queue::{Job, Priority};
 
-impl RackState {
+/// What the rack has to offer to any job.
+pub(crate) struct Outlook<'a> {
+    state: &'a RackState,
+    hold: Option<&'static str>,
+    rooms: Vec<Room<'a>>,
+    reservable_bytes: u64,
+    free_dram: u64,
+}
+
+impl<'a> Outlook<'a> {
+    pub fn of(state: &'a RackState) -> Self {
+        let RackState { members, queue, .. } = state;
+        Self {
+            state,
+            hold: members.admission_hold(),
+            rooms: queue.rooms(members),
+            reservable_bytes: members.reservable_bytes(),
+            free_dram: queue.unexpected_dram(members),
+        }
+    }
+
     /// The words change only when the cause does, since every change wakes whoever watches the job.
-    pub(crate) fn why_waiting(&self, id: JobId, job: &Job) -> String {
-        let Self { members, queue, .. } = self;
+    pub fn why_waiting(&self, id: JobId, job: &Job) -> String {
+        let RackState { members, queue, .. } = self.state;
         let submission = &queue.submissions[&job.submission];
         let resources = &submission.spec.resources;
         if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
@@ -19,7 +39,7 @@ impl RackState {
         if submission.held.contains(&id) {
             return "its array already runs as many tasks as it may".into();
         }
-        if let Some(hold) = members.admission_hold() {
+        if let Some(hold) = self.hold {
             return hold.into();
         }
         if let Some(node) = queue.awaited_fence(job, members) {
@@ -27,8 +47,8 @@ impl RackState {
         }
         let (priority, memory) = (submission.priority(), submission.spec.reservation());
         let needs_memory = memory.0 > queue.borrowable_bytes(job);
-        let mut rooms = queue.rooms(members);
-        if !has_enough_nodes(&rooms, &submission.spec) {
+        let rooms = &self.rooms;
+        if !has_enough_nodes(rooms, &submission.spec) {
             return format!(
                 "it waits for {} compute nodes to be up and taking jobs",
                 submission.spec.nodes()
@@ -37,8 +57,8 @@ impl RackState {
         let has_its_cpus =
             rooms.iter().filter(|room| room.has_cpus_for_steps(&submission.spec, priority)).count()
                 >= submission.spec.nodes() as usize;
-        rooms.retain(|room| queue.suits(room, job));
-        let (reservable, expected) = (members.reservable_bytes(), queue.expectation(job));
+        let rooms: Vec<_> = rooms.iter().filter(|room| queue.suits(room, job)).collect();
+        let (reservable, expected) = (self.reservable_bytes, queue.expectation(job));
         let fitting = || rooms.iter().filter(|room| room.fits(resources, priority));
         let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
         if rooms.is_empty() {
@@ -48,7 +68,7 @@ impl RackState {
             format!("too few memory nodes are up to protect {memory} of memory")
         } else if needs_memory && memory.0 > reservable.saturating_sub(queue.reserved_bytes) {
             format!("it waits for other jobs to free {memory} of memory")
-        } else if priority != Priority::Child && expected.memory_bytes > queue.unexpected_dram(members) {
+        } else if priority != Priority::Child && expected.memory_bytes > self.free_dram {
             "it waits for other jobs to free DRAM, so that its memory need not be on disk".into()
         } else if submission.spec.nodes() > 1 && !has_its_cpus {
             format!("it waits for other jobs to free enough CPUs on {} nodes", submission.spec.nodes())

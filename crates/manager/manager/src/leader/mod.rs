@@ -10,7 +10,7 @@ pub(crate) mod admission;
 mod capacity;
 mod draft;
 mod expectation;
-mod explain;
+pub(crate) mod explain;
 mod forgetting;
 mod rooms;
 mod schedule;

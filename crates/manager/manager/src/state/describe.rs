@@ -1,5 +1,6 @@
 //! Questions about the queue. Nothing here changes it.
 
+use std::cell::OnceCell;
 use std::ops::Bound;
 
 use sk_protocol::codec::encoded_bytes;
@@ -7,8 +8,9 @@ use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobState, Order, OutputFiles, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
-use super::RackState;
-use super::queue::{Job, Queue, ROOT};
+use super::queue::{Job, Queue, ROOT, Submission};
+use super::{RackState, environments};
+use crate::leader::explain::Outlook;
 
 const PAGE_JOBS: usize = 500;
 const PAGE_ORDERS: usize = 32;
@@ -64,7 +66,8 @@ impl Queue {
             let Some(start) = job.start.as_ref().filter(|start| start.node == node) else { continue };
             let attempt = AttemptId { job: id, attempt: job.attempt };
             if start.order > after {
-                let spec = self.spec_of(job).clone();
+                let Submission { spec, environment, .. } = &self.submissions[&job.submission];
+                let spec = environments::put_back(spec, environment.as_deref());
                 let (user, resources) = (spec.user.clone(), spec.resources.clone());
                 let is_need_known = start.expected.known_cache_bytes > 0;
                 let virtual_node = VirtualNode {
@@ -107,12 +110,22 @@ impl Queue {
 
 impl RackState {
     pub fn job(&self, id: JobId, uid: u32) -> Result<JobInfo, String> {
+        self.describe(id, uid, &OnceCell::new())
+    }
+
+    /// The jobs of one page share an outlook, which is worked out for the first that waits.
+    fn describe<'a>(
+        &'a self,
+        id: JobId,
+        uid: u32,
+        outlook: &OnceCell<Outlook<'a>>,
+    ) -> Result<JobInfo, String> {
         let job = self.queue.find(id, uid)?;
         let submission = &self.queue.submissions[&job.submission];
         let spec = &submission.spec;
         let end = job.end.as_deref().filter(|_| job.state.has_ended());
         let reason = match job.state {
-            JobState::Pending => Some(self.why_waiting(id, job)),
+            JobState::Pending => Some(outlook.get_or_init(|| Outlook::of(self)).why_waiting(id, job)),
             JobState::Completing => Some(match &job.stop {
                 Some(stop) => stop.reason.clone(),
                 None => "the jobs that it started have yet to stop".into(),
@@ -166,7 +179,8 @@ impl RackState {
         let jobs = self.queue.jobs.range((start, Bound::Unbounded)).take_while(|(id, _)| wanted.contains(id));
         let shown = jobs.filter(|(_, job)| !(filter.active_only && job.state.has_ended()));
         let own = shown.filter(|(_, job)| uid == ROOT || self.queue.spec_of(job).user.uid == uid);
-        let mut all = own.filter_map(|(&id, _)| self.job(id, uid).ok()).peekable();
+        let outlook = OnceCell::new();
+        let mut all = own.filter_map(|(&id, _)| self.describe(id, uid, &outlook).ok()).peekable();
         let (mut page, mut has_room) = (Vec::new(), page_budget());
         while let Some(job) = all.next_if(|job| page.len() < PAGE_JOBS && has_room(encoded_bytes(job))) {
             page.push(job);

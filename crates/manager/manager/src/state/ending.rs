@@ -178,7 +178,8 @@ impl Queue {
             let account = (submission.priority(), uid);
             let usage = self.usage.get_mut(&account).expect("the job was charged");
             usage.jobs -= submission.tasks;
-            usage.bytes -= submission.charged_bytes;
+            let shared = submission.environment.take().map_or(0, |it| self.environments.release(uid, &it));
+            usage.bytes -= submission.charged_bytes + shared;
             if usage.jobs == 0 {
                 self.usage.remove(&account);
             }

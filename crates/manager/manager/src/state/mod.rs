@@ -7,6 +7,7 @@
 mod claims;
 mod describe;
 pub(crate) mod ending;
+mod environments;
 mod experience;
 pub(crate) mod history;
 mod lost_on;

@@ -3,6 +3,8 @@
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::job::{Dependency, JobSpec, Program};
 
+use super::stored::Environment;
+
 /// An item of a list may be encoded in two bytes, and takes a few times this in memory.
 const ITEM_BYTES: usize = 16;
 
@@ -13,6 +15,10 @@ pub fn charged_bytes(spec: &JobSpec) -> usize {
     let items =
         2 * spec.dependency.conditions.len() + spec.batch.as_ref().map_or(0, |batch| words(&batch.program));
     encoded_bytes(spec).max(items * ITEM_BYTES)
+}
+
+pub fn environment_bytes(environment: &Environment) -> usize {
+    encoded_bytes(environment).max(environment.len() * ITEM_BYTES)
 }
 
 /// The part of a spec that is worth keeping once its jobs have ended.

@@ -1,18 +1,30 @@
 //! Turns the live state into its stored form, and rebuilds the indexes and sums from that.
 
-use anyhow::{Result, ensure};
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
 use sk_protocol::ids::JobId;
 use sk_protocol::job::JobState;
 
 use super::history::History;
 use super::queue::{Awaited, Job, Queue, Submission};
-use super::sizes::charged_bytes;
+use super::stored::Environment;
 use super::{Members, RackState, stored};
 
 impl RackState {
     pub fn to_stored(&self) -> stored::State {
         let Self { entries, era, past, members, queue } = self;
-        let submission = |(&id, submission)| queue.store_submission(id, submission);
+        let (mut environments, mut places) = (Vec::new(), HashMap::new());
+        let mut place_of = |environment: &Arc<Environment>| {
+            *places.entry(Arc::as_ptr(environment)).or_insert_with(|| {
+                environments.push(environment.clone());
+                environments.len() - 1
+            })
+        };
+        let submission = |(&id, submission): (_, &Submission)| {
+            queue.store_submission(id, submission, submission.environment.as_ref().map(&mut place_of))
+        };
         stored::State {
             entries: *entries,
             era: *era,
@@ -23,6 +35,7 @@ impl RackState {
             last_order: queue.last_order,
             last_starts: queue.last_starts.values().copied().collect(),
             submissions: queue.submissions.iter().map(submission).collect(),
+            environments,
             history: queue.history.to_stored(),
             experience: queue.experience.oldest_first().collect(),
         }
@@ -38,7 +51,9 @@ impl RackState {
             ..Queue::default()
         };
         state.experience.into_iter().for_each(|(kind, used)| queue.experience.learn(kind, used));
-        state.submissions.into_iter().try_for_each(|submission| queue.restore_submission(submission))?;
+        for submission in state.submissions {
+            queue.restore_submission(submission, &state.environments)?;
+        }
         queue.link_jobs()?;
         let size = |id| queue.submissions.get(&id).map(|it| (it.tasks, it.charged_bytes));
         queue.history = History::from_stored(state.history, size)?;
@@ -54,7 +69,12 @@ impl RackState {
 }
 
 impl Queue {
-    fn store_submission(&self, id: JobId, submission: &Submission) -> stored::Submission {
+    fn store_submission(
+        &self,
+        id: JobId,
+        submission: &Submission,
+        environment: Option<usize>,
+    ) -> stored::Submission {
         let job = |(task, job): (&JobId, &Job)| stored::Job {
             array_index: job.array_index,
             attempt: job.attempt,
@@ -73,6 +93,7 @@ impl Queue {
             token: submission.token,
             submitted: submission.submitted,
             spec: submission.spec.clone(),
+            environment,
             kind: submission.kind,
             requeues_max: submission.requeues_max,
             undecided: submission.awaited.undecided.clone(),
@@ -85,11 +106,19 @@ impl Queue {
         }
     }
 
-    fn restore_submission(&mut self, stored: stored::Submission) -> Result<()> {
+    fn restore_submission(
+        &mut self,
+        stored: stored::Submission,
+        environments: &[Arc<Environment>],
+    ) -> Result<()> {
         let (id, jobs) = (stored.id, stored.jobs);
         let has_failed = |job: &stored::Job| job.state.has_ended() && job.state != JobState::Completed;
+        let environment = |place: usize| {
+            environments.get(place).cloned().with_context(|| format!("job {id}'s environment is not stored"))
+        };
         let mut submission = Submission {
-            charged_bytes: charged_bytes(&stored.spec),
+            environment: stored.environment.map(environment).transpose()?,
+            charged_bytes: 0,
             spec: stored.spec,
             kind: stored.kind,
             requeues_max: stored.requeues_max,

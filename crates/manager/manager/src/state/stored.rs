@@ -4,6 +4,7 @@
 //! needs a default that is right for a snapshot that lacks it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,9 @@ pub struct State {
     pub last_starts: Vec<(NodeId, OrderNumber)>,
     /// Those that have ended too, until they are forgotten.
     pub submissions: Vec<Submission>,
+    /// Submissions refer to these by their places.
+    #[serde(default)]
+    pub environments: Vec<Arc<Environment>>,
     pub history: History,
     /// What each kind of job has used, in the order in which the kinds were first seen.
     pub experience: Vec<(Kind, Use)>,
@@ -56,6 +60,8 @@ pub struct Members {
     pub tokens: BTreeMap<NodeName, VecDeque<(Token, Incarnation)>>,
 }
 
+pub type Environment = Vec<(OsString, OsString)>;
+
 /// What one `run` or `submit` asked for: a job, or an array of them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Submission {
@@ -64,6 +70,8 @@ pub struct Submission {
     pub token: Token,
     pub submitted: Timestamp,
     pub spec: Arc<JobSpec>,
+    /// Its place in [`State::environments`]. Without this, the spec has the variables itself.
+    pub environment: Option<usize>,
     pub kind: Option<Kind>,
     /// How often each job may be requeued for a node's failure, if its spec asks for that.
     pub requeues_max: u32,

@@ -94,7 +94,7 @@ fn what_must_follow_a_job_waits_for_its_fenced_node() {
     rack.apply(Command::Cancel { job: early, uid: UID });
 
     let singleton = Dependency { singleton: true, ..Dependency::default() };
-    let late = [singleton, after(Milestone::Fail, [first]), Dependency::default()]
+    let late = [singleton, after(Milestone::Fail, [last]), Dependency::default()]
         .map(|dependency| rack.submit(JobSpec { dependency, ..batch(|_| ()) }));
     assert_eq!(late.map(|job| rack.state_of(job)), [Pending, Pending, Running]);
     rack.apply(Command::JobsGone(node));

@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sk_protocol::job::JobState::{Cancelled, Completed, Failed, NodeFail, Pending, Running};
-use sk_protocol::job::Tasks;
+use sk_protocol::job::{Order, Tasks};
 use sk_protocol::manager::JobFilter;
 
 use super::*;
@@ -51,6 +51,33 @@ fn lists_that_are_short_only_when_encoded_fill_the_queue_sooner() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let spec = batch(|batch| batch.program.arguments = vec![Default::default(); 100_000]);
     assert!((0..100).any(|_| rack.try_submit(spec.clone()).is_err_and(|why| why.contains("queue is full"))));
+}
+
+#[test]
+fn an_environment_counts_once_however_many_jobs_have_it_and_each_job_gets_its_own() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    let with = |number: usize| {
+        batch(|batch| {
+            batch.program.environment = vec![(number.to_string().into(), "x".repeat(500_000).into())]
+        })
+    };
+    let jobs: Vec<_> = (0..600).map(|number| rack.submit(with(number % 2))).collect();
+    assert!(sk_protocol::codec::encoded_bytes(&rack.state.to_stored()) < 4 << 20);
+    rack.end(jobs[0], Completed);
+    let mut rack = Rack::with_state(RackState::from_stored(rack.state.to_stored()).unwrap());
+    let mut last = Default::default();
+    for number in 1..5 {
+        let (order, Order::Start { spec, .. }) =
+            rack.state.queue.orders(rack.id("compute-0"), last).remove(0)
+        else {
+            panic!("a job was stopped")
+        };
+        assert!(*spec == with(number % 2));
+        last = order;
+    }
+    assert!(
+        (2..600).any(|number| rack.try_submit(with(number)).is_err_and(|why| why.contains("queue is full")))
+    );
 }
 
 #[test]

@@ -38,7 +38,10 @@ impl History {
             1 => array(random.random_range(1..4), random.random_bool(0.5).then_some(1)),
             _ => attached(random.random_range(1..5), random.random_range(1..4)),
         };
-        spec.batch.iter_mut().for_each(|batch| batch.requeue = random.random());
+        for batch in spec.batch.iter_mut() {
+            batch.requeue = random.random();
+            batch.program.set_variable("REQUEUES", batch.requeue.then_some("yes"));
+        }
         spec.name = ["a", "b"].choose(random).unwrap().to_string();
         let [count, nodes, cpus_each] =
             [(); 3].map(|()| *[0, 1, 1, 2, 2, 2, 3, u32::MAX].choose(random).unwrap());

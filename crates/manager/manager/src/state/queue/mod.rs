@@ -12,11 +12,12 @@ use sk_protocol::job::{Condition, JobSpec, JobState, Outcome, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
 
 pub(super) use self::dependencies::Awaited;
+use super::environments::{self, Environments};
 use super::experience::Experience;
 use super::history::History;
 use super::leap;
 use super::sizes::charged_bytes;
-use super::stored::{Expectation, Kind, LostOn, Share, Start, Stop};
+use super::stored::{Environment, Expectation, Kind, LostOn, Share, Start, Stop};
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -41,6 +42,7 @@ pub struct Queue {
     pub(super) runnable_attached: BTreeSet<JobId>,
     pub(crate) loads: BTreeMap<NodeName, Load>,
     pub(crate) reserved_bytes: u64,
+    pub(crate) environments: Environments,
     pub(crate) experience: Experience,
     pub(crate) last_order: OrderNumber,
     /// For each compute node, the incarnation that was last given a job, and the order that started it.
@@ -83,7 +85,9 @@ pub(crate) enum Priority {
 /// What one `run` or `submit` asked for: a job, or an array of them.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Submission {
+    /// Its variables are in `environment`.
     pub spec: Arc<JobSpec>,
+    pub environment: Option<Arc<Environment>>,
     pub kind: Option<Kind>,
     pub requeues_max: u32,
     pub submitted: Timestamp,
@@ -185,7 +189,8 @@ impl Queue {
             self.job_mut(parent).children.insert(id);
         }
         let submission = Submission {
-            charged_bytes: charged_bytes(&spec),
+            environment: None,
+            charged_bytes: 0,
             kind,
             requeues_max,
             spec,
@@ -228,13 +233,16 @@ impl Queue {
     }
 
     /// Enters a new or restored submission in the indexes, and charges its user.
-    pub(super) fn add_submission(&mut self, id: JobId, submission: Submission) {
+    pub(super) fn add_submission(&mut self, id: JobId, mut submission: Submission) {
         let uid = submission.spec.user.uid;
+        submission.environment = environments::take_from(&mut submission.spec).or(submission.environment);
+        submission.charged_bytes = charged_bytes(&submission.spec);
         self.tokens.insert(submission.token, id);
         self.unfinished_jobs += submission.unfinished;
         if submission.unfinished > 0 {
+            let shared = submission.environment.as_mut().map_or(0, |it| self.environments.share(uid, it));
             let usage = self.usage.entry((submission.priority(), uid)).or_default();
-            *usage = usage.plus(Usage { jobs: submission.tasks, bytes: submission.charged_bytes });
+            *usage = usage.plus(Usage { jobs: submission.tasks, bytes: submission.charged_bytes + shared });
         }
         if submission.unfinished > 0 || !submission.lost_on.is_empty() {
             self.names.insert((uid, submission.spec.name.clone(), id));
