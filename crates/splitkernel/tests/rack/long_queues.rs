@@ -46,18 +46,19 @@ fn a_running_job_starts_its_steps_and_children_though_the_queue_is_full() {
          srun echo step; splitkernel run --mem 32M -- echo child\n",
     )
     .unwrap();
-    let submit = format!("submit --parsable -N 2 --mem 64M -D /rack {}/job.sh", rack.files().display());
+    let submit =
+        format!("submit --parsable -N 2 --mem 64M -D /rack -o out {}/job.sh", rack.files().display());
     let job = rack.cli(&submit).succeeded().trim().to_owned();
     wait_until("it has begun", || rack.files().join("began").exists());
     for tasks in [10_000, 1000, 100, 10, 1] {
-        let fill = format!("submit --mem 32M -d afternotok:{job} --array 1-{tasks} -- true");
+        let fill = format!("submit --mem 32M -d afterany:{job} --array 1-{tasks}%1 -- sleep 1000");
         let mut answers = std::iter::repeat_with(|| rack.cli(&fill));
         let refusal = answers.find(|answer| !answer.status.success()).unwrap();
         assert!(refusal.stderr.contains("the queue is full"), "{}", refusal.stderr);
     }
     fs::write(rack.files().join("go"), "").unwrap();
     rack.cli(&format!("wait {job}")).succeeded();
-    assert_eq!(rack.cli(&format!("logs {job}")).succeeded(), "step\nstep\nchild\n");
+    assert_eq!(fs::read_to_string(rack.files().join("out")).unwrap(), "step\nstep\nchild\n");
 }
 
 mod alone {
@@ -84,11 +85,9 @@ mod alone {
         });
         assert!(death < Duration::from_secs(5), "{death:?}");
 
-        rack.cli("down").succeeded();
-        // A restart ends a drain, so the jobs' node must go for them to stay.
-        rack.reconfigure(|config| config.nodes.retain(|name, _| name.to_string() != "compute-3"));
         let restart = time(|| {
-            rack.cli("up").succeeded();
+            // A restart ends a drain, so the jobs' node must go for them to stay.
+            rack.reconfigure(|config| config.nodes.retain(|name, _| name.to_string() != "compute-3"));
             rack.shell("--mem 32M", "true");
         });
         assert!(restart < Duration::from_secs(10), "{restart:?}");

@@ -12,7 +12,7 @@ use sk_protocol::storage::{self, DURABLE_COPIES};
 use sk_protocol::view::{Member, MemberState};
 
 use super::Submit;
-use super::capacity::{reservable_bytes, suits, two_copy_bytes};
+use super::capacity::{reservable_bytes, suits, suits_steps, two_copy_bytes};
 use crate::state::queue::{Priority, Queue, Usage};
 use crate::state::sizes::{charged_bytes, environment_bytes, summary};
 use crate::state::stored::Kind;
@@ -167,7 +167,22 @@ pub fn check_spec(spec: &JobSpec) -> Result<(), String> {
 /// Counts the nodes that are down too, since they may come back.
 fn check_could_ever_fit(spec: &JobSpec, members: &Members) -> Result<(), String> {
     check_fits_memory_nodes(spec, members)?;
-    check_fits_a_compute_node(&spec.resources, members)
+    check_fits_a_compute_node(&spec.resources, members)?;
+    check_fits_its_other_nodes(spec, members)
+}
+
+/// The submitting command refuses more nodes than the rack has, since it also knows those that have yet to join.
+fn check_fits_its_other_nodes(spec: &JobSpec, members: &Members) -> Result<(), String> {
+    let allowed =
+        || members.of_role(Role::Compute).filter(|(node, _)| !spec.resources.excluded.contains(&node.name));
+    let large_enough = allowed().filter(|(node, member)| suits_steps(spec, node.name, member)).count();
+    if (large_enough + 1..=allowed().count()).contains(&(spec.nodes() as usize)) {
+        return Err(format!(
+            "{} nodes can never fit: only {large_enough} compute nodes have the CPUs for a node's tasks; ask for fewer tasks on each",
+            spec.nodes()
+        ));
+    }
+    Ok(())
 }
 
 fn check_fits_memory_nodes(spec: &JobSpec, members: &Members) -> Result<(), String> {

@@ -1,7 +1,7 @@
 //! How much memory the rack may promise, and what a job takes of a compute node.
 
 use sk_protocol::ids::NodeName;
-use sk_protocol::job::Resources;
+use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::size::MIB;
 use sk_protocol::view::Member;
 
@@ -53,4 +53,11 @@ pub fn suits(resources: &Resources, name: NodeName, node: &Member) -> bool {
     resources.node.is_none_or(|wanted| wanted == name)
         && !resources.excluded.contains(&name)
         && Share::whole(node).covers(Share::needed(resources, node))
+}
+
+/// Whether this could be one of the nodes of a job that asks for several, were it empty.
+pub fn suits_steps(spec: &JobSpec, name: NodeName, node: &Member) -> bool {
+    let fewest_cpus =
+        spec.tasks.map_or(0, |tasks| (tasks.count / spec.nodes()).saturating_mul(tasks.cpus_each));
+    !spec.resources.excluded.contains(&name) && node.cpus >= fewest_cpus.min(spec.resources.cpus)
 }

@@ -4,7 +4,7 @@ use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::view::{Member, MemberState};
 
-use super::capacity::suits;
+use super::capacity::{suits, suits_steps};
 use crate::state::Members;
 use crate::state::queue::{Job, Priority, Queue};
 use crate::state::stored::{Expectation, Share, Start};
@@ -60,11 +60,7 @@ impl Room<'_> {
 
     /// Whether it could be one of the nodes of a job that asks for several, were it empty.
     pub fn suits_steps(&self, spec: &JobSpec) -> bool {
-        let fewest_cpus =
-            spec.tasks.map_or(0, |tasks| (tasks.count / spec.nodes()).saturating_mul(tasks.cpus_each));
-        self.is_up()
-            && !spec.resources.excluded.contains(&self.node.name)
-            && self.member.cpus >= fewest_cpus.min(spec.resources.cpus)
+        self.is_up() && suits_steps(spec, self.node.name, self.member)
     }
 
     /// What a job holds here if this is one of its other nodes.
@@ -108,8 +104,8 @@ impl Queue {
     /// The DRAM that running jobs are not expected to use.
     pub(super) fn unexpected_dram(&self, members: &Members) -> u64 {
         let capacity = |role| members.usable(role).map(|(_, node)| node.capacity_bytes).sum::<u64>();
-        let loads = || self.loads.values();
-        let set_aside: u64 = loads().map(|load| load.taken.cache_bytes + load.expected.memory_bytes).sum();
+        let set_aside: u64 =
+            self.loads.values().map(|load| load.taken.cache_bytes + load.expected.memory_bytes).sum();
         let dram = capacity(Role::Memory) / 100 * FIRST_COPIES_PERCENT + capacity(Role::Compute);
         dram.saturating_sub(set_aside)
     }

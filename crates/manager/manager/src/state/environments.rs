@@ -51,7 +51,7 @@ pub(super) fn take_from(spec: &mut Arc<JobSpec>) -> Option<Arc<Environment>> {
 }
 
 /// The spec as it was submitted.
-pub(super) fn put_back(spec: &Arc<JobSpec>, environment: Option<&Environment>) -> Arc<JobSpec> {
+pub(crate) fn put_back(spec: &Arc<JobSpec>, environment: Option<&Environment>) -> Arc<JobSpec> {
     let mut spec = spec.clone();
     if let Some(environment) = environment
         && let Some(batch) = &mut Arc::make_mut(&mut spec).batch

@@ -5,9 +5,8 @@
 //! may not change. Add a command or a field instead.
 
 mod claims;
-mod describe;
 pub(crate) mod ending;
-mod environments;
+pub(crate) mod environments;
 mod experience;
 pub(crate) mod history;
 mod lost_on;

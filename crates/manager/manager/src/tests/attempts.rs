@@ -182,6 +182,17 @@ fn a_job_holds_cpus_on_all_its_nodes_and_its_steps_use_those() {
 }
 
 #[test]
+fn a_job_is_refused_if_too_few_nodes_are_large_enough_for_its_tasks() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    rack.join_with_cpus("compute-1", 1, 2);
+    let with_tasks =
+        |count| JobSpec { tasks: Some(Tasks { count, nodes: 2, cpus_each: 1 }), ..attached(3, 1) };
+    assert!(rack.try_submit(with_tasks(6)).unwrap_err().contains("can never fit"));
+    let job = rack.submit(with_tasks(5));
+    assert_eq!(rack.job(job).other_nodes, [name("compute-1")]);
+}
+
+#[test]
 fn a_job_that_has_lost_one_of_its_nodes_keeps_the_last_other_from_draining() {
     let mut rack = Rack::new(3, &[8, 8, 8]);
     let job = rack.submit(on_two_nodes());

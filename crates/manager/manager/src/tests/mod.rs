@@ -128,13 +128,17 @@ impl Rack {
     }
 
     fn join(&mut self, node: &str, gib: u64) -> NodeId {
+        self.join_with_cpus(node, gib, 4)
+    }
+
+    fn join_with_cpus(&mut self, node: &str, gib: u64, cpus: u32) -> NodeId {
         let token = Token(rand::random());
         let application = Application {
             token,
             name: name(node),
             address: node.into(),
             capacity_bytes: gib * GIB,
-            cpus: 4,
+            cpus,
             at_least: Incarnation(0),
             is_returning: false,
             isolation_limit: Default::default(),

@@ -39,14 +39,14 @@ pub struct Queue {
     /// The pending jobs that lack only room, in the order in which they get it.
     pub(crate) runnable: BTreeSet<(Priority, JobId)>,
     /// Those among them that a `run` command waits for.
-    pub(super) runnable_attached: BTreeSet<JobId>,
+    pub(crate) runnable_attached: BTreeSet<JobId>,
     pub(crate) loads: BTreeMap<NodeName, Load>,
     pub(crate) reserved_bytes: u64,
     pub(crate) environments: Environments,
     pub(crate) experience: Experience,
     pub(crate) last_order: OrderNumber,
     /// For each compute node, the incarnation that was last given a job, and the order that started it.
-    pub(super) last_starts: BTreeMap<NodeName, (NodeId, OrderNumber)>,
+    pub(crate) last_starts: BTreeMap<NodeName, (NodeId, OrderNumber)>,
     /// By priority and user.
     pub(crate) usage: BTreeMap<(Priority, u32), Usage>,
     pub(crate) unfinished_jobs: usize,

@@ -8,9 +8,9 @@ use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobState, Order, OutputFiles, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
-use super::queue::{Job, Queue, ROOT, Submission};
-use super::{RackState, environments};
 use crate::leader::explain::Outlook;
+use crate::state::queue::{Job, Queue, ROOT, Submission};
+use crate::state::{RackState, environments};
 
 const PAGE_JOBS: usize = 500;
 const PAGE_ORDERS: usize = 32;
