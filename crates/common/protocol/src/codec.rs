@@ -6,6 +6,8 @@
 //!
 //! MessagePack has one `nil`, so `Some(None)` and `Some(())` would be read as `None`. Use an enum for those.
 
+mod strict;
+
 use std::io::{self, Write};
 
 use rmp_serde::config::BytesMode;
@@ -78,6 +80,26 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     }
 }
 
+/// Like [`decode`], for what has been stored. A field that this build does not know is refused too, since skipping it
+/// would drop it from the next snapshot, or apply a command otherwise than a newer replica does.
+pub fn decode_stored<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    struct Whole<T>(T);
+
+    impl<'de, T: Deserialize<'de>> Deserialize<'de> for Whole<T> {
+        fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            T::deserialize(strict::Strict(deserializer)).map(Self)
+        }
+    }
+
+    decode(bytes).map(|Whole(value)| value).map_err(|error| DecodeError::of::<T>(error.cause))
+}
+
+/// For `skip_serializing_if`. A stored field that is added later is not written while it has its default, so that the
+/// release before it can still read what does not use it.
+pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 /// Decodes the value at the start of a block of a fixed size.
 pub fn decode_padded<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     decode_first(bytes).map(|(value, _)| value)
@@ -99,6 +121,7 @@ fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, bool), De
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::ffi::OsString;
     use std::os::unix::ffi::OsStringExt;
 
@@ -130,6 +153,17 @@ mod tests {
         assert_eq!(decode(&encode(&new)), Ok(Old::Start { job: 7 }));
         let filled_in = New::Start { nodes: Vec::new(), job: 7, hint: None };
         assert_eq!(decode(&encode(&Old::Start { job: 7 })), Ok(filled_in));
+    }
+
+    #[test]
+    fn a_stored_field_that_is_unknown_is_refused() {
+        let nested =
+            BTreeMap::from([(u128::MAX, vec![Some(New::Start { nodes: Vec::new(), job: 7, hint: None })])]);
+        assert_eq!(decode_stored(&encode(&nested)).as_ref(), Ok(&nested));
+        let refusal =
+            decode_stored::<BTreeMap<u128, Vec<Option<Old>>>>(&encode(&nested)).unwrap_err().to_string();
+        assert!(refusal.contains("unknown field `nodes`"), "{refusal}");
+        assert!(decode_stored::<New>(&encode(&Old::Start { job: 7 })).is_ok());
     }
 
     #[test]

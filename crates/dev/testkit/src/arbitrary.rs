@@ -2,6 +2,9 @@
 //!
 //! This is a deserializer that makes its input up, so a new message is covered without any work.
 
+use std::collections::{BTreeSet, VecDeque};
+use std::fmt;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -23,59 +26,124 @@ const TEXTS: [&str; 12] = [
     "%j%%%",
 ];
 
-pub struct Fuzzer(StdRng);
+pub struct Fuzzer {
+    random: StdRng,
+    /// Only while it makes examples.
+    trail: Option<Trail>,
+}
+
+/// The parts of a type that a value has.
+#[derive(Default)]
+struct Trail {
+    /// The way from the whole value to the part that is being made.
+    steps: Vec<Step>,
+    parts: BTreeSet<Vec<Step>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    /// A field or a variant, with the name of its type.
+    Named(&'static str, &'static str),
+    Place(usize),
+    Kind(&'static str),
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Named(owner, name) => write!(f, "{owner}.{name}"),
+            Self::Place(place) => place.fmt(f),
+            Self::Kind(kind) => f.write_str(kind),
+        }
+    }
+}
 
 impl Fuzzer {
     /// Takes its seed from `FUZZ_SEED` or from chance, and prints it so that a failure can be replayed.
     pub fn from_environment() -> Self {
         let seed = std::env::var("FUZZ_SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap());
         eprintln!("FUZZ_SEED={seed}");
-        Self(StdRng::seed_from_u64(seed))
+        Self { random: StdRng::seed_from_u64(seed), trail: None }
+    }
+
+    /// Always makes the same values. Their numbers are wide, and their texts pass for the names of nodes.
+    pub(crate) fn for_examples() -> Self {
+        Self { random: StdRng::seed_from_u64(0), trail: Some(Trail::default()) }
+    }
+
+    /// Also describes each part of the value, such as `Commit.extents []`, from the nearest field or variant on.
+    pub(crate) fn value_with_parts<T: DeserializeOwned>(&mut self) -> (T, Vec<String>) {
+        let value = self.value();
+        let describe = |part: Vec<Step>| Vec::from_iter(part.iter().map(Step::to_string)).join(" ");
+        (
+            value,
+            self.trail.iter_mut().flat_map(|trail| std::mem::take(&mut trail.parts)).map(describe).collect(),
+        )
+    }
+
+    fn within<T>(&mut self, step: Step, make: impl FnOnce(&mut Self) -> T) -> T {
+        if let Some(Trail { steps, parts }) = &mut self.trail {
+            steps.push(step);
+            let from = steps.iter().rposition(|step| matches!(step, Step::Named(..))).unwrap_or(0);
+            parts.insert(steps[from..].into());
+        }
+        let made = make(self);
+        self.trail.iter_mut().for_each(|trail| _ = trail.steps.pop());
+        made
     }
 
     pub fn value<T: DeserializeOwned>(&mut self) -> T {
-        let found = (0..100_000).find_map(|_| T::deserialize(&mut *self).ok());
+        let found = (0..100_000).find_map(|_| {
+            self.trail.iter_mut().for_each(|trail| trail.parts.clear());
+            T::deserialize(&mut *self).ok()
+        });
         found.unwrap_or_else(|| panic!("cannot make up a {}", std::any::type_name::<T>()))
     }
 
     pub fn noise(&mut self, length: usize) -> Vec<u8> {
-        (0..length).map(|_| self.0.random()).collect()
+        (0..length).map(|_| self.random.random()).collect()
     }
 
     /// Flips, cuts, or splices in the encoding of a huge length.
     pub fn damage(&mut self, bytes: &mut Vec<u8>) {
-        let at = self.0.random_range(0..=bytes.len());
-        match self.0.random_range(0..4) {
+        let at = self.random.random_range(0..=bytes.len());
+        match self.random.random_range(0..4) {
             0 => bytes.truncate(at),
             1 => drop(bytes.splice(at..at, [0xFF; 8].into_iter().chain([0x7F]))),
-            2 if at < bytes.len() => bytes[at] ^= 1 << self.0.random_range(0..8),
-            _ => bytes.insert(at, self.0.random()),
+            2 if at < bytes.len() => bytes[at] ^= 1 << self.random.random_range(0..8),
+            _ => bytes.insert(at, self.random.random()),
         }
     }
 
     /// Mostly small, so that requests get past the first check, and otherwise at an edge.
     fn number(&mut self) -> u64 {
-        match self.0.random_range(0..10) {
-            0..5 => self.0.random_range(0..4),
-            5..7 => 1 << self.0.random_range(0..64),
-            7..9 => u64::MAX - self.0.random_range(0..2),
-            _ => self.0.random(),
+        match self.random.random_range(0..10) {
+            _ if self.trail.is_some() => self.random.random(),
+            0..5 => self.random.random_range(0..4),
+            5..7 => 1 << self.random.random_range(0..64),
+            7..9 => u64::MAX - self.random.random_range(0..2),
+            _ => self.random.random(),
         }
     }
 
     fn text(&mut self) -> &'static str {
-        TEXTS.choose(&mut self.0).unwrap()
+        TEXTS[if self.trail.is_some() { 2..6 } else { 0..TEXTS.len() }].choose(&mut self.random).unwrap()
     }
 
     fn some_items(&mut self) -> Items<'_> {
-        Items { left: self.0.random_range(0..3), fuzzer: self }
+        let length = self.random.random_range(0..3);
+        self.items(vec![Step::Kind("[]"); length])
+    }
+
+    fn items(&mut self, steps: impl IntoIterator<Item = Step>) -> Items<'_> {
+        Items { left: VecDeque::from_iter(steps), fuzzer: self }
     }
 }
 
 macro_rules! numbers {
     ($($method:ident $visit:ident $type:ty),*) => {
         $(fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-            visitor.$visit(self.number() as $type)
+            visitor.$visit(self.within(Step::Kind(stringify!($type)), Fuzzer::number) as $type)
         })*
     };
 }
@@ -99,30 +167,36 @@ impl<'de> de::Deserializer<'de> for &mut Fuzzer {
     }
 
     methods! {
-        deserialize_any(self; visitor) { visitor.visit_unit() }
-        deserialize_u128(self; visitor) { visitor.visit_u128(self.0.random()) }
-        deserialize_bool(self; visitor) { visitor.visit_bool(self.0.random()) }
+        deserialize_any(self; visitor) { self.within(Step::Kind("()"), |_| visitor.visit_unit()) }
+        deserialize_u128(self; visitor) { visitor.visit_u128(self.random.random()) }
+        deserialize_bool(self; visitor) { visitor.visit_bool(self.random.random()) }
         deserialize_str(self; visitor) { visitor.visit_str(self.text()) }
         deserialize_string(self; visitor) { visitor.visit_str(self.text()) }
         deserialize_bytes(self; visitor) { visitor.visit_bytes(self.text().as_bytes()) }
         deserialize_byte_buf(self; visitor) { visitor.visit_bytes(self.text().as_bytes()) }
         deserialize_option(self; visitor) {
-            if self.0.random() { visitor.visit_some(self) } else { visitor.visit_none() }
+            if self.random.random() {
+                self.within(Step::Kind("?"), |it| visitor.visit_some(it))
+            } else {
+                visitor.visit_none()
+            }
         }
         deserialize_newtype_struct(self, _name: &'static str; visitor) { visitor.visit_newtype_struct(self) }
         deserialize_seq(self; visitor) { visitor.visit_seq(self.some_items()) }
         deserialize_map(self; visitor) { visitor.visit_map(self.some_items()) }
-        deserialize_tuple(self, left: usize; visitor) { visitor.visit_seq(Items { fuzzer: self, left }) }
-        deserialize_tuple_struct(self, _name: &'static str, length: usize; visitor) {
-            self.deserialize_tuple(length, visitor)
+        deserialize_tuple(self, length: usize; visitor) { visitor.visit_seq(self.items((0..length).map(Step::Place))) }
+        deserialize_tuple_struct(self, name: &'static str, length: usize; visitor) {
+            self.within(Step::Named(name, ""), |it| it.deserialize_tuple(length, visitor))
         }
-        deserialize_struct(self, _name: &'static str, fields: Names; visitor) {
-            self.deserialize_tuple(fields.len(), visitor)
+        deserialize_struct(self, name: &'static str, fields: Names; visitor) {
+            visitor.visit_seq(self.items(fields.iter().map(|field| Step::Named(name, field))))
         }
         deserialize_enum(self, name: &'static str, variants: Names; visitor) {
             // An `OsString` is an enum whose second variant only Windows accepts.
             let choices = if name == "OsString" { 1 } else { variants.len() as u32 };
-            visitor.visit_enum(Variant { index: self.0.random_range(0..choices), fuzzer: self })
+            let index = self.random.random_range(0..choices);
+            let step = Step::Named(name, variants[index as usize]);
+            self.within(step, |fuzzer| visitor.visit_enum(Variant { index, fuzzer }))
         }
     }
 
@@ -135,16 +209,14 @@ impl<'de> de::Deserializer<'de> for &mut Fuzzer {
 
 struct Items<'a> {
     fuzzer: &'a mut Fuzzer,
-    left: usize,
+    left: VecDeque<Step>,
 }
 
 impl<'de> de::SeqAccess<'de> for Items<'_> {
     type Error = Error;
 
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>, Error> {
-        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
-        self.left = left;
-        seed.deserialize(&mut *self.fuzzer).map(Some)
+        self.left.pop_front().map(|step| self.fuzzer.within(step, |it| seed.deserialize(it))).transpose()
     }
 }
 
@@ -156,7 +228,7 @@ impl<'de> de::MapAccess<'de> for Items<'_> {
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Error> {
-        seed.deserialize(&mut *self.fuzzer)
+        self.fuzzer.within(Step::Kind("=>"), |it| seed.deserialize(it))
     }
 }
 
@@ -186,7 +258,9 @@ impl<'de> de::VariantAccess<'de> for Variant<'_> {
     }
 
     methods! {
-        tuple_variant(self, left: usize; visitor) { visitor.visit_seq(Items { fuzzer: self.fuzzer, left }) }
-        struct_variant(self, fields: Names; visitor) { self.tuple_variant(fields.len(), visitor) }
+        tuple_variant(self, length: usize; visitor) { de::Deserializer::deserialize_tuple(self.fuzzer, length, visitor) }
+        struct_variant(self, fields: Names; visitor) {
+            visitor.visit_seq(self.fuzzer.items(fields.iter().map(|field| Step::Kind(field))))
+        }
     }
 }

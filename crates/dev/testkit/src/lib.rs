@@ -4,6 +4,7 @@
 
 mod account;
 mod arbitrary;
+pub mod examples;
 mod job;
 mod known_issue;
 mod link;
