@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{GroupId, LogMark};
 
+use crate::stable::live;
 use crate::{Addresses, LogId, MemberId, Vote, era};
 
 /// What one replica has, at some time after the asker started.
@@ -25,7 +26,9 @@ pub struct Answer {
     pub group: Option<GroupId>,
     /// Its disk has the rack's id, or has been in use under the rack's present credentials.
     pub is_native: bool,
+    #[serde(with = "live")]
     pub vote: Option<Vote>,
+    #[serde(with = "live")]
     pub last_log: Option<LogId>,
     /// The newest membership in its log.
     pub voters: Addresses,

@@ -41,8 +41,9 @@ impl<S: StateMachine> Clone for Group<S> {
 impl<S: StateMachine> Group<S> {
     /// Returns once the command is durable on a quorum, and applied here. Concurrent commands share a sync.
     pub async fn propose(&self, command: &S::Command) -> Result<S::Reply, GroupError> {
-        let write = self.as_leader()?.client_write(Encoded::of(&(self.0.nonce, command)));
-        Ok(self.while_leading(COMMIT_TIMEOUT, write).await?.data.decode())
+        let write = self.as_leader()?.client_write(Encoded::of(self.0.nonce, command));
+        let reply = self.while_leading(COMMIT_TIMEOUT, write).await?.data;
+        Ok(*reply.downcast().expect("this process applied the command, and made the reply"))
     }
 
     /// Sees every command that any leader confirmed before the call. It costs a round trip, and no sync.

@@ -5,12 +5,13 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
 use sk_protocol::ids::LogMark;
+
+use crate::stable::Trailer;
 
 const LEADERS_MAX: usize = 1024;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct History {
     /// Each leader's last command, oldest first.
     ends: VecDeque<LogMark>,
@@ -36,18 +37,13 @@ impl History {
             || self.ends.iter().rev().any(|end| end.has_same_leader(mark) && end.index >= mark.index)
     }
 
-    /// A trailer, so that a large state need not be copied.
-    pub fn append_to(&self, state: Vec<u8>) -> Vec<u8> {
-        let length = state.len() as u64;
-        let mut snapshot = postcard::to_extend(self, state).expect("it is plain data");
-        snapshot.extend(length.to_le_bytes());
-        snapshot
+    pub fn to_trailer(&self, is_old: bool) -> Trailer {
+        Trailer { ends: self.ends.clone(), forgotten: self.forgotten, is_old }
     }
+}
 
-    /// The inverse of [`Self::append_to`].
-    pub fn split_off(snapshot: &[u8]) -> Option<(&[u8], Self)> {
-        let (rest, length) = snapshot.split_last_chunk()?;
-        let (state, history) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
-        Some((state, postcard::from_bytes(history).ok()?))
+impl From<Trailer> for History {
+    fn from(Trailer { ends, forgotten, .. }: Trailer) -> Self {
+        Self { ends, forgotten }
     }
 }

@@ -21,39 +21,46 @@ mod operator;
 mod own_links;
 mod replica;
 mod sockets;
+pub mod stable;
 mod status;
 mod succession;
 #[cfg(test)]
 mod tests;
 mod witnesses;
 
+pub use disk::{Disk, Folder};
 pub use group::{Group, GroupError};
-pub use machine::StateMachine;
+pub use log_file::{FORMAT as FILE_FORMAT, file_of, intact_records};
+pub use machine::{Predecessor, StateMachine};
 pub use operator::{accept_loss, keep_storage_position, proceed_without};
 pub use status::GroupStatus;
 pub use succession::{Fitness, Succession};
 
-/// An encoded command or reply. Raft needs no more, so it is compiled once for all state machines.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Encoded(bytes::Bytes);
+use crate::stable::Encoded;
 
 impl Encoded {
-    fn of(value: &impl serde::Serialize) -> Self {
-        Self(postcard::to_stdvec(value).expect("commands and replies are plain data").into())
+    fn of(nonce: u64, command: &impl serde::Serialize) -> Self {
+        Self::Command { nonce, command: sk_protocol::codec::encode(command).into() }
     }
 
-    fn decode<T: serde::de::DeserializeOwned>(&self) -> T {
-        postcard::from_bytes(&self.0).expect("checksummed, and encoded by the same version")
+    fn len(&self) -> usize {
+        match self {
+            Self::Command { command, .. } | Self::OldCommand { command, .. } => command.len(),
+            Self::OldBlank => 0,
+        }
     }
 }
 
 impl std::fmt::Display for Encoded {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} bytes", self.0.len())
+        write!(f, "{} bytes", self.len())
     }
 }
 
-openraft::declare_raft_types!(pub Types: D = Encoded, R = Encoded);
+/// A state machine's reply, which never leaves the process that proposed the command.
+type AnyReply = Box<dyn std::any::Any + Send + Sync>;
+
+openraft::declare_raft_types!(pub Types: D = Encoded, R = AnyReply);
 
 /// A member's index within its role. All members of a group have the same role.
 type MemberId = u64;

@@ -6,36 +6,29 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use openraft::EntryPayload;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use sk_protocol::ids::GroupId;
 
 use crate::disk::Disk;
 use crate::log_file::{self, LOG_FILE, Write, Writer};
+use crate::stable::Record;
+use crate::stable::live::Live;
 use crate::{Entry, LogId, StoredMembership, Types, Vote};
 
 /// The most that one message to a follower carries, unless a single entry is larger.
 const MESSAGE_BYTES_MAX: usize = 1 << 20;
 
-#[derive(Serialize, Deserialize)]
-enum Record {
-    Vote(Vote),
-    Entry(Entry),
-    TruncateAfter(Option<LogId>),
-    Purge(LogId),
-    /// Always the first, so that no damage leaves entries without it.
-    Group(GroupId),
-    /// The key of the rack's credentials, when this log was last found to be the rack's.
-    Authority(Vec<u8>),
-}
+/// Fails for an entry that could not be applied.
+pub type Check = fn(&Entry) -> io::Result<()>;
 
 #[derive(Default)]
 struct Contents {
     group: Option<GroupId>,
-    authority: Option<Vec<u8>>,
+    authority: Option<Bytes>,
     vote: Option<Vote>,
     purged: Option<LogId>,
     entries: BTreeMap<u64, Entry>,
@@ -46,14 +39,14 @@ impl Contents {
         match record {
             Record::Group(group) => self.group = Some(group),
             Record::Authority(key) => self.authority = Some(key),
-            Record::Vote(vote) => self.vote = Some(vote),
-            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            Record::Vote(vote) => self.vote = Some(Live::from_stable(vote)),
+            Record::Entry(entry) => drop(self.entries.insert(entry.id.index, Live::from_stable(entry))),
             Record::TruncateAfter(last) => {
                 drop(self.entries.split_off(&last.map_or(0, |last| last.index + 1)))
             }
             Record::Purge(last) => {
                 self.entries = self.entries.split_off(&(last.index + 1));
-                self.purged = Some(last);
+                self.purged = Some(Live::from_stable(last));
             }
         }
     }
@@ -69,18 +62,14 @@ impl Contents {
     }
 
     fn to_file(&self) -> Vec<u8> {
-        let mut file = log_file::header();
         let head = [
             self.group.map(Record::Group),
             self.authority.clone().map(Record::Authority),
-            self.vote.map(Record::Vote),
-            self.purged.map(Record::Purge),
+            self.vote.to_stable().map(Record::Vote),
+            self.purged.to_stable().map(Record::Purge),
         ];
-        let entries = self.entries.values().cloned().map(Record::Entry);
-        for record in head.into_iter().flatten().chain(entries) {
-            log_file::push_record(&mut file, &record);
-        }
-        file
+        let entries = self.entries.values().map(Live::to_stable).map(Record::Entry);
+        log_file::file_of(head.into_iter().flatten().chain(entries))
     }
 }
 
@@ -88,11 +77,13 @@ impl Contents {
 pub struct Log {
     contents: Arc<Mutex<Contents>>,
     writer: Writer,
+    check: Check,
 }
 
 impl Log {
-    pub fn open(disk: Arc<dyn Disk>, snapshot_end: Option<LogId>) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, snapshot_end: Option<LogId>, check: Check) -> io::Result<Self> {
         let mut contents = Contents::read(&*disk)?;
+        contents.entries.values().try_for_each(check)?;
         if contents.purged > snapshot_end {
             tracing::warn!(
                 "the log continues a snapshot that is missing or damaged; starting from what is left"
@@ -102,7 +93,7 @@ impl Log {
         }
         // Rewriting drops a torn tail, in which a later record might otherwise come back to life.
         let writer = Writer::start(disk, contents.to_file())?;
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), writer })
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), writer, check })
     }
 
     /// Returns once all that the log shows is durable. What it read may only have been in the page cache.
@@ -137,7 +128,7 @@ impl Log {
         if self.has_served_under(authority) {
             return Ok(());
         }
-        self.write_durably(self.record([Record::Authority(authority.into())])).await
+        self.write_durably(self.record([Record::Authority(Bytes::copy_from_slice(authority))])).await
     }
 
     /// Names an empty log's group. A founder's first entry is written in the same step.
@@ -145,7 +136,7 @@ impl Log {
         let file = {
             let mut contents = self.contents.lock();
             contents.group = Some(group);
-            first.into_iter().for_each(|entry| contents.apply(Record::Entry(entry)));
+            first.into_iter().for_each(|entry| contents.apply(Record::Entry(entry.to_stable())));
             contents.to_file()
         };
         self.write_durably(Write::Replace(file)).await
@@ -202,7 +193,7 @@ impl Log {
 
     #[cfg(test)]
     pub async fn append_durably(&self, entry: Entry) -> io::Result<()> {
-        self.write_durably(self.record([Record::Entry(entry)])).await
+        self.write_durably(self.record([Record::Entry(entry.to_stable())])).await
     }
 
     fn record(&self, records: impl IntoIterator<Item = Record>) -> Write {
@@ -223,7 +214,7 @@ impl Log {
 }
 
 fn command_bytes(entry: &Entry) -> usize {
-    if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
+    if let EntryPayload::Normal(command) = &entry.payload { command.len() } else { 0 }
 }
 
 impl RaftLogReader<Types> for Log {
@@ -268,25 +259,27 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write_durably(self.record([Record::Vote(*vote)])).await
+        self.write_durably(self.record([Record::Vote(vote.to_stable())])).await
     }
 
     async fn append<I>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let write = self.record(entries.into_iter().map(Record::Entry));
+        // An entry that this build cannot apply is neither stored nor acknowledged, so no leader can commit it by our word.
+        let checked = |entry| (self.check)(&entry).map(|()| Record::Entry(entry.to_stable()));
+        let write = self.record(entries.into_iter().map(checked).collect::<io::Result<Vec<_>>>()?);
         self.writer.queue(write, done).await
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.write_durably(self.record([Record::TruncateAfter(last)])).await
+        self.write_durably(self.record([Record::TruncateAfter(last.to_stable())])).await
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
         let file = {
             let mut contents = self.contents.lock();
-            contents.apply(Record::Purge(last));
+            contents.apply(Record::Purge(last.to_stable()));
             contents.to_file()
         };
         self.writer.queue(Write::Replace(file), IOFlushed::noop()).await

@@ -1,5 +1,6 @@
 //! Checksummed records on disk, and the thread that makes many of them durable with one sync.
 
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use openraft::storage::IOFlushed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sk_protocol::codec;
 use sk_sys::shortage::is_shortage;
 use tokio::sync::mpsc;
 use twox_hash::XxHash3_64;
@@ -15,28 +17,36 @@ use crate::Types;
 use crate::disk::Disk;
 
 pub const LOG_FILE: &str = "log";
-/// 1: the first. 2: logs and snapshots name their group. 3: and the leaders that wrote them.
-const FORMAT: u32 = 3;
+/// Of the framing and of the encoding, and not of what the records hold, which may gain fields.
+///
+/// 1: the first. 2: logs and snapshots name their group. 3: and the leaders that wrote them. 4: records have tagged fields.
+pub const FORMAT: u8 = 4;
 const QUEUED_WRITES_MAX: usize = 1024;
 /// The file grows by this many zeros at a time, because a sync that changes no size skips the file system's journal.
 const GROWTH_BYTES: usize = 1 << 20;
 
-/// The start of every file. It is a record too, so damage is not mistaken for another format.
+/// The start of every file. It has a checksum too, so damage is not mistaken for another format.
 pub fn header() -> Vec<u8> {
     let mut bytes = Vec::new();
-    push_record(&mut bytes, &FORMAT);
+    push_body(&mut bytes, &[FORMAT]);
     bytes
 }
 
-pub fn push_record(file: &mut Vec<u8>, record: &impl Serialize) {
-    let body = postcard::to_stdvec(record).expect("records are plain data");
-    file.extend((body.len() as u64).to_le_bytes());
-    file.extend(XxHash3_64::oneshot(&body).to_le_bytes());
-    file.extend(body);
+/// A whole file.
+pub fn file_of(records: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
+    let mut file = header();
+    records.into_iter().for_each(|record| push_record(&mut file, &record));
+    file
 }
 
-fn take_record<T: DeserializeOwned>(file: &mut &[u8]) -> Option<T> {
-    postcard::from_bytes(take_body(file)?).ok()
+pub fn push_record(file: &mut Vec<u8>, record: &impl Serialize) {
+    push_body(file, &codec::encode(record));
+}
+
+pub fn push_body(file: &mut Vec<u8>, body: &[u8]) {
+    file.extend((body.len() as u64).to_le_bytes());
+    file.extend(XxHash3_64::oneshot(body).to_le_bytes());
+    file.extend(body);
 }
 
 fn take_body<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
@@ -50,36 +60,52 @@ fn take_body<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
     Some(body)
 }
 
+/// The bodies up to the first torn or damaged record, beginning with the header's, and the bytes that are left.
+pub fn intact_records(mut file: &[u8]) -> (Vec<&[u8]>, &[u8]) {
+    (std::iter::from_fn(|| take_body(&mut file)).collect(), file)
+}
+
 /// How much of the file a start would find, unless that cannot be told just now.
 pub fn intact_bytes(disk: &dyn Disk, name: &str) -> Option<usize> {
     let contents = match disk.read(name) {
         Err(error) if is_shortage(&error) => return None,
         other => other.ok().flatten().unwrap_or_default(),
     };
-    let mut rest = &contents[..];
-    while take_body(&mut rest).is_some() {}
-    Some(contents.len() - rest.len())
+    Some(contents.len() - intact_records(&contents).1.len())
 }
 
 /// Reads up to the first torn or damaged record. What is left is an old disk, which a replica must expect anyway.
+///
+/// A record with a right checksum is as it was written. If it cannot be decoded, the whole file is refused.
 pub fn read_records<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
     let Some(contents) = disk.read(name)? else { return Ok(Vec::new()) };
-    let mut rest = &contents[..];
-    let records = match take_record::<u32>(&mut rest) {
-        Some(FORMAT) => std::iter::from_fn(|| take_record(&mut rest)).collect(),
-        Some(other) => {
+    let (bodies, rest) = intact_records(&contents);
+    match bodies.first() {
+        None | Some([FORMAT]) => {}
+        Some([other]) => {
             return Err(io::Error::other(format!(
                 "its {name} file has disk format {other}, and this program reads format {FORMAT}; \
-                 run the version that wrote it, or empty the folder so that the other members refill it"
+                 run the release that wrote it"
             )));
         }
-        None => Vec::new(),
+        Some(_) => return Err(undecodable(format_args!("its {name} file"), "an unknown header")),
+    }
+    let decode = |(number, body): (usize, &&[u8])| {
+        codec::decode_stored(body)
+            .map_err(|error| undecodable(format_args!("record {number} of its {name} file"), error))
     };
+    let records = bodies.iter().enumerate().skip(1).map(decode).collect::<io::Result<_>>()?;
     if rest.iter().any(|&byte| byte != 0) {
         tracing::warn!("the {name} file is torn or damaged; keeping the rest of it as {name}.damaged");
         disk.keep_if_possible(&format!("{name}.damaged"), rest);
     }
     Ok(records)
+}
+
+/// The refusal of bytes that are intact, but mean nothing to this build.
+pub fn undecodable(what: impl Display, cause: impl Display) -> io::Error {
+    let advice = "a later release has probably written it, so run that one; nothing was dropped";
+    io::Error::new(io::ErrorKind::InvalidData, format!("{what} cannot be decoded ({cause:#}); {advice}"))
 }
 
 pub enum Write {

@@ -1,7 +1,7 @@
 //! The user's state machine, and its snapshots.
 
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -11,12 +11,16 @@ use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sk_protocol::codec;
 use sk_protocol::ids::{GroupId, LogMark};
 use tokio::sync::watch;
 
 use crate::disk::Disk;
 use crate::history::History;
-use crate::{Encoded, LogId, Snapshot, SnapshotMeta, StoredMembership, Types, log_file};
+use crate::log_file::{self, undecodable};
+use crate::stable::live::Live;
+use crate::stable::{self, Trailer};
+use crate::{AnyReply, Encoded, Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 
 const SNAPSHOT_FILE: &str = "snapshot";
 /// A snapshot is due when the log since the last is as large as that snapshot, and at least this large.
@@ -27,9 +31,10 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// State that every replica derives from the same commands in the same order. It lives in memory.
 pub trait StateMachine: Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send + Sync;
-    type Reply: Serialize + DeserializeOwned + Send;
+    type Reply: Send + Sync + 'static;
 
-    /// Must depend on nothing but the state and the command: no clock, no randomness, no hash order.
+    /// Must depend on nothing but the state and the command: no clock, no randomness, no hash order. Logs outlive
+    /// releases, so what a command does must never change.
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
     /// No command is applied meanwhile, so it should be quick.
     fn snapshot(&self) -> Vec<u8>;
@@ -38,11 +43,32 @@ pub trait StateMachine: Send + Sync + 'static {
         let snapshot = self.snapshot();
         Box::new(|| snapshot)
     }
+    /// If it fails, it must have changed nothing.
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()>;
+
+    /// For a log that begins with a predecessor's commands: that predecessor, from its snapshot or else new.
+    fn predecessor(_snapshot: Option<&[u8]>) -> anyhow::Result<Box<dyn Predecessor>> {
+        anyhow::bail!("this state machine has no predecessor")
+    }
+}
+
+/// An earlier release's state machine, whose commands have no equivalents today.
+///
+/// No replica knows alone how much of its log is committed, so none can replace those commands by their result. They
+/// stay in the log, and Raft settles them as it does any others. The first leader of the new release appends a blank
+/// entry, as every leader does. There each replica [hands over](Self::hand_over), so all do so with the same state.
+pub trait Predecessor: Send + Sync {
+    fn apply(&mut self, command: &[u8]) -> anyhow::Result<()>;
+    /// For [`StateMachine::predecessor`].
+    fn snapshot(&self) -> Vec<u8>;
+    /// For [`StateMachine::restore`].
+    fn hand_over(&self) -> Vec<u8>;
 }
 
 pub struct Applied<S> {
     pub state: S,
+    /// While there is one, `state` is still that of an empty log.
+    predecessor: Option<Box<dyn Predecessor>>,
     pub last: Option<LogId>,
     pub membership: StoredMembership,
     pub history: History,
@@ -59,18 +85,21 @@ pub struct Machine<S> {
     snapshot: Mutex<Option<Snapshot>>,
     snapshot_bytes: AtomicUsize,
     log_bytes: AtomicUsize,
+    /// No snapshot has been taken since the predecessor handed over.
+    has_taken_over: AtomicBool,
 }
 
 impl<S: StateMachine> Machine<S> {
     pub fn open(disk: Arc<dyn Disk>, state: S) -> io::Result<Self> {
-        let stored =
-            log_file::read_records::<(Option<GroupId>, SnapshotMeta, Bytes)>(&*disk, SNAPSHOT_FILE)?.pop();
-        let group = stored.as_ref().and_then(|stored| stored.0);
-        let snapshot = stored.map(|(_, meta, snapshot)| Snapshot { meta, snapshot });
+        let stored = log_file::read_records::<stable::Snapshot>(&*disk, SNAPSHOT_FILE)?.pop();
+        let group = stored.as_ref().and_then(|stored| stored.group);
+        let snapshot =
+            stored.map(|stored| Snapshot { meta: Live::from_stable(stored.meta), snapshot: stored.data });
         let machine = Self {
             group: group.map(OnceLock::from).unwrap_or_default(),
             applied: RwLock::new(Applied {
                 state,
+                predecessor: None,
                 last: None,
                 membership: StoredMembership::default(),
                 history: History::default(),
@@ -80,8 +109,9 @@ impl<S: StateMachine> Machine<S> {
             snapshot: Mutex::new(snapshot.clone()),
             snapshot_bytes: AtomicUsize::new(snapshot.as_ref().map_or(0, |stored| stored.snapshot.len())),
             log_bytes: AtomicUsize::new(0),
+            has_taken_over: AtomicBool::new(false),
         };
-        snapshot.map_or(Ok(()), |snapshot| machine.restore(&snapshot))?;
+        snapshot.map_or(Ok(()), |snapshot| machine.restore(&snapshot, "its snapshot"))?;
         Ok(machine)
     }
 
@@ -95,14 +125,78 @@ impl<S: StateMachine> Machine<S> {
     }
 
     pub fn snapshot_is_due(&self) -> bool {
-        self.log_bytes.load(Ordering::Relaxed) > self.snapshot_bytes().max(LOG_BYTES_MIN)
+        self.has_taken_over.load(Ordering::Relaxed)
+            || self.log_bytes.load(Ordering::Relaxed) > self.snapshot_bytes().max(LOG_BYTES_MIN)
     }
 
-    fn restore(&self, snapshot: &Snapshot) -> io::Result<()> {
+    /// Fails for an entry whose command this build cannot decode.
+    pub fn check(entry: &Entry) -> io::Result<()> {
+        match &entry.payload {
+            EntryPayload::Normal(Encoded::Command { command, .. }) => {
+                codec::decode_stored::<S::Command>(command)
+                    .map(drop)
+                    .map_err(|error| undecodable_entry(entry.log_id, error))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// An entry that fails has changed nothing.
+    fn apply(&self, Entry { log_id, payload }: Entry) -> io::Result<Option<S::Reply>> {
+        let applied = &mut *self.applied.write();
+        let (mut proposer, mut reply) = (None, None);
+        let refusal = |error: anyhow::Error| undecodable_entry(log_id, error);
+        if matches!(payload, EntryPayload::Blank | EntryPayload::Normal(Encoded::Command { .. }))
+            && let Some(predecessor) = &applied.predecessor
+        {
+            applied.state.restore(&predecessor.hand_over()).map_err(refusal)?;
+            applied.predecessor = None;
+            self.has_taken_over.store(true, Ordering::Relaxed);
+        }
+        match payload {
+            EntryPayload::Blank | EntryPayload::Normal(Encoded::OldBlank) => {}
+            EntryPayload::Membership(members) => {
+                applied.membership = StoredMembership::new(Some(log_id), members)
+            }
+            EntryPayload::Normal(Encoded::Command { nonce, command }) => {
+                self.log_bytes.fetch_add(command.len() + ENTRY_OVERHEAD_BYTES, Ordering::Relaxed);
+                let command =
+                    codec::decode_stored(&command).map_err(|error| undecodable_entry(log_id, error))?;
+                (proposer, reply) = (Some(nonce), Some(applied.state.apply(command)));
+            }
+            EntryPayload::Normal(Encoded::OldCommand { nonce, command }) => {
+                let predecessor = match &mut applied.predecessor {
+                    Some(predecessor) => predecessor,
+                    none => none.insert(S::predecessor(None).map_err(refusal)?),
+                };
+                predecessor.apply(&command).map_err(refusal)?;
+                proposer = Some(nonce);
+            }
+        }
+        if let Some(nonce) = proposer {
+            let group = self.group.get().copied().unwrap_or_default();
+            applied.history.extend(LogMark {
+                group,
+                term: log_id.leader_id.term,
+                nonce,
+                index: log_id.index,
+            });
+        }
+        applied.last = Some(log_id);
+        Ok(reply)
+    }
+
+    /// If it fails, it has changed nothing. `what` names the snapshot in the error.
+    fn restore(&self, snapshot: &Snapshot, what: &str) -> io::Result<()> {
         let mut applied = self.applied.write();
-        let (state, history) = History::split_off(&snapshot.snapshot).ok_or(io::ErrorKind::InvalidData)?;
-        applied.state.restore(state).map_err(io::Error::other)?;
-        applied.history = history;
+        let (state, trailer) =
+            Trailer::split_off(&snapshot.snapshot).map_err(|error| undecodable(what, error))?;
+        let predecessor = match trailer.is_old {
+            true => S::predecessor(Some(state)).map(Some),
+            false => applied.state.restore(state).map(|()| None),
+        };
+        applied.predecessor = predecessor.map_err(|error| undecodable(what, error))?;
+        applied.history = trailer.into();
         applied.last = snapshot.meta.last_log_id;
         applied.membership = snapshot.meta.last_membership.clone();
         self.progress.send_replace(applied.last.map_or(0, |last| last.index));
@@ -112,10 +206,15 @@ impl<S: StateMachine> Machine<S> {
     fn take_snapshot(&self) -> Snapshot {
         let applied = self.applied.read();
         self.log_bytes.store(0, Ordering::Relaxed);
+        self.has_taken_over.store(false, Ordering::Relaxed);
         let meta = SnapshotMeta { last_log_id: applied.last, last_membership: applied.membership.clone() };
-        let (finish, history) = (applied.state.begin_snapshot(), applied.history.clone());
+        let trailer = applied.history.to_trailer(applied.predecessor.is_some());
+        let finish = match applied.predecessor.as_ref().map(|predecessor| predecessor.snapshot()) {
+            Some(old) => Box::new(|| old),
+            None => applied.state.begin_snapshot(),
+        };
         drop(applied);
-        Snapshot { meta, snapshot: history.append_to(finish()).into() }
+        Snapshot { meta, snapshot: trailer.append_to(finish()) }
     }
 
     fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
@@ -142,10 +241,13 @@ impl<S: StateMachine> Machine<S> {
     }
 
     fn to_file(&self, snapshot: &Snapshot) -> Vec<u8> {
-        let mut file = log_file::header();
-        log_file::push_record(&mut file, &(self.group.get(), &snapshot.meta, &snapshot.snapshot));
-        file
+        let (group, meta) = (self.group.get().copied(), snapshot.meta.to_stable());
+        log_file::file_of([stable::Snapshot { group, meta, data: snapshot.snapshot.clone() }])
     }
+}
+
+fn undecodable_entry(id: LogId, cause: impl std::fmt::Display) -> io::Error {
+    undecodable(format_args!("entry {} of the log", id.index), cause)
 }
 
 /// What openraft holds of the machine.
@@ -187,29 +289,9 @@ impl<S: StateMachine> RaftStateMachine<Types> for Driver<S> {
         E: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let mut applied = self.0.applied.write();
-            applied.last = Some(entry.log_id);
-            let mut reply = Encoded::default();
-            match entry.payload {
-                EntryPayload::Blank => {}
-                EntryPayload::Membership(members) => {
-                    applied.membership = StoredMembership::new(Some(entry.log_id), members);
-                }
-                EntryPayload::Normal(command) => {
-                    self.0.log_bytes.fetch_add(command.0.len() + ENTRY_OVERHEAD_BYTES, Ordering::Relaxed);
-                    let (nonce, command) = command.decode();
-                    let (term, index) = (entry.log_id.leader_id.term, entry.log_id.index);
-                    let group = self.0.group.get().copied().unwrap_or_default();
-                    applied.history.extend(LogMark { group, term, nonce, index });
-                    let answer = applied.state.apply(command);
-                    if responder.is_some() {
-                        reply = Encoded::of(&answer);
-                    }
-                }
-            }
-            drop(applied);
+            let reply = self.0.apply(entry)?;
             if let Some(responder) = responder {
-                responder.send(reply);
+                responder.send(reply.map_or_else(|| Box::new(()) as AnyReply, |reply| Box::new(reply)));
             }
         }
         let last = self.0.applied.read().last;
@@ -223,7 +305,12 @@ impl<S: StateMachine> RaftStateMachine<Types> for Driver<S> {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
         let snapshot = Snapshot { meta: meta.clone(), snapshot };
-        self.blocking(move |machine| machine.save(&snapshot).and_then(|()| machine.restore(&snapshot))).await
+        // The only snapshot on the disk is replaced once the new one has proved readable.
+        self.blocking(move |machine| {
+            machine.restore(&snapshot, "the leader's snapshot")?;
+            machine.save(&snapshot)
+        })
+        .await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {

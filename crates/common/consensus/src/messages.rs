@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
-    VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{GroupId, LogMark};
 
 use crate::census::Answer;
+use crate::stable::live;
 use crate::{Fitness, LogId, MemberId, SnapshotMeta, Types, Vote};
 
 #[derive(Serialize, Deserialize)]
@@ -23,17 +23,18 @@ pub enum Request {
     Census,
     /// The operator's override: stop waiting for this member's answer.
     ProceedWithout(MemberId),
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
-    Append(AppendEntriesRequest<Types>),
+    PreVote(#[serde(with = "live")] VoteRequest<Types>),
+    Vote(#[serde(with = "live")] VoteRequest<Types>),
+    Append(#[serde(with = "live")] AppendEntriesRequest<Types>),
     Snapshot(SnapshotPart),
     /// Whether this leader's history has the entry in [`Response::Committed`].
     Lineage {
+        #[serde(with = "live")]
         leader: Vote,
         is_shared: bool,
     },
     Fitness,
-    TakeOver(TransferLeaderRequest<Types>),
+    TakeOver(#[serde(with = "live")] TransferLeaderRequest<Types>),
     /// A storage node asks a manager how far the storage log has come.
     Testify,
     /// The operator tells a manager that, as the rack goes down.
@@ -44,7 +45,9 @@ pub enum Request {
 
 #[derive(Serialize, Deserialize)]
 pub struct SnapshotPart {
+    #[serde(with = "live")]
     pub vote: Vote,
+    #[serde(with = "live")]
     pub meta: SnapshotMeta,
     pub offset: u64,
     pub bytes: Bytes,
@@ -54,13 +57,13 @@ pub struct SnapshotPart {
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Census(Answer),
-    Vote(VoteResponse<Types>),
-    Append(Appended),
-    Snapshot(SnapshotResponse<Types>),
+    Vote(#[serde(with = "live")] VoteResponse<Types>),
+    Append(#[serde(with = "live")] AppendResult<Types>),
+    Snapshot(#[serde(with = "live")] SnapshotResponse<Types>),
     Fitness(Fitness),
     Testimony(Testimony),
     /// The follower has committed this entry in an earlier era, and takes no more until it hears of its lineage.
-    Committed(LogId),
+    Committed(#[serde(with = "live")] LogId),
     Done,
     /// To the asker, this is the same as silence.
     Abstained,
@@ -70,36 +73,4 @@ pub enum Response {
 #[derive(Serialize, Deserialize)]
 pub struct Testimony {
     pub position: Option<LogMark>,
-}
-
-/// An [`AppendResult`] on the wire.
-#[derive(Serialize, Deserialize)]
-pub enum Appended {
-    UpTo(Option<LogId>),
-    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
-    HigherVote(Vote),
-}
-
-impl From<AppendResult<Types>> for Appended {
-    fn from(result: AppendResult<Types>) -> Self {
-        match result {
-            Ok(last) => Self::UpTo(last),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
-            }
-            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
-        }
-    }
-}
-
-impl From<Appended> for AppendResult<Types> {
-    fn from(appended: Appended) -> Self {
-        match appended {
-            Appended::UpTo(last) => Ok(last),
-            Appended::Conflict { log_id, hint } => {
-                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
-            }
-            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        }
-    }
 }

@@ -160,7 +160,7 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         match self.lead(request.vote, Request::Append(request), CALL_TIMEOUT).await {
-            Some(Response::Append(result)) => Ok(result.into()),
+            Some(Response::Append(result)) => Ok(result),
             _ => Err(no_answer().into()),
         }
     }

@@ -116,7 +116,7 @@ impl<S: StateMachine> Replica<S> {
             disk.replace(OBSOLETE_FILE, &[])?;
         }
         let machine = Machine::open(disk.clone(), state)?;
-        let log = Log::open(disk.clone(), machine.applied.read().last)?;
+        let log = Log::open(disk.clone(), machine.applied.read().last, Machine::<S>::check)?;
         if log.group().is_some_and(|group| *machine.group.get_or_init(|| group) != group) {
             return Err(io::Error::other(
                 "its log and its snapshot are from different racks; empty the folder",
@@ -387,7 +387,7 @@ impl<S: StateMachine> Replica<S> {
                 if let Err(question) = self.vet(raft, request.vote).await {
                     return question;
                 }
-                raft.append_entries(request).await.ok().map(|result| Response::Append(result.into()))
+                raft.append_entries(request).await.ok().map(Response::Append)
             }
             (Request::Snapshot(part), Some(raft)) => match self.vet(raft, part.vote).await {
                 Ok(()) => self.receive_snapshot(raft, part).await,

@@ -32,4 +32,5 @@ pub use start::run;
 /// 6. The storage nodes' answer has the highest job id and epoch.
 /// 7. Commands name their leader.
 ///    Nodes have isolation limits of their own, and may return by themselves. Jobs claim their steps' nodes.
-pub const DISK_FORMAT: u32 = 7;
+/// 8. Fields have names, and can be added with no new format.
+pub const DISK_FORMAT: u32 = 8;

@@ -77,8 +77,12 @@ impl StateMachine for Replicated {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
-        self.state = RackState::from_stored(codec::decode(snapshot)?)?;
+        self.state = RackState::from_stored(codec::decode_stored(snapshot)?)?;
         self.announce();
         Ok(())
+    }
+
+    fn predecessor(snapshot: Option<&[u8]>) -> anyhow::Result<Box<dyn sk_consensus::Predecessor>> {
+        sk_format7::manager(snapshot)
     }
 }

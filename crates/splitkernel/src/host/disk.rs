@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use sk_format7::Conversion;
 use sk_protocol::ids::{NodeName, Role};
 
 use crate::trust;
@@ -54,21 +55,34 @@ fn check_label(dir: &Path, node: NodeName) -> Result<()> {
         Role::Manager => sk_manager::DISK_FORMAT,
         Role::Compute | Role::Memory => FORMAT,
     };
+    let label = |format| dir.join(format!("{node}{LABEL_SEPARATOR}{format}"));
+    let is_replica = matches!(node.role, Role::Storage | Role::Manager);
     for entry in fs::read_dir(dir)? {
         if let Some((owner, format)) = entry?.file_name().to_string_lossy().split_once(LABEL_SEPARATOR) {
-            ensure!(
-                format == ours.to_string(),
-                "it has format {format} and this build reads format {ours}; run the release that wrote it, \
-                 or, if the other nodes are running this one, empty the folder so that it catches up from them"
-            );
             ensure!(owner == node.to_string(), "it belongs to {owner}; give each node a folder of its own");
+            let advice = match format.parse() {
+                Ok(format) if format == ours || (is_replica && format == sk_format7::FORMAT) => continue,
+                Ok(..sk_format7::FORMAT) if is_replica => {
+                    "it is too old to convert, so copy the rack's files into a new rack with scripts/copy-old-rack"
+                }
+                _ => "a later release has written it, so run that one",
+            };
+            bail!("it has format {format} and this build reads format {ours}; {advice}. Nothing was changed");
         }
     }
-    let label = dir.join(format!("{node}{LABEL_SEPARATOR}{ours}"));
-    if !label.try_exists()? {
-        once_there_is_room(|| File::create(&label))?;
+    if label(ours).try_exists()? && !label(sk_format7::FORMAT).try_exists()? {
+        return Ok(());
     }
-    Ok(())
+    // A disk without a label is new, or lost its label in a power cut just after its first start.
+    if is_replica {
+        let conversion = Conversion::prepare(dir, node.role)?;
+        once_there_is_room(|| conversion.write())?;
+    }
+    once_there_is_room(|| match label(sk_format7::FORMAT).try_exists()? {
+        true => fs::rename(label(sk_format7::FORMAT), label(ours)),
+        false => File::create(label(ours)).map(drop),
+    })?;
+    Ok(File::open(dir)?.sync_all()?)
 }
 
 fn once_there_is_room<T>(attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {

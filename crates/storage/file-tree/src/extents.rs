@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use sk_protocol::storage::Extent;
 
 /// Disjoint extents, by where they end.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Extents(BTreeMap<u64, Extent>);
 
 impl Extents {
     pub fn count(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Extent> {
+        self.0.values()
     }
 
     pub fn ending_after(&self, offset: u64) -> impl Iterator<Item = Extent> {
@@ -47,6 +50,17 @@ impl Extents {
         }
         self.0.insert(extent.end(), extent);
         replaced
+    }
+}
+
+/// They must be disjoint.
+impl FromIterator<Extent> for Extents {
+    fn from_iter<I: IntoIterator<Item = Extent>>(extents: I) -> Self {
+        let mut map = BTreeMap::new();
+        map.extend(
+            extents.into_iter().map(|extent| (extent.offset.saturating_add(extent.length.into()), extent)),
+        );
+        Self(map)
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, FileTime, InodeId, Name, NewInode};
 
 use crate::Outcome;
@@ -13,13 +12,13 @@ pub const MODE_BITS: u16 = 0o7777;
 const DIRECTORY_SIZE: u64 = 4096;
 const TICK: Duration = Duration::from_nanos(1);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Inode {
     pub attributes: Attributes,
     pub body: Body,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub enum Body {
     File(File),
     Directory(Directory),
@@ -27,14 +26,14 @@ pub enum Body {
     Special,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct File {
     pub extents: Extents,
     /// The whole length of its chunks, overwritten parts included.
     pub chunk_bytes: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Directory {
     pub entries: BTreeMap<Name, InodeId>,
 }

@@ -8,13 +8,13 @@ mod directories;
 mod extents;
 mod inode;
 mod permissions;
+mod stored;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{
     AttributeChanges, Attributes, Change, Changed, FileError, FileTime, InodeId, Listing, NamesReply,
     PAGE_ITEMS_MAX, Query, SetTime,
@@ -23,13 +23,14 @@ use sk_protocol::storage::{
 pub use crate::extents::{Extents, lines_up};
 use crate::inode::MODE_BITS;
 pub use crate::inode::{Body, Directory, File, Inode};
+pub use crate::stored::StoredTree;
 
 const INODE_BYTES: u64 = 320;
 
 type Outcome<T> = Result<T, FileError>;
 
 /// Clones share the inodes.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Tree {
     inodes: OrdMap<InodeId, Arc<Inode>>,
     last_inode: InodeId,

@@ -23,4 +23,5 @@ pub use start::run;
 /// 1: the first. 2: the names group keeps leases. 3: and the era of its sessions.
 /// 4: and delegations, and scratch chunks have two copies. 5: and small chunks that came inside their commits, and disks name their group.
 /// 6: and the managers' highest job id and epoch. 7: and the end of their log, and commands name their leader.
-pub const DISK_FORMAT: u32 = 7;
+/// 8: fields have names, and can be added with no new format.
+pub const DISK_FORMAT: u32 = 8;

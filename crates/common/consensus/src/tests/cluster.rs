@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
+use sk_protocol::codec;
 use sk_protocol::ids::{NodeName, Role};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinHandle;
@@ -32,11 +33,11 @@ impl StateMachine for Ledger {
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.0).unwrap()
+        codec::encode(&self.0)
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
-        self.0 = postcard::from_bytes(snapshot)?;
+        self.0 = codec::decode(snapshot)?;
         Ok(())
     }
 }

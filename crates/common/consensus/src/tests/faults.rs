@@ -298,13 +298,7 @@ fn members_do_not_wait_for_ever_for_a_log_that_was_lost_after_their_census() {
         [one, other].into_iter().for_each(|member| cluster.cut(ahead, member));
         cluster.switch_off(&[one, other]);
         _ = cluster.clients.block_on(
-            cluster
-                .group(ahead)
-                .0
-                .raft
-                .get()
-                .unwrap()
-                .client_write_ff(crate::Encoded::of(&(0_u64, 8_u64)), None),
+            cluster.group(ahead).0.raft.get().unwrap().client_write_ff(crate::Encoded::of(0, &8_u64), None),
         );
         let (log, machine) = (cluster.group(ahead).0.log.clone(), cluster.group(ahead).0.machine.clone());
         wait_for("an entry that only it has", || (log.last() > machine.applied.read().last).then_some(()));

@@ -3,3 +3,4 @@ mod faults;
 mod files;
 mod handover;
 mod histories;
+mod undecodable;

@@ -223,3 +223,9 @@ impl Rack {
         self.apply(Command::Ended { node, attempt, outcome });
     }
 }
+
+#[test]
+fn saved_examples_are_read_as_they_were_written() {
+    sk_testkit::examples::check_stored::<crate::state::Entry>("manager-entry");
+    sk_testkit::examples::check_stored::<crate::state::stored::State>("manager-snapshot");
+}

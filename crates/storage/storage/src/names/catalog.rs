@@ -1,53 +1,35 @@
 //! Which chunks are in use, and which storage nodes hold each.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
+use std::collections::{BTreeMap, VecDeque};
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{
-    COPIES, ChunkId, ChunkLocation, Disk, DiskInfo, DiskMap, DiskState, FileError, Life, NewChunk, Receipt,
-    Room,
+    ChunkId, ChunkLocation, Disk, DiskInfo, DiskMap, DiskState, FileError, Life, NewChunk, Receipt, Room,
 };
 
 use super::Outcome;
+use super::copysets::{Copysets, Holders, copies_if_short, from, is_up};
 use super::inline::InlineChunks;
+use super::stored::{self, ChunkRow, DiskRecord};
 
 const TRASH_MAX: usize = 1 << 16;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Catalog {
     map: DiskMap,
     records: BTreeMap<Disk, DiskRecord>,
     chunks: OrdMap<ChunkId, Chunk>,
     /// These have no holders yet, and lack no copies: the names group's own disks have them.
     inline: InlineChunks,
-    /// The chunks that lack copies, by how many they have on nodes that are up.
-    short: [BTreeSet<ChunkId>; COPIES],
+    /// All chunks but the inline ones.
+    copysets: Copysets,
     /// Counts the events that may have left old chunks short.
     losses: u64,
     /// The latest chunks to fall out of use, which the leader has deleted. Sweeps find what it misses.
-    #[serde(skip)]
     trash: VecDeque<(ChunkId, Vec<Disk>)>,
     trashed_ever: u64,
     /// Above every life of earlier eras, and below all of this one.
     life_before_era: Life,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct DiskRecord {
-    start_token: u64,
-    /// It has compared its disk with this catalog since it last started.
-    pub checked: bool,
-    /// Its disk has failed since it last started.
-    pub has_failed: bool,
-    /// Counts the times it took back its word that it has some chunk.
-    pub retractions: u64,
-    pub held_bytes: u64,
-    /// As it last measured them. The map's capacity weights the placement of chunks, so it changes only seldom.
-    pub capacity_bytes: u64,
-    pub names_limit: Option<u64>,
-    pub replica_waits: bool,
 }
 
 impl DiskRecord {
@@ -56,16 +38,16 @@ impl DiskRecord {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 struct Chunk {
     length: u32,
     used_bytes: u64,
-    holders: Vec<Disk>,
+    holders: Holders,
 }
 
 impl Chunk {
     fn location(&self, id: ChunkId) -> ChunkLocation {
-        ChunkLocation { id, length: self.length, holders: self.holders.clone() }
+        ChunkLocation { id, length: self.length, holders: self.holders.to_vec() }
     }
 }
 
@@ -121,19 +103,20 @@ impl Catalog {
 
     /// The chunks that lack copies and have this many.
     pub fn short(&self, copies: usize, after: Option<ChunkId>) -> impl Iterator<Item = ChunkLocation> {
-        self.short[copies].range(from(after)).map(|&id| self.chunks[&id].location(id))
+        self.copysets.short(copies, after).map(|id| self.chunks[&id].location(id))
     }
 
     pub fn all_short(&self) -> impl Iterator<Item = ChunkId> {
-        self.short.iter().flatten().copied()
+        self.copysets.short_sets().flatten().copied()
     }
 
     pub fn is_short(&self, id: ChunkId) -> bool {
-        self.short.iter().any(|chunks| chunks.contains(&id))
+        let lacks_copies = |chunk: &Chunk| copies_if_short(&self.map, id, &chunk.holders).is_some();
+        self.chunks.get(&id).is_some_and(lacks_copies) && !self.inline.contains(id)
     }
 
     pub fn short_count(&self) -> usize {
-        self.short.iter().map(BTreeSet::len).sum()
+        self.copysets.short_sets().map(|chunks| chunks.len()).sum()
     }
 
     pub fn trashed_ever(&self) -> u64 {
@@ -156,7 +139,7 @@ impl Catalog {
     }
 
     pub(super) fn insert(&mut self, new: &NewChunk, used_bytes: u64) {
-        self.chunks.insert(new.id, Chunk { length: new.length, used_bytes, holders: Vec::new() });
+        self.chunks.insert(new.id, Chunk { length: new.length, used_bytes, holders: Holders::default() });
         match &new.inline {
             Some(blocks) => self.inline.insert(new.id, blocks.clone()),
             None => self.count_receipts(new),
@@ -183,9 +166,11 @@ impl Catalog {
         if chunk.used_bytes > 0 {
             return 0;
         }
-        let (length, holders) = (chunk.length, chunk.holders.clone());
-        self.edit_holders(id, Vec::clear);
-        self.short[0].remove(&id);
+        let (length, holders) = (chunk.length, chunk.holders.to_vec());
+        self.copysets.remove(id, &chunk.holders);
+        for &disk in &holders {
+            self.records.entry(disk).and_modify(|record| record.held_bytes -= u64::from(length));
+        }
         self.chunks.remove(&id);
         self.inline.remove(id);
         if self.trash.len() == TRASH_MAX {
@@ -322,42 +307,62 @@ impl Catalog {
     fn recount(&mut self) {
         self.map.version += 1;
         self.losses += 1;
-        self.short = Default::default();
-        for (&id, chunk) in self.chunks.iter().filter(|(id, _)| !self.inline.contains(**id)) {
-            if let Some(copies) = copies_if_short(&self.map, id, &chunk.holders) {
-                self.short[copies].insert(id);
-            }
-        }
+        self.copysets.judge_again(&self.map);
     }
 
     fn edit_holders(&mut self, id: ChunkId, edit: impl FnOnce(&mut Vec<Disk>)) {
         let Some(chunk) = self.chunks.get_mut(&id) else { return };
         let length = u64::from(chunk.length);
-        self.short.iter_mut().for_each(|chunks| _ = chunks.remove(&id));
-        for &disk in &chunk.holders {
+        self.copysets.remove(id, &chunk.holders);
+        let mut holders = chunk.holders.to_vec();
+        for &disk in &holders {
             self.records.entry(disk).and_modify(|record| record.held_bytes -= length);
         }
-        edit(&mut chunk.holders);
-        for &disk in &chunk.holders {
+        edit(&mut holders);
+        for &disk in &holders {
             self.records.entry(disk).and_modify(|record| record.held_bytes += length);
         }
-        if let Some(copies) =
-            copies_if_short(&self.map, id, &chunk.holders).filter(|_| !self.inline.contains(id))
-        {
-            self.short[copies].insert(id);
-        }
+        holders.sort_unstable();
+        chunk.holders = match self.inline.contains(id) {
+            true => holders.into(),
+            false => self.copysets.insert(&self.map, id, holders.into()),
+        };
     }
 }
 
-fn is_up(map: &DiskMap, disk: Disk) -> bool {
-    map.disks[&disk].state == DiskState::Up
+impl From<Catalog> for stored::Catalog {
+    fn from(catalog: Catalog) -> Self {
+        let Catalog {
+            map,
+            records,
+            chunks,
+            inline,
+            copysets: _,
+            losses,
+            trash: _,
+            trashed_ever,
+            life_before_era,
+        } = catalog;
+        let row = |(id, Chunk { length, used_bytes, holders }): (&ChunkId, &Chunk)| {
+            ChunkRow(id.session, id.sequence, *length, *used_bytes, holders.clone())
+        };
+        let (chunks, inline) = (chunks.iter().map(row).collect(), inline.iter().collect());
+        Self { map, records, chunks, inline, losses, trashed_ever, life_before_era }
+    }
 }
 
-fn copies_if_short(map: &DiskMap, id: ChunkId, holders: &[Disk]) -> Option<usize> {
-    Some(holders.iter().filter(|&&disk| is_up(map, disk)).count())
-        .filter(|&copies| copies < map.copies_of(id))
-}
-
-fn from(after: Option<ChunkId>) -> (Bound<ChunkId>, Bound<ChunkId>) {
-    (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+impl From<stored::Catalog> for Catalog {
+    fn from(stored: stored::Catalog) -> Self {
+        let stored::Catalog { map, records, chunks, inline, losses, trashed_ever, life_before_era } = stored;
+        let mut catalog = Self { map, records, losses, trashed_ever, life_before_era, ..Self::default() };
+        inline.into_iter().for_each(|(id, blocks)| catalog.inline.insert(id, blocks));
+        for ChunkRow(session, sequence, length, used_bytes, mut holders) in chunks {
+            let id = ChunkId { session, sequence };
+            if !catalog.inline.contains(id) {
+                holders = catalog.copysets.insert(&catalog.map, id, holders);
+            }
+            catalog.chunks.insert(id, Chunk { length, used_bytes, holders });
+        }
+        catalog
+    }
 }

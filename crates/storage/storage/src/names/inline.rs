@@ -1,7 +1,6 @@
 //! The bytes of small chunks that came inside their commits, until chunk stores have them too.
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{Blocks, ChunkId, INLINE_BYTES_MAX};
 
 /// Every member keeps them in memory, and writes them in each snapshot.
@@ -9,7 +8,7 @@ const TOTAL_BYTES_MAX: usize = 16 << 20;
 /// A small chunk weighs this much, so that their number is bounded too.
 const CHUNK_BYTES_MIN: usize = 2 << 10;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct InlineChunks {
     chunks: OrdMap<ChunkId, Blocks>,
     weight: usize,
@@ -30,6 +29,10 @@ impl InlineChunks {
 
     pub fn ids(&self) -> impl ExactSizeIterator<Item = ChunkId> {
         self.chunks.keys().copied()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (ChunkId, Blocks)> {
+        self.chunks.iter().map(|(&id, blocks)| (id, blocks.clone()))
     }
 
     pub(super) fn can_take<'a>(&self, mut new: impl Iterator<Item = &'a Blocks>) -> bool {

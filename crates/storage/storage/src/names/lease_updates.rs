@@ -22,6 +22,7 @@ const COMPANY_BYTES_MAX: usize = 2 << 20;
 /// An inode that a want covers.
 struct Candidate<'a> {
     inode: &'a Inode,
+    /// Unknown for the wanted inode itself, since finding it takes a walk through its directory.
     place: Option<(InodeId, &'a Name)>,
     mode: LeaseMode,
     with_contents: bool,
@@ -79,7 +80,7 @@ impl Names {
             Some(Grant {
                 attributes: inode.attributes,
                 mode: self.leases.mode_of(inode.attributes.inode, session)?,
-                place: place.map(|(parent, name)| (parent, name.clone())),
+                place: place.or_else(|| self.place_of(inode)).map(|(parent, name)| (parent, name.clone())),
                 contents: with_contents.then(|| self.contents(inode)),
             })
         };
@@ -103,7 +104,7 @@ impl Names {
             return Vec::new();
         };
         let mode = if self.has_room() { want.mode } else { LeaseMode::Shared };
-        let mut found = vec![Candidate::whole(top, self.place_of(top), mode)];
+        let mut found = vec![Candidate::whole(top, None, mode)];
         let Ok(directory) = top.directory() else { return found };
         let entry = |parent, (name, child): (&'a Name, &InodeId)| {
             let inode = self.tree.inode(*child).expect("every name leads to an inode");

@@ -6,34 +6,47 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use imbl::{OrdMap, OrdSet};
 use sk_protocol::storage::{Change, FileError, FileTime, InodeId, LeaseMode, LockMode, Query, SessionId};
 
+use super::stored::{self, LeaseRow, Recall};
 use super::{Names, Outcome};
 
 /// After a recall, the inode is not leased again until the clock's seconds have moved this far, either way.
 const QUIET_SECONDS: u64 = 2;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Leases {
     held: OrdMap<InodeId, Holders>,
+    /// The same leases, so that the end of a session takes time only for its own.
+    by_session: OrdSet<(SessionId, InodeId)>,
     recalled: BTreeMap<InodeId, Recall>,
     /// Sessions that have ended, but whose nodes may not know, and may still trust their leases.
     lapsing: BTreeSet<SessionId>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 struct Holders {
     mode: LeaseMode,
     sessions: Vec<SessionId>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct Recall {
-    at: FileTime,
-    /// A lone writer that has displaced readers need not wait for a delegation.
-    only_writer: Option<SessionId>,
+impl From<Leases> for stored::Leases {
+    fn from(Leases { held, by_session: _, recalled, lapsing }: Leases) -> Self {
+        let row = |(&inode, holders): (_, &Holders)| LeaseRow(inode, holders.mode, holders.sessions.clone());
+        Self { held: held.iter().map(row).collect(), recalled, lapsing }
+    }
+}
+
+impl From<stored::Leases> for Leases {
+    fn from(stored::Leases { held, recalled, lapsing }: stored::Leases) -> Self {
+        let mut leases = Self { recalled, lapsing, ..Self::default() };
+        for LeaseRow(inode, mode, sessions) in held {
+            leases.by_session.extend(sessions.iter().map(|&session| (session, inode)));
+            leases.held.insert(inode, Holders { mode, sessions });
+        }
+        leases
+    }
 }
 
 impl Leases {
@@ -111,6 +124,9 @@ impl Leases {
             }
             _ => {}
         }
+        if holders.sessions.contains(&session) {
+            self.by_session.insert((session, inode));
+        }
     }
 
     pub(super) fn downgrade(&mut self, inode: InodeId, session: SessionId) {
@@ -122,6 +138,7 @@ impl Leases {
     pub(super) fn give_back(&mut self, inode: InodeId, session: SessionId) {
         let Some(holders) = self.held.get_mut(&inode) else { return };
         holders.sessions.retain(|&holder| holder != session);
+        self.by_session.remove(&(session, inode));
         if holders.sessions.is_empty() {
             self.held.remove(&inode);
         }
@@ -141,7 +158,7 @@ impl Leases {
     }
 
     pub fn held_by(&self, session: SessionId) -> impl Iterator<Item = InodeId> {
-        self.held.iter().filter(move |(_, holders)| holders.sessions.contains(&session)).map(|(id, _)| *id)
+        self.by_session.range((session, InodeId(0))..=(session, InodeId(u64::MAX))).map(|&(_, inode)| inode)
     }
 }
 

@@ -1,8 +1,7 @@
 //! Who holds which advisory lock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{APPENDING, FileError, InodeId, Lock, LockFamily, LockMode, SessionId};
 
 use super::Outcome;
@@ -14,8 +13,29 @@ const LOCKS_PER_INODE_MAX: usize = 1 << 16;
 const LOCKS_MAX: usize = 1 << 20;
 const ASSURED_LOCKS_PER_INODE: usize = 64;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Locks(BTreeMap<InodeId, Vec<(SessionId, Lock)>>);
+type ByInode = BTreeMap<InodeId, Vec<(SessionId, Lock)>>;
+
+#[derive(Clone, Default)]
+pub struct Locks {
+    held: ByInode,
+    /// The files on which each session has any, so that its end takes time only for those.
+    by_session: BTreeSet<(SessionId, InodeId)>,
+    count: usize,
+}
+
+impl From<Locks> for ByInode {
+    fn from(locks: Locks) -> Self {
+        locks.held
+    }
+}
+
+impl From<ByInode> for Locks {
+    fn from(held: ByInode) -> Self {
+        let mut locks = Self::default();
+        held.into_iter().for_each(|(inode, of_inode)| locks.replace(inode, of_inode));
+        locks
+    }
+}
 
 impl Locks {
     pub fn conflict(&self, inode: InodeId, session: SessionId, wanted: &Lock) -> Option<Lock> {
@@ -39,15 +59,19 @@ impl Locks {
                 && held.first <= wanted.last
                 && wanted.first <= held.last
         };
-        self.0.get(&inode).into_iter().flatten().filter(in_the_way).copied()
+        self.held.get(&inode).into_iter().flatten().filter(in_the_way).copied()
     }
 
     pub fn any_held_by(&self, session: SessionId) -> bool {
-        self.0.values().flatten().any(|(holder, _)| *holder == session)
+        self.locked_by(session).next().is_some()
+    }
+
+    fn locked_by(&self, session: SessionId) -> impl Iterator<Item = InodeId> {
+        self.by_session.range((session, InodeId(0))..=(session, InodeId(u64::MAX))).map(|&(_, inode)| inode)
     }
 
     pub fn has_exclusive_record(&self, inode: InodeId) -> bool {
-        self.0.get(&inode).is_some_and(|locks| locks.iter().any(|(_, held)| held.is_exclusive_record()))
+        self.held.get(&inode).is_some_and(|locks| locks.iter().any(|(_, held)| held.is_exclusive_record()))
     }
 
     /// Whether there is a lock that the session's commits must heed or end, as delegated ones would not.
@@ -70,23 +94,22 @@ impl Locks {
     /// This is not refused for lack of room, since a file has only one such lock.
     pub fn note_append(&mut self, inode: InodeId, session: SessionId, is_part: bool) {
         let (family, mode) = (LockFamily::Append, LockMode::Exclusive);
-        let locks = self.0.entry(inode).or_default();
+        let mut locks = self.take(inode);
         locks.retain(|(holder, held)| (*holder, held.family) != (session, family));
         if is_part {
             locks.push((session, Lock { family, owner: 0, pid: 0, mode, first: APPENDING, last: APPENDING }));
-        } else if locks.is_empty() {
-            self.0.remove(&inode);
         }
+        self.replace(inode, locks);
     }
 
     fn of_family(&self, inode: InodeId, family: LockFamily) -> impl Iterator<Item = &(SessionId, Lock)> {
-        self.0.get(&inode).into_iter().flatten().filter(move |(_, held)| held.family == family)
+        self.held.get(&inode).into_iter().flatten().filter(move |(_, held)| held.family == family)
     }
 
     pub fn set(&mut self, inode: InodeId, session: SessionId, new: Lock) -> Outcome<()> {
         let locks = self.with(inode, session, new)?;
         // An unlock too adds one, if it splits a range.
-        let has_grown = locks.len() > self.0.get(&inode).map_or(0, Vec::len);
+        let has_grown = locks.len() > self.held.get(&inode).map_or(0, Vec::len);
         // The file client's own are few, and whoever may only read a file must not keep others from writing it.
         if new.family.is_for_programs() && has_grown && !self.has_room_for(locks.len()) {
             return Err(FileError::NoSpace);
@@ -108,7 +131,7 @@ impl Locks {
         if self.conflict(inode, session, &new).is_some() {
             return Err(FileError::Locked);
         }
-        let before = self.0.get(&inode).map_or(&[][..], Vec::as_slice);
+        let before = self.held.get(&inode).map_or(&[][..], Vec::as_slice);
         let (first, last) = (new.first, new.last);
         let mut kept = Vec::new();
         for &(holder, held) in before {
@@ -127,29 +150,42 @@ impl Locks {
     }
 
     fn replace(&mut self, inode: InodeId, locks: Vec<(SessionId, Lock)>) {
-        if locks.is_empty() {
-            self.0.remove(&inode);
-        } else {
-            self.0.insert(inode, locks);
+        self.take(inode);
+        self.count += locks.len();
+        self.by_session.extend(holders(&locks).map(|session| (session, inode)));
+        if !locks.is_empty() {
+            self.held.insert(inode, locks);
         }
+    }
+
+    fn take(&mut self, inode: InodeId) -> Vec<(SessionId, Lock)> {
+        let locks = self.held.remove(&inode).unwrap_or_default();
+        self.count -= locks.len();
+        holders(&locks).for_each(|session| _ = self.by_session.remove(&(session, inode)));
+        locks
     }
 
     fn has_room_for(&self, of_one_inode: usize) -> bool {
         of_one_inode <= ASSURED_LOCKS_PER_INODE
-            || (of_one_inode <= LOCKS_PER_INODE_MAX
-                && self.0.values().map(Vec::len).sum::<usize>() < LOCKS_MAX)
+            || (of_one_inode <= LOCKS_PER_INODE_MAX && self.count < LOCKS_MAX)
     }
 
     pub fn forget_session(&mut self, session: SessionId) {
-        self.0.retain(|_, locks| {
+        for inode in self.locked_by(session).collect::<Vec<_>>() {
+            let mut locks = self.take(inode);
             locks.retain(|(holder, _)| *holder != session);
-            !locks.is_empty()
-        });
+            self.replace(inode, locks);
+        }
     }
 
     pub fn forget_inode(&mut self, inode: InodeId) {
-        self.0.remove(&inode);
+        self.take(inode);
     }
+}
+
+/// A session may come more than once, but not for each lock of a run.
+fn holders(locks: &[(SessionId, Lock)]) -> impl Iterator<Item = SessionId> {
+    locks.chunk_by(|one, next| one.0 == next.0).map(|run| run[0].0)
 }
 
 #[cfg(test)]
@@ -166,7 +202,7 @@ mod tests {
     fn full_files(count: usize) -> Locks {
         let ranges =
             (0..LOCKS_PER_INODE_MAX as u64).map(|at| (SESSION, lock(LockMode::Shared, 4 * at, 4 * at + 2)));
-        Locks((0..count as u64).map(|inode| (InodeId(inode), ranges.clone().collect())).collect())
+        ByInode::from_iter((0..count as u64).map(|inode| (InodeId(inode), ranges.clone().collect()))).into()
     }
 
     #[test]

@@ -3,6 +3,7 @@
 
 mod catalog;
 mod contents;
+mod copysets;
 mod inline;
 mod lease_updates;
 mod leases;
@@ -10,6 +11,7 @@ mod locks;
 mod queries;
 mod room;
 mod sessions;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod untidy;
@@ -19,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
+use sk_protocol::codec;
 use sk_protocol::ids::{GroupId, LogMark, NodeId};
 use sk_protocol::storage::{
     Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, HighWater, Identity,
@@ -36,7 +39,7 @@ const INODES_RESERVED_AT_ONCE: u64 = 1 << 16;
 type Outcome<T = Attributes> = Result<T, FileError>;
 
 /// Clones share the large maps, so a snapshot can be written while commands go on.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Names {
     tree: Tree,
     /// Of all files together.
@@ -52,6 +55,8 @@ pub struct Names {
     high_water: HighWater,
 }
 
+/// An entry of the log, and so a stored type. What a command does, its limits included, must never change: replicas of
+/// two releases apply the same log, and a new release applies the log that the last one left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     OpenSession {
@@ -162,17 +167,49 @@ impl StateMachine for Names {
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("the state is plain data")
+        self.begin_snapshot()()
     }
 
     fn begin_snapshot(&self) -> Box<dyn FnOnce() -> Vec<u8>> {
         let frozen = self.clone();
-        Box::new(move || frozen.snapshot())
+        Box::new(move || codec::encode(&stored::Snapshot::from(frozen)))
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
-        *self = postcard::from_bytes(snapshot)?;
+        *self = codec::decode_stored::<stored::Snapshot>(snapshot)?.into();
         Ok(())
+    }
+}
+
+impl From<Names> for stored::Snapshot {
+    fn from(names: Names) -> Self {
+        Self {
+            tree: names.tree.into(),
+            extents: names.extents,
+            untidy: names.untidy,
+            sessions: names.sessions.into(),
+            locks: names.locks.into(),
+            leases: names.leases.into(),
+            catalog: names.catalog.into(),
+            managers: names.managers,
+            high_water: names.high_water,
+        }
+    }
+}
+
+impl From<stored::Snapshot> for Names {
+    fn from(stored: stored::Snapshot) -> Self {
+        Self {
+            tree: stored.tree.into(),
+            extents: stored.extents,
+            untidy: stored.untidy,
+            sessions: stored.sessions.into(),
+            locks: stored.locks.into(),
+            leases: stored.leases.into(),
+            catalog: stored.catalog.into(),
+            managers: stored.managers,
+            high_water: stored.high_water,
+        }
     }
 }
 

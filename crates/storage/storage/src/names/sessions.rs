@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{AttemptId, Incarnation, NodeId, NodeName};
+use sk_protocol::ids::{Incarnation, NodeId, NodeName};
 use sk_protocol::storage::{
     Change, ChangeId, ChunkId, FileError, FileTime, NamesReply, SessionHolder, SessionId,
 };
 
+use super::stored::{self, Session};
 use super::{Names, Outcome};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Sessions {
     live: BTreeMap<SessionId, Session>,
     last: SessionId,
@@ -20,16 +20,16 @@ pub struct Sessions {
     first_allowed: BTreeMap<NodeName, Incarnation>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Session {
-    pub holder: SessionHolder,
-    pub scratch: BTreeSet<AttemptId>,
-    token: u64,
-    finished_below: u64,
-    answers: BTreeMap<u64, Outcome>,
-    /// The chunks that were committed or abandoned, as the first and last of each run. None can be
-    /// committed again, which is what makes it safe to delete one that no file uses.
-    settled_chunks: BTreeMap<u64, u64>,
+impl From<Sessions> for stored::Sessions {
+    fn from(Sessions { live, last, era, first_allowed }: Sessions) -> Self {
+        Self { live, last, era, first_allowed }
+    }
+}
+
+impl From<stored::Sessions> for Sessions {
+    fn from(stored::Sessions { live, last, era, first_allowed }: stored::Sessions) -> Self {
+        Self { live, last, era, first_allowed }
+    }
 }
 
 impl Sessions {

@@ -1,5 +1,7 @@
+mod copies;
 mod grants;
 mod inline;
+mod rules;
 
 use proptest::prelude::*;
 use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName, Role};
@@ -450,4 +452,10 @@ fn a_receipt_from_a_node_that_is_counted_out_counts_only_if_the_writer_knew_that
         assert!(!map.is_durable(&chunk));
         assert_eq!(map.is_durable(&NewChunk { map_version: map.version, ..chunk.clone() }), if_known);
     }
+}
+
+#[test]
+fn saved_examples_are_read_as_they_were_written() {
+    sk_testkit::examples::check_stored::<Command>("names-command");
+    sk_testkit::examples::check_stored::<super::stored::Snapshot>("names-snapshot");
 }

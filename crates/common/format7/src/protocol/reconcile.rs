@@ -1,0 +1,239 @@
+//! How the map follows the rack's members. This runs inside the manager's log, so it is deterministic.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::ids::{Epoch, NodeId, NodeName, Role};
+use super::placement::{COPIES, Group, GroupId, PlacementMap, Pressure, Room, mix};
+use super::view::{Member, MemberState};
+
+/// A full node gives away this many groups at a time, until it is full no more.
+const SHED_AT_ONCE: u64 = 4;
+
+impl PlacementMap {
+    /// Takes failed nodes out of their groups, and starts the copies that repair, drain and balance need.
+    ///
+    /// `epoch` numbers the view that will carry the result. Returns whether anything changed.
+    pub fn reconcile(&mut self, epoch: Epoch, members: &BTreeMap<NodeName, Member>) -> bool {
+        let before = self.groups.clone();
+        let mut rack = Rack::new(members, self);
+        for group in &mut self.groups {
+            rack.remove_failed(group, epoch);
+            rack.count(group);
+        }
+        for (id, group) in (0..).map(GroupId).zip(&mut self.groups) {
+            rack.relieve_incoming(id, group);
+            rack.repair(id, group);
+            rack.relieve_holder(id, group);
+            rack.choose_head(group);
+        }
+        if self.fully_replicated() {
+            for (id, group) in (0..).map(GroupId).zip(&mut self.groups) {
+                rack.rebalance(id, group);
+            }
+        }
+        let mut changed = false;
+        for (group, old) in self.groups.iter_mut().zip(&before).filter(|(group, old)| **group != **old) {
+            if group.holders != old.holders || group.incoming != old.incoming {
+                group.changed = epoch;
+            }
+            self.epoch = epoch;
+            changed = true;
+        }
+        changed
+    }
+}
+
+/// The memory nodes that are not fenced.
+struct Rack(BTreeMap<NodeId, Share>);
+
+struct Share {
+    state: MemberState,
+    room: Room,
+    groups: u64,
+    cut_from: BTreeSet<NodeName>,
+    leaving: u64,
+}
+
+impl Share {
+    /// Groups per byte of space, scaled up, if the node had `more` groups.
+    fn load(&self, more: u64) -> u128 {
+        (u128::from(self.groups + more) << 64) / u128::from(self.room.space_bytes.max(1))
+    }
+}
+
+impl Rack {
+    fn new(members: &BTreeMap<NodeName, Member>, map: &PlacementMap) -> Self {
+        let shares = members
+            .iter()
+            .filter(|(name, member)| name.role == Role::Memory && member.state != MemberState::Fenced)
+            .map(|(&name, member)| {
+                let room = map.room(name, member.capacity_bytes);
+                let share = Share {
+                    state: if map.has_failed_disk(name) { MemberState::Suspected } else { member.state },
+                    room,
+                    groups: 0,
+                    leaving: 0,
+                    cut_from: member.cut_from.clone(),
+                };
+                (NodeId { name, incarnation: member.incarnation }, share)
+            });
+        Self(shares.collect())
+    }
+
+    fn state(&self, node: NodeId) -> MemberState {
+        self.0.get(&node).map_or(MemberState::Fenced, |share| share.state)
+    }
+
+    fn serves(&self, node: NodeId) -> bool {
+        matches!(self.state(node), MemberState::Up | MemberState::Draining)
+    }
+
+    /// Whether the group's holders can send it to this node.
+    fn is_in_reach(&self, group: &Group, node: NodeId) -> bool {
+        group.holders.iter().all(|holder| !self.0[holder].cut_from.contains(&node.name))
+    }
+
+    /// Writers speak only to a chain's head, so that should be a node which all of them reach.
+    fn choose_head(&self, group: &mut Group) {
+        group.choose_head();
+        group.holders.sort_by_key(|node| self.0[node].cut_from.iter().any(|peer| peer.role == Role::Compute));
+    }
+
+    fn pressure(&self, node: NodeId) -> Pressure {
+        self.0[&node].room.pressure
+    }
+
+    fn share(&mut self, node: NodeId) -> &mut Share {
+        self.0.get_mut(&node).expect("fenced nodes have left their groups")
+    }
+
+    fn count(&mut self, group: &Group) {
+        for node in group.chain().filter(|&node| Some(node) != group.leaving) {
+            self.share(node).groups += 1;
+        }
+        group.leaving.into_iter().for_each(|node| self.share(node).leaving += 1);
+    }
+
+    fn remove_failed(&self, group: &mut Group, epoch: Epoch) {
+        // A suspected node keeps its place if no other has the pages: the last copy is never given up.
+        let has_survivor = group.holders.iter().any(|&node| self.serves(node));
+        let had_holders = !group.holders.is_empty();
+        let failed = |node: &mut NodeId| {
+            self.state(*node) == MemberState::Fenced || (has_survivor && !self.serves(*node))
+        };
+        for node in group.holders.extract_if(.., failed) {
+            group.failed.push(node.name);
+            group.former.push(node);
+        }
+        group.failed.drain(..group.failed.len().saturating_sub(COPIES));
+        group.former.retain(|&node| self.state(node) != MemberState::Fenced);
+
+        if group.holders.is_empty() && had_holders {
+            // Whoever has part of the group carries on, so that only the pages really gone are missed.
+            (group.lost, group.lost_with) = (epoch, std::mem::take(&mut group.failed));
+            let heir = group.incoming.take().filter(|&node| self.state(node) != MemberState::Fenced);
+            group.holders.extend(heir.or(group.former.last().copied()));
+            group.former.retain(|node| !group.holders.contains(node));
+        }
+        group.incoming = group.incoming.filter(|&node| self.serves(node) && self.is_in_reach(group, node));
+        if group.incoming.is_none() || group.holders.len() < COPIES {
+            group.leaving = None;
+        }
+    }
+
+    /// A copy that is being made on a full node would never end. If nobody else has room either, it waits there.
+    fn relieve_incoming(&mut self, id: GroupId, group: &mut Group) {
+        let Some(full) = group.incoming.filter(|&node| self.pressure(node) == Pressure::Full) else { return };
+        let has_room_elsewhere =
+            self.roomiest(id, group).is_some_and(|node| self.pressure(node) < Pressure::Full);
+        if let Some(source) = group.leaving.take() {
+            self.share(source).groups += 1;
+            self.share(source).leaving -= 1;
+        } else if !has_room_elsewhere {
+            return;
+        }
+        self.share(full).groups -= 1;
+        group.incoming = None;
+    }
+
+    /// Writes wait for a full holder, so this does not wait for repair elsewhere, as balance does.
+    fn relieve_holder(&mut self, id: GroupId, group: &mut Group) {
+        let is_shedding =
+            |node: &NodeId| self.pressure(*node) == Pressure::Full && self.0[node].leaving < SHED_AT_ONCE;
+        if let Some(source) = group.holders.iter().copied().find(is_shedding)
+            && self.may_move(group)
+            && let Some(target) = self.roomiest(id, group).filter(|&node| self.can_relieve(source, node))
+        {
+            self.start_move(group, source, target);
+        }
+    }
+
+    /// A node that is nearly full helps only one that has more than its share, as when that one's disk has shrunk.
+    fn can_relieve(&self, full: NodeId, target: NodeId) -> bool {
+        match self.pressure(target) {
+            Pressure::Low | Pressure::Spilling => true,
+            Pressure::High => self.0[&full].load(0) > self.0[&target].load(1),
+            Pressure::Full | Pressure::Failed => false,
+        }
+    }
+
+    fn may_move(&self, group: &Group) -> bool {
+        group.incoming.is_none()
+            && group.holders.len() == COPIES
+            && group.holders.iter().all(|&node| self.serves(node))
+    }
+
+    fn start_move(&mut self, group: &mut Group, source: NodeId, target: NodeId) {
+        self.share(source).groups -= 1;
+        self.share(source).leaving += 1;
+        self.share(target).groups += 1;
+        (group.leaving, group.incoming) = (Some(source), Some(target));
+    }
+
+    fn repair(&mut self, id: GroupId, group: &mut Group) {
+        while group.holders.len() < COPIES && group.incoming.is_none() {
+            // A former holder that has come back has little to copy.
+            let is_back =
+                |&node: &NodeId| self.state(node) == MemberState::Up && self.pressure(node) < Pressure::Full;
+            let returned =
+                group.former.iter().copied().find(is_back).filter(|&node| self.is_in_reach(group, node));
+            let Some(node) = returned.or_else(|| self.roomiest(id, group)) else { return };
+            self.share(node).groups += 1;
+            if group.holders.is_empty() {
+                group.holders.push(node);
+            } else {
+                group.incoming = Some(node);
+            }
+        }
+    }
+
+    fn rebalance(&mut self, id: GroupId, group: &mut Group) {
+        if !self.may_move(group) {
+            return;
+        }
+        let Some(target) = self.roomiest(id, group) else { return };
+        let burden = |node: &NodeId| (self.state(*node) == MemberState::Draining, self.0[node].load(0));
+        let Some(source) = group.holders.iter().copied().max_by_key(burden) else { return };
+        let too_full =
+            if self.state(source) == MemberState::Draining { Pressure::Full } else { Pressure::High };
+        if burden(&source) > (false, self.0[&target].load(1)) && self.pressure(target) < too_full {
+            self.start_move(group, source, target);
+        }
+    }
+
+    /// Ties are broken by a hash, so that each node shares its groups with many others.
+    fn roomiest(&self, id: GroupId, group: &Group) -> Option<NodeId> {
+        self.0
+            .iter()
+            .filter(|(node, share)| share.state == MemberState::Up && !group.holders.contains(node))
+            .filter(|(node, _)| self.is_in_reach(group, **node))
+            .min_by_key(|(node, share)| {
+                (
+                    share.room.pressure.max(Pressure::Spilling),
+                    share.load(1),
+                    mix((u64::from(id.0) << 16) | u64::from(node.name.index)),
+                )
+            })
+            .map(|(&node, _)| node)
+    }
+}

@@ -1,0 +1,188 @@
+//! The form in which a [`Tree`] is stored. It may gain fields, and must change in no other way.
+//!
+//! Inodes and extents come by the million, so they are rows, whose fields are known by their places. A new field goes at
+//! the end of its row, with a default that is not written.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sk_protocol::storage::{
+    Attributes, ChunkId, DataVersion, Extent, FileKind, FileTime, InodeId, Name, SessionId,
+};
+
+use crate::{Body, Directory, File, Inode, Tree};
+
+/// It shares its inodes with the tree, and each becomes a row only as it is written.
+#[derive(Serialize, Deserialize)]
+pub struct StoredTree {
+    #[serde(serialize_with = "write_rows", deserialize_with = "read_rows")]
+    inodes: Inodes,
+    last_inode: InodeId,
+    orphans: BTreeMap<u64, InodeId>,
+    orphans_ever: u64,
+    text_bytes: u64,
+}
+
+type Inodes = OrdMap<InodeId, Arc<Inode>>;
+
+/// The fields of [`Attributes`], of which the body gives the kind.
+#[derive(Serialize, Deserialize)]
+struct InodeRow<'a>(InodeId, Access, Place, Sizes, [Time; 3], DataVersion, StoredBody<'a>);
+
+/// The mode, the user and the group.
+type Access = (u16, u32, u32);
+/// The number of links, the parent and the device.
+type Place = (u32, InodeId, u32);
+/// With holes, and without.
+type Sizes = (u64, u64);
+/// Seconds and nanoseconds. A row has the times of access, modification and change.
+type Time = (i64, u32);
+
+/// The variants are stored under the letters that `find -type` has for them.
+#[derive(Serialize, Deserialize)]
+enum StoredBody<'a> {
+    /// The extents, and the whole length of their chunks.
+    #[serde(rename = "f")]
+    File(Vec<ExtentRow>, u64),
+    #[serde(rename = "d")]
+    Directory(Cow<'a, BTreeMap<Name, InodeId>>),
+    #[serde(rename = "l")]
+    Symlink(Vec<u8>),
+    #[serde(rename = "p")]
+    Fifo,
+    #[serde(rename = "s")]
+    Socket,
+    #[serde(rename = "c")]
+    CharDevice,
+    #[serde(rename = "b")]
+    BlockDevice,
+}
+
+/// The offset in the file, the length, the chunk's session and sequence number, and the offset in the chunk.
+#[derive(Serialize, Deserialize)]
+struct ExtentRow(u64, u32, SessionId, u64, u32);
+
+impl From<Tree> for StoredTree {
+    fn from(Tree { inodes, last_inode, orphans, orphans_ever, text_bytes }: Tree) -> Self {
+        Self { inodes, last_inode, orphans, orphans_ever, text_bytes }
+    }
+}
+
+impl From<StoredTree> for Tree {
+    fn from(StoredTree { inodes, last_inode, orphans, orphans_ever, text_bytes }: StoredTree) -> Self {
+        Self { inodes, last_inode, orphans, orphans_ever, text_bytes }
+    }
+}
+
+fn write_rows<S: Serializer>(inodes: &Inodes, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(inodes.iter().map(|(_, inode)| InodeRow::from(&**inode)))
+}
+
+fn read_rows<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Inodes, D::Error> {
+    /// Each row becomes an inode as it is read, so that the tree is never in memory twice.
+    #[derive(Deserialize)]
+    #[serde(from = "InodeRow")]
+    struct Read(Arc<Inode>);
+
+    impl From<InodeRow<'_>> for Read {
+        fn from(row: InodeRow) -> Self {
+            Self(Arc::new(row.into()))
+        }
+    }
+
+    let inodes = Vec::<Read>::deserialize(deserializer)?;
+    Ok(inodes.into_iter().map(|Read(inode)| (inode.attributes.inode, inode)).collect())
+}
+
+impl<'a> From<&'a Inode> for InodeRow<'a> {
+    fn from(Inode { attributes, body }: &'a Inode) -> Self {
+        let Attributes {
+            inode,
+            kind,
+            mode,
+            uid,
+            gid,
+            links,
+            parent,
+            device,
+            size,
+            stored_bytes,
+            accessed,
+            modified,
+            changed,
+            version,
+        } = *attributes;
+        let row = |&Extent { offset, length, chunk, chunk_offset }| {
+            ExtentRow(offset, length, chunk.session, chunk.sequence, chunk_offset)
+        };
+        let body = match (body, kind) {
+            (Body::File(File { extents, chunk_bytes }), _) => {
+                StoredBody::File(extents.iter().map(row).collect(), *chunk_bytes)
+            }
+            (Body::Directory(Directory { entries }), _) => StoredBody::Directory(Cow::Borrowed(entries)),
+            (Body::Symlink(target), _) => StoredBody::Symlink(target.clone()),
+            (Body::Special, FileKind::Socket) => StoredBody::Socket,
+            (Body::Special, FileKind::CharDevice) => StoredBody::CharDevice,
+            (Body::Special, FileKind::BlockDevice) => StoredBody::BlockDevice,
+            (Body::Special, _) => StoredBody::Fifo,
+        };
+        let times = [accessed, modified, changed].map(|time| (time.seconds, time.nanoseconds));
+        Self(inode, (mode, uid, gid), (links, parent, device), (size, stored_bytes), times, version, body)
+    }
+}
+
+impl From<InodeRow<'_>> for Inode {
+    fn from(row: InodeRow) -> Self {
+        let InodeRow(
+            inode,
+            (mode, uid, gid),
+            (links, parent, device),
+            (size, stored_bytes),
+            times,
+            version,
+            body,
+        ) = row;
+        let extent = |ExtentRow(offset, length, session, sequence, chunk_offset)| Extent {
+            offset,
+            length,
+            chunk: ChunkId { session, sequence },
+            chunk_offset,
+        };
+        let (kind, body) = match body {
+            StoredBody::File(rows, chunk_bytes) => {
+                let extents = rows.into_iter().map(extent).collect();
+                (FileKind::Regular, Body::File(File { extents, chunk_bytes }))
+            }
+            StoredBody::Directory(entries) => {
+                (FileKind::Directory, Body::Directory(Directory { entries: entries.into_owned() }))
+            }
+            StoredBody::Symlink(target) => (FileKind::Symlink, Body::Symlink(target)),
+            StoredBody::Fifo => (FileKind::Fifo, Body::Special),
+            StoredBody::Socket => (FileKind::Socket, Body::Special),
+            StoredBody::CharDevice => (FileKind::CharDevice, Body::Special),
+            StoredBody::BlockDevice => (FileKind::BlockDevice, Body::Special),
+        };
+        let [accessed, modified, changed] =
+            times.map(|(seconds, nanoseconds)| FileTime { seconds, nanoseconds });
+        let attributes = Attributes {
+            inode,
+            kind,
+            mode,
+            uid,
+            gid,
+            links,
+            parent,
+            device,
+            size,
+            stored_bytes,
+            accessed,
+            modified,
+            changed,
+            version,
+        };
+        Self { attributes, body }
+    }
+}

@@ -1,0 +1,98 @@
+//! The names group's snapshot. It may gain fields, and must change in no other way.
+//!
+//! It holds nothing that can be derived, such as an index. What comes by the million is a row, whose fields are known by
+//! their places. A new field goes at the end of its row, with a default that is not written.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sk_file_tree::StoredTree;
+use sk_protocol::ids::{AttemptId, GroupId, Incarnation, LogMark, NodeName};
+use sk_protocol::storage::{
+    Blocks, ChunkId, Disk, DiskMap, FileTime, HighWater, InodeId, LeaseMode, Life, Lock, SessionHolder,
+    SessionId,
+};
+
+use super::Outcome;
+
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub tree: StoredTree,
+    pub extents: u64,
+    pub untidy: BTreeSet<InodeId>,
+    pub sessions: Sessions,
+    pub locks: BTreeMap<InodeId, Vec<(SessionId, Lock)>>,
+    pub leases: Leases,
+    pub catalog: Catalog,
+    pub managers: BTreeMap<GroupId, LogMark>,
+    pub high_water: HighWater,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Sessions {
+    pub live: BTreeMap<SessionId, Session>,
+    pub last: SessionId,
+    pub era: u64,
+    pub first_allowed: BTreeMap<NodeName, Incarnation>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Session {
+    pub holder: SessionHolder,
+    pub scratch: BTreeSet<AttemptId>,
+    pub token: u64,
+    pub finished_below: u64,
+    pub answers: BTreeMap<u64, Outcome>,
+    /// The chunks that were committed or abandoned, as the first and last of each run. None can be
+    /// committed again, which is what makes it safe to delete one that no file uses.
+    pub settled_chunks: BTreeMap<u64, u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Leases {
+    pub held: Vec<LeaseRow>,
+    pub recalled: BTreeMap<InodeId, Recall>,
+    pub lapsing: BTreeSet<SessionId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LeaseRow(pub InodeId, pub LeaseMode, pub Vec<SessionId>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recall {
+    pub at: FileTime,
+    /// A lone writer that has displaced readers need not wait for a delegation.
+    pub only_writer: Option<SessionId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Catalog {
+    pub map: DiskMap,
+    pub records: BTreeMap<Disk, DiskRecord>,
+    pub chunks: Vec<ChunkRow>,
+    pub inline: Vec<(ChunkId, Blocks)>,
+    pub losses: u64,
+    pub trashed_ever: u64,
+    pub life_before_era: Life,
+}
+
+/// The chunk's session and sequence number, its length, the bytes of it that are in use, and its holders.
+#[derive(Serialize, Deserialize)]
+pub struct ChunkRow(pub SessionId, pub u64, pub u32, pub u64, pub Arc<[Disk]>);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DiskRecord {
+    pub start_token: u64,
+    /// It has compared its disk with this catalog since it last started.
+    pub checked: bool,
+    /// Its disk has failed since it last started.
+    pub has_failed: bool,
+    /// Counts the times it took back its word that it has some chunk.
+    pub retractions: u64,
+    pub held_bytes: u64,
+    /// As it last measured them. The map's capacity weights the placement of chunks, so it changes only seldom.
+    pub capacity_bytes: u64,
+    pub names_limit: Option<u64>,
+    pub replica_waits: bool,
+}
