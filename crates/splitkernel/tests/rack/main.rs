@@ -41,6 +41,7 @@ mod outside_programs;
 mod own_disks;
 mod pager_limits;
 mod runahead;
+mod saved_racks;
 mod security;
 mod semantics;
 mod shared_memory;
