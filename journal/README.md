@@ -74,6 +74,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [three-seconds](three-seconds.md): where each second of a sick machine's stall went, and the one that cannot be saved
 - [admitting-by-use](admitting-by-use.md): betting that jobs use less than they reserve
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
+- [an-archive-of-jobs](an-archive-of-jobs.md): where records of ended jobs are kept, each once, and how they expire whatever the date
 - [old-disks-in-raft](old-disks-in-raft.md): replicas that may have forgotten their votes and logs
 - [transport](transport.md): authenticated links, and what encryption costs
 
@@ -101,6 +102,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [vanishing-accounts](bugs/vanishing-accounts.md): after 20,000 later jobs, a job was missing from `sacct` and its log was deleted
 - [job-ran-in-the-wrong-folder](bugs/job-ran-in-the-wrong-folder.md): after another machine had renamed a shell's folder, its `sbatch` ran in a new one of that name
 - [steps-killed-their-programs-at-once](bugs/steps-killed-their-programs-at-once.md): under `srun`, a cancelled program below a shell got no time to save its work
 - [killed-jobs-last-output](bugs/killed-jobs-last-output.md): `run` dropped a killed job's last output, though its reader was reading
@@ -162,6 +164,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [small-departures-from-slurm](bugs/small-departures-from-slurm.md): `mpirun` could not start, `--export` split quotes, `srun --pty` dropped tasks, and three more
 - [isolation-limits-differed](bugs/isolation-limits-differed.md): two attempts of a job ran at once while a new `silence_ms` was rolled out
 - [torn-output](bugs/torn-output.md): jobs that shared a pipe or an output file tore each other's lines
+- [slurms-queries-misread](bugs/slurms-queries-misread.md): `squeue` never said that a job was gone, and `sacct` billed some jobs twice
 - [output-through-a-pipe](bugs/output-through-a-pipe.md): a job that also wrote to its `-o` file got its output twice, and long writes mingled
 - [store-beyond-the-size](bugs/store-beyond-the-size.md): open: in a memfd or `/dev/shm`, stores past the file's size in its last page turn to zeros
 - [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
@@ -253,6 +256,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [a-log-filled-the-rack](bugs/a-log-filled-the-rack.md): a job's log had no bound, and no command removed it
 - [unrecorded-node](bugs/unrecorded-node.md): a killed `up` left a node that `down` did not stop
 - [new-agent-closes-rack-files](bugs/new-agent-closes-rack-files.md): a whole job stood still while a new agent's copy of a descriptor waited for a silent machine
 - [silent-spares-delayed-a-fence](bugs/silent-spares-delayed-a-fence.md): after drained storage nodes were switched off, a frozen compute node was not fenced for up to 30 s

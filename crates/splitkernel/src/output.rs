@@ -20,7 +20,14 @@ pub fn harmless(text: &str) -> String {
 
 /// Prints a line. A reader that has left, as `head` does, is no error.
 pub fn print(text: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
+    print_lines([text.to_string()])
+}
+
+/// Like [`print`], with few system calls.
+pub fn print_lines(lines: impl IntoIterator<Item = String>) -> Result<()> {
+    let mut output = io::BufWriter::new(io::stdout().lock());
+    let written = lines.into_iter().try_for_each(|line| output.write_all((line + "\n").as_bytes()));
+    match written.and_then(|()| output.flush()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }

@@ -124,8 +124,10 @@ pub enum Request {
 pub enum Response {
     Flushed(AttemptId),
     LiveJobs(Vec<LiveJob>),
-    /// Empty at the end of the log, and if there is none yet.
+    /// Empty at the end of the log.
     Log(Bytes),
+    /// It has not been made, or has been removed.
+    NoLog,
     /// This node cannot read the log now, for this reason. Another may.
     LogUnreadable(String),
     Signalled,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::archive::{Days, Retention};
 use crate::ids::{NodeName, RackId, Role};
 use crate::size::{ByteSize, MIB};
 
@@ -38,6 +39,12 @@ pub struct RackConfig {
     pub file_cache: ByteSize,
     /// A batch job whose log grows beyond this is ended. Without it, a tenth of the rack's room for files, and 10G at most.
     pub log_limit: Option<ByteSize>,
+    /// How long `squeue` and `scontrol` know a job after its end, as Slurm's `MinJobAge`.
+    pub min_job_age_seconds: u64,
+    /// How long the records of ended jobs stay, for `sacct`.
+    pub keep_records_days: Days,
+    /// How long the logs of ended jobs stay, unless their records go sooner.
+    pub keep_logs_days: Days,
     /// Rack folders that jobs also see at other paths: `"/data" = "datasets"`.
     pub mounts: BTreeMap<PathBuf, PathBuf>,
     pub nodes: BTreeMap<NodeName, NodeConfig>,
@@ -57,6 +64,9 @@ impl Default for RackConfig {
             compress: true,
             file_cache: ByteSize(256 * MIB),
             log_limit: None,
+            min_job_age_seconds: 300,
+            keep_records_days: Days(1100.0),
+            keep_logs_days: Days(180.0),
             mounts: BTreeMap::new(),
             nodes: BTreeMap::new(),
         }
@@ -67,6 +77,11 @@ impl RackConfig {
     /// How long jobs run on a node that hears neither most managers nor the names group, and so may have been fenced.
     pub fn isolation_limit(&self) -> Duration {
         Duration::from_millis(self.silence_ms) + Duration::from_secs(6)
+    }
+
+    pub fn retention(&self) -> Retention {
+        let records = self.keep_records_days.duration();
+        Retention { records, logs: self.keep_logs_days.duration().min(records) }
     }
 
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = (NodeName, &NodeConfig)> {

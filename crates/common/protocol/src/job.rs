@@ -379,6 +379,8 @@ pub struct JobInfo {
     pub tasks: Option<Tasks>,
     pub labels: Labels,
     pub array_task: Option<ArrayTask>,
+    /// The job whose tasks it runs on another node, with CPUs and memory that count as that job's.
+    pub step_of: Option<JobId>,
     /// Where a batch job's output goes. The program itself is not told.
     pub output: Option<OutputFiles>,
     pub state: JobState,

@@ -1,5 +1,6 @@
 //! What the monitors say to each other, and the names they use for things.
 
+pub mod archive;
 pub mod codec;
 pub mod compute;
 pub mod config;

@@ -22,6 +22,7 @@ mod resumable;
 mod server;
 mod socket;
 mod tls;
+mod turns;
 
 /// What opens a link, for the tests that hold its format.
 pub mod openings {
@@ -41,3 +42,4 @@ pub use metrics::{Counter, Gauge, Metrics, MetricsRpc};
 pub use outage::{Outage, answers_within, ping};
 pub use resumable::{Packet, Resumable};
 pub use sk_protocol::rpc::{Payload, Rpc, Service};
+pub use turns::Turns;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use sk_file_client::JobFiles;
+use sk_protocol::archive::log_path;
 use sk_protocol::compute::{Attach, WindowSize};
 use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
 use sk_protocol::storage::FileError;
@@ -24,7 +25,7 @@ use crate::process::InitProcess;
 use crate::program::{FileNaming, describe_job};
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
-use crate::{cache, logs, self_fence, watch};
+use crate::{cache, self_fence, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -87,12 +88,11 @@ impl Attempt {
             _ = tell_manager.await;
         }
         _ = monitor.files.remove_scratch(attempt).await;
-        logs::prune_now_and_then(monitor, attempt.job).await;
     }
 
     /// No batch job's program starts before its log is durable.
     async fn stop_if_it_has_run(&self) {
-        let reason = match self.monitor.files.read_log(&logs::name_of(self.job.node.attempt), 0, 1).await {
+        let reason = match self.monitor.files.read_log(&log_path(self.job.node.attempt), 0, 1).await {
             Ok(None) => return,
             Ok(Some(_)) => {
                 "it had already started, and `recover` has lost how it ended; see its output".into()
@@ -151,7 +151,7 @@ impl Attempt {
         naming.restarts = attempt.attempt;
         let expand = |pattern: &PathBuf| naming.expand(pattern);
         BatchOutput {
-            log: logs::name_of(attempt),
+            log: log_path(attempt),
             log_limit: self.monitor.context.config.log_limit,
             output: batch.output.as_ref().map(expand),
             error: batch.error.as_ref().map(expand),

@@ -13,8 +13,6 @@ mod curve;
 mod init;
 mod jobs;
 pub mod lines;
-mod log_reads;
-mod logs;
 mod machine_files;
 mod monitor;
 mod node_names;

@@ -8,17 +8,15 @@ use sk_file_client::{FileClient, Mounts};
 use sk_membership::Membership;
 use sk_memory_client::MemoryClient;
 use sk_protocol::manager::OrderNumber;
-use sk_transport::{Counter, NodeContext};
+use sk_transport::{Counter, NodeContext, Turns};
 
 use crate::attach::Attachments;
 use crate::bounds::Bounds;
 use crate::cache::NodeCache;
 use crate::cpus::CpuPool;
 use crate::jobs::Jobs;
-use crate::log_reads::LogReads;
 use crate::machine_files::MachineFiles;
 use crate::node_names::NodeNames;
-use crate::sandbox::Sandbox;
 use crate::shim::Spares;
 
 pub struct Monitor {
@@ -30,11 +28,10 @@ pub struct Monitor {
     pub bounds: Bounds,
     pub spares: Spares,
     pub files: FileClient,
-    pub sandbox: Sandbox,
     pub mounts: Mounts,
     /// A mount of the folder of logs alone, for pid 1s.
     pub logs: OwnedFd,
-    pub log_reads: LogReads,
+    pub log_reads: Turns,
     pub machine_files: MachineFiles,
     pub node_names: NodeNames,
     pub cpus: Mutex<CpuPool>,

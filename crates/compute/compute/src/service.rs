@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use sk_protocol::archive::log_path;
 use sk_protocol::compute::{LiveJob, Request, Response};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_transport::Peer;
@@ -9,7 +10,6 @@ use tokio::task::JoinSet;
 
 use crate::control::ToInit;
 use crate::jobs::{Job, may_see};
-use crate::logs;
 use crate::monitor::Monitor;
 use crate::shim::Status;
 
@@ -59,11 +59,11 @@ async fn read_log(
     offset: u64,
 ) -> Result<Response, String> {
     let _turn = monitor.log_reads.of(peer).acquire_owned().await;
-    match monitor.files.read_log(&logs::name_of(attempt), offset, LOG_PIECE_BYTES).await {
+    match monitor.files.read_log(&log_path(attempt), offset, LOG_PIECE_BYTES).await {
         Ok(Some((owner, _))) if !may_see(peer, owner) => {
             Err(format!("job {} is another user's", attempt.job))
         }
-        Ok(piece) => Ok(Response::Log(piece.map(|(_, bytes)| bytes.into()).unwrap_or_default())),
+        Ok(piece) => Ok(piece.map_or(Response::NoLog, |(_, bytes)| Response::Log(bytes.into()))),
         Err(error) => Ok(Response::LogUnreadable(error.to_string())),
     }
 }

@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::ops::Bound;
 
+use sk_protocol::archive::{Record, SEGMENT_BYTES_MAX};
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobState, Order, OutputFiles, VirtualNode};
@@ -10,6 +11,7 @@ use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use crate::leader::explain::Outlook;
 use crate::state::queue::{Job, Queue, ROOT, Submission};
+use crate::state::stored::EarlierAttempt;
 use crate::state::{RackState, environments};
 
 const PAGE_JOBS: usize = 500;
@@ -24,6 +26,15 @@ fn page_budget() -> impl FnMut(usize) -> bool {
         used += bytes;
         used - bytes < PAGE_BYTES
     }
+}
+
+/// The first page of these jobs, and whether there are more.
+fn page_of(jobs: impl Iterator<Item = JobInfo>) -> (Vec<JobInfo>, bool) {
+    let (mut all, mut page, mut has_room) = (jobs.peekable(), Vec::new(), page_budget());
+    while let Some(job) = all.next_if(|job| page.len() < PAGE_JOBS && has_room(encoded_bytes(job))) {
+        page.push(job);
+    }
+    (page, all.peek().is_some())
 }
 
 impl Job {
@@ -142,6 +153,7 @@ impl RackState {
             tasks: spec.tasks,
             labels: spec.labels.clone(),
             array_task: job.array_task(),
+            step_of: spec.parent.filter(|_| spec.is_step),
             output: spec.batch.as_ref().map(|batch| OutputFiles {
                 directory: batch.program.directory.clone(),
                 output: batch.output.clone(),
@@ -180,12 +192,48 @@ impl RackState {
         let shown = jobs.filter(|(_, job)| !(filter.active_only && job.state.has_ended()));
         let own = shown.filter(|(_, job)| uid == ROOT || self.queue.spec_of(job).user.uid == uid);
         let outlook = OnceCell::new();
-        let mut all = own.filter_map(|(&id, _)| self.describe(id, uid, &outlook).ok()).peekable();
-        let (mut page, mut has_room) = (Vec::new(), page_budget());
-        while let Some(job) = all.next_if(|job| page.len() < PAGE_JOBS && has_room(encoded_bytes(job))) {
-            page.push(job);
-        }
-        let more = all.peek().is_some();
-        Ok((page, more))
+        Ok(page_of(own.filter_map(|(&id, _)| self.describe(id, uid, &outlook).ok())))
+    }
+
+    /// As many of the unarchived attempts as fit in one segment.
+    pub fn records_to_archive(&self) -> Vec<Record> {
+        let last = self.queue.unarchived().jobs.iter().filter_map(|&id| self.job(id, ROOT).ok());
+        let records = self.earlier_attempts(Bound::Unbounded, ROOT).chain(last).map(|job| {
+            let submission = self.queue.jobs[&job.attempt.job].submission;
+            Record::new(&job, self.queue.submissions[&submission].tasks as u32)
+        });
+        let mut bytes = 0;
+        let fits = |record: &Record| {
+            bytes += record.charged_bytes();
+            bytes <= SEGMENT_BYTES_MAX
+        };
+        records.take_while(fits).collect()
+    }
+
+    /// One page of the unarchived attempts that ended in a requeue, and whether there may be more.
+    pub fn requeued_attempts(&self, after: Option<AttemptId>, uid: u32) -> (Vec<JobInfo>, bool) {
+        page_of(self.earlier_attempts(after.map_or(Bound::Unbounded, Bound::Excluded), uid))
+    }
+
+    fn earlier_attempts(&self, from: Bound<AttemptId>, uid: u32) -> impl Iterator<Item = JobInfo> {
+        let outlook = OnceCell::new();
+        self.queue.unarchived().earlier.range((from, Bound::Unbounded)).filter_map(
+            move |(&attempt, earlier)| {
+                let EarlierAttempt { started, node, other_nodes, ended, outcome } = earlier.clone();
+                Some(JobInfo {
+                    attempt,
+                    state: outcome.state,
+                    reason: outcome.reason,
+                    hold: None,
+                    compute: Some((node, self.members.view.members.get(&node.name)?.address.clone())),
+                    other_nodes,
+                    exit: Some(outcome.exit),
+                    report: outcome.report,
+                    started: Some(started),
+                    ended: Some(ended),
+                    ..self.describe(attempt.job, uid, &outlook).ok()?
+                })
+            },
+        )
     }
 }

@@ -44,6 +44,8 @@ impl Monitor {
                 leading.spawn(self.clone().compare_with_storage());
                 leading.spawn(self.clone().outwait_fenced_nodes());
                 leading.spawn(self.clone().cancel_abandoned_jobs());
+                leading.spawn(self.clone().archive_ended_attempts());
+                leading.spawn(self.clone().maintain_archive());
             }
             group.changed().await?;
         }

@@ -3,6 +3,7 @@
 //! [`state`] is what the replicas agree on, [`leader`] decides what goes into their log, and [`detector`] is what one
 //! replica has heard. None has a clock or a socket. The other modules feed them, and carry out what they decide.
 
+mod archiver;
 mod describe;
 pub mod detector;
 mod duties;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use sk_archive::ArchiveClient;
 use sk_consensus::{Group, GroupError};
 use sk_membership::Heartbeats;
 use sk_protocol::config::RackConfig;
@@ -31,6 +32,7 @@ pub struct Monitor {
     pub heartbeats: Arc<Heartbeats>,
     pub relays: BTreeMap<NodeName, Client<ManagerRelayRpc>>,
     pub storage: StorageClient,
+    pub archive: ArchiveClient,
     pub detector: Mutex<Detector>,
     /// The detector may have something that cannot wait for the next tick.
     pub alarm: Notify,

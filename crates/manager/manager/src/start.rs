@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use sk_archive::ArchiveClient;
 use sk_consensus::Group;
 use sk_membership::Heartbeats;
 use sk_protocol::ids::Role;
@@ -35,6 +36,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         heartbeats: Heartbeats::start(&context, replica_id(context.name), RackView::default())?,
         relays: replicas().map(|(name, node)| (name, context.endpoint.client(name, &node.address))).collect(),
         storage: StorageClient::new(context.endpoint.clone(), &context.config),
+        archive: ArchiveClient::new(&context.endpoint, &context.config, crate::state::ROOT),
         detector: Mutex::new(Detector::new(context.name, replicas().count(), Timing::of(&context.config))),
         alarm: Notify::new(),
         vouched_after: Default::default(),

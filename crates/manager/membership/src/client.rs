@@ -120,15 +120,32 @@ impl ManagerClient {
         ask!(self, Request::PartLost { reason }, Response::Done => ())
     }
 
-    pub async fn jobs(&self, mut filter: JobFilter) -> Result<Vec<JobInfo>, ManagerError> {
-        let mut all = Vec::new();
+    pub async fn jobs(&self, filter: JobFilter) -> Result<Vec<JobInfo>, ManagerError> {
+        let filter = |last: Option<AttemptId>| JobFilter {
+            after: last.map_or(filter.after, |it| it.job),
+            ..filter.clone()
+        };
+        self.all_pages(|last| Request::Jobs { filter: filter(last), uid: self.uid }).await
+    }
+
+    /// See [`Request::RequeuedAttempts`].
+    pub async fn requeued_attempts(&self) -> Result<Vec<JobInfo>, ManagerError> {
+        self.all_pages(|after| Request::RequeuedAttempts { after, uid: self.uid }).await
+    }
+
+    /// `request` is told the last attempt so far.
+    async fn all_pages(
+        &self,
+        request: impl Fn(Option<AttemptId>) -> Request,
+    ) -> Result<Vec<JobInfo>, ManagerError> {
+        let mut all = Vec::<JobInfo>::new();
         loop {
-            let request = Request::Jobs { filter: filter.clone(), uid: self.uid };
+            let request = request(all.last().map(|job| job.attempt));
             let (page, more) = ask!(self, request, Response::Jobs { jobs, more } => (jobs, more))?;
+            let is_last = !more || page.is_empty();
             all.extend(page);
-            match all.last() {
-                Some(last) if more => filter.after = last.attempt.job,
-                _ => return Ok(all),
+            if is_last {
+                return Ok(all);
             }
         }
     }

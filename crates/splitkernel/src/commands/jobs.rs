@@ -86,7 +86,11 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let mut jobs = Vec::new();
     for name in &arguments.jobs {
         jobs.extend(
-            queue.find(*name).await?.into_iter().filter(|job| !(arguments.active && job.state.has_ended())),
+            queue
+                .find_or_recall(*name)
+                .await?
+                .into_iter()
+                .filter(|job| !(arguments.active && job.state.has_ended())),
         );
     }
     if arguments.jobs.is_empty() {

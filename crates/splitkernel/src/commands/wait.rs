@@ -51,7 +51,7 @@ pub async fn for_jobs(
 ) -> Result<ExitCode> {
     let mut jobs = Vec::new();
     for name in names {
-        jobs.extend(queue.find(*name).await?);
+        jobs.extend(queue.find_or_recall(*name).await?);
     }
     let (count, progress, mut all_succeeded) = (jobs.len(), output::spinner(""), true);
     for (done, job) in jobs.into_iter().enumerate() {

@@ -1,5 +1,6 @@
 //! What the commands about jobs have in common.
 
+mod archived;
 pub mod attached;
 mod conversation;
 mod dependency;

@@ -5,8 +5,10 @@ use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use sk_compute::FileNaming;
 use sk_protocol::compute::PRIVATE_FOLDERS;
 use sk_protocol::config::RackConfig;
+use sk_protocol::job::JobInfo;
 use sk_protocol::job::unseen_directory_warning;
 
 use crate::output;
@@ -147,4 +149,12 @@ pub fn with_user_name(pattern: &Path) -> PathBuf {
     };
     let name = crate::users::name_of(rustix::process::getuid().as_raw());
     text.split("%%").map(|part| part.replace("%u", &name)).collect::<Vec<_>>().join("%%").into()
+}
+
+/// The files that a batch job's output and errors go to, as the job sees them.
+pub fn output_paths(job: &JobInfo) -> [Option<PathBuf>; 2] {
+    let Some(files) = &job.output else { return [None, None] };
+    let node = job.compute.as_ref().map(|(node, _)| node.name);
+    let naming = FileNaming::of_job(job.attempt.job, &job.name, job.array_task, node);
+    [&files.output, &files.error].map(|pattern| Some(files.directory.join(naming.expand(pattern.as_ref()?))))
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sk_protocol::archive::ArchiveRpc;
 use sk_protocol::codec;
 use sk_protocol::compute::{self, ATTACH_SERVICE, Attach, ComputeRpc, FromJob, ToJob};
 use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
@@ -39,7 +40,12 @@ pub fn services_of(role: Role) -> Vec<Service> {
                 memory::READ_SESSIONS,
             ]
         }
-        Role::Storage => vec![Service::of::<NamesRpc>(), Service::of::<ChunksRpc>(), consensus],
+        Role::Storage => vec![
+            Service::of::<NamesRpc>(),
+            Service::of::<ChunksRpc>(),
+            Service::of::<ArchiveRpc>(),
+            consensus,
+        ],
     };
     services.push(Service::of::<MetricsRpc>());
     services
@@ -118,12 +124,15 @@ fn senseless_requests_from_a_user_take_nothing_down() {
         let (endpoint, address) = (user.endpoint(), &config.nodes[&compute].address);
         let manager = endpoint.client::<ManagerRpc>(leader, &config.nodes[&leader].address);
         let node = endpoint.client::<ComputeRpc>(compute, address);
+        let storage = NodeName::new(Role::Storage, 0);
+        let archive = endpoint.client::<ArchiveRpc>(storage, &config.nodes[&storage].address);
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             for _ in 0..100 {
                 let submissions = (0..20).map(|_| submission(&mut fuzzer)).collect::<Vec<_>>();
                 let requests = submissions.into_iter().chain((0..20).map(|_| fuzzer.value()));
                 futures::future::join_all(requests.map(|request| manager.call(request, BRIEFLY))).await;
                 let _ = node.call(fuzzer.value(), BRIEFLY).await;
+                let _ = archive.call(fuzzer.value(), BRIEFLY).await;
                 let link = endpoint.connect(compute, address, ATTACH_SERVICE).await.unwrap();
                 let mut link = link.into_async().unwrap();
                 let _ = link.send(&fuzzer.value::<Attach>()).await;
@@ -263,6 +272,7 @@ fn no_damaged_message_makes_its_decoder_panic() {
     fuzz_service::<MemoryRpc>(fuzzer);
     fuzz_service::<NamesRpc>(fuzzer);
     fuzz_service::<ChunksRpc>(fuzzer);
+    fuzz_service::<ArchiveRpc>(fuzzer);
     fuzz_decoder::<(manager::Heartbeat, sk_protocol::view::RackView)>(fuzzer);
     fuzz_decoder::<(Attach, Packet<ToJob>, Packet<FromJob>)>(fuzzer);
     for _ in 0..5000 {

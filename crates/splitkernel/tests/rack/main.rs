@@ -1,6 +1,7 @@
 //! Tests that drive the real binary on running racks. They need root.
 
 mod admission;
+mod archive;
 mod attached;
 mod attempts;
 mod batch;

@@ -135,6 +135,23 @@ fn a_stopped_rack_of_format_7_opens_with_its_files_history_and_logs() {
 }
 
 #[test]
+fn the_history_of_a_rack_of_format_7_is_archived_and_keeps_its_logs() {
+    let rack = unpack("stopped");
+    rack.cli("up").succeeded();
+    let old = assert_has_all(&rack);
+    let ids =
+        Vec::from_iter(old.iter().filter(|job| !job["ended"].is_null()).map(|job| job["id"].to_string()));
+    let answers = || {
+        let questions = ids.iter().flat_map(|id| [format!("jobs --json {id}"), format!("logs {id}")]);
+        Vec::from_iter(questions.map(|question| rack.cli(&question)).map(|it| (it.stdout, it.stderr)))
+    };
+    let before = answers();
+    crate::archive::cancel_arrays(&rack, 3, 10_000);
+    ids.iter().for_each(|id| crate::archive::wait_until_forgotten(&rack, id));
+    assert_eq!(answers(), before);
+}
+
+#[test]
 fn a_crashed_rack_of_format_7_opens_with_all_that_was_confirmed_on_every_replica() {
     let rack = unpack("crashed");
     rack.cli("up").succeeded();

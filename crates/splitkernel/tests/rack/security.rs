@@ -93,7 +93,8 @@ async fn a_users_credential_opens_no_port_to_pages_files_or_consensus() {
             let admitted = mallory.connect(name, &node.address, service).await.is_ok();
             assert_eq!(
                 admitted,
-                ["manager", "manager-relay", "compute", "attach", "reattach"].contains(&service.name),
+                ["manager", "manager-relay", "compute", "attach", "reattach", "archive"]
+                    .contains(&service.name),
                 "{name} {service:?}"
             );
         }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use sk_archive::Archive;
+use sk_protocol::archive::ArchiveRpc;
 use sk_protocol::storage::{ChunksRpc, NamesRpc};
 use sk_storage_client::StorageClient;
 use sk_transport::NodeContext;
@@ -22,6 +24,8 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         .serve::<ChunksRpc, _>(move |peer, request| service::chunks::answer(served.clone(), peer, request));
     let served = replica.clone();
     listener.serve::<NamesRpc, _>(move |peer, call| service::names::answer(served.clone(), peer, call));
+    let archive = Archive::new(context.name, replica.client.clone());
+    listener.serve::<ArchiveRpc, _>(move |peer, request| archive.clone().answer(peer, request));
 
     tokio::spawn(leader::run(replica.clone()));
     tokio::spawn(leader::silences_copy::follow(replica.clone()));

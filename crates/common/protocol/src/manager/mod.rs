@@ -144,6 +144,11 @@ pub enum Request {
         filter: JobFilter,
         uid: u32,
     },
+    /// A page of the attempts that ended in a requeue, and that the archive may not have yet.
+    RequeuedAttempts {
+        after: Option<AttemptId>,
+        uid: u32,
+    },
     Drain {
         node: NodeName,
         draining: bool,

@@ -43,7 +43,7 @@ impl Log {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         if self.limit.is_none() && self.length + bytes.len() as u64 > DEFAULT_LIMIT_MIN {
             let rack = rustix::fs::fstatvfs(&self.file)?;
-            let share = rack.f_blocks * rack.f_frsize / RACK_SHARE / MIB * MIB;
+            let share = (rack.f_blocks * rack.f_frsize / RACK_SHARE).next_multiple_of(MIB);
             self.limit = Some(ByteSize(share.clamp(DEFAULT_LIMIT_MIN, DEFAULT_LIMIT_MAX)));
         }
         let limit = self.limit.unwrap_or(ByteSize(DEFAULT_LIMIT_MIN));

@@ -72,6 +72,9 @@ pub fn admit(
     spec.parent = spec.parent.filter(|&parent| spec.batch.is_none() && queue.is_running(parent));
     spec.is_step &= spec.parent.is_some();
     check_queue_has_room(queue, &spec)?;
+    if spec.parent.is_none() {
+        super::forgetting::check_archive_keeps_up(queue)?;
+    }
     Ok(Admitted { token, spec: spec.into(), kind, requeues_max: REQUEUES_MAX })
 }
 

@@ -11,7 +11,7 @@ mod capacity;
 mod draft;
 mod expectation;
 pub(crate) mod explain;
-mod forgetting;
+pub(crate) mod forgetting;
 mod rooms;
 mod schedule;
 mod stuck;
@@ -139,6 +139,7 @@ impl Leader {
         match &mut command {
             Command::Join(application) => admission::check_application(application)?,
             Command::Drain { node, draining: true } => self.prepare_drain(*node)?,
+            Command::Requeue { .. } => forgetting::check_archive_keeps_up(&self.draft.state().queue)?,
             Command::Move { attempt, uid } if self.has_nowhere_to_go(*attempt, *uid) => {
                 return Ok(Reply::Done);
             }

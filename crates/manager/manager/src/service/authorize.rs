@@ -43,6 +43,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::CancelTask { uid, .. }
             | Request::Requeue { uid, .. }
             | Request::Move { uid, .. }
+            | Request::RequeuedAttempts { uid, .. }
             | Request::Jobs { uid, .. },
             Peer::User(user),
         ) => *uid = user.uid,

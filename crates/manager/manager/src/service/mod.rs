@@ -155,6 +155,10 @@ impl Monitor {
                 let page = self.group.read(|replicated| replicated.state.jobs(&filter, uid)).await?;
                 Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))
             }
+            Request::RequeuedAttempts { after, uid } => {
+                let (jobs, more) = self.group.read(|it| it.state.requeued_attempts(after, uid)).await?;
+                Ok(Response::Jobs { jobs, more })
+            }
             Request::Drain { node, draining } => command(Command::Drain { node, draining }, ROOT).await,
         }
     }

@@ -114,6 +114,7 @@ impl Queue {
         if !requeue {
             return Some((id, outcome));
         }
+        self.keep_earlier_attempt(now, id, &outcome);
         let job = self.job_mut(id);
         (job.attempt, job.end) = (job.attempt + 1, Some(Box::new((now, outcome))));
         self.return_to_queue(id);
@@ -172,6 +173,7 @@ impl Queue {
         }
         (job.state, job.stop, job.end) = (outcome.state, None, Some(Box::new((now, outcome))));
         self.touched.jobs.push(id);
+        self.unarchived.jobs.insert(id);
 
         if submission.unfinished == 0 {
             let uid = submission.spec.user.uid;
@@ -203,6 +205,7 @@ impl Queue {
             let submission = self.submissions.remove(&id).expect("forgotten only here");
             let uid = submission.spec.user.uid;
             for task in tasks {
+                self.give_up_archiving(task);
                 if let Some((_, outcome)) = self.jobs.remove(&task).and_then(|job| job.end).as_deref() {
                     self.history.keep_end(task, uid, (outcome.state, outcome.exit));
                 }

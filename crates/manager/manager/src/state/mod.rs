@@ -17,6 +17,7 @@ mod snapshot;
 mod starting;
 mod stopping;
 pub mod stored;
+mod unarchived;
 
 use std::collections::BTreeSet;
 
@@ -116,6 +117,10 @@ pub enum Command {
         submissions: usize,
         runs: usize,
         kinds: usize,
+    },
+    /// The archive on the storage nodes has these.
+    Archived {
+        attempts: Vec<AttemptId>,
     },
     /// The oldest of the tokens with which the node has joined.
     ForgetToken(NodeName),
@@ -252,6 +257,7 @@ impl RackState {
                 queue.history.forget_oldest_runs(runs);
                 queue.experience.forget_oldest(kinds);
             }
+            Command::Archived { attempts } => queue.note_archived(attempts),
             Command::ForgetToken(node) => members.forget_oldest_token(node),
         }
         Ok(Reply::Done)

@@ -37,6 +37,7 @@ impl RackState {
             submissions: queue.submissions.iter().map(submission).collect(),
             environments,
             history: queue.history.to_stored(),
+            unarchived: Some(queue.unarchived.clone()),
             experience: queue.experience.oldest_first().collect(),
         }
     }
@@ -57,6 +58,7 @@ impl RackState {
         queue.link_jobs()?;
         let size = |id| queue.submissions.get(&id).map(|it| (it.tasks, it.charged_bytes));
         queue.history = History::from_stored(state.history, size)?;
+        queue.unarchived = state.unarchived.unwrap_or_else(|| queue.nothing_archived());
         queue.touched = Default::default();
         Ok(Self {
             entries: state.entries,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{Epoch, Incarnation, JobId, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::{Condition, Exit, JobSpec, JobState, Outcome, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
 use sk_protocol::view::RackView;
@@ -33,6 +33,9 @@ pub struct State {
     #[serde(default)]
     pub environments: Vec<Arc<Environment>>,
     pub history: History,
+    /// Without this, none of the ended jobs has been archived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unarchived: Option<Unarchived>,
     /// What each kind of job has used, in the order in which the kinds were first seen.
     pub experience: Vec<(Kind, Use)>,
 }
@@ -207,4 +210,24 @@ pub struct Run {
     pub last: JobId,
     pub uid: u32,
     pub end: (JobState, Exit),
+}
+
+/// The attempts that have ended, and that the archive on the storage nodes may not have yet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unarchived {
+    /// Each stands for the last attempt of a job that has ended.
+    pub jobs: BTreeSet<JobId>,
+    pub earlier: BTreeMap<AttemptId, EarlierAttempt>,
+    /// The latest end among the attempts that were forgotten without being archived. Zero if none was.
+    pub lost_until: Timestamp,
+}
+
+/// An attempt after which its job was requeued.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierAttempt {
+    pub started: Timestamp,
+    pub node: NodeId,
+    pub other_nodes: Vec<NodeName>,
+    pub ended: Timestamp,
+    pub outcome: Outcome,
 }

@@ -1,6 +1,7 @@
 //! The manager's logic, on a rack that is only a value.
 
 mod admission;
+mod archiving;
 mod attempts;
 mod bounds;
 mod decisions;
@@ -39,6 +40,8 @@ struct Rack {
     now: Timestamp,
     /// Otherwise every job begins as soon as it has a node.
     nodes_are_deaf: bool,
+    /// Otherwise ended attempts are archived whenever there are many.
+    archive_is_down: bool,
     /// Each request is also given to a new leader that has only a snapshot, and must have the same effect.
     doubts_its_leader: bool,
 }
@@ -107,6 +110,10 @@ impl Rack {
 
     fn apply(&mut self, ask: impl Into<Ask>) -> Reply {
         let reply = self.commit(None, ask.into());
+        while !self.archive_is_down && self.state.queue.unarchived().attempts() >= 100 {
+            let attempts = self.state.records_to_archive().iter().map(|record| record.attempt).collect();
+            self.commit(None, Command::Archived { attempts }.into());
+        }
         loop {
             let touched = std::mem::take(&mut self.state.queue.touched).jobs;
             if touched.is_empty() || self.nodes_are_deaf {

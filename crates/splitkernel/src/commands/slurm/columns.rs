@@ -117,6 +117,9 @@ pub fn print<Row>(columns: &[Column<Row>], rows: &[Row], with_header: bool) -> R
     if with_header {
         output::print(columns.iter().map(|column| column.cell(column.title)).collect::<String>())?;
     }
-    let line = |row| columns.iter().map(|column| column.cell(&(column.field.value)(row))).collect::<String>();
-    rows.iter().try_for_each(|row| output::print(line(row)))
+    output::print_lines(rows.iter().map(|row| line(columns, row)))
+}
+
+pub fn line<Row>(columns: &[Column<Row>], row: &Row) -> String {
+    columns.iter().map(|column| column.cell(&(column.field.value)(row))).collect()
 }

@@ -1,5 +1,9 @@
 //! What `squeue` and `sacct` can show of a job, in Slurm's words.
 
+use std::sync::LazyLock;
+
+use anyhow::{Result, ensure};
+use chrono::format::StrftimeItems;
 use chrono::{DateTime, Local};
 use sk_protocol::ids::NodeName;
 use sk_protocol::job::{DEFAULT_PARTITION, Exit, Hold, JobInfo, JobState, Tasks, Timestamp};
@@ -22,6 +26,12 @@ pub const STATE_CODES: [(JobState, &str); 9] = [
     (JobState::OutOfMemory, "OOM"),
 ];
 
+/// For strftime(3).
+static TIME_FORMAT: LazyLock<String> = LazyLock::new(|| {
+    let given = std::env::var("SLURM_TIME_FORMAT").ok().filter(|it| !["", "standard"].contains(&it.as_str()));
+    given.unwrap_or("%Y-%m-%dT%H:%M:%S".into())
+});
+
 pub struct Row {
     pub job: JobInfo,
     /// Such as `40`, `40_3`, or for the waiting tasks of an array `40_[4-9]`.
@@ -31,11 +41,9 @@ pub struct Row {
 }
 
 pub const FIELDS: &[Field<Row>] = &[
-    field('i', &["JobID", "JobArrayID"], "JOBID", |row| row.id.clone()),
-    field('A', &["JobIDRaw"], "JOBID", |row| {
-        let has_several_tasks = row.id.ends_with(']');
-        if has_several_tasks { JobName::of(&row.job).id } else { row.job.attempt.job }.to_string()
-    }),
+    field(' ', &["JobID"], "JOBID", |row| if row.is_for_accounting { row.id.clone() } else { row.raw_id() }),
+    field('i', &["JobArrayID"], "JOBID", |row| row.id.clone()),
+    field('A', &["JobIDRaw"], "JOBID", Row::raw_id),
     field('F', &["ArrayJobID"], "ARRAY_JOB_ID", |row| JobName::of(&row.job).id.to_string()),
     field('K', &["ArrayTaskID"], "ARRAY_TASK_ID", |row| {
         row.id.split_once('_').map_or("N/A", |(_, indexes)| indexes.trim_matches(['[', ']'])).into()
@@ -59,26 +67,38 @@ pub const FIELDS: &[Field<Row>] = &[
         row.or_null(summary::explanation(&row.job))
     }),
     field('R', &["ReasonList"], "NODELIST(REASON)", |row| match row.job.state {
-        JobState::Pending => format!("({})", reason(&row.job)),
+        JobState::Pending | JobState::Failed | JobState::Timeout | JobState::OutOfMemory => {
+            format!("({})", reason(&row.job))
+        }
         _ => row.node(),
     }),
     field('N', &["NodeList"], "NODELIST", Row::node),
-    field('B', &["BatchHost"], "EXEC_HOST", Row::node),
-    field(' ', &["ExitCode", "DerivedExitCode", "exit_code"], "EXIT_CODE", |row| match row.job.exit {
+    field('B', &["BatchHost"], "EXEC_HOST", |row| {
+        nodes_of(&row.job).next().map_or("n/a".into(), |it| it.to_string())
+    }),
+    field(' ', &["ExitCode", "exit_code"], "EXIT_CODE", |row| match row.job.exit {
         Some(Exit::Code(code)) => format!("{code}:0"),
         Some(Exit::Signal(signal)) => format!("0:{signal}"),
         None => "0:0".into(),
     }),
     field(' ', &["Restarts", "RestartCnt"], "RESTART_COUNT", |row| row.job.attempt.attempt.to_string()),
-    field('D', &["NNodes", "NumNodes", "AllocNodes", "ReqNodes"], "NODES", |row| {
-        row.tasks().nodes.to_string()
+    field('D', &["NNodes", "NumNodes"], "NODES", |row| row.tasks().nodes.to_string()),
+    field(' ', &["AllocNodes"], "ALLOC_NODES", |row| match (row.is_for_accounting, row.job.started) {
+        (false, _) => row.node(),
+        (true, started) => started.map_or(0, |_| row.tasks().nodes).to_string(),
+    }),
+    field(' ', &["ReqNodes"], "REQ_NODES", |row| match row.is_for_accounting {
+        true => row.tasks().nodes.to_string(),
+        false => NodeList(row.job.resources.node.into_iter().collect()).to_string(),
     }),
     field(' ', &["NTasks", "NumTasks"], "TASKS", |row| row.tasks().count.to_string()),
     field('C', &["NCPUS", "NumCPUs", "AllocCPUS", "ReqCPUS"], "CPUS", |row| row.cpus().to_string()),
     field('c', &["MinCpus", "cpus-per-task"], "MIN_CPUS", |row| row.tasks().cpus_each.to_string()),
-    field('m', &["ReqMem", "MinMemory"], "MIN_MEMORY", |row| exact(row.job.resources.memory)),
-    field(' ', &["AllocTRES", "ReqTRES", "tres-alloc"], "TRES_ALLOC", |row| {
-        format!("cpu={},mem={},node={}", row.cpus(), exact(row.job.resources.memory), row.tasks().nodes)
+    field('m', &["MinMemory"], "MIN_MEMORY", |row| exact(row.job.resources.memory)),
+    field(' ', &["ReqMem"], "REQ_MEM", |row| exact(row.memory())),
+    field(' ', &["ReqTRES", "tres-alloc"], "TRES_ALLOC", Row::resources),
+    field(' ', &["AllocTRES"], "TRES_ALLOC", |row| {
+        row.job.started.map_or(String::new(), |_| row.resources())
     }),
     field(' ', &["MaxRSS"], "MAX_RSS", |row| {
         row.job.report.as_ref().map_or(String::new(), |report| format!("{}K", report.peak_memory_bytes >> 10))
@@ -91,9 +111,7 @@ pub const FIELDS: &[Field<Row>] = &[
     field('L', &["TimeLeft"], "TIME_LEFT", |row| {
         row.duration(row.job.time_limit_seconds.map(|limit| limit.saturating_sub(row.elapsed())))
     }),
-    field('V', &["Submit", "SubmitTime", "Eligible"], "SUBMIT_TIME", |row| {
-        row.moment(Some(row.job.submitted))
-    }),
+    field('V', &["Submit", "SubmitTime"], "SUBMIT_TIME", |row| row.moment(Some(row.job.submitted))),
     field('S', &["Start", "StartTime"], "START_TIME", |row| row.moment(row.job.started)),
     field('e', &["End", "EndTime"], "END_TIME", |row| {
         let limit = row.job.started.zip(row.job.time_limit_seconds).filter(|_| !row.is_for_accounting);
@@ -118,14 +136,45 @@ impl Row {
         Self { id: JobName::of(&job).to_string(), job, is_for_accounting }
     }
 
+    fn raw_id(&self) -> String {
+        let has_several_tasks = self.id.ends_with(']');
+        if has_several_tasks { JobName::of(&self.job).id } else { self.job.attempt.job }.to_string()
+    }
+
+    /// On all its nodes.
+    fn memory(&self) -> ByteSize {
+        ByteSize(self.job.resources.memory.0.saturating_mul(self.tasks().nodes.into()))
+    }
+
+    fn resources(&self) -> String {
+        format!("cpu={},mem={},node={}", self.cpus(), exact(self.memory()), self.tasks().nodes)
+    }
+
+    /// What `squeue -S` sorts a field by, before its text.
+    pub fn rank(&self, field: &Field<Row>) -> (Option<u64>, Option<u32>) {
+        let limit = self.job.time_limit_seconds.unwrap_or(u64::MAX);
+        let number = match field.letter {
+            'i' => return (Some(JobName::of(&self.job).id.0), self.job.array_task.map(|task| task.index)),
+            'M' => Some(self.elapsed()),
+            'l' => Some(limit),
+            'L' => Some(limit.saturating_sub(self.elapsed())),
+            'm' => Some(self.job.resources.memory.0),
+            _ => (field.value)(self).parse().ok(),
+        };
+        (number, None)
+    }
+
     fn or_null(&self, text: Option<String>) -> String {
         text.unwrap_or(if self.is_for_accounting { "" } else { "(null)" }.into())
     }
 
     fn node(&self) -> String {
         let none = if self.is_for_accounting { "None assigned" } else { "" };
-        let all = |first: NodeName| NodeList([&[first], &self.job.other_nodes[..]].concat()).to_string();
-        self.job.compute.as_ref().map_or(none.into(), |(node, _)| all(node.name))
+        if self.job.compute.is_some() {
+            NodeList(nodes_of(&self.job).collect()).to_string()
+        } else {
+            none.into()
+        }
     }
 
     fn tasks(&self) -> Tasks {
@@ -154,11 +203,31 @@ impl Row {
     }
 
     fn moment(&self, at: Option<Timestamp>) -> String {
-        match at.and_then(|at| DateTime::from_timestamp_millis(at.0.try_into().ok()?)) {
-            Some(at) => at.with_timezone(&Local).format("%Y-%m-%dT%H:%M:%S").to_string(),
-            None => if self.is_for_accounting { "Unknown" } else { "N/A" }.into(),
-        }
+        at.and_then(local_time)
+            .unwrap_or_else(|| if self.is_for_accounting { "Unknown" } else { "N/A" }.into())
     }
+}
+
+/// Call it before any time is printed.
+pub fn check_time_format() -> Result<()> {
+    let is_valid = TIME_FORMAT.contains('%') && StrftimeItems::new(&TIME_FORMAT).parse().is_ok();
+    ensure!(
+        is_valid,
+        "SLURM_TIME_FORMAT={} is not supported; use `standard`, or a format of strftime's",
+        *TIME_FORMAT
+    );
+    Ok(())
+}
+
+pub fn local_time(at: Timestamp) -> Option<String> {
+    let at = DateTime::from_timestamp_millis(at.0.try_into().ok()?)?.with_timezone(&Local);
+    let mut text = String::new();
+    at.format(&TIME_FORMAT).write_to(&mut text).ok().map(|()| text)
+}
+
+/// The one that runs its script is the first.
+pub fn nodes_of(job: &JobInfo) -> impl Iterator<Item = NodeName> {
+    job.compute.iter().map(|(node, _)| node.name).chain(job.other_nodes.iter().copied())
 }
 
 pub fn partition_of(job: &JobInfo) -> &str {

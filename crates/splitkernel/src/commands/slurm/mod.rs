@@ -2,6 +2,8 @@
 
 mod columns;
 mod fields;
+mod hostlist;
+mod period;
 mod sacct;
 mod scancel;
 mod scontrol;
@@ -41,9 +43,9 @@ pub enum Command {
     /// As Slurm's: show the compute nodes
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Sinfo(sinfo::Arguments),
-    /// As Slurm's: requeue or show a job, or spell out a list of nodes
-    #[command(subcommand, display_name = "slurm", version = SLURM_VERSION)]
-    Scontrol(scontrol::Command),
+    /// As Slurm's: requeue a job, show jobs, nodes or settings, or spell out a list of names
+    #[command(display_name = "slurm", version = SLURM_VERSION)]
+    Scontrol(scontrol::Arguments),
 }
 
 impl Command {
@@ -57,7 +59,7 @@ impl Command {
             Self::Scancel(arguments) => scancel::execute(rack, arguments).await?,
             Self::Sacct(arguments) => sacct::execute(rack, arguments).await?,
             Self::Sinfo(arguments) => sinfo::execute(rack, arguments).await?,
-            Self::Scontrol(command) => command.execute(rack).await?,
+            Self::Scontrol(arguments) => scontrol::execute(rack, arguments).await?,
         }
         Ok(ExitCode::SUCCESS)
     }

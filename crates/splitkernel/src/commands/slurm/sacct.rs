@@ -1,12 +1,15 @@
 //! `sacct`
 
-use anyhow::{Context, Result};
-use chrono::{Local, NaiveDate, NaiveTime, TimeDelta};
-use sk_protocol::job::Timestamp;
+use std::cmp::Reverse;
+
+use anyhow::{Result, anyhow};
+use sk_protocol::archive::RecordFilter;
+use sk_protocol::job::{JobInfo, Timestamp};
 
 use super::columns::{self, Column};
-use super::fields::{FIELDS, Row};
-use super::selection::Selection;
+use super::fields::{FIELDS, Row, check_time_format, local_time};
+use super::period::{Period, moment};
+use super::selection::{Selection, states_among};
 use crate::job::Queue;
 use crate::job::syntax::NodeList;
 use crate::output;
@@ -29,7 +32,7 @@ pub struct Arguments {
     /// Only those with these names
     #[arg(long = "name", value_delimiter = ',')]
     names: Vec<String>,
-    /// Only those in these states, such as F,TO
+    /// Only those that were in these states during the period, such as F,TO
     #[arg(short, long = "state", value_delimiter = ',')]
     states: Vec<String>,
     /// Only those that named these partitions
@@ -47,6 +50,12 @@ pub struct Arguments {
     /// Leave out those that were submitted later
     #[arg(short = 'E', long, value_name = "TIME", value_parser = moment)]
     endtime: Option<Timestamp>,
+    /// Leave out the part of each run that is outside the period
+    #[arg(short = 'T', long)]
+    truncate: bool,
+    /// Show every attempt of a requeued job, and not only the last
+    #[arg(short = 'D', long)]
+    duplicates: bool,
     /// The columns, such as JobID%20,State,MaxRSS
     #[arg(short = 'o', long, alias = "fields", env = "SACCT_FORMAT")]
     format: Vec<String>,
@@ -72,7 +81,7 @@ pub struct Arguments {
     #[arg(long, default_value = "|", hide_default_value = true)]
     delimiter: String,
     /// These ask for what is so anyway.
-    #[arg(short = 'X', long, short_alias = 'a', aliases = ["allusers", "noconvert"], hide = true)]
+    #[arg(short = 'X', long, short_alias = 'a', aliases = ["allusers", "array", "noconvert"], hide = true)]
     allocations: bool,
     #[arg(short = 'M', long, hide = true)]
     clusters: Option<String>,
@@ -90,33 +99,84 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         (given, ..) => given.join(","),
     };
     let mut columns = columns::for_accounting(FIELDS, &format)?;
-    let since = arguments.starttime.or(if jobs.is_empty() { Some(moment("today")?) } else { None });
+    check_time_format()?;
+    let period = Period::new(arguments.starttime, arguments.endtime, !jobs.is_empty())?;
     // The job's line has what Slurm gives for its script. Other steps are not recorded.
     jobs.iter_mut().for_each(|id| *id = id.trim_end_matches(".batch").into());
     let only_steps = jobs.extract_if(.., |id| id.contains('.')).count() > 0 && jobs.is_empty();
-    let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only: false };
-    let mut jobs = selection.find(&Queue::connect(rack)?.with_timeout()).await?.jobs;
-    jobs.retain(|job| {
-        let is_too_old = job.ended.zip(since).is_some_and(|(ended, since)| ended < since);
-        !only_steps && !is_too_old && arguments.endtime.is_none_or(|until| job.submitted <= until)
+    let (wanted_states, names_jobs) = (states_among(&states)?, !jobs.is_empty());
+    let selection = Selection { jobs, users, names, partitions, accounts, nodes, ..Selection::default() };
+
+    let queue = Queue::connect(rack)?.with_timeout();
+    let remembered = selection.find(&queue).await?;
+    let (mut attempts, mut is_whole) = (remembered.jobs, Ok(()));
+    if !only_steps && (!names_jobs || arguments.duplicates || !remembered.unknown.is_empty()) {
+        is_whole = add_archived(&queue, &selection, &period, &mut attempts).await;
+    }
+    attempts.retain(|job| {
+        // A step's CPUs and memory are in its job's line already.
+        (job.step_of.is_none() || names_jobs)
+            && !only_steps
+            && period.has(job)
+            && (states.is_empty() || wanted_states.iter().any(|&state| period.has_in_state(job, state)))
     });
-    let rows: Vec<_> = jobs.into_iter().map(|job| Row::new(job, true)).collect();
+    // Of two records of one attempt, the managers' is the first, and stays.
+    attempts.sort_by_cached_key(|job| (job.attempt.job, job.submitted, Reverse(job.attempt.attempt)));
+    attempts
+        .dedup_by_key(|job| (job.attempt.job, job.submitted, arguments.duplicates.then_some(job.attempt)));
+    attempts.sort_by_cached_key(|job| job.attempt);
+    if arguments.truncate {
+        attempts.iter_mut().for_each(|job| period.truncate(job));
+    }
+    let rows: Vec<_> = attempts.into_iter().map(|job| Row::new(job, true)).collect();
 
     if arguments.parsable || arguments.parsable2 {
         columns
             .iter_mut()
             .for_each(|column| (column.width, column.after) = (None, arguments.delimiter.clone()));
         columns.last_mut().filter(|_| arguments.parsable2).into_iter().for_each(|last| last.after.clear());
-        return columns::print(&columns, &rows, !arguments.noheader);
+        columns::print(&columns, &rows, !arguments.noheader)?;
+    } else {
+        print_table(&columns, &rows, !arguments.noheader)?;
     }
-    if !arguments.noheader {
-        columns::print(&columns, &[], true)?;
+    is_whole.map_err(|error| anyhow!("jobs may be missing from this list: {error:#}"))
+}
+
+/// An attempt leaves the managers only once it is in the archive, so the archive is asked last.
+async fn add_archived(
+    queue: &Queue,
+    selection: &Selection,
+    period: &Period,
+    attempts: &mut Vec<JobInfo>,
+) -> Result<()> {
+    let is_wanted = selection.filter()?;
+    attempts.extend(queue.manager.requeued_attempts().await?.into_iter().filter(&is_wanted));
+    let filter =
+        RecordFilter { jobs: selection.ids()?, since: Some(period.since), until: Some(period.until) };
+    let found = queue.archive()?.find(&filter).await?;
+    attempts.extend(found.attempts.into_iter().map(|archived| archived.job).filter(&is_wanted));
+    // A job that was submitted after the last missing record's end has all its own.
+    let may_lack = |until: Timestamp| {
+        let is_later = |id| attempts.iter().any(|job| job.attempt.job == id && job.submitted > until);
+        period.since <= until && (filter.jobs.is_empty() || !filter.jobs.iter().copied().all(is_later))
+    };
+    if let Some(until) = found.missing_until.filter(|&until| may_lack(until)) {
+        output::notice(format_args!(
+            "jobs that ended up to {} may be missing, since records expire after keep_records_days, or were lost",
+            local_time(until).unwrap_or_default()
+        ));
+    }
+    found.unreadable.into_iter().next().map_or(Ok(()), |why| Err(anyhow!(why)))
+}
+
+fn print_table(columns: &[Column<Row>], rows: &[Row], with_header: bool) -> Result<()> {
+    if with_header {
+        columns::print(columns, &[], true)?;
         output::print(
             columns.iter().map(|it| it.cell(&"-".repeat(it.width.unwrap_or(1)))).collect::<String>(),
         )?;
     }
-    rows.iter()
-        .try_for_each(|row| output::print(columns.iter().map(|column| cell(column, row)).collect::<String>()))
+    output::print_lines(rows.iter().map(|row| columns.iter().map(|column| cell(column, row)).collect()))
 }
 
 /// A value that is cut short ends in `+`.
@@ -125,44 +185,5 @@ fn cell(column: &Column<Row>, row: &Row) -> String {
     match column.width.filter(|&width| value.chars().count() > width) {
         Some(width) => column.cell(&value.chars().take(width - 1).chain(['+']).collect::<String>()),
         None => column.cell(&value),
-    }
-}
-
-/// In local time.
-fn moment(text: &str) -> Result<Timestamp> {
-    let now = Local::now();
-    let relative = |offset: &str| {
-        let unit = offset.trim_start_matches(|letter: char| !letter.is_alphabetic());
-        let units = [("seconds", 1), ("minutes", 60), ("hours", 3600), ("days", 86_400), ("weeks", 604_800)];
-        let (_, seconds) = units.into_iter().find(|(name, _)| name.starts_with(unit))?;
-        let count =
-            if offset.is_empty() { 0 } else { offset[..offset.len() - unit.len()].parse::<i32>().ok()? };
-        now.checked_add_signed(TimeDelta::seconds(i64::from(count) * seconds))
-    };
-    let absolute = || {
-        let (day, time) = match text.split_once('T') {
-            Some((day, time)) => (day.parse().ok()?, time),
-            None if ["today", "midnight"].contains(&text) => (now.date_naive(), "00:00"),
-            None if text.contains(':') => (now.date_naive(), text),
-            None => (text.parse::<NaiveDate>().ok()?, "00:00"),
-        };
-        day.and_time(time.parse::<NaiveTime>().ok()?).and_local_timezone(Local).earliest()
-    };
-    let at = text.strip_prefix("now").map_or_else(absolute, relative);
-    let at = at.context("write a time such as 2027-01-31, 2027-01-31T08:00, 08:00 or now-2days")?;
-    Ok(Timestamp(at.timestamp_millis().max(0) as u64))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn moments_read_as_under_slurm() {
-        let seconds = |text| moment(text).unwrap().0 / 1000;
-        assert_eq!(seconds("2027-01-31T08:00") - seconds("2027-01-31"), 8 * 3600);
-        assert_eq!(seconds("2027-01-31T08:00:07") - seconds("2027-01-31T08:00"), 7);
-        assert_eq!((seconds("now-1hour").abs_diff(seconds("now")) + 30) / 60, 60);
-        assert!(["soon", "now-1fortnight", "2027-13-01"].iter().all(|text| moment(text).is_err()));
     }
 }

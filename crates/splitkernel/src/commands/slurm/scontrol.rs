@@ -1,71 +1,161 @@
 //! `scontrol`, as far as scripts use it. Without it, they might reach a real Slurm with our jobs' ids.
 
-use anyhow::{Context, Result};
-use sk_protocol::job::JobInfo;
+use anyhow::{Context, Result, ensure};
+use sk_protocol::ids::Role;
+use sk_protocol::job::{CLUSTER_NAME, DEFAULT_PARTITION, JobInfo};
 
-use super::columns;
-use super::fields::{FIELDS, Row};
+use super::fields::{FIELDS, Row, check_time_format};
+use super::selection::Selection;
+use super::sinfo::states_of;
+use super::{SLURM_VERSION, columns, hostlist};
 use crate::interruptions::Interruptions;
 use crate::job::Queue;
+use crate::job::paths::output_paths;
 use crate::job::syntax::{JobName, NodeList};
 use crate::output;
-use crate::rack::Rack;
+use crate::rack::{Rack, observer};
 
-const JOB_FORMAT: &str = "JobId=%A JobName=%j\n   UserId=%u(%U) Account=%a Partition=%P\n   JobState=%T Reason=%r\n   \
-    RunTime=%M TimeLimit=%l\n   SubmitTime=%V StartTime=%S EndTime=%e\n   NodeList=%N NumNodes=%D NumCPUs=%C \
-    MinMemoryNode=%m\n   WorkDir=%Z\n   Comment=%k\n   ";
+const ARRAY_FORMAT: &str = "JobId=%A ArrayJobId=%F ArrayTaskId=%K JobName=%j";
+const SINGLE_FORMAT: &str = "JobId=%A JobName=%j";
+const JOB_FORMAT: [&str; 7] = [
+    "UserId=%u(%U) Account=%a Partition=%P",
+    "JobState=%T Reason=%r",
+    "RunTime=%M TimeLimit=%l",
+    "SubmitTime=%V StartTime=%S EndTime=%e",
+    "NodeList=%N NumNodes=%D NumCPUs=%C MinMemoryNode=%m",
+    "WorkDir=%Z",
+    "Comment=%k",
+];
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print each job or node on one line
+    #[arg(short, long, global = true)]
+    oneliner: bool,
+    /// These ask for what is so anyway.
+    #[arg(short, long, short_alias = 'a', alias = "all", global = true, hide = true, action = clap::ArgAction::Count)]
+    details: u8,
+    #[command(subcommand)]
+    command: Command,
+}
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+enum Command {
     /// Stop a running batch job, and queue it again
     Requeue { job: JobName },
-    /// Show a job or a list of nodes
+    /// Show jobs, nodes, settings or a list of names
     #[command(subcommand)]
     Show(Show),
 }
 
 #[derive(clap::Subcommand)]
-pub enum Show {
-    /// A job, as pairs of a name and a value
-    #[command(alias = "jobid")]
-    Job { job: JobName },
-    /// Each node of a list on a line of its own
+enum Show {
+    /// A job, or all that wait, run or have just ended, as pairs of a name and a value
+    #[command(aliases = ["jobid", "jobs"])]
+    Job { job: Option<JobName> },
+    /// Some compute nodes, or all
+    #[command(alias = "nodes")]
+    Node { nodes: Option<NodeList> },
+    /// The settings that have a name in Slurm
+    #[command(alias = "configuration")]
+    Config,
+    /// Each name of a list on a line of its own
     #[command(alias = "hostname")]
     Hostnames {
         #[arg(env = "SLURM_JOB_NODELIST")]
-        nodes: NodeList,
+        list: String,
     },
 }
 
-impl Command {
-    pub async fn execute(self, rack: &Rack) -> Result<()> {
-        match self {
-            Self::Requeue { job } => {
-                // A job that requeues itself gets `SIGTERM`, perhaps before we hear that all went well.
-                let _survived = rack.is_seen_from_a_job().then(Interruptions::catch).transpose()?;
-                let queue = Queue::connect(rack)?.with_timeout();
-                // The first task has its array's id, and to a script that id is its own.
-                let own = std::env::var("SLURM_JOB_ID").is_ok_and(|id| id == job.to_string());
-                let mut result = Ok(());
-                for task in queue.find(job).await?.iter().filter(|task| !own || task.attempt.job == job.id) {
-                    let requeued = queue.manager.requeue(task.attempt).await;
-                    result = result.and(requeued.with_context(|| format!("job {}", JobName::of(task))));
-                }
-                result
-            }
-            Self::Show(Show::Job { job }) => {
-                Queue::connect(rack)?.with_timeout().find(job).await?.into_iter().try_for_each(show)
-            }
-            Self::Show(Show::Hostnames { nodes }) => nodes.0.iter().try_for_each(output::print),
-        }
-    }
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    let records = match arguments.command {
+        Command::Requeue { job } => return requeue(rack, job).await,
+        Command::Show(Show::Hostnames { list }) => return output::print_lines(hostlist::expand(&list)?),
+        Command::Show(Show::Config) => return print_config(rack),
+        Command::Show(Show::Job { job }) => jobs(rack, job).await?,
+        Command::Show(Show::Node { nodes }) => self::nodes(rack, nodes).await?,
+    };
+    let join =
+        |lines: Vec<String>| if arguments.oneliner { lines.join(" ") } else { lines.join("\n   ") + "\n" };
+    output::print_lines(records.into_iter().map(join))
 }
 
-fn show(job: JobInfo) -> Result<()> {
-    let mut columns = columns::by_letters(FIELDS, JOB_FORMAT)?;
-    let rest = columns::by_names(FIELDS, "Restarts: ,ExitCode:\n")?;
-    columns.extend(
-        rest.into_iter().map(|it| columns::Column { before: format!("{}=", it.field.names[0]), ..it }),
-    );
-    columns::print(&columns, &[Row::new(job, true)], false)
+async fn requeue(rack: &Rack, job: JobName) -> Result<()> {
+    // A job that requeues itself gets `SIGTERM`, perhaps before we hear that all went well.
+    let _survived = rack.is_seen_from_a_job().then(Interruptions::catch).transpose()?;
+    let queue = Queue::connect(rack)?.with_timeout();
+    // The first task has its array's id, and to a script that id is its own.
+    let own = std::env::var("SLURM_JOB_ID").is_ok_and(|id| id == job.to_string());
+    let mut result = Ok(());
+    for task in queue.find(job).await?.iter().filter(|task| !own || task.attempt.job == job.id) {
+        let requeued = queue.manager.requeue(task.attempt).await;
+        result = result.and(requeued.with_context(|| format!("job {}", JobName::of(task))));
+    }
+    result
+}
+
+/// The lines of each.
+async fn jobs(rack: &Rack, name: Option<JobName>) -> Result<Vec<Vec<String>>> {
+    check_time_format()?;
+    let selection = Selection { jobs: name.iter().map(JobName::to_string).collect(), ..Selection::default() };
+    let found = selection.find_recent(&Queue::connect(rack)?.with_timeout()).await?;
+    ensure!(found.unknown.is_empty(), "Invalid job id specified");
+    if found.jobs.is_empty() {
+        return Ok(vec![vec!["No jobs in the system".into()]]);
+    }
+    found.jobs.into_iter().map(describe).collect()
+}
+
+fn describe(job: JobInfo) -> Result<Vec<String>> {
+    let [output, error] = output_paths(&job);
+    let files = [("StdErr", error.or(output.clone())), ("StdOut", output)];
+    let first = if job.array_task.is_some() { ARRAY_FORMAT } else { SINGLE_FORMAT };
+    let row = Row::new(job, true);
+    let mut lines = Vec::new();
+    for format in [first].iter().chain(&JOB_FORMAT) {
+        lines.push(columns::line(&columns::by_letters(FIELDS, format)?, &row));
+    }
+    for (name, path) in files {
+        lines.extend(path.map(|path| output::harmless(&format!("{name}={}", path.display()))));
+    }
+    let mut last = columns::by_names(FIELDS, "Restarts: ,ExitCode:")?;
+    last.iter_mut().for_each(|column| column.before = format!("{}=", column.field.names[0]));
+    lines.push(columns::line(&last, &row));
+    Ok(lines)
+}
+
+async fn nodes(rack: &Rack, names: Option<NodeList>) -> Result<Vec<Vec<String>>> {
+    let (config, endpoint) = rack.connect()?;
+    let mut status = observer(&config, &endpoint).status().await?;
+    status.nodes.retain(|node| node.name.role == Role::Compute);
+    let names = names.map_or_else(|| status.nodes.iter().map(|node| node.name).collect(), |list| list.0);
+    let describe = |name| {
+        let node = status.nodes.iter().find(|node| node.name == name);
+        let node = node.with_context(|| format!("Node {name} not found"))?;
+        let state = match states_of(node)[1] {
+            "draining" => "MIXED+DRAIN".into(),
+            "drained" => "IDLE+DRAIN".into(),
+            state => state.to_uppercase(),
+        };
+        Ok(vec![
+            format!("NodeName={name} Arch=x86_64"),
+            format!("CPUAlloc={} CPUTot={}", node.allocated_cpus, node.cpus),
+            format!("NodeAddr={} NodeHostName={name}", node.address.rsplit_once(':').unwrap_or_default().0),
+            // Memory is the rack's, so a job on any node may have all of it.
+            format!("RealMemory={} AllocMem={}", status.reservable_bytes >> 20, status.reserved_bytes >> 20),
+            format!("State={state} Partitions={DEFAULT_PARTITION}"),
+        ])
+    };
+    names.into_iter().map(describe).collect()
+}
+
+fn print_config(rack: &Rack) -> Result<()> {
+    let (config, _) = rack.connect()?;
+    let settings = [
+        ("ClusterName", CLUSTER_NAME.into()),
+        ("KillWait", format!("{} sec", config.kill_wait_seconds)),
+        ("MinJobAge", format!("{} sec", config.min_job_age_seconds)),
+        ("SLURM_VERSION", SLURM_VERSION.into()),
+    ];
+    output::print_lines(settings.map(|(name, value): (_, String)| format!("{name:23} = {value}")))
 }

@@ -1,12 +1,14 @@
 //! Which jobs a command is about.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use sk_membership::ManagerError;
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{JobInfo, JobState};
+use sk_protocol::job::{JobInfo, JobState, Timestamp};
 use sk_protocol::manager::JobFilter;
 
-use super::fields::{STATE_CODES, partition_of};
+use super::fields::{STATE_CODES, nodes_of, partition_of};
 use crate::job::Queue;
 use crate::job::syntax::{self, JobName, NodeList};
 use crate::users;
@@ -37,51 +39,82 @@ impl Selection {
         self
     }
 
+    /// Among the jobs that the managers remember.
     pub async fn find(&self, queue: &Queue) -> Result<Found> {
+        self.find_ended_after(queue, Timestamp(0)).await
+    }
+
+    /// Slurm's controller forgets a job soon after its end, and some clients learn of that end in no other way.
+    pub async fn find_recent(&self, queue: &Queue) -> Result<Found> {
+        let age = queue.config.min_job_age_seconds.saturating_mul(1000);
+        self.find_ended_after(queue, Timestamp(Timestamp::now().0.saturating_sub(age))).await
+    }
+
+    async fn find_ended_after(&self, queue: &Queue, moment: Timestamp) -> Result<Found> {
+        let is_wanted = self.filter()?;
+        let ask = async |job, active_only| {
+            let filter = JobFilter { job, active_only, after: JobId(0) };
+            let mut jobs = match queue.while_rack_is_up(queue.manager.jobs(filter)).await? {
+                Err(ManagerError::Refused(_)) if job.is_some() => Vec::new(),
+                jobs => jobs?,
+            };
+            jobs.retain(|job| job.ended.is_none_or(|ended| ended >= moment));
+            anyhow::Ok(jobs)
+        };
+        let (mut jobs, mut unknown) = (Vec::new(), Vec::new());
+        if self.jobs.is_empty() {
+            jobs = ask(None, self.active_only).await?;
+        }
+        for text in &self.jobs {
+            let ((id, indexes), known) = (parse_jobs(text)?, jobs.len());
+            jobs.extend(
+                ask(Some(id), false).await?.into_iter().filter(|job| has_index(job, indexes.as_deref())),
+            );
+            unknown.extend((jobs.len() == known).then(|| text.clone()));
+        }
+        jobs.retain(is_wanted);
+        jobs.sort_by_key(|job| job.attempt.job);
+        jobs.dedup_by_key(|job| job.attempt.job);
+        Ok(Found { jobs, unknown })
+    }
+
+    /// The jobs and arrays that it names.
+    pub fn ids(&self) -> Result<Vec<JobId>> {
+        self.jobs.iter().map(|text| Ok(parse_jobs(text)?.0)).collect()
+    }
+
+    /// Says of any job whether it is selected.
+    pub fn filter(&self) -> Result<impl Fn(&JobInfo) -> bool> {
         let uids: Vec<_> = self.users.iter().map(|user| users::uid_of(user)).collect::<Result<_>>()?;
-        let states =
-            self.states.iter().map(|state| states_called(state)).collect::<Result<Vec<_>>>()?.concat();
-        let mut found = self.candidates(queue).await?;
+        let states = states_among(&self.states)?;
+        let mut named = BTreeMap::<JobId, Vec<Option<Vec<u32>>>>::new();
+        for text in &self.jobs {
+            let (id, indexes) = parse_jobs(text)?;
+            named.entry(id).or_default().push(indexes);
+        }
         let is_among = |list: &[String], text: &str| list.is_empty() || list.iter().any(|item| item == text);
-        found.jobs.retain(|job| {
-            let node = job.compute.as_ref().map(|(node, _)| node.name);
-            (uids.is_empty() || uids.contains(&job.uid))
+        Ok(move |job: &JobInfo| {
+            let ids = [job.attempt.job, JobName::of(job).id];
+            let mut namings = ids.iter().filter_map(|id| named.get(id)).flatten();
+            (named.is_empty() || namings.any(|indexes| has_index(job, indexes.as_deref())))
+                && (uids.is_empty() || uids.contains(&job.uid))
                 && (self.states.is_empty() || states.contains(&job.state))
                 && !(self.active_only && job.state.has_ended())
                 && is_among(&self.names, &job.name)
                 && is_among(&self.partitions, partition_of(job))
                 && is_among(&self.accounts, job.labels.account.as_deref().unwrap_or_default())
-                && self.nodes.as_ref().is_none_or(|nodes| node.is_some_and(|node| nodes.0.contains(&node)))
-        });
-        Ok(found)
+                && self.nodes.as_ref().is_none_or(|nodes| nodes_of(job).any(|node| nodes.0.contains(&node)))
+        })
     }
+}
 
-    async fn candidates(&self, queue: &Queue) -> Result<Found> {
-        let ask = async |job, active_only| {
-            queue.while_rack_is_up(queue.manager.jobs(JobFilter { job, active_only, after: JobId(0) })).await
-        };
-        let (mut jobs, mut unknown) = (Vec::new(), Vec::new());
-        if self.jobs.is_empty() {
-            jobs = ask(None, self.active_only).await??;
-        }
-        for text in &self.jobs {
-            let (id, indexes) = parse_jobs(text)?;
-            let is_wanted = |job: &JobInfo| {
-                indexes
-                    .as_ref()
-                    .is_none_or(|indexes| job.array_task.is_some_and(|it| indexes.contains(&it.index)))
-            };
-            let known = jobs.len();
-            match ask(Some(id), false).await? {
-                Err(ManagerError::Refused(_)) => {}
-                tasks => jobs.extend(tasks?.into_iter().filter(is_wanted)),
-            }
-            unknown.extend((jobs.len() == known).then(|| text.clone()));
-        }
-        jobs.sort_by_key(|job| job.attempt.job);
-        jobs.dedup_by_key(|job| job.attempt.job);
-        Ok(Found { jobs, unknown })
-    }
+/// `None` allows every job.
+fn has_index(job: &JobInfo, indexes: Option<&[u32]>) -> bool {
+    indexes.is_none_or(|indexes| job.array_task.is_some_and(|task| indexes.contains(&task.index)))
+}
+
+pub fn states_among(names: &[String]) -> Result<Vec<JobState>> {
+    Ok(names.iter().map(|name| states_called(name)).collect::<Result<Vec<_>>>()?.concat())
 }
 
 /// A job or array, and which of its tasks.

@@ -142,7 +142,7 @@ fn states_called(name: &str) -> Result<&'static [&'static str]> {
 }
 
 /// Short and long.
-fn states_of(node: &NodeInfo) -> [&'static str; 2] {
+pub fn states_of(node: &NodeInfo) -> [&'static str; 2] {
     match node.state {
         NodeState::Up if node.allocated_cpus == 0 => ["idle", "idle"],
         NodeState::Up if node.allocated_cpus < node.cpus => ["mix", "mixed"],

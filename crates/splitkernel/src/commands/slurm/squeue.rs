@@ -5,7 +5,7 @@ use clap::ArgAction;
 use sk_protocol::job::{JobInfo, JobState};
 
 use super::columns;
-use super::fields::{FIELDS, Row};
+use super::fields::{FIELDS, Row, check_time_format};
 use super::selection::Selection;
 use crate::job::Queue;
 use crate::job::syntax::{self, NodeList};
@@ -21,34 +21,41 @@ pub struct Arguments {
     #[arg(short, long, value_delimiter = ',', num_args = 0..=1, value_name = "IDS")]
     jobs: Vec<String>,
     /// Only those of these users; only root sees other users' jobs
-    #[arg(short, long = "user", alias = "users", value_delimiter = ',')]
+    #[arg(short, long = "user", alias = "users", env = "SQUEUE_USERS", value_delimiter = ',')]
     users: Vec<String>,
     /// Only yours
     #[arg(long)]
     me: bool,
     /// Only those with these names
-    #[arg(short, long = "name", value_delimiter = ',')]
+    #[arg(short, long = "name", env = "SQUEUE_NAMES", value_delimiter = ',')]
     names: Vec<String>,
     /// Only those in these states, such as PD,R or all [default: those that have not ended]
-    #[arg(short = 't', long, value_delimiter = ',')]
+    #[arg(short = 't', long, env = "SQUEUE_STATES", value_delimiter = ',')]
     states: Vec<String>,
     /// Only those that named these partitions
-    #[arg(short, long = "partition", value_delimiter = ',')]
+    #[arg(short, long = "partition", env = "SQUEUE_PARTITION", value_delimiter = ',')]
     partitions: Vec<String>,
     /// Only those that named these accounts
-    #[arg(short = 'A', long = "account", value_delimiter = ',')]
+    #[arg(short = 'A', long = "account", env = "SQUEUE_ACCOUNT", value_delimiter = ',')]
     accounts: Vec<String>,
     /// Only those on these nodes
     #[arg(short = 'w', long, value_name = "NODES")]
     nodelist: Option<NodeList>,
-    /// The columns, such as "%.10i %j %T"
-    #[arg(short = 'o', long, env = "SQUEUE_FORMAT")]
+    /// The columns, such as "%.10i %j %T" [default: SQUEUE_FORMAT, or else SQUEUE_FORMAT2 for -O]
+    #[arg(short = 'o', long)]
     format: Option<String>,
     /// The columns by name, such as JobID:10,State,Explanation:80
     #[arg(short = 'O', long = "Format", value_name = "FIELDS")]
     fields: Option<String>,
     /// Sort by these letters of the format, such as u,-i [default: waiting jobs first]
-    #[arg(short = 'S', long, value_delimiter = ',', allow_hyphen_values = true, value_name = "LETTERS")]
+    #[arg(
+        short = 'S',
+        long,
+        env = "SQUEUE_SORT",
+        value_delimiter = ',',
+        allow_hyphen_values = true,
+        value_name = "LETTERS"
+    )]
     sort: Vec<String>,
     /// Show more
     #[arg(short, long)]
@@ -70,28 +77,37 @@ pub struct Arguments {
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let Arguments { jobs, users, names, states, partitions, accounts, nodelist: nodes, .. } = arguments;
-    let usual = if arguments.long { LONG_FORMAT } else { USUAL_FORMAT };
-    let columns = match &arguments.fields {
-        Some(fields) => columns::by_names(FIELDS, fields)?,
-        None => columns::by_letters(FIELDS, arguments.format.as_deref().unwrap_or(usual))?,
+    let (letters, fields) = match (arguments.format, arguments.fields) {
+        (None, None) if arguments.long => (Some(LONG_FORMAT.into()), None),
+        (None, None) => (std::env::var("SQUEUE_FORMAT").ok(), std::env::var("SQUEUE_FORMAT2").ok()),
+        (letters, fields) => (letters.filter(|_| fields.is_none()), fields),
     };
+    let columns = match (letters, fields) {
+        (None, Some(fields)) => columns::by_names(FIELDS, &fields)?,
+        (letters, _) => columns::by_letters(FIELDS, letters.as_deref().unwrap_or(USUAL_FORMAT))?,
+    };
+    check_time_format()?;
+    let lists_tasks = arguments.array || std::env::var_os("SQUEUE_ARRAY").is_some();
     let (active_only, named) = (states.is_empty(), jobs.len());
     let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only };
-    let mut found = selection.and_me(arguments.me).find(&Queue::connect(rack)?.with_timeout()).await?;
+    let mut found = selection.and_me(arguments.me).find_recent(&Queue::connect(rack)?.with_timeout()).await?;
     ensure!(named != 1 || found.unknown.is_empty(), "Invalid job id specified");
 
     found.jobs.sort_by_key(|job| job.state != JobState::Pending);
     let shares_line = |a: &JobInfo, b: &JobInfo| {
         let waiting_array =
             |job: &JobInfo| job.array_task.filter(|_| job.state == JobState::Pending).map(|it| it.array);
-        !arguments.array && waiting_array(a).is_some() && waiting_array(a) == waiting_array(b)
+        !lists_tasks && waiting_array(a).is_some() && waiting_array(a) == waiting_array(b)
     };
     let mut rows: Vec<_> = found.jobs.chunk_by(shares_line).map(row_of).collect();
     for key in arguments.sort.iter().rev() {
-        let value =
-            columns::by_letters(FIELDS, &format!("%{}", key.trim_start_matches(['+', '-'])))?[0].field.value;
-        let order =
-            |row: &Row| (value(row).split('_').next().and_then(|it| it.parse::<u64>().ok()), value(row));
+        let letter = key.trim_start_matches(['+', '-']);
+        ensure!(
+            letter.len() == 1,
+            "cannot sort by `{key}`; give letters of the format, with commas between them"
+        );
+        let field = columns::by_letters(FIELDS, &format!("%{letter}"))?[0].field;
+        let order = |row: &Row| (row.rank(field), (field.value)(row));
         match key.starts_with('-') {
             true => rows.sort_by_cached_key(|row| std::cmp::Reverse(order(row))),
             false => rows.sort_by_cached_key(order),

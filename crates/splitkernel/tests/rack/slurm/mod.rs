@@ -1,5 +1,6 @@
 //! Slurm's scripts and commands, used as an analyst uses them.
 
+mod accounts;
 mod cancelling;
 mod clients;
 mod commands;

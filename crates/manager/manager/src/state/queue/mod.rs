@@ -17,7 +17,7 @@ use super::experience::Experience;
 use super::history::History;
 use super::leap;
 use super::sizes::charged_bytes;
-use super::stored::{Environment, Expectation, Kind, LostOn, Share, Start, Stop};
+use super::stored::{Environment, Expectation, Kind, LostOn, Share, Start, Stop, Unarchived};
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -61,6 +61,7 @@ pub struct Queue {
     /// The submissions that have not ended, or were lost with a node, by their user and name.
     pub(crate) names: BTreeSet<(u32, String, JobId)>,
     pub(crate) history: History,
+    pub(super) unarchived: Unarchived,
     pub touched: Touched,
 }
 

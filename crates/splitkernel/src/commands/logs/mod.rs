@@ -1,12 +1,13 @@
 //! `splitkernel logs`
 
+mod room;
+
 use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use sk_compute::FileNaming;
 use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::ids::{AttemptId, Role};
 use sk_protocol::job::{JobInfo, kill_message};
@@ -14,6 +15,7 @@ use sk_protocol::view::MemberState;
 use sk_transport::Client;
 
 use crate::job::Queue;
+use crate::job::paths::output_paths;
 use crate::job::syntax::JobName;
 use crate::output;
 use crate::rack::Rack;
@@ -24,23 +26,44 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TRIES: usize = 40;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("room").conflicts_with_all(["follow", "attempt"]))]
 pub struct Arguments {
     /// An array's id stands for all its tasks, and 40_3 for one of them
-    #[arg(value_name = "ID")]
-    job: JobName,
+    #[arg(value_name = "ID", required_unless_present_any = ["usage", "user"], conflicts_with_all = ["usage", "user"])]
+    job: Option<JobName>,
     /// Go on printing until the job has ended
     #[arg(short, long)]
     follow: bool,
     /// Print only this attempt of a requeued job; the first is 0 [default: all, in order]
     #[arg(long, value_name = "N")]
     attempt: Option<u32>,
+    /// Show how much room each user's logs take, and which are the largest; only root sees other users'
+    #[arg(long, group = "room")]
+    usage: bool,
+    /// Delete the logs of the job or user, but for those of jobs that have not ended
+    #[arg(long, group = "room")]
+    remove: bool,
+    /// With --usage or --remove: all the logs of this user
+    #[arg(short, long, requires = "room")]
+    user: Option<String>,
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.with_timeout();
-    let mut reader = LogReader { queue: &queue, node: None, last_piece: Bytes::new() };
-    for job in queue.find(arguments.job).await? {
-        match print_job(&mut reader, job, &arguments).await {
+    match (arguments.job, arguments.user.as_deref()) {
+        (Some(name), _) if arguments.remove => room::remove_jobs(&queue, name).await,
+        (Some(name), _) => print_jobs(&queue, name, &arguments).await,
+        (None, Some(user)) if arguments.remove => room::remove_users(&queue, user).await,
+        (None, user) => room::print_usage(&queue, user).await,
+    }
+}
+
+async fn print_jobs(queue: &Queue, name: JobName, arguments: &Arguments) -> Result<()> {
+    let mut reader = LogReader { queue, node: None, last_piece: Bytes::new() };
+    let mut gone = Vec::new();
+    for job in queue.find_or_recall(name).await? {
+        let name = JobName::of(&job);
+        match print_job(&mut reader, job, arguments).await {
             Err(error)
                 if error
                     .downcast_ref()
@@ -48,22 +71,25 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
             {
                 break;
             }
-            printed => printed?,
+            is_whole => gone.extend((!is_whole?).then_some(name)),
         }
     }
-    Ok(())
+    let [first, others @ ..] = &gone[..] else { return Ok(()) };
+    let others =
+        if others.is_empty() { String::new() } else { format!(", and so are {} more", others.len()) };
+    bail!(
+        "the log of job {first} is gone{others}; logs are removed after keep_logs_days, and by `logs --remove`"
+    )
 }
 
-async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arguments) -> Result<()> {
+/// Returns false if the job has had a log that is gone.
+async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arguments) -> Result<bool> {
     let (id, name) = (job.attempt.job, JobName::of(&job));
     let Some(files) = &job.output else {
         bail!("job {name} has no log; its output went to its `run` command")
     };
-    for (stream, pattern) in [("output", &files.output), ("errors", &files.error)] {
-        if let Some(pattern) = pattern {
-            let node = job.compute.as_ref().map(|(node, _)| node.name);
-            let path =
-                files.directory.join(FileNaming::of_job(id, &job.name, job.array_task, node).expand(pattern));
+    for (stream, path) in ["output", "errors"].into_iter().zip(output_paths(&job)) {
+        if let Some(path) = path {
             output::notice(format_args!("job {name} writes its {stream} to {}", path.display()));
         }
     }
@@ -73,13 +99,18 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
         "the last attempt of job {name} is number {}",
         job.attempt.attempt
     );
-    let mut offset = 0;
-    loop {
+    let (mut offset, has_output_in_log) = (0, files.output.is_none());
+    let has_log = loop {
         // The state is older than what is read, so an ended attempt's log is then complete.
-        reader.print_rest(AttemptId { job: id, attempt }, &mut offset).await?;
+        let has_log = reader.print_rest(AttemptId { job: id, attempt }, &mut offset).await?;
         if attempt < job.attempt.attempt {
+            if !has_log {
+                output::notice(format_args!(
+                    "attempt {attempt} of job {name} has no log: it never began, or its log was removed"
+                ));
+            }
             if arguments.attempt.is_some() {
-                return Ok(());
+                return Ok(true);
             }
             (attempt, offset) = (attempt + 1, 0);
             output::notice(format_args!("job {name} was requeued; attempt {attempt} follows"));
@@ -87,16 +118,18 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
             tokio::time::sleep(FOLLOW_INTERVAL).await;
             job = reader.queue.manager.job(id).await?;
         } else {
-            break;
+            break has_log;
         }
-    }
+    };
+    // A job that has a report got as far as making its log.
+    let is_gone = !has_log && has_output_in_log && job.report.is_some();
     // The job's pid 1 writes this line itself, if it gets the chance.
     if let Some(line) = job.exit.zip(job.reason).map(|(exit, reason)| kill_message(id, exit, &reason))
         && !reader.last_piece.trim_ascii_end().ends_with(line.as_bytes())
     {
         output::notice(line);
     }
-    Ok(())
+    Ok(!is_gone)
 }
 
 /// Logs are on storage nodes, which only nodes may talk to. Any compute node reads them for their owner.
@@ -107,19 +140,20 @@ struct LogReader<'a> {
 }
 
 impl LogReader<'_> {
-    async fn print_rest(&mut self, attempt: AttemptId, offset: &mut u64) -> Result<()> {
+    /// Returns whether the attempt has a log.
+    async fn print_rest(&mut self, attempt: AttemptId, offset: &mut u64) -> Result<bool> {
         loop {
-            let piece = self.read(attempt, *offset).await?;
-            if piece.is_empty() {
-                return Ok(io::stdout().flush()?);
-            }
+            let piece = match self.read(attempt, *offset).await? {
+                Some(piece) if !piece.is_empty() => piece,
+                end => return Ok(io::stdout().flush().map(|()| end.is_some())?),
+            };
             io::stdout().write_all(&piece)?;
             *offset += piece.len() as u64;
             self.last_piece = piece;
         }
     }
 
-    async fn read(&mut self, attempt: AttemptId, offset: u64) -> Result<Bytes> {
+    async fn read(&mut self, attempt: AttemptId, offset: u64) -> Result<Option<Bytes>> {
         let mut trouble = "logs are read through a compute node, and none answers".to_owned();
         for _ in 0..READ_TRIES {
             if self.node.is_none() {
@@ -129,7 +163,8 @@ impl LogReader<'_> {
                 && let Ok(answer) = node.call(Request::ReadLog { attempt, offset }, READ_TIMEOUT).await
             {
                 match answer.map_err(|refusal| anyhow!(refusal))? {
-                    Response::Log(piece) => return Ok(piece),
+                    Response::Log(piece) => return Ok(Some(piece)),
+                    Response::NoLog => return Ok(None),
                     Response::LogUnreadable(why) => {
                         trouble = format!("the log of job {} cannot be read: {why}", attempt.job)
                     }

@@ -1,0 +1,54 @@
+//! Jobs that the managers have forgotten, and that the archive on the storage nodes still has.
+
+use anyhow::{Result, bail, ensure};
+use sk_archive::ArchiveClient;
+use sk_membership::ManagerError;
+use sk_protocol::archive::RecordFilter;
+use sk_protocol::job::JobInfo;
+
+use super::Queue;
+use super::syntax::JobName;
+use crate::users::caller;
+
+impl Queue {
+    pub fn archive(&self) -> Result<ArchiveClient> {
+        Ok(ArchiveClient::new(&self.endpoint, &self.config, caller()?.uid))
+    }
+
+    /// Like [`Queue::find`], but it also gives jobs that ended long ago.
+    pub async fn find_or_recall(&self, name: JobName) -> Result<Vec<JobInfo>> {
+        match self.find(name).await {
+            Err(error) if matches!(error.downcast_ref(), Some(ManagerError::Refused(_))) => {
+                self.recall(name).await
+            }
+            found => found,
+        }
+    }
+
+    /// The managers forget a job only after it is archived, so they must be asked first.
+    async fn recall(&self, name: JobName) -> Result<Vec<JobInfo>> {
+        let filter = RecordFilter { jobs: vec![name.id], ..RecordFilter::default() };
+        let mut found = self.archive()?.find(&filter).await?;
+        if let Some(why) = found.unreadable.first() {
+            bail!("job {name}: {why}");
+        }
+        found.attempts.retain(|it| {
+            name.array_index.is_none_or(|index| it.job.array_task.is_some_and(|task| task.index == index))
+        });
+        let attempts = found.attempts.chunk_by(|a, b| a.job.attempt.job == b.job.attempt.job);
+        let latest: Vec<_> = attempts.filter_map(<[_]>::last).collect();
+        let Some(first) = latest.first() else {
+            let or_expired = if found.missing_until.is_some() { ", or its record has expired" } else { "" };
+            bail!("you have no job {name}{or_expired}; `splitkernel jobs` lists your latest")
+        };
+        let is_whole_array =
+            name.array_index.is_none() && first.job.array_task.is_some_and(|it| it.array == name.id);
+        ensure!(
+            !is_whole_array || latest.len() >= first.array_tasks as usize,
+            "only {} of the {} tasks of array {name} still have a record; `sacct -j {name}` lists those",
+            latest.len(),
+            first.array_tasks
+        );
+        Ok(latest.into_iter().map(|it| it.job.clone()).collect())
+    }
+}

@@ -1,0 +1,176 @@
+//! The archive's requests as methods, which hide the loss of a storage node.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use sk_protocol::archive::{
+    ArchiveError, ArchiveRpc, LOGS_AT_ONCE_MAX, LogFile, Record, RecordFilter, Request, Response, Retention,
+    SegmentName,
+};
+use sk_protocol::codec;
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{AttemptId, Role};
+use sk_protocol::job::{JobInfo, Timestamp};
+use sk_protocol::storage::FileError;
+use sk_transport::{CallError, Client, Endpoint};
+
+use crate::Result;
+
+/// A node that is silent for this long is passed over. Each that follows it gets as much again.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const READS_AT_ONCE: usize = 4;
+
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct ArchiveClient {
+    nodes: Arc<[Client<ArchiveRpc>]>,
+    /// The node that answered last.
+    preferred: Arc<AtomicUsize>,
+    uid: u32,
+}
+
+pub struct Archived {
+    pub job: JobInfo,
+    /// The number of jobs in its array, or else 1.
+    pub array_tasks: u32,
+}
+
+#[derive(Default)]
+pub struct Found {
+    /// Each once, in the order of their ids.
+    pub attempts: Vec<Archived>,
+    /// Records of attempts that ended up to this moment may have expired, or been lost.
+    pub missing_until: Option<Timestamp>,
+    /// Why other records that may match could not be read.
+    pub unreadable: Vec<String>,
+}
+
+/// Sends a request, and takes apart the one kind of response that it can get.
+macro_rules! ask {
+    ($client:expr, $request:expr, $response:pat => $value:expr) => {
+        match $client.ask($request).await? {
+            $response => Ok($value),
+            _ => Err(ArchiveError::Refused("a storage node gave an answer of the wrong kind".into())),
+        }
+    };
+}
+
+impl ArchiveClient {
+    /// Sees only this user's jobs, unless it is root. It connects to nothing until it is used.
+    pub fn new(endpoint: &Endpoint, config: &RackConfig, uid: u32) -> Self {
+        let nodes = config.nodes_of(Role::Storage).map(|(name, node)| endpoint.client(name, &node.address));
+        Self { nodes: nodes.collect(), preferred: Arc::new(usize::from(rand::random::<u16>()).into()), uid }
+    }
+
+    /// On success the records are durable. After a failure they may be too, and it does no harm to send them again.
+    pub async fn append(&self, records: Vec<Record>, lost_until: Timestamp) -> Result<()> {
+        ask!(self, Request::Append { records, lost_until }, Response::Done => ())
+    }
+
+    /// See [`Request::Maintain`]. Gives the archive's clock.
+    pub async fn maintain(
+        &self,
+        seen: Duration,
+        elapsed: Duration,
+        retention: Retention,
+    ) -> Result<Duration> {
+        ask!(self, Request::Maintain { seen, elapsed, retention }, Response::Clock(clock) => clock)
+    }
+
+    /// Finds every matching record that was appended before the call.
+    pub async fn find(&self, filter: &RecordFilter) -> Result<Found> {
+        let (mut found, mut done) = (Found::default(), BTreeSet::new());
+        loop {
+            let (mut segments, missing_until) = ask!(
+                self,
+                Request::Segments { filter: filter.clone() },
+                Response::Segments { segments, missing_until } => (segments, missing_until)
+            )?;
+            segments.retain(|segment| !done.contains(segment));
+            let reads =
+                segments.into_iter().map(async |segment| (self.read(&segment, filter).await, segment));
+            let (mut reads, mut is_whole) = (stream::iter(reads).buffer_unordered(READS_AT_ONCE), true);
+            while let Some((outcome, segment)) = reads.next().await {
+                match outcome {
+                    // The next listing has the segment that it was merged into.
+                    Err(ArchiveError::SegmentGone) => {
+                        is_whole = false;
+                        continue;
+                    }
+                    Err(ArchiveError::Unreadable(why)) => found.unreadable.push(why),
+                    attempts => found.attempts.extend(attempts?),
+                }
+                done.insert(segment);
+            }
+            if is_whole {
+                // After `recover`, the managers may have given an attempt a second end. The later one stands.
+                let identity = |it: &Archived| (it.job.attempt, it.job.submitted);
+                found.attempts.sort_by_cached_key(|it| (identity(it), std::cmp::Reverse(it.job.ended)));
+                found.attempts.dedup_by_key(|it| identity(it));
+                return Ok(Found { missing_until, ..found });
+            }
+        }
+    }
+
+    async fn read(&self, segment: &SegmentName, filter: &RecordFilter) -> Result<Vec<Archived>> {
+        let request = Request::Read { segment: segment.clone(), filter: filter.clone(), uid: self.uid };
+        let records = ask!(self, request, Response::Records(records) => records)?;
+        let decode = |record: Record| match codec::decode(&record.job) {
+            Ok(job) => Ok(Archived { job, array_tasks: record.array_tasks }),
+            Err(error) => Err(ArchiveError::Unreadable(format!(
+                "the record of job {} needs a newer release: {error}",
+                record.attempt.job
+            ))),
+        };
+        let decoded = tokio::task::spawn_blocking(move || records.into_iter().map(decode).collect());
+        decoded.await.expect("it does not panic")
+    }
+
+    /// See [`log_folder`](sk_protocol::archive::log_folder).
+    pub async fn log_folders(&self) -> Result<Vec<u64>> {
+        ask!(self, Request::LogFolders, Response::LogFolders(folders) => folders)
+    }
+
+    pub async fn logs_in(&self, folder: u64) -> Result<Vec<LogFile>> {
+        let (mut all, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(after) = next {
+            let (request, page);
+            request = Request::Logs { folder, after, uid: self.uid };
+            (page, next) = ask!(self, request, Response::Logs { logs, next } => (logs, next))?;
+            all.extend(page);
+        }
+        Ok(all)
+    }
+
+    pub async fn remove_logs(&self, attempts: &[AttemptId]) -> Result<()> {
+        for attempts in attempts.chunks(LOGS_AT_ONCE_MAX) {
+            ask!(self, Request::RemoveLogs { attempts: attempts.into(), uid: self.uid }, Response::Done => ())?;
+        }
+        Ok(())
+    }
+
+    async fn ask(&self, request: Request) -> Result<Response> {
+        let (began, mut timeout) = (Instant::now(), FIRST_TIMEOUT);
+        let mut index = self.preferred.load(Ordering::Relaxed);
+        while began.elapsed() < GIVE_UP_AFTER && !self.nodes.is_empty() {
+            match self.nodes[index % self.nodes.len()].call(request.clone(), timeout).await {
+                Err(CallError::TimedOut) => timeout += FIRST_TIMEOUT,
+                Err(_)
+                | Ok(Err(ArchiveError::Unreachable | ArchiveError::Storage(FileError::SessionEnded))) => {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                Ok(answer) => {
+                    self.preferred.store(index, Ordering::Relaxed);
+                    return answer;
+                }
+            }
+            index += 1;
+        }
+        Err(ArchiveError::Unreachable)
+    }
+}

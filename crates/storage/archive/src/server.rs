@@ -1,0 +1,163 @@
+//! Answers the archive's requests, on a storage node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sk_protocol::archive::{
+    ArchiveError, FILTER_JOBS_MAX, LOGS_AT_ONCE_MAX, Record, RecordFilter, Request, Response, Retention,
+    SEGMENT_BYTES_MAX, SegmentName,
+};
+use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::job::Timestamp;
+use sk_protocol::storage::SessionHolder;
+use sk_storage_client::{Session, StorageClient};
+use sk_transport::{Peer, Turns};
+use tokio::sync::Mutex;
+
+use crate::catalog::{Catalog, Counter};
+use crate::folder::Folder;
+use crate::segment::{self, Segment};
+use crate::{Result, logs, upkeep};
+
+/// Among the logs' folders, whose names are numbers.
+const FOLDER_NAME: &str = "archive";
+/// The session of a node that crashes keeps deleted files' space for the grace time, so we seldom have one.
+const SESSION_REUSE: Duration = Duration::from_secs(1);
+/// A request waits for the names group for as long as that takes. Its caller has long given up by then.
+const WORK_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Archive {
+    node: NodeName,
+    storage: StorageClient,
+    session: Mutex<Option<Session>>,
+    turns: Turns,
+    maintaining: Mutex<()>,
+}
+
+impl Archive {
+    pub fn new(node: NodeName, storage: StorageClient) -> Arc<Self> {
+        let (session, turns, maintaining) = Default::default();
+        Arc::new(Self { node, storage, session, turns, maintaining })
+    }
+
+    pub async fn answer(self: Arc<Self>, peer: Peer, request: Request) -> Result<Response> {
+        let request = authorize(&peer, request).map_err(|refusal| ArchiveError::Refused(refusal.into()))?;
+        let work = async {
+            let _turn = self.turns.of(&peer).acquire_owned().await;
+            self.carry_out(request).await
+        };
+        tokio::time::timeout(WORK_TIMEOUT, work).await.unwrap_or(Err(ArchiveError::Unreachable))
+    }
+
+    async fn carry_out(self: &Arc<Self>, request: Request) -> Result<Response> {
+        let all_logs = Folder::of_logs(self.session().await?);
+        Ok(match request {
+            Request::Append { records, lost_until } => {
+                upkeep::append(&all_logs.enter_or_create(FOLDER_NAME).await?, records, lost_until).await?;
+                Response::Done
+            }
+            Request::Maintain { seen, elapsed, retention } => {
+                Response::Clock(self.maintain(all_logs, seen, elapsed, retention).await?)
+            }
+            Request::Segments { filter } => {
+                let catalog = match all_logs.enter(FOLDER_NAME).await? {
+                    Some(archive) => upkeep::catalog_of(&archive).await?,
+                    None => Catalog::default(),
+                };
+                let missing_until = catalog.value(Counter::MissingUntil).filter(|&at| at > 0).map(Timestamp);
+                let wanted = catalog.segments.into_iter().filter(|segment| segment.may_match(&filter));
+                Response::Segments { segments: wanted.map(|segment| segment.name).collect(), missing_until }
+            }
+            Request::Read { segment, filter, uid } => {
+                Response::Records(read(&all_logs, &segment, filter, uid).await?)
+            }
+            Request::LogFolders => Response::LogFolders(logs::folders(&all_logs).await?),
+            Request::Logs { folder, after, uid } => logs::list(&all_logs, folder, &after, uid).await?,
+            Request::RemoveLogs { attempts, uid } => {
+                logs::remove(&all_logs, attempts, uid).await?;
+                Response::Done
+            }
+        })
+    }
+
+    /// Gives the clock. The rest may take minutes, and goes on meanwhile.
+    async fn maintain(
+        self: &Arc<Self>,
+        all_logs: Folder,
+        seen: Duration,
+        elapsed: Duration,
+        retention: Retention,
+    ) -> Result<Duration> {
+        let Some(archive) = all_logs.enter(FOLDER_NAME).await? else { return Ok(Duration::ZERO) };
+        let clock = upkeep::advance_clock(&archive, seen, elapsed).await?;
+        let this = self.clone();
+        tokio::spawn(async move {
+            if let Ok(_alone) = this.maintaining.try_lock()
+                && let Err(error) = upkeep::maintain(&all_logs, &archive, retention).await
+            {
+                tracing::warn!(%error, "the upkeep of the archive has stopped, and will be tried again");
+            }
+        });
+        Ok(clock)
+    }
+
+    async fn session(self: &Arc<Self>) -> Result<Session> {
+        let mut kept = self.session.lock().await;
+        if let Some(session) = &*kept {
+            return Ok(session.clone());
+        }
+        let holder = SessionHolder::Visitor { description: format!("{} serving the archive", self.node) };
+        let (session, this) = (Session::open(&self.storage, holder).await?, self.clone());
+        tokio::spawn(async move {
+            tokio::time::sleep(SESSION_REUSE).await;
+            this.session.lock().await.take();
+        });
+        Ok(kept.insert(session).clone())
+    }
+}
+
+async fn read(
+    all_logs: &Folder,
+    name: &SegmentName,
+    mut filter: RecordFilter,
+    uid: u32,
+) -> Result<Vec<Record>> {
+    let found = Segment::parse(&name.0).zip(all_logs.enter(FOLDER_NAME).await?);
+    let (segment, archive) = found.ok_or(ArchiveError::SegmentGone)?;
+    let mut records = upkeep::read(&archive, &segment, segment::decode).await?;
+    filter.jobs.sort_unstable();
+    records.retain(|record| logs::may_see(uid, record.uid) && segment::matches(record, &filter));
+    Ok(records)
+}
+
+/// A user's credential decides who they are, whatever their request says.
+fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str> {
+    let may_write = matches!(peer, Peer::Admin | Peer::Node(NodeName { role: Role::Manager, .. }));
+    if let (
+        Request::Read { uid, .. } | Request::Logs { uid, .. } | Request::RemoveLogs { uid, .. },
+        Peer::User(user),
+    ) = (&mut request, peer)
+    {
+        *uid = user.uid;
+    }
+    match &request {
+        _ if peer.node().is_some() && !may_write => Err("only managers and users may use the archive"),
+        Request::Append { .. } | Request::Maintain { .. } if !may_write => {
+            Err("only a manager may change the archive's records")
+        }
+        Request::Append { records, .. }
+            if records.iter().map(Record::charged_bytes).sum::<usize>() > SEGMENT_BYTES_MAX =>
+        {
+            Err("these are too many records for one segment")
+        }
+        Request::RemoveLogs { attempts, .. } if attempts.len() > LOGS_AT_ONCE_MAX => {
+            Err("these are too many logs for one request")
+        }
+        Request::Segments { filter } | Request::Read { filter, .. }
+            if filter.jobs.len() > FILTER_JOBS_MAX =>
+        {
+            Err("these are too many jobs for one request")
+        }
+        _ => Ok(request),
+    }
+}
