@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{Epoch, Incarnation, NodeId, NodeName};
 pub use crate::member::{Member, MemberState};
 use crate::placement::PlacementMap;
+use crate::version::Version;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RackView {
@@ -17,6 +18,9 @@ pub struct RackView {
     pub first_incarnation: Incarnation,
     /// The storage nodes that were drained when they stopped, and so can have had no seat in the names group since.
     pub retired: BTreeSet<NodeName>,
+    /// The rack's version, which every node speaks. It only rises.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub version: Version,
 }
 
 impl RackView {

@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -210,6 +210,11 @@ struct Driver {
 impl Driver {
     async fn run(mut self, endpoint: Endpoint, name: NodeName, address: String, service: Service) {
         let link = endpoint.connect(name, &address, service).await;
+        if let Err(CallError::Incompatible(reason)) = &link {
+            // Many callers just try again, and would never say why they wait.
+            static LOGGED: Once = Once::new();
+            LOGGED.call_once(|| tracing::warn!("{reason}"));
+        }
         let calls = self.calls.clone();
         let outage = outage_ends(&calls, &address, || endpoint.had_trouble_with(name));
         let failure = tokio::select! {

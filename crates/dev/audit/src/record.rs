@@ -96,6 +96,9 @@ pub enum Kind {
     KillPagers,
     /// Bits flip in the pages that a memory node holds. It crashes at the end, so that none stays behind.
     Corruption,
+    /// A restart with another build, after a drain if it is a compute node. Only `--upgrade-from` does this.
+    #[value(skip)]
+    Upgrade,
 }
 
 impl Kind {
@@ -114,6 +117,7 @@ impl Kind {
                 | Kind::EmptyDisk
                 | Kind::FailedDisk
                 | Kind::Corruption
+                | Kind::Upgrade
         )
     }
 }

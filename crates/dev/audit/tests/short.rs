@@ -2,11 +2,17 @@
 
 use std::process::Command;
 
-/// A failed audit's record and logs are kept.
+use sk_testkit::OtherBuild;
+
 fn audit(options: &[&str], faults: &[&str]) {
+    run(|audit| audit.args(options).args(["--faults", &faults.join(",")]));
+}
+
+/// A failed audit's record and logs are kept.
+fn run(configure: impl FnOnce(&mut Command) -> &mut Command) {
     let folder = tempfile::TempDir::with_prefix("sk-audit-").unwrap();
     let mut audit = Command::new(env!("CARGO_BIN_EXE_sk-audit"));
-    audit.arg("run").arg(folder.path()).args(options).args(["--busy-host", "--faults", &faults.join(",")]);
+    configure(audit.arg("run").arg(folder.path()).arg("--busy-host"));
     if !audit.status().unwrap().success() {
         eprintln!("The record is in {}", folder.keep().display());
         // A panic's backtrace would come after the audit's reason, and push that out of sight.
@@ -102,4 +108,16 @@ fn a_disk_that_fails_or_fills_costs_no_data_and_no_job() {
         &["--trusted-network"],
         &["failed-disk:storage:lasting", "failed-disk:leader:lasting", "full-disk:names-leader:lasting"],
     );
+}
+
+/// The newest build claims one version more than it has, so that the rack's version always rises.
+#[test]
+fn a_rack_is_upgraded_node_by_node_under_load_and_no_job_is_lost() {
+    let mut build = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/build-commit"));
+    let built = build.arg(include_str!("upgrade-from").trim()).output().unwrap();
+    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+    let (earlier, newest) = (String::from_utf8(built.stdout).unwrap(), OtherBuild::next());
+    run(|audit| {
+        audit.args(["--steps", "--upgrade-from", earlier.trim()]).env("SPLITKERNEL_BINARY", newest.path())
+    });
 }

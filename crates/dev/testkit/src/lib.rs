@@ -9,6 +9,7 @@ mod job;
 mod known_issue;
 mod link;
 pub mod network;
+mod other_build;
 pub mod procfs;
 mod rack;
 pub mod stand_in;
@@ -20,6 +21,7 @@ pub use arbitrary::Fuzzer;
 pub use job::{Finished, Running, finish, start};
 pub use known_issue::{expected_to_fail, may_fail_with, must_fail_with};
 pub use link::CuttableLink;
+pub use other_build::OtherBuild;
 pub use rack::{Node, Rack, binary};
 
 /// How long a test waits for what must happen. It is no promise of speed, and allows for a busy host.

@@ -46,6 +46,7 @@ impl Monitor {
                 leading.spawn(self.clone().cancel_abandoned_jobs());
                 leading.spawn(self.clone().archive_ended_attempts());
                 leading.spawn(self.clone().maintain_archive());
+                leading.spawn(self.clone().raise_version());
             }
             group.changed().await?;
         }

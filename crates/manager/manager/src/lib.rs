@@ -20,6 +20,7 @@ mod status;
 mod storage_position;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 pub use start::run;
 

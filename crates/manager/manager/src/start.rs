@@ -54,5 +54,8 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         .listener
         .serve_with_job::<ManagerRelayRpc, _>(move |peer, by, call| served.clone().relay(peer, by, call));
     tokio::spawn(crate::storage_position::keep(monitor.clone()));
-    monitor.do_duties().await
+    tokio::select! {
+        outcome = monitor.do_duties() => outcome,
+        refusal = monitor.follow_version(&context.endpoint) => Err(refusal),
+    }
 }

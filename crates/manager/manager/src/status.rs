@@ -21,9 +21,13 @@ const COPIES_TIMEOUT: Duration = Duration::from_millis(2500);
 
 impl Monitor {
     pub fn status(&self) -> RackStatus {
+        self.survey(|survey| survey.status())
+    }
+
+    pub fn survey<T>(&self, look: impl FnOnce(&Survey) -> T) -> T {
         let group = self.group.status();
         self.read(|state| {
-            Survey { config: &self.config, group: &group, state, detector: &self.detector.lock() }.status()
+            look(&Survey { config: &self.config, group: &group, state, detector: &self.detector.lock() })
         })
     }
 
@@ -47,9 +51,7 @@ pub struct Survey<'a> {
 impl Survey<'_> {
     pub fn status(&self) -> RackStatus {
         let RackState { members, queue, .. } = self.state;
-        let names: BTreeSet<_> =
-            self.config.nodes.keys().chain(members.view.members.keys()).copied().collect();
-        let nodes: Vec<_> = names.into_iter().map(|name| self.node(name)).collect();
+        let nodes = self.nodes();
         let mut problems: Vec<_> = self.group.waiting.iter().cloned().collect();
         problems.extend(without_repeats(nodes.iter().filter_map(|node| self.missing_copies(node))));
         if !members.view.placement.fully_replicated() {
@@ -91,12 +93,21 @@ impl Survey<'_> {
             running_jobs: queue.running_jobs() as u64,
             reserved_bytes: queue.reserved_bytes(),
             reservable_bytes: members.reservable_bytes(),
+            version: members.view.version,
+            upgrade: self.upgrade(&nodes),
             nodes,
         }
     }
 
+    /// Every node that is configured or has ever joined.
+    pub fn nodes(&self) -> Vec<NodeInfo> {
+        let names: BTreeSet<_> =
+            self.config.nodes.keys().chain(self.state.members.view.members.keys()).collect();
+        names.into_iter().map(|&name| self.node(name)).collect()
+    }
+
     /// The word of the node's present incarnation, if that seems alive.
-    fn heard(&self, name: NodeName) -> Option<&NodeStatus> {
+    pub fn heard(&self, name: NodeName) -> Option<&NodeStatus> {
         let node = match self.state.members.view.members.get(&name) {
             Some(member) if member.state == MemberState::Fenced => return None,
             Some(member) => NodeId { name, incarnation: member.incarnation },
@@ -116,6 +127,7 @@ impl Survey<'_> {
         NodeInfo {
             name,
             state,
+            version: self.heard(name).map(|status| status.version),
             address: member
                 .map(|member| &member.address)
                 .or(configured.map(|node| &node.address))
@@ -244,7 +256,7 @@ impl Survey<'_> {
     }
 }
 
-fn some_of(nodes: &BTreeSet<NodeName>) -> String {
+pub fn some_of(nodes: &BTreeSet<NodeName>) -> String {
     let named: Vec<_> = nodes.iter().take(3).map(NodeName::to_string).collect();
     match nodes.len() - named.len() {
         0 => named.join(", "),

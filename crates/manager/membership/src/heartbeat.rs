@@ -13,7 +13,7 @@ use sk_protocol::manager::{
     Echo, HEARTBEAT_INTERVAL, HEARTBEATS, Heartbeat, NodeStatus, Unheard, Unreachable,
 };
 use sk_protocol::view::RackView;
-use sk_transport::{AsyncReader, AsyncWriter, Endpoint, Link, NodeContext};
+use sk_transport::{AsyncReader, AsyncWriter, Endpoint, Link, Listener, NodeContext};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -37,6 +37,7 @@ pub fn spawn_urgent_thread(name: &str) -> io::Result<Handle> {
 
 pub struct Heartbeats {
     endpoint: Endpoint,
+    listener: Listener,
     thread: Handle,
     /// What the next beat will say. Receivers are woken only by what cannot wait for it.
     next: watch::Sender<Heartbeat>,
@@ -46,6 +47,7 @@ pub struct Heartbeats {
 
 impl Heartbeats {
     pub fn start(context: &NodeContext, node: NodeId, view: RackView) -> io::Result<Arc<Self>> {
+        context.endpoint.follow_rack_version(view.version);
         let next = Heartbeat {
             node,
             epoch: view.epoch,
@@ -56,6 +58,7 @@ impl Heartbeats {
         let replicas = context.config.nodes_of(Role::Manager);
         let heartbeats = Arc::new(Self {
             endpoint: context.endpoint.clone(),
+            listener: context.listener.clone(),
             thread: spawn_urgent_thread("heartbeats")?,
             next: watch::Sender::new(next),
             last_echoes: Mutex::new(replicas.map(|(replica, _)| (replica, Instant::now())).collect()),
@@ -155,6 +158,8 @@ impl Heartbeats {
         loop {
             let mut beat = next.borrow_and_update().clone();
             beat.epoch = self.view.borrow().epoch;
+            beat.status.version = self.endpoint.versions().newest;
+            beat.status.older_client = self.listener.oldest_client();
             link.send(&beat).await?;
             let _ = timeout(until_next_beat(), next.changed()).await;
         }
@@ -177,6 +182,7 @@ impl Heartbeats {
     }
 
     fn learn(&self, view: RackView) {
+        self.endpoint.follow_rack_version(view.version);
         self.view.send_if_modified(|known| {
             let is_newer = view.epoch > known.epoch;
             if is_newer {

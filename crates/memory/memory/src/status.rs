@@ -90,6 +90,6 @@ fn describe(monitor: &Monitor) -> NodeStatus {
         room: Some(room),
         details: details.into_iter().chain(moves).collect(),
         filled,
-        idle_after: None,
+        ..NodeStatus::default()
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use sd_notify::NotifyState;
 use sk_file_client::{FileClient, detach_dead_mounts};
+use sk_membership::{ManagerClient, ManagerError};
 use sk_protocol::ids::Role;
 use sk_protocol::storage::{Disk, SessionHolder};
 use sk_storage_client::StorageClient;
@@ -51,9 +52,12 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
         config = rack.config().unwrap_or(config);
         let storage = StorageClient::new(endpoint.clone(), &config);
         let mut following = pin!(follow_addresses(rack, &storage));
+        let manager = ManagerClient::new(&endpoint, &config).on_wait(|_| {});
         let client = tokio::select! {
             client = FileClient::start(&storage, &config, holder.clone()) => client?,
             never = &mut following => match never {},
+            // The storage client would wait for ever for nodes that refuse this build.
+            Err(refusal @ ManagerError::Refused(_)) = manager.view() => return Err(refusal.into()),
             _ = interruptions.next() => return Ok(()),
         };
         let mut mount = client.mount_files(directory).with_context(|| {

@@ -51,7 +51,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         return output::print_json(&entries.collect::<Vec<_>>());
     }
     output::print_table(
-        ["NODE", "STATE", "ADDRESS", "PID", "USED", "CAPACITY", "CPUS", "NOTE"],
+        ["NODE", "STATE", "ADDRESS", "PID", "USED", "CAPACITY", "CPUS", "VERSION", "NOTE"],
         entries.map(row),
     )
 }
@@ -60,6 +60,7 @@ fn none_serving(config: &RackConfig) -> Vec<NodeInfo> {
     let nodes = config.nodes.iter().map(|(&name, node)| NodeInfo {
         name,
         state: NodeState::Down,
+        version: None,
         address: node.address.clone(),
         used_bytes: 0,
         capacity_bytes: node.capacity.unwrap_or_default().0,
@@ -72,7 +73,7 @@ fn none_serving(config: &RackConfig) -> Vec<NodeInfo> {
     nodes.collect()
 }
 
-fn row(Entry { node, role, pid, .. }: Entry) -> [String; 8] {
+fn row(Entry { node, role, pid, .. }: Entry) -> [String; 9] {
     let size = |bytes| if role == Role::Manager { "-".into() } else { ByteSize(bytes).to_string() };
     [
         node.name.to_string(),
@@ -82,6 +83,7 @@ fn row(Entry { node, role, pid, .. }: Entry) -> [String; 8] {
         size(node.used_bytes),
         size(node.capacity_bytes),
         if role == Role::Compute { format!("{}/{}", node.allocated_cpus, node.cpus) } else { "-".into() },
+        node.version.map_or("-".into(), |version| version.to_string()),
         node.note.unwrap_or_default(),
     ]
 }

@@ -36,7 +36,12 @@ fn describe(status: &RackStatus) -> String {
             ByteSize(status.reserved_bytes),
             ByteSize(status.reservable_bytes)
         ),
+        format!("Version   {}", status.version),
     ];
+    if let Some(upgrade) = &status.upgrade {
+        lines.push(format!("Upgrade   under way, to version {}", upgrade.to));
+        lines.extend(upgrade.waits_for.iter().map(|obstacle| format!("Waits for {obstacle}")));
+    }
     lines.extend(status.problems.iter().map(|problem| format!("Problem   {problem}")));
     lines.join("\n")
 }

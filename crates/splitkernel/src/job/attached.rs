@@ -15,7 +15,7 @@ use sk_protocol::compute::{
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{Exit, JobInfo, JobState, Outcome, Program};
 use sk_protocol::manager::MOVE_AFTER;
-use sk_transport::{AsyncLink, Packet, Service};
+use sk_transport::{AsyncLink, CallError, Packet, Service};
 
 use super::conversation::{ToItsJob, converse};
 use super::signals::Signals;
@@ -43,8 +43,13 @@ pub async fn reach(queue: &Queue, job: &JobInfo, program: &Program, has_terminal
         loop {
             if let Ok(link) = dial(queue, job, ATTACH_SERVICE).await {
                 has_answered.set(true);
-                if let Ok(link) = introduce(link, job, program.clone(), has_terminal).await {
-                    return link;
+                match introduce(link, job, program.clone(), has_terminal).await {
+                    Ok(link) => return Ok(link),
+                    Err(error) => {
+                        if let Ok(refusal @ CallError::Incompatible(_)) = error.downcast() {
+                            return Err(refusal);
+                        }
+                    }
                 }
             }
             tokio::time::sleep(RETRY_PAUSE).await;
@@ -72,7 +77,7 @@ pub async fn reach(queue: &Queue, job: &JobInfo, program: &Program, has_terminal
     };
     let news = tokio::select! {
         biased;
-        link = attach => return Ok(Reached::Link(link)),
+        link = attach => return Ok(Reached::Link(link?)),
         news = queue.while_rack_is_up(leaves_the_node) => news??,
         never = ask_to_move => return never,
     };

@@ -55,6 +55,7 @@ mod storage_histories;
 mod storage_sessions;
 mod terminal;
 mod trust;
+mod upgrades;
 mod users_extremes;
 mod virtual_node;
 mod workloads;

@@ -1,23 +1,30 @@
 //! Starts the monitor's parts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sk_archive::Archive;
 use sk_protocol::archive::ArchiveRpc;
 use sk_protocol::storage::{ChunksRpc, NamesRpc};
 use sk_storage_client::StorageClient;
-use sk_transport::NodeContext;
+use sk_transport::{Endpoint, NodeContext};
 use tokio::sync::Notify;
 
 use crate::leader::{self, Replica};
+use crate::names::Names;
 use crate::upkeep::{self, LocalDisk};
 use crate::{service, status};
+
+/// The view usually brings a new version first, so this need not wake for each entry of the log.
+const VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let (client, news) =
         (StorageClient::new(context.endpoint.clone(), &context.config), Arc::new(Notify::new()));
     let local = Arc::new(LocalDisk::open(&context, client.clone(), news.clone())?);
     let replica = Arc::new(Replica::start(&context, client, news).await?);
+
+    tokio::spawn(follow_version(replica.clone(), context.endpoint.clone()));
 
     let (listener, served) = (&context.listener, local.clone());
     listener
@@ -40,4 +47,12 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     listener.close();
     membership.rejoin().await?;
     Err(sk_sys::restart::replace_this_process().into())
+}
+
+/// The names group has the rack's version in its own log, so that it refuses older builds while no manager answers.
+async fn follow_version(replica: Arc<Replica>, endpoint: Endpoint) {
+    loop {
+        endpoint.follow_rack_version(replica.group.read_local(Names::rack_version));
+        tokio::time::sleep(VERSION_CHECK_INTERVAL).await;
+    }
 }

@@ -9,6 +9,7 @@ use super::OrderNumber;
 use crate::ids::{Epoch, NodeId};
 use crate::placement::{Filled, Room};
 use crate::rpc::{Payload, Service};
+use crate::version::Version;
 
 /// Every node keeps such a link to each replica of the manager. It sends [`Heartbeat`]s, and gets [`Echo`]es.
 pub const HEARTBEATS: Service = Service::new("heartbeats");
@@ -64,6 +65,10 @@ pub struct NodeStatus {
     pub room: Option<Room>,
     /// A compute node's last order, if it has no job left of those so far, nor any output for their `run` commands.
     pub idle_after: Option<OrderNumber>,
+    /// The newest that its build speaks. The heartbeat thread fills in this and the next.
+    pub version: Version,
+    /// The oldest command or mount that is connected to it with an older build, and who runs that where.
+    pub older_client: Option<(Version, String)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

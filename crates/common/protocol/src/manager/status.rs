@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, NodeName};
+use crate::version::Version;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RackStatus {
@@ -23,12 +24,24 @@ pub struct RackStatus {
     pub reservable_bytes: u64,
     /// Every node that is configured or has ever joined, the manager's replicas too.
     pub nodes: Vec<NodeInfo>,
+    pub version: Version,
+    pub upgrade: Option<Upgrade>,
+}
+
+/// Some node runs a build that is newer than the rack's version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upgrade {
+    pub to: Version,
+    /// The nodes and clients that hold the rack's version back, in plain words.
+    pub waits_for: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeInfo {
     pub name: NodeName,
     pub state: NodeState,
+    /// The newest that its build speaks, unless it is down.
+    pub version: Option<Version>,
     pub address: String,
     pub used_bytes: u64,
     pub capacity_bytes: u64,

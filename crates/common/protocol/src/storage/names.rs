@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::*;
 use crate::ids::{Epoch, GroupId, Incarnation, JobId, LogMark, NodeId, NodeName};
 use crate::rpc::Rpc;
+use crate::version::Version;
 
 /// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
 pub const PAGE_ITEMS_MAX: u32 = 4096;
@@ -85,11 +86,18 @@ pub struct Introduction {
 pub struct HighWater {
     pub job: JobId,
     pub epoch: Epoch,
+    /// The rack's version. This is also how the names group learns of it.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub version: Version,
 }
 
 impl HighWater {
     pub fn join(self, other: Self) -> Self {
-        Self { job: self.job.max(other.job), epoch: self.epoch.max(other.epoch) }
+        Self {
+            job: self.job.max(other.job),
+            epoch: self.epoch.max(other.epoch),
+            version: self.version.max(other.version),
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::frame::{Frame, FrameReader};
-use crate::{SyncLink, SyncReader, SyncWriter};
+use crate::{CallError, SyncLink, SyncReader, SyncWriter};
 
 type Readiness = Arc<AsyncFd<Registered<Arc<TcpStream>>>>;
 
@@ -76,11 +76,17 @@ impl AsyncLink {
     }
 
     /// For a message that will be kept. It counts against its user's allowance until the second value is dropped.
+    ///
+    /// If it cannot be decoded, its sender is told why.
     pub async fn receive_charged<T: DeserializeOwned>(
         &mut self,
     ) -> io::Result<Option<(T, impl Send + use<T>)>> {
         let Some(frame) = self.reader.receive_frame().await? else { return Ok(None) };
-        Ok(Some((frame.decode()?, frame.drawn)))
+        let message = frame.decode();
+        if let Err(CallError::Malformed(cause)) = &message {
+            Frame::write_all(&[Frame::not_understood(0, cause)], &mut self.writer).await?;
+        }
+        Ok(Some((message?, frame.drawn)))
     }
 }
 

@@ -87,6 +87,7 @@ pub fn may_end_its_jobs(episode: &Episode) -> bool {
         Kind::CutLink | Kind::Delay | Kind::Throttle | Kind::Loss | Kind::ClockStep | Kind::FullDisk => false,
         Kind::Crash | Kind::PowerLoss | Kind::OldDisk | Kind::EmptyDisk | Kind::FailedDisk => true,
         Kind::KillPagers | Kind::Corruption => true,
+        Kind::Upgrade => false,
     }
 }
 
@@ -121,7 +122,8 @@ pub fn doomed<'a>(
     reportable.flat_map(move |episode| {
         let (began, is_silent) =
             (episode.fault.began, matches!(episode.fault.kind, Kind::Freeze | Kind::CutOff));
-        let must_die = episode.fault.kind.is_fatal() || (is_silent && episode.seconds() >= REPORT_SECONDS);
+        let is_crash = episode.fault.kind.is_fatal() && episode.fault.kind != Kind::Upgrade;
+        let must_die = is_crash || (is_silent && episode.seconds() >= REPORT_SECONDS);
         let jobs = record.jobs.iter().filter(move |job| {
             let did_die = is_silent && job.exit != Exit::Done && job.ended <= episode.whole;
             let was_running = job.started.is_some_and(|started| started < began) && began < job.ended;

@@ -47,6 +47,8 @@ pub struct Machines {
     pub network: Network,
     pub clocks: Clocks,
     pub disks: BTreeMap<String, Disk>,
+    /// The binary that each node starts with.
+    pub builds: BTreeMap<String, PathBuf>,
     running: BTreeMap<String, Child>,
     /// What killed monitors had started, and when.
     orphans: RefCell<Vec<(u32, String)>>,
@@ -62,7 +64,7 @@ impl Machines {
     }
 
     /// The caller must have mount and network namespaces of its own.
-    pub fn boot(logs: &Path, options: &Options) -> Result<Self> {
+    pub fn boot(logs: &Path, build: &Path, options: &Options) -> Result<Self> {
         let Options { trusted_network, short_of_dram, .. } = *options;
         shell(&format!("mount -t tmpfs none /run; mkdir {FOLDER}"))?;
         fs::create_dir_all(logs)?;
@@ -93,6 +95,7 @@ impl Machines {
             network,
             clocks,
             disks,
+            builds: Self::names().into_iter().map(|node| (node, build.into())).collect(),
             running: BTreeMap::new(),
             orphans: RefCell::default(),
             logs: logs.into(),
@@ -105,7 +108,7 @@ impl Machines {
         let log = File::options().append(true).create(true).open(self.logs.join(format!("{node}.log")))?;
         let mut command = self.network.enter(node);
         // The scheduler shares CPUs out by session. In ours, all nodes together would get no more than one job.
-        command.arg("setsid").arg(sk_testkit::binary()).args(["--rack", FOLDER, "node", node]);
+        command.arg("setsid").arg(&self.builds[node]).args(["--rack", FOLDER, "node", node]);
         self.clocks.install(node, &mut command);
         let process = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
         self.running.insert(node.into(), process);

@@ -10,6 +10,7 @@ mod nemesis;
 mod network;
 mod scenario;
 mod snapshots;
+mod upgrade;
 
 use std::cell::RefCell;
 use std::num::NonZero;
@@ -57,6 +58,9 @@ pub struct Options {
     /// Restart a node that has failed so often that it is kept out for long, as `status` advises
     #[arg(long)]
     end_probations: bool,
+    /// Start the nodes with this earlier binary, and in place of the faults upgrade them one by one
+    #[arg(long, value_name = "BINARY", conflicts_with_all = ["faults", "rounds"])]
+    upgrade_from: Option<PathBuf>,
     /// Chooses the faults and the requests, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -75,7 +79,8 @@ pub fn run(options: &Options) -> Result<()> {
     let seed = options.seed.unwrap_or_else(rand::random);
     println!("seed {seed}");
     let mut random = SmallRng::seed_from_u64(seed);
-    let mut machines = Machines::boot(&options.folder.join("logs"), &options.machines)?;
+    let build = options.upgrade_from.clone().unwrap_or_else(sk_testkit::binary);
+    let mut machines = Machines::boot(&options.folder.join("logs"), &build, &options.machines)?;
     if options.snapshots {
         snapshots::age_logs(&machines)?;
     }
@@ -110,7 +115,7 @@ fn in_namespaces() -> Result<Command> {
 }
 
 fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: SmallRng) -> Result<()> {
-    let mut scenarios = options.faults.clone();
+    let mut scenarios = if options.upgrade_from.is_some() { Vec::new() } else { options.faults.clone() };
     scenarios.shuffle(&mut random);
     let load = &Load::prepare(&machines.rack, record, random.random(), options.load)?;
     let faults = Recorder::create(record, FAULTS)?;
@@ -125,6 +130,9 @@ fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: S
         }
         if !options.snapshots {
             nemesis.machines.back_up_disks()?;
+        }
+        if let Some(earlier) = &options.upgrade_from {
+            nemesis.upgrade_from(earlier)?;
         }
         for burst in scenarios.chunks(options.burst.get()) {
             load.wait_until_all_are_served()?;

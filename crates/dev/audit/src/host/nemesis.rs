@@ -216,6 +216,7 @@ impl Nemesis<'_> {
                 nodes.iter().try_for_each(|node| machines.network.throttle(node, THROTTLE_MBITS, queue))?;
             }
             Kind::Flap => {}
+            Kind::Upgrade => unreachable!("no scenario names it"),
             Kind::KillPagers => {
                 for node in &nodes {
                     let hit = poll(|| (kill_pagers(machines.pid(node), &mut self.random) > 0).then_some(()));

@@ -100,6 +100,7 @@ impl Client {
                 operations.next();
             }
             while !worker.is_over()
+                && self.may_stay(shared)
                 && let Some(operation) = operations.next()
             {
                 let began = now();
@@ -120,10 +121,15 @@ impl Client {
         }
     }
 
+    fn may_stay(&self, shared: &Shared) -> bool {
+        let Seat::Job(nodes) = &self.seat else { return true };
+        shared.leaving.lock().as_ref().is_none_or(|leaving| !nodes.contains(leaving))
+    }
+
     fn run_memory_job(&self, shared: &Shared, random: &mut SmallRng) {
         let (job, mut worker) = self.start(shared);
         let length = random.random_range(100..1500);
-        let middle = (0..length).take_while(|_| shared.goes_on()).map(|_| {
+        let middle = (0..length).take_while(|_| shared.goes_on() && self.may_stay(shared)).map(|_| {
             let browses = matches!(self.work, Work::Browse);
             sleep(if browses { BROWSE_PAUSE } else { CHURN_PAUSE });
             if browses { Round::Browse(random.random()) } else { Round::Churn(random.random()) }

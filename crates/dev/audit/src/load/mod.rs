@@ -15,6 +15,7 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use sk_testkit::TIMEOUT;
@@ -65,6 +66,8 @@ struct Shared {
     events: Recorder,
     latest_batch_job: AtomicU64,
     stopped: AtomicBool,
+    /// The compute node that is being drained.
+    leaving: Mutex<Option<String>>,
 }
 
 impl Shared {
@@ -117,6 +120,7 @@ impl Load {
                 events: Recorder::create(record, EVENTS)?,
                 latest_batch_job: 0.into(),
                 stopped: false.into(),
+                leaving: None.into(),
             },
             seed,
             inodes_before: status.inodes().unwrap_or(0) + homes as u64,
@@ -164,6 +168,14 @@ impl Load {
     pub fn wait_for_a_withdrawal(&self) -> Result<()> {
         let withdrawn = poll(|| self.clients.iter().any(Client::has_withdrawn).then_some(()));
         withdrawn.context("gave up waiting until a deposit is read back")
+    }
+
+    /// Meanwhile the workers on this compute node come to their ends, as jobs do in time. Their successors queue for it.
+    pub fn while_leaving<T>(&self, node: &str, drain: impl FnOnce() -> T) -> T {
+        *self.shared.leaving.lock() = Some(node.into());
+        let outcome = drain();
+        *self.shared.leaving.lock() = None;
+        outcome
     }
 
     pub fn note(&self, event: &Event) {

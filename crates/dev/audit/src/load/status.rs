@@ -19,12 +19,14 @@ pub struct Status {
     pub problems: Vec<String>,
     pub reservable_bytes: u64,
     pub nodes: Vec<NodeStatus>,
+    pub version: u32,
 }
 
 #[derive(Clone, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
     pub state: String,
+    pub version: Option<u32>,
     pub note: Option<String>,
     pub used_bytes: u64,
     pub cpus: usize,

@@ -9,6 +9,7 @@ use sk_protocol::ids::{Epoch, Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::Token;
 use sk_protocol::placement::{Filled, Group, GroupId, Pressure, Room};
+use sk_protocol::version::Version;
 use sk_protocol::view::{Member, MemberState, RackView};
 
 use super::leap;
@@ -203,6 +204,13 @@ impl Members {
             changed.extend(is_news.then_some(node.name.role));
         }
         self.publish(changed);
+    }
+
+    pub(super) fn raise_version(&mut self, version: Version) {
+        if version > self.view.version {
+            Arc::make_mut(&mut self.view).version = version;
+            self.publish([Role::Manager].into());
+        }
     }
 
     pub(super) fn fence_holds(&mut self, node: NodeId) {

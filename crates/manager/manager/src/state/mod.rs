@@ -26,6 +26,7 @@ use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
 use sk_protocol::job::{Outcome, Timestamp};
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::storage::HighWater;
+use sk_protocol::version::Version;
 
 pub use members::{Application, CAPACITY_BYTES_MAX, MemberChange, Members};
 pub use queue::{Admitted, Queue, ROOT};
@@ -91,6 +92,12 @@ pub enum Command {
     },
     /// A job needs an id before they have said so.
     LeapJobIds,
+    /// Every node of the view with this epoch speaks the version. After a later view it does nothing, since a node may
+    /// have gone back.
+    RaiseVersion {
+        version: Version,
+        as_of: Epoch,
+    },
     Claim {
         job: JobId,
         nodes: BTreeSet<NodeName>,
@@ -197,7 +204,11 @@ impl RackState {
     }
 
     pub fn high_water(&self) -> HighWater {
-        HighWater { job: self.queue.last_job(), epoch: self.members.view.epoch }
+        HighWater {
+            job: self.queue.last_job(),
+            epoch: self.members.view.epoch,
+            version: self.members.view.version,
+        }
     }
 
     fn change(&mut self, now: Timestamp, command: Command) -> Result<Reply, String> {
@@ -211,8 +222,11 @@ impl RackState {
                     let began = Timestamp(leap(high_water.job.0.max(high_water.epoch.0), now));
                     members.begin_era(began, now);
                     queue.begin_era(began);
+                    members.raise_version(high_water.version);
                 }
             }
+            Command::RaiseVersion { as_of, .. } if as_of != known.epoch => {}
+            Command::RaiseVersion { version, .. } => members.raise_version(version),
             Command::LeapJobIds => queue.skip_ids_before(now),
             Command::Members(changes) => members.change(changes),
             Command::FenceHolds(node) => {

@@ -214,6 +214,11 @@ impl From<stored::Snapshot> for Names {
 }
 
 impl Names {
+    /// As the managers have told it. A command that only newer builds know waits for it.
+    pub fn rack_version(&self) -> sk_protocol::version::Version {
+        self.high_water.version
+    }
+
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
     }
