@@ -7,7 +7,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use sk_protocol::manager::ProbeReport;
 use sk_transport::{AsyncReader, AsyncWriter, Link, Payload, answers_within};
 use tokio::time::{sleep, timeout};
 
@@ -52,22 +52,15 @@ fn waited_for_cpus() -> Duration {
     Duration::from_nanos(counts.split(' ').nth(1).and_then(|count| count.parse().ok()).unwrap_or(0))
 }
 
-/// How the echoing end has fared since the probe began.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Report {
-    /// Of all that its machine carries.
-    bytes_per_second: u64,
-    waited_for_cpus: Duration,
-}
-
 pub async fn echo(link: Link) -> io::Result<()> {
     let (traffic, watch) = (Traffic::from_now(), Stopwatch::start());
-    let report = || Report { bytes_per_second: traffic.bytes_per_second(), waited_for_cpus: watch.waited() };
+    let report =
+        || ProbeReport { bytes_per_second: traffic.bytes_per_second(), waited_for_cpus: watch.waited() };
     echo_with(link, report).await
 }
 
 /// Reports at the start, when a piece has come or seems slow to, and when it has gone back.
-async fn echo_with(link: Link, report: impl Fn() -> Report) -> io::Result<()> {
+async fn echo_with(link: Link, report: impl Fn() -> ProbeReport) -> io::Result<()> {
     let mut link = link.into_async()?;
     link.send(&report()).await?;
     for _ in PIECE_BYTES {
@@ -90,12 +83,12 @@ async fn echo_with(link: Link, report: impl Fn() -> Report) -> io::Result<()> {
 #[derive(Clone, Copy)]
 struct Progress {
     watch: Stopwatch,
-    report: Report,
+    report: ProbeReport,
 }
 
 impl Progress {
     fn start() -> Self {
-        Self { watch: Stopwatch::start(), report: Report::default() }
+        Self { watch: Stopwatch::start(), report: ProbeReport::default() }
     }
 
     /// Too much, if the peer has waited for a CPU since its last report.
@@ -146,7 +139,7 @@ async fn send_pieces(
     progress: &Mutex<Progress>,
     limit: Duration,
 ) -> io::Result<()> {
-    let judge = |report: Option<Report>| -> io::Result<()> {
+    let judge = |report: Option<ProbeReport>| -> io::Result<()> {
         let mut progress = progress.lock();
         progress.report = report.ok_or(io::ErrorKind::UnexpectedEof)?;
         if progress.elapsed() <= limit { Ok(()) } else { Err(io::ErrorKind::TimedOut.into()) }
@@ -154,7 +147,7 @@ async fn send_pieces(
     for (number, bytes) in PIECE_BYTES.into_iter().enumerate() {
         let receive = async {
             if number == 0 {
-                reader.receive::<Report>().await?;
+                reader.receive::<ProbeReport>().await?;
                 *progress.lock() = Progress::start();
             }
             judge(reader.receive().await?)?;
@@ -225,7 +218,7 @@ mod tests {
         let began = Instant::now();
         let report = move || {
             std::thread::sleep(limit / 3);
-            Report { bytes_per_second: 0, waited_for_cpus: waited_for_cpus(began.elapsed()) }
+            ProbeReport { bytes_per_second: 0, waited_for_cpus: waited_for_cpus(began.elapsed()) }
         };
         crate::spawn_urgent_thread("peer").unwrap().spawn(echo_with(far, report));
         passes(near, &address, limit, false).await.unwrap()

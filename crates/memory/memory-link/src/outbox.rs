@@ -47,6 +47,8 @@ impl Parcel {
     }
 
     /// A message behind its length, as [`Receiver::message`](crate::Receiver::message) expects.
+    ///
+    /// It is positional, since names would cost every write of a page. So any change needs a new protocol version.
     pub fn of(message: &impl Serialize) -> Self {
         let mut header = postcard::to_extend(message, vec![0; 4]).expect("every message can be encoded");
         let length = u32::try_from(header.len() - 4).expect("no message has 4 GiB");

@@ -17,6 +17,14 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// A node sends back the first [`Payload`] on such a link, so that a peer can tell whether it gets through, and how fast.
 pub const PROBES: Service = Service::new("probes").bulk();
 
+/// How the echoing end of a probe has fared since the probe began.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ProbeReport {
+    /// Of all that its machine carries.
+    pub bytes_per_second: u64,
+    pub waited_for_cpus: Duration,
+}
+
 /// Shows that the link works, and may bring a newer [view](crate::view::RackView), which is encoded once for all nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Echo {
