@@ -16,6 +16,7 @@ mod link;
 mod listener;
 mod metrics;
 mod older_clients;
+pub mod openings;
 mod outage;
 mod records;
 mod resumable;
@@ -23,12 +24,6 @@ mod server;
 mod socket;
 mod tls;
 mod turns;
-
-/// What opens a link, for the tests that hold its format.
-pub mod openings {
-    pub use crate::endpoint::relay::{Answer as RelayAnswer, Request as RelayRequest};
-    pub use crate::handshake::{Answer, Hello};
-}
 
 pub use client::Client;
 pub use context::NodeContext;
