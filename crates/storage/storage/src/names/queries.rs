@@ -60,8 +60,8 @@ impl Names {
         let map = self.catalog.map();
         let mut space = Space { inodes: self.inode_count() as u64, ..Space::default() };
         for record in self.catalog.records_of_those_up() {
-            space.total_bytes += record.capacity_bytes / map.copies() as u64;
-            space.free_bytes += record.free_bytes() / map.copies() as u64;
+            space.total_bytes = space.total_bytes.saturating_add(record.capacity_bytes / map.copies() as u64);
+            space.free_bytes = space.free_bytes.saturating_add(record.free_bytes() / map.copies() as u64);
         }
         space
     }
@@ -71,7 +71,8 @@ impl Names {
         let map = self.catalog.map();
         let mut free: Vec<_> = self.catalog.records_of_those_up().map(|record| record.free_bytes()).collect();
         free.sort_unstable();
-        let beside_the_emptiest = free.iter().rev().skip(map.durable_copies() - 1).sum();
+        let beside_the_emptiest =
+            free.into_iter().rev().skip(map.durable_copies() - 1).fold(0, u64::saturating_add);
         self.space().free_bytes.min(beside_the_emptiest)
     }
 

@@ -90,3 +90,12 @@ fn a_disks_failure_takes_no_time_for_each_of_its_chunks() {
     assert!(began.elapsed() < commits, "{:?} against {commits:?}", began.elapsed());
     assert_eq!(rack.names.catalog.short_count(), 50_000);
 }
+
+/// A panic here would stop every replica at once, and again at each restart.
+#[test]
+fn capacities_that_overflow_their_sum_stop_no_replica() {
+    let (mut rack, session, file) = Rack::with_file(4);
+    let room = Room { capacity_bytes: u64::MAX, names_bytes: u64::MAX, replica_waits: false };
+    (0..4).for_each(|disk| _ = rack.apply(Command::DiskMeasured(Disk(disk), room)));
+    assert_eq!(rack.lease(session, file, LeaseMode::Exclusive), Some(LeaseMode::Exclusive));
+}
