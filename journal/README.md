@@ -78,6 +78,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
 - [an-archive-of-jobs](an-archive-of-jobs.md): where records of ended jobs are kept, each once, and how they expire whatever the date
 - [old-disks-in-raft](old-disks-in-raft.md): replicas that may have forgotten their votes and logs
+- [stored-formats](stored-formats.md): disks that later releases can read, and converting the last that could not be
 - [transport](transport.md): authenticated links, and what encryption costs
 
 ## Checking and measuring
@@ -105,6 +106,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Lost data
 
 - [vanishing-accounts](bugs/vanishing-accounts.md): after 20,000 later jobs, a job was missing from `sacct` and its log was deleted
+- [undecodable-taken-for-torn](bugs/undecodable-taken-for-torn.md): a record or a snapshot that a replica could not decode cost it its log or its only snapshot
 - [job-ran-in-the-wrong-folder](bugs/job-ran-in-the-wrong-folder.md): after another machine had renamed a shell's folder, its `sbatch` ran in a new one of that name
 - [steps-killed-their-programs-at-once](bugs/steps-killed-their-programs-at-once.md): under `srun`, a cancelled program below a shell got no time to save its work
 - [killed-jobs-last-output](bugs/killed-jobs-last-output.md): `run` dropped a killed job's last output, though its reader was reading
@@ -259,6 +261,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Crashes and hangs
 
 - [a-log-filled-the-rack](bugs/a-log-filled-the-rack.md): a job's log had no bound, and no command removed it
+- [a-failed-disk-walked-every-chunk](bugs/a-failed-disk-walked-every-chunk.md): the names group stood still for a walk through its whole state, just when a disk had failed
 - [unrecorded-node](bugs/unrecorded-node.md): a killed `up` left a node that `down` did not stop
 - [new-agent-closes-rack-files](bugs/new-agent-closes-rack-files.md): a whole job stood still while a new agent's copy of a descriptor waited for a silent machine
 - [silent-spares-delayed-a-fence](bugs/silent-spares-delayed-a-fence.md): after drained storage nodes were switched off, a frozen compute node was not fenced for up to 30 s
