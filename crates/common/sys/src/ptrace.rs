@@ -14,6 +14,8 @@ use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
 use nix::unistd::Pid;
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use crate::seccomp::Instruction;
+
 const REGISTER_SET_BYTES_MAX: usize = 64 << 10;
 
 /// A traced thread, by its id in the tracer's pid namespace.
@@ -176,8 +178,25 @@ impl Tracee {
     }
 
     pub fn event_subject(self) -> io::Result<Tracee> {
+        self.event_message().map(|id| Tracee(id as i32))
+    }
+
+    /// At a [`Stop::Trapped`] this is the data that the filter returned.
+    pub fn event_message(self) -> io::Result<u64> {
         // SAFETY: this request fills an unsigned long.
-        unsafe { self.get::<u64>(libc::PTRACE_GETEVENTMSG, 0) }.map(|id| Tracee(id as i32))
+        unsafe { self.get(libc::PTRACE_GETEVENTMSG, 0) }
+    }
+
+    /// One of its seccomp filters. The oldest has the index 0, whatever ptrace(2) says (`get_nth_filter`).
+    pub fn seccomp_filter(self, index: usize) -> io::Result<Vec<Instruction>> {
+        let request = linux_raw_sys::ptrace::PTRACE_SECCOMP_GET_FILTER;
+        let mut filter = Vec::<Instruction>::with_capacity(libc::BPF_MAXINSNS as usize);
+        // SAFETY: no filter is longer than this capacity, and the request returns how many instructions it has filled.
+        unsafe {
+            let length = check(libc::ptrace(request, self.0, index, filter.as_mut_ptr()))?;
+            filter.set_len(length as usize);
+        }
+        Ok(filter)
     }
 
     pub fn blocked_signals(self) -> io::Result<u64> {

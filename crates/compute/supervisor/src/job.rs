@@ -22,6 +22,8 @@ pub struct Job {
     pub subreapers: RefCell<Subreapers>,
     /// All the shared anonymous mappings that have been left to the kernel. We cannot tell when one is gone.
     pub unpaged_shared_bytes: Cell<u64>,
+    /// Set before any of its programs adds a seccomp filter. Until then every trap is ours.
+    pub has_added_filters: Cell<bool>,
     pub machine: Machine,
     pub userfaultfd_device: File,
     pub agent_filter: Vec<Instruction>,
@@ -50,6 +52,7 @@ impl Job {
             segments,
             subreapers,
             unpaged_shared_bytes,
+            has_added_filters: Cell::new(false),
             machine,
             userfaultfd_device,
             agent_filter,

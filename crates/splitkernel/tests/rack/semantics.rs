@@ -155,6 +155,11 @@ promises! {
         a_harmless_signal_for_one_thread_wakes_no_other,
         a_child_can_be_collected_as_soon_as_its_pidfd_says_so,
     ],
+    filters: [
+        a_call_that_a_programs_own_filter_sends_to_a_tracer_is_refused,
+        a_programs_own_filter_may_give_a_tracer_any_data,
+        the_other_actions_of_a_programs_own_filter_hold_for_supervised_calls,
+    ],
     agents: [
         a_subreaper_waits_for_its_descendants_and_for_nobody_else,
         a_group_may_be_stopped_while_its_members_get_their_agents,

@@ -5,6 +5,9 @@ use linux_raw_sys::general::__X32_SYSCALL_BIT;
 use linux_raw_sys::ptrace::AUDIT_ARCH_X86_64;
 use sk_sys::seccomp::Instruction;
 
+/// The data that our traps carry. Any value would do that programs' own filters rarely use.
+pub const TAG: u16 = 0xb75c;
+
 /// A 32-bit field of `struct seccomp_data`, by its offset.
 #[derive(Clone, Copy)]
 pub struct Word(u32);
@@ -106,7 +109,7 @@ fn skip_unless(test: Test, distance: usize) -> Instruction {
 fn finish(verdict: Verdict) -> Instruction {
     let action = match verdict {
         Verdict::Allow => libc::SECCOMP_RET_ALLOW,
-        Verdict::Trap => libc::SECCOMP_RET_TRACE,
+        Verdict::Trap => libc::SECCOMP_RET_TRACE | u32::from(TAG),
         Verdict::Notify => libc::SECCOMP_RET_USER_NOTIF,
         Verdict::Refuse(errno) => libc::SECCOMP_RET_ERRNO | errno as u32,
     };

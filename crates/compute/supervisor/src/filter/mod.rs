@@ -1,6 +1,7 @@
 //! Which calls stop in the tracer, and which are refused. A stop costs tens of microseconds, so few do.
 
 mod bpf;
+pub mod own;
 
 use libc::*;
 use linux_raw_sys::general::{__NR_futex_requeue, __NR_futex_wait, __NR_futex_wake, MADV_GUARD_INSTALL};

@@ -240,6 +240,9 @@ impl Tracer {
             return self.unclaimed.on_stop(tracee, stop);
         }
         self.tracees.parking.unpark(tracee);
+        if stop == Stop::Trapped && traps::refuse_if_not_ours(&self.job, tracee)? {
+            return self.tracees.resume(tracee, 0);
+        }
         if self.remote_writes.defer(&mut self.tracees, tracee, stop)
             || self.kills.defer(&mut self.tracees, tracee, stop)?
         {

@@ -15,6 +15,7 @@ use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Reason, Tracees};
 use super::{adoption, direct_io, file_mappings, layout_calls, seals, signals, virtual_node};
 use crate::call::{Call, LayoutCall};
+use crate::filter;
 use crate::futex_words::FutexWords;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
@@ -53,6 +54,19 @@ pub fn entry(job: &Job, tracee: Tracee) -> io::Result<Registers> {
         tracee.set_registers(&registers)?;
     }
     Ok(registers)
+}
+
+/// Refuses the call if the program's own filter has sent it to a tracer, and says whether it has.
+pub fn refuse_if_not_ours(job: &Job, tracee: Tracee) -> io::Result<bool> {
+    if !job.has_added_filters.get() {
+        return Ok(false);
+    }
+    let entry = tracee.registers()?;
+    let is_refused = filter::own::has_trapped(tracee, &entry)?;
+    if is_refused {
+        tracee.set_registers(&answered(&entry, failure(libc::ENOSYS)))?;
+    }
+    Ok(is_refused)
 }
 
 impl Trap<'_> {
@@ -262,6 +276,9 @@ impl Trap<'_> {
 
     fn begin_layout_call(&mut self, call: LayoutCall) -> io::Result<Option<i64>> {
         let (job, tracee) = (self.job, self.tracee);
+        if call == LayoutCall::AddFilter {
+            job.has_added_filters.set(true);
+        }
         if let Some(errno) = layout_calls::objection(job, self.tracees, tracee, &call)? {
             return Ok(Some(failure(errno)));
         }
