@@ -204,6 +204,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [another-thread-takes-the-signal](bugs/another-thread-takes-the-signal.md): open: an ignored signal cuts a call short if another thread takes it first
 - [local-message-cut-short](bugs/local-message-cut-short.md): an ignored signal cut a `recvmsg` on a Unix socket short (open where it gets credentials)
 - [threads-outrun-a-signal](bugs/threads-outrun-a-signal.md): a process with threads ran on after a fatal signal and exited 0, or died of an ignored one (open in `vfork`)
+- [exit-overtakes-a-signal](bugs/exit-overtakes-a-signal.md): a thread's `_exit(0)` gave the status, though a fatal signal had come first
+- [own-filter-overruled](bugs/own-filter-overruled.md): a call ran that the program's own seccomp filter had sent to a tracer
 - [reset-taken-for-an-end](bugs/reset-taken-for-an-end.md): after an ignored signal, a reset connection seemed to end cleanly
 - [socket-never-times-out](bugs/socket-never-times-out.md): ignored signals kept a socket from timing out, and cost a `recvmsg` its descriptors
 - [subreaper-reaps-agents](bugs/subreaper-reaps-agents.md): a subreaper was told of killed children that it never had

@@ -18,6 +18,5 @@ Afterwards one is let go to take the signal, and the rest wait for that (`tracer
 (`a_harmless_signal_for_one_thread_wakes_no_other`).
 
 **Still open.** We do not see the kernel, or anybody outside the job, send a signal, so other threads run on until it is taken.
-The status is nearly always right, but one run of all tests had a round in which it was not (`a_fatal_signal_from_the_kernel_comes_before_a_later_exit`, now expected to fail, though it mostly passes).
-The cause was not found. One guess is a thread that sleeps in a page fault, which an `exit_group` does not wait for.
+One run of all tests had a round with the wrong status too, which [is fixed](exit-overtakes-a-signal.md).
 A thread in `vfork` or another wait that only a kill ends takes no signal until that is over (`a_fatal_signal_ends_a_process_that_waits_in_vfork`, expected to fail). We could end it only with `SIGKILL`, which would give the wrong status.
